@@ -1,0 +1,1 @@
+"""Galewatch: a replicated on-call agent. `docs/architecture.md` is the map."""

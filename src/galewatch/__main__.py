@@ -1,0 +1,3 @@
+from galewatch.cli.main import app
+
+app(prog_name="galewatch")

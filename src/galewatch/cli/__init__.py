@@ -1,0 +1,1 @@
+"""The `galewatch` command. One module for each family of subcommands."""

@@ -1,0 +1,111 @@
+"""What every process knows before it has read the log: `cluster.json` and where things are."""
+
+import enum
+import ipaddress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from galewatch.errors import InvalidInput
+
+ZONES = 5
+PORTS_PER_MACHINE = 20
+
+
+class Port(enum.IntEnum):
+    """A process's offset from its machine's port."""
+
+    HTTP = 0
+    LOG = 1
+    GATE = 2
+    REPLICAS = 3
+    EXECUTOR = 4
+
+
+class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    name: str
+    host: str
+    port: int
+    zone: int
+    holds_log: bool
+
+    @property
+    def on_loopback(self) -> bool:
+        try:
+            return ipaddress.ip_address(self.host).is_loopback
+        except ValueError:
+            return self.host == "localhost"
+
+
+class ReasonerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    median_s: float = 2.0
+    p99_s: float = 8.0
+    error: float = 0.05
+    correlation: float = 0.0
+    seed: int = 0
+
+
+class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    format: Literal[1]
+    id: str
+    machines: list[Machine]
+    token: str
+    """The first bearer token, with every role."""
+    secret: str
+    """What one process shows another when it connects. Clients never see it."""
+    tls: bool
+    reasoner: ReasonerSettings = ReasonerSettings()
+    actuator: str | None = None
+    pager: str | None = None
+    archive: str | None = None
+
+    @property
+    def log_machines(self) -> list[Machine]:
+        return [machine for machine in self.machines if machine.holds_log]
+
+    def machine(self, name: str) -> Machine:
+        for machine in self.machines:
+            if machine.name == name:
+                return machine
+        raise InvalidInput(f"no machine is named {name!r}: there are {', '.join(m.name for m in self.machines)}")
+
+
+def load_cluster(folder: Path) -> Cluster:
+    path = folder / "cluster.json"
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=Cluster)
+    except FileNotFoundError:
+        raise InvalidInput(f"{path} does not exist: run `galewatch init {folder}` first") from None
+    except msgspec.DecodeError as error:
+        raise InvalidInput(f"{path}: {error}") from None
+
+
+@dataclass(frozen=True)
+class Site:
+    """One machine's place in its cluster. Each of the machine's processes starts from this alone."""
+
+    folder: Path
+    cluster: Cluster
+    machine: Machine
+    data: Path
+
+    @classmethod
+    def load(cls, folder: Path, name: str, data: Path | None = None) -> "Site":
+        cluster = load_cluster(folder)
+        return cls(folder, cluster, cluster.machine(name), data or folder / "data" / name)
+
+    @property
+    def witness(self) -> Path:
+        """A file outside the data folder, so that restoring that folder from a copy does not restore it."""
+        return self.folder / "witness" / self.machine.name
+
+    @property
+    def authority(self) -> Path:
+        return self.folder / "ca.pem"
+
+    @property
+    def identity(self) -> Path:
+        """This machine's private key and certificate."""
+        return self.folder / "machines" / f"{self.machine.name}.pem"
