@@ -1,0 +1,1 @@
+"""An independent judge of recorded runs. It knows the public interface and nothing of the gate."""

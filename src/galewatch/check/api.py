@@ -1,0 +1,114 @@
+"""The public interface's shapes, as an outside client reads them, and digests of their content."""
+
+from collections.abc import Sequence
+from typing import Any, Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest, xxh32_intdigest
+
+Hashes = NDArray[np.uint32]
+
+
+class Host(msgspec.Struct, frozen=True):
+    id: str
+    rack: str
+
+
+class Tenant(msgspec.Struct, frozen=True):
+    id: str
+
+
+class Service(msgspec.Struct, frozen=True):
+    id: str
+    group: str
+    tenant: str
+    hosts: list[str]
+    version: str
+
+
+class Inventory(msgspec.Struct, frozen=True):
+    hosts: list[Host]
+    tenants: list[Tenant]
+    services: list[Service]
+
+
+class Event(msgspec.Struct, gc=False):
+    ts: float
+    signal: str
+    service: str | None = None
+    host: str | None = None
+    tenant: str | None = None
+    value: float | None = None
+    text: str | None = None
+    labels: dict[str, str] | None = None
+
+
+class Action(msgspec.Struct, frozen=True):
+    id: str
+    kind: str
+    target: str
+    params: dict[str, Any] = {}
+
+
+class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
+    number: int
+    position: int
+    time: float
+    slot: str
+    opened: float
+    outcome: Literal["act", "no_action", "merged", "blocked", "escalated"]
+    prefix: int
+    reasoned_at: int
+    action: Action | None = None
+    premises: list[Any] = []
+    supporters: list[Any] = []
+    rule: Any = None
+
+
+class ActionState(msgspec.Struct, frozen=True, omit_defaults=True):
+    id: str
+    state: Literal["pending", "claimed", "done", "failed", "cancelled", "unknown", "shadow"]
+    attempt: int | None = None
+    finished: float | None = None
+    finished_position: int | None = None
+
+
+class GateHash(msgspec.Struct, frozen=True):
+    index: int
+    hash: int | str
+
+
+class Status(msgspec.Struct, frozen=True, omit_defaults=True):
+    ready: bool
+    leader: str | None = None
+    head: int | None = None
+    decisions: int | None = None
+    reasoner_calls: int | None = None
+    term: int | None = None
+    waiting_for: Any = None
+    gate: GateHash | None = None
+
+
+_EVENTS = msgspec.json.Decoder(Event)
+_CANONICAL = msgspec.msgpack.Encoder(order="deterministic")
+
+
+def event_hashes(events: Sequence[Event]) -> Hashes:
+    """One hash an event, of its values alone: spacing, key order and `83` for `83.0` change nothing."""
+    return np.fromiter(map(xxh32_intdigest, map(_CANONICAL.encode, events)), np.uint32, len(events))
+
+
+def line_hashes(page: bytes) -> Hashes:
+    """One hash for each entry of an answer from `/v1/log`."""
+    return np.fromiter(map(xxh32_intdigest, page.splitlines()), np.uint32)
+
+
+def digest(hashes: Hashes) -> int:
+    return xxh3_64_intdigest(hashes.tobytes())
+
+
+def batch_digest(body: bytes) -> int:
+    """The digest of a body sent to `/v1/events`."""
+    return digest(event_hashes(_EVENTS.decode_lines(body)))

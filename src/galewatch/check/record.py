@@ -1,0 +1,184 @@
+"""The record of a run: everything that clients and the target saw, and nothing from inside the product.
+
+A record is a folder:
+
+    run.json              the `Run`: format version, inventory, kind of target
+    seen/WRITER.jsonl     observations, one a line, in any order; one file for each writing process
+    log/FIRST.jsonl.zst   the whole log as `/v1/log` gave it at the end, a page a file
+
+Times are Unix times on the recorder's clock unless they are called log time. An HTTP `status` of 0
+means that no answer came.
+"""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal, TypeVar
+
+import msgspec
+import zstandard
+
+from galewatch.check.api import ActionState, Decision, Inventory, Status
+from galewatch.errors import InvalidInput
+
+
+class Run(msgspec.Struct, frozen=True):
+    format: Literal[1]
+    inventory: Inventory
+    target: Literal["settles", "cannot_settle", "shadow"]
+    log_machines: list[str]
+    clock_error_s: float = 0.0
+    """How far apart the clocks of the recording hosts may be. Zero when there is only one."""
+
+
+class Call(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """One HTTP request, from the client's side."""
+
+    machine: str
+    invoked: float
+    returned: float
+    status: int
+
+
+class Answer(Call, frozen=True):
+    first: int = 0
+    count: int = 0
+
+
+class Batch(msgspec.Struct, frozen=True, tag="batch"):
+    """A batch of events and every try at sending it. Write it even if it was never acknowledged."""
+
+    producer: str
+    seq: int
+    scheduled: float
+    count: int
+    digest: int
+    """`api.batch_digest` of the body."""
+    answers: list[Answer]
+
+
+class LogRead(Call, frozen=True, tag="log"):
+    start: int
+    limit: int
+    count: int = 0
+    digest: int = 0
+    """`api.digest` of the body's `api.line_hashes`."""
+
+
+class DecisionsRead(Call, frozen=True, tag="decisions"):
+    after: int
+    limit: int
+    decisions: list[Decision] = []
+
+
+class StatusRead(Call, frozen=True, tag="status"):
+    view: Status | None = None
+
+
+class ActionRead(Call, frozen=True, tag="action"):
+    """`GET /v1/actions/ID`. The last read of an action is taken as its final state."""
+
+    id: str
+    view: ActionState | None = None
+
+
+class OperatorRequest(Call, frozen=True, tag="operator"):
+    """One try at `POST /v1/actions`. Retry until answered: that is how its decision is known as an operator's."""
+
+    key: str
+    kind: str
+    target: str
+    params: dict[str, Any]
+    prefix: int
+    decision: Decision | None = None
+
+
+class Execute(msgspec.Struct, frozen=True, tag="execute"):
+    """A request to the target's `/execute`, written when it arrives."""
+
+    time: float
+    id: str
+    attempt: int
+    fence: int
+    kind: str
+    target: str
+    params: dict[str, Any]
+    status: int
+    runs_until: float | None
+    """When the effect will be complete, or None if this request had no effect."""
+
+
+class Settle(msgspec.Struct, frozen=True, tag="settle"):
+    time: float
+    id: str
+    attempt: int
+    status: int
+    state: Literal["done", "running", "failed", "void"] | None
+
+
+class Fault(msgspec.Struct, frozen=True, tag="fault", omit_defaults=True):
+    kind: str
+    start: float
+    end: float
+    """When the machines were whole again: healed or restarted, and caught up if they had lost data."""
+    machines: list[str]
+    """The machines that cannot be counted on meanwhile. Progress is demanded while three others remain."""
+    cut_off: tuple[float, float] | None = None
+    """A span in which those machines surely took part in no quorum, so that they had to refuse."""
+    detail: str = ""
+
+
+Observation = (
+    Batch | LogRead | DecisionsRead | StatusRead | ActionRead | OperatorRequest | Execute | Settle | Fault
+)
+Kind = TypeVar("Kind", bound=Observation)
+Page = bytes | Path
+"""Consecutive log entries: JSON Lines in memory, or a compressed file of them."""
+
+
+@dataclass(frozen=True)
+class Record:
+    """What the checker judges. Load one from a folder, or build one in memory."""
+
+    run: Run
+    seen: Sequence[Observation]
+    log: Sequence[Page]
+
+    def all(self, kind: type[Kind]) -> list[Kind]:
+        return [seen for seen in self.seen if type(seen) is kind]
+
+    @classmethod
+    def load(cls, folder: Path) -> "Record":
+        path = folder / "run.json"
+        try:
+            run = msgspec.json.decode(path.read_bytes(), type=Run)
+            seen: list[Observation] = []
+            for path in sorted((folder / "seen").glob("*.jsonl")):
+                seen += msgspec.json.Decoder(Observation).decode_lines(path.read_bytes())
+        except OSError as error:
+            raise InvalidInput(f"{folder} is not a record: {path}: {error.strerror}") from None
+        except msgspec.DecodeError as error:
+            raise InvalidInput(f"{path}: {error}") from None
+        return cls(run, seen, sorted((folder / "log").glob("*.jsonl.zst")))
+
+
+def start_record(folder: Path, run: Run) -> None:
+    if (folder / "run.json").exists():
+        raise InvalidInput(f"{folder} already holds a record: name another folder")
+    for part in ("seen", "log"):
+        (folder / part).mkdir(parents=True, exist_ok=True)
+    (folder / "run.json").write_bytes(msgspec.json.encode(run))
+
+
+def write_seen(folder: Path, writer: str, observations: Iterable[Observation]) -> None:
+    """Append observations. Processes that write at the same time use different `writer` names."""
+    with (folder / "seen" / f"{writer}.jsonl").open("ab") as file:
+        file.write(msgspec.json.Encoder().encode_lines(observations))
+
+
+def write_page(folder: Path, first: int, page: bytes) -> None:
+    (folder / "log" / f"{first:014}.jsonl.zst").write_bytes(zstandard.compress(page, 1))
+
+
+def read_page(page: Page) -> bytes:
+    return page if isinstance(page, bytes) else zstandard.decompress(page.read_bytes())
