@@ -1,0 +1,81 @@
+"""What both ends of a connection share: framing, a bounded write buffer, and noticing silence."""
+
+import abc
+import asyncio
+import logging
+from typing import cast
+
+from galewatch.errors import Malformed
+from galewatch.wire.frames import FRAME_BYTES_MAX, Frame, FrameReader, encode
+
+logger = logging.getLogger(__name__)
+
+BEAT_S = 0.4
+CALLS_IN_FLIGHT_MAX = 16_384
+_CONGESTED_BYTES = 32 << 20
+"""Past this much unsent data, nothing new is started on a connection."""
+_UNSENT_BYTES_MAX = 2 * FRAME_BYTES_MAX
+"""Past this much, the other side has stopped reading answers that it asked for, and is dropped."""
+
+
+class Connection(asyncio.Protocol, abc.ABC):
+    """Both event loops that we run on set TCP_NODELAY on every socket themselves."""
+
+    def __init__(self) -> None:
+        self.reader = FrameReader()
+        self.writable = asyncio.Event()
+        self.quiet_beats = 0
+        """Silence is counted in beats of our own loop, so that our own stalls do not count against a peer."""
+        self.closed = False
+
+    @abc.abstractmethod
+    def on_frame(self, frame: Frame) -> None: ...
+
+    @abc.abstractmethod
+    def on_beat(self) -> None: ...
+
+    @abc.abstractmethod
+    def on_closed(self) -> None: ...
+
+    def send(self, frame: Frame) -> None:
+        if self.transport.is_closing():
+            return
+        self.transport.write(encode(frame))
+        if not self.writable.is_set() and self.transport.get_write_buffer_size() > _UNSENT_BYTES_MAX:
+            self.transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        self.transport.set_write_buffer_limits(_CONGESTED_BYTES)
+        self.writable.set()
+        self._timer = asyncio.get_running_loop().call_later(BEAT_S, self._beat)
+
+    def data_received(self, data: bytes) -> None:
+        self.quiet_beats = 0
+        try:
+            for frame in self.reader.feed(data):
+                if self.transport.is_closing():
+                    return
+                self.on_frame(frame)
+        except Malformed as error:
+            logger.warning(
+                "closing the connection with %s: %s", self.transport.get_extra_info("peername"), error
+            )
+            self.transport.abort()
+
+    def pause_writing(self) -> None:
+        self.writable.clear()
+
+    def resume_writing(self) -> None:
+        self.writable.set()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.closed = True
+        self._timer.cancel()
+        self.writable.set()
+        self.on_closed()
+
+    def _beat(self) -> None:
+        self.quiet_beats += 1
+        self._timer = asyncio.get_running_loop().call_later(BEAT_S, self._beat)
+        self.on_beat()

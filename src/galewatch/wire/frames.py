@@ -1,0 +1,106 @@
+"""The bytes on a connection: each frame is a four-byte length and then one msgpack message.
+
+The side that dials opens with `Hello`, and says nothing more until it has read `Welcome`.
+"""
+
+from collections.abc import Iterator
+from typing import Literal, TypeVar
+
+import msgspec
+
+from galewatch.errors import InvalidInput, Malformed
+
+T = TypeVar("T")
+
+VERSION = 1
+FRAME_BYTES_MAX = 256 << 20
+GREETING_BYTES_MAX = 1024
+"""The limit until the greeting has been accepted, so that a stranger cannot make us buffer anything."""
+_LENGTH_BYTES = 4
+
+
+class Hello(msgspec.Struct, array_like=True, tag=0):
+    version: int
+    cluster: str
+    secret: str
+
+
+class Welcome(msgspec.Struct, array_like=True, tag=1):
+    refusal: str | None = None
+
+
+class Call(msgspec.Struct, array_like=True, tag=2):
+    id: int
+    method: str
+    body: msgspec.Raw
+
+
+class Reply(msgspec.Struct, array_like=True, tag=3):
+    id: int
+    body: msgspec.Raw
+
+
+class Failure(msgspec.Struct, array_like=True, tag=4):
+    id: int
+    error: Literal["unavailable", "invalid"]
+    message: str
+
+
+class Notice(msgspec.Struct, array_like=True, tag=5):
+    """A message that expects no answer."""
+
+    topic: str
+    body: msgspec.Raw
+
+
+class Pulse(msgspec.Struct, array_like=True, tag=6):
+    """Says only that the sender is there."""
+
+
+Frame = Hello | Welcome | Call | Reply | Failure | Notice | Pulse
+
+_encoder = msgspec.msgpack.Encoder()
+_decoder: msgspec.msgpack.Decoder[Frame] = msgspec.msgpack.Decoder(Frame)
+
+
+def pack(body: object) -> msgspec.Raw:
+    return msgspec.Raw(_encoder.encode(body))
+
+
+def unpack(decoder: "msgspec.msgpack.Decoder[T]", data: bytes | bytearray | memoryview | msgspec.Raw) -> T:
+    try:
+        return decoder.decode(data)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise Malformed(str(error)) from None
+
+
+def encode(frame: Frame) -> bytearray:
+    data = bytearray(_LENGTH_BYTES)
+    _encoder.encode_into(frame, data, _LENGTH_BYTES)
+    length = len(data) - _LENGTH_BYTES
+    if length > FRAME_BYTES_MAX:
+        raise InvalidInput(f"a message of {length:,} bytes is over the limit of {FRAME_BYTES_MAX:,}")
+    data[:_LENGTH_BYTES] = length.to_bytes(_LENGTH_BYTES, "big")
+    return data
+
+
+class FrameReader:
+    """Turns a stream of bytes into frames, however the stream is cut up."""
+
+    def __init__(self) -> None:
+        self.limit = GREETING_BYTES_MAX
+        self._buffer = bytearray()
+
+    def feed(self, data: bytes) -> Iterator[Frame]:
+        buffer = self._buffer
+        buffer += data
+        while len(buffer) >= _LENGTH_BYTES:
+            length = int.from_bytes(buffer[:_LENGTH_BYTES], "big")
+            if length > self.limit:
+                raise Malformed(f"a frame of {length:,} bytes is over the limit of {self.limit:,}")
+            end = _LENGTH_BYTES + length
+            if len(buffer) < end:
+                return
+            body = buffer[_LENGTH_BYTES:end]
+            del buffer[:end]
+            yield unpack(_decoder, body)

@@ -1,0 +1,181 @@
+"""The side of a connection that dials and asks."""
+
+import asyncio
+import itertools
+import time
+
+import msgspec
+
+from galewatch.cluster.config import Machine, Port, Site
+from galewatch.errors import InvalidInput, Malformed, Unavailable
+from galewatch.wire import frames, tls
+from galewatch.wire.connection import CALLS_IN_FLIGHT_MAX, Connection
+from galewatch.wire.frames import Call, Failure, Frame, Hello, Notice, Pulse, Reply, Welcome
+from galewatch.wire.methods import Method, Rep, Req, Topic
+
+_DIAL_TIMEOUT_S = 1.5
+"""A fresh attempt finds a healed network sooner than the kernel's backed-off retransmissions do."""
+_REDIAL_GAP_S = 0.05
+_QUIET_BEATS_MAX = 5
+
+
+class NotSent(Unavailable):
+    """The request never left this process, so it certainly had no effect."""
+
+
+class Link:
+    """The way to one process. It dials when first used, and again whenever the connection is lost or silent.
+
+    Calls leave in the order that they were made.
+    """
+
+    def __init__(self, site: Site, machine: Machine, port: Port) -> None:
+        self.machine = machine
+        self._site = site
+        self._port = port
+        self._label = f"the {port.name.lower()} process of {machine.name}"
+        self._connection: _Dialled | None = None
+        self._dialling: asyncio.Task[str | None] | None = None
+        self._redial_at = 0.0
+        self._turn = asyncio.Lock()
+        self._ids = itertools.count()
+        self._in_flight = 0
+
+    async def call(self, method: Method[Req, Rep], request: Req, timeout_s: float) -> Rep:
+        if self._in_flight >= CALLS_IN_FLIGHT_MAX:
+            raise NotSent(f"overloaded: {self._in_flight:,} calls to {self._label} are in flight")
+        call = Call(next(self._ids), method.name, frames.pack(request))
+        connection = None
+        self._in_flight += 1
+        try:
+            async with asyncio.timeout(timeout_s):
+                connection = await self._writable_connection()
+                return frames.unpack(method.reply, await connection.ask(call))
+        except TimeoutError:
+            if connection is None:
+                raise NotSent(f"could not reach {self._label} within {timeout_s:.2g} s") from None
+            raise Unavailable(f"{self._label} did not answer within {timeout_s:.2g} s") from None
+        except Malformed as error:
+            raise Unavailable(f"the answer from {self._label} does not decode: {error}") from None
+        finally:
+            self._in_flight -= 1
+            if connection is not None:
+                connection.waiting.pop(call.id, None)
+
+    def notify(self, topic: Topic[Req], message: Req) -> None:
+        """Send at once, or drop the message if the connection is down or congested."""
+        connection = self._connection
+        if connection is None or not connection.usable:
+            if time.monotonic() >= self._redial_at:
+                self._start_dialling()
+        elif connection.writable.is_set():
+            connection.send(Notice(topic.name, frames.pack(message)))
+
+    def close(self) -> None:
+        if self._dialling is not None:
+            self._dialling.cancel()
+        if self._connection is not None:
+            self._connection.transport.abort()
+
+    async def _writable_connection(self) -> "_Dialled":
+        async with self._turn:
+            while True:
+                connection = self._connection
+                if connection is None or not connection.usable:
+                    # The dial outlives an impatient caller, so that a slow handshake still completes.
+                    dialling = self._start_dialling()
+                    await asyncio.wait([dialling])
+                    refusal = "the link was closed" if dialling.cancelled() else dialling.result()
+                    if refusal is not None:
+                        raise NotSent(f"cannot reach {self._label}: {refusal}")
+                elif connection.writable.is_set():
+                    return connection
+                else:
+                    await connection.writable.wait()
+
+    def _start_dialling(self) -> "asyncio.Task[str | None]":
+        if self._dialling is None or self._dialling.done():
+            self._redial_at = time.monotonic() + _REDIAL_GAP_S
+            self._dialling = asyncio.create_task(self._dial())
+        return self._dialling
+
+    async def _dial(self) -> str | None:
+        """Returns why we were refused. Mere silence is no refusal: the caller may dial again."""
+        cluster = self._site.cluster
+        connection = None
+        try:
+            async with asyncio.timeout(_DIAL_TIMEOUT_S):
+                _, connection = await asyncio.get_running_loop().create_connection(
+                    lambda: _Dialled(self._label),
+                    self.machine.host,
+                    self.machine.port + self._port,
+                    ssl=tls.dialling(self._site),
+                    local_addr=(self._site.machine.host, 0),
+                )
+                connection.send(Hello(frames.VERSION, cluster.id, cluster.secret))
+                refusal = await connection.greeting
+            if refusal is None:
+                self._connection = connection
+            return refusal
+        except TimeoutError:
+            return None
+        except OSError as error:
+            return str(error) or type(error).__name__
+        finally:
+            if connection is not None and connection is not self._connection:
+                connection.transport.abort()
+
+
+class _Dialled(Connection):
+    """A silent connection takes no new calls, but stays open for the old ones: the peer may only be busy."""
+
+    def __init__(self, label: str) -> None:
+        super().__init__()
+        self.greeting: asyncio.Future[str | None] = asyncio.get_running_loop().create_future()
+        self.waiting: dict[int, asyncio.Future[msgspec.Raw]] = {}
+        self._label = label
+        self._retired = False
+
+    @property
+    def usable(self) -> bool:
+        return not self._retired and not self.closed
+
+    def ask(self, call: Call) -> "asyncio.Future[msgspec.Raw]":
+        self.send(call)
+        self.waiting[call.id] = asyncio.get_running_loop().create_future()
+        return self.waiting[call.id]
+
+    def on_frame(self, frame: Frame) -> None:
+        match frame:
+            case Reply() | Failure():
+                future = self.waiting.pop(frame.id, None)
+                if future is None or future.done():
+                    return
+                if isinstance(frame, Reply):
+                    future.set_result(frame.body)
+                else:
+                    error = InvalidInput if frame.error == "invalid" else Unavailable
+                    future.set_exception(error(frame.message))
+            case Pulse():
+                pass
+            case Welcome() if not self.greeting.done():
+                self.reader.limit = frames.FRAME_BYTES_MAX
+                self.greeting.set_result(frame.refusal)
+            case _:
+                raise Malformed(f"{type(frame).__name__} is out of place")
+
+    def on_beat(self) -> None:
+        if self.quiet_beats >= _QUIET_BEATS_MAX:
+            self._retired = True
+            self.writable.set()  # Whoever waits to write should dial again instead.
+        if self._retired and not self.waiting:
+            self.transport.abort()
+        elif self.greeting.done():
+            self.send(Pulse())
+
+    def on_closed(self) -> None:
+        if not self.greeting.done():
+            self.greeting.set_result("it closed the connection")
+        for future in self.waiting.values():
+            if not future.done():
+                future.set_exception(Unavailable(f"the connection to {self._label} was lost"))

@@ -1,0 +1,7 @@
+"""Typed calls between the processes of one cluster. This is all that other packages import from `wire`."""
+
+from galewatch.wire.link import Link, NotSent
+from galewatch.wire.methods import Method, Topic
+from galewatch.wire.server import Server
+
+__all__ = ["Link", "Method", "NotSent", "Server", "Topic"]

@@ -1,0 +1,143 @@
+"""The side of a connection that answers."""
+
+import asyncio
+import hmac
+from collections.abc import Awaitable, Callable
+from typing import Any, NoReturn
+
+from galewatch.cluster.config import Port, Site
+from galewatch.errors import InvalidInput, Malformed, Unavailable
+from galewatch.wire import frames, tls
+from galewatch.wire.connection import CALLS_IN_FLIGHT_MAX, Connection
+from galewatch.wire.frames import Call, Failure, Frame, Hello, Notice, Pulse, Reply, Welcome
+from galewatch.wire.methods import Method, Rep, Req, Topic
+
+_GREETING_BEATS_MAX = 25
+_QUIET_BEATS_MAX = 150
+
+
+class Server:
+    """Handlers run concurrently, and start in the order that their calls arrived.
+
+    `Unavailable` and `InvalidInput` from a handler are raised again at the caller. Anything else ends `serve`.
+    """
+
+    def __init__(self, site: Site) -> None:
+        self.site = site
+        self.methods: dict[str, tuple[Method[Any, Any], Callable[[Any], Awaitable[Any]]]] = {}
+        self.topics: dict[str, tuple[Topic[Any], Callable[[Any], None]]] = {}
+        self.connections: set[_Accepted] = set()
+        self.tasks: set[asyncio.Task[None]] = set()
+        self.failures: asyncio.Queue[Exception] = asyncio.Queue()
+
+    def on(self, method: Method[Req, Rep], handler: Callable[[Req], Awaitable[Rep]]) -> None:
+        self.methods[method.name] = (method, handler)
+
+    def on_notice(self, topic: Topic[Req], handler: Callable[[Req], None]) -> None:
+        self.topics[topic.name] = (topic, handler)
+
+    async def serve(self, port: Port) -> NoReturn:
+        machine = self.site.machine
+        listener = await asyncio.get_running_loop().create_server(
+            lambda: _Accepted(self),
+            machine.host,
+            machine.port + port,
+            ssl=tls.accepting(self.site),
+            backlog=1024,
+        )
+        try:
+            raise await self.failures.get()
+        finally:
+            listener.close()
+            for connection in list(self.connections):
+                connection.transport.abort()
+            for task in self.tasks:
+                task.cancel()
+
+
+class _Accepted(Connection):
+    def __init__(self, server: Server) -> None:
+        super().__init__()
+        self._server = server
+        self._greeted = False
+        self._beats = 0
+        self._in_flight = 0
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._server.connections.add(self)
+
+    def on_closed(self) -> None:
+        self._server.connections.discard(self)
+
+    def on_beat(self) -> None:
+        self._beats += 1
+        if self.quiet_beats > _QUIET_BEATS_MAX or (not self._greeted and self._beats > _GREETING_BEATS_MAX):
+            self.transport.abort()
+        elif self._greeted and self.quiet_beats == 1:
+            # Bytes arrived during this beat. Say so, even if they are only part of a large frame.
+            self.send(Pulse())
+
+    def on_frame(self, frame: Frame) -> None:
+        match frame:
+            case Notice() if self._greeted:
+                self._deliver(frame)
+            case Call() if self._greeted:
+                self._start(frame)
+            case Pulse() if self._greeted:
+                pass
+            case Hello() if not self._greeted:
+                self._greet(frame)
+            case _:
+                raise Malformed(f"{type(frame).__name__} is out of place")
+
+    def _greet(self, hello: Hello) -> None:
+        cluster = self._server.site.cluster
+        if hello.version != frames.VERSION:
+            refusal = f"it speaks wire version {frames.VERSION}, not {hello.version}"
+        elif hello.cluster != cluster.id or not hmac.compare_digest(
+            hello.secret.encode(), cluster.secret.encode()
+        ):
+            refusal = "it belongs to another cluster, or has another secret"
+        else:
+            self._greeted = True
+            self.reader.limit = frames.FRAME_BYTES_MAX
+            self.send(Welcome())
+            return
+        self.send(Welcome(refusal))
+        self.transport.close()
+
+    def _deliver(self, notice: Notice) -> None:
+        if notice.topic not in self._server.topics:
+            raise Malformed(f"no topic is named {notice.topic!r}")
+        topic, handler = self._server.topics[notice.topic]
+        message = frames.unpack(topic.message, notice.body)
+        try:
+            handler(message)
+        except Exception as error:
+            self._server.failures.put_nowait(error)
+
+    def _start(self, call: Call) -> None:
+        if call.method not in self._server.methods:
+            self.send(Failure(call.id, "invalid", f"no method is named {call.method!r}"))
+        elif self._in_flight >= CALLS_IN_FLIGHT_MAX or not self.writable.is_set():
+            self.send(Failure(call.id, "unavailable", "overloaded: too much is in flight on one connection"))
+        else:
+            method, handler = self._server.methods[call.method]
+            request = frames.unpack(method.request, call.body)
+            self._in_flight += 1
+            task = asyncio.create_task(self._answer(call.id, handler, request))
+            self._server.tasks.add(task)
+            task.add_done_callback(self._server.tasks.discard)
+
+    async def _answer(self, call_id: int, handler: Callable[[Any], Awaitable[Any]], request: Any) -> None:
+        try:
+            self.send(Reply(call_id, frames.pack(await handler(request))))
+        except Unavailable as error:
+            self.send(Failure(call_id, "unavailable", str(error)))
+        except InvalidInput as error:
+            self.send(Failure(call_id, "invalid", str(error)))
+        except Exception as error:
+            self._server.failures.put_nowait(error)
+        finally:
+            self._in_flight -= 1
