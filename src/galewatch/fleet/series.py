@@ -35,7 +35,7 @@ class Series:
         floor = single_rates.sum() + 2 * instances / QUIET_PERIOD_S
         if workload.event_rate < floor:
             raise InvalidInput(
-                f"{workload.event_rate:,.0f} events/s is too few: this fleet sends {floor:,.0f} at its quietest"
+                f"{workload.event_rate:,.0f} events/s is too few: this fleet sends at least {floor:,.0f}"
             )
         row = fleet.instance_service - singles
         weights = (fleet.popularity / np.bincount(row))[row]
@@ -55,7 +55,7 @@ class Series:
         return range(first + instances.start, first + instances.stop)
 
     def sample_after(self, series: int, time_s: float) -> int:
-        return math.ceil((float(self.pace.beats(time_s)) - self.phase[series]) / self.period[series])
+        return math.ceil(float((self.pace.beats(time_s) - self.phase[series]) / self.period[series]))
 
     def time_of(self, series: int, sample: int) -> float:
         return float(self.pace.seconds(self.phase[series] + sample * self.period[series]))
@@ -63,7 +63,7 @@ class Series:
 
 def _fill(weights: Floats, total: float) -> Floats:
     """Rates in proportion to `weights` that add up to `total`, with none below a quiet series's."""
-    low, high = 0.0, total / weights.sum()
+    low, high = 0.0, total / float(weights.sum())
     for _ in range(30):
         middle = (low + high) / 2
         if np.maximum(middle * weights, 1 / QUIET_PERIOD_S).sum() < total:

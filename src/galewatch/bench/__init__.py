@@ -1,0 +1,1 @@
+"""Drives a cluster from outside, open-loop, and turns the checked record into figures."""
