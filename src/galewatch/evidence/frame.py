@@ -1,0 +1,211 @@
+"""Frames: the form in which events are replicated and stored.
+
+A gateway turns each request into `Rows`, and packs several requests' rows into one frame. Series, time and
+value are columns. Whatever else an event carries is a `Detail`, compressed apart so that the gate, which
+rarely needs any, does not pay for text.
+"""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Literal
+
+import msgspec
+import numpy as np
+import zstandard
+from numpy.typing import NDArray
+
+from galewatch.evidence.columns import (
+    Floats,
+    Packed,
+    pack_floats,
+    pack_integers,
+    unpack_floats,
+    unpack_integers,
+)
+from galewatch.evidence.event import Event
+from galewatch.log.entries import Entry
+from galewatch.policy.catalog import STRAY, Catalog, Key
+
+Integers = NDArray[np.int64]
+
+_EXACT_BELOW = 2.0**53
+
+
+class Detail(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
+    row: int
+    """Within its batch."""
+    text: str | None = None
+    labels: dict[str, str] | None = None
+    key: Key | None = None
+    """The event's own names, when they are not exactly its series'."""
+    integer: str | None = None
+    """The value, when a double cannot hold it."""
+
+
+@dataclass(frozen=True)
+class Rows:
+    """One batch of events. A missing value is NaN."""
+
+    series: Integers
+    ts: Floats
+    value: Floats
+    details: list[Detail]
+    catalog_version: int
+    source: str | None = None
+    """Set for senders that repeat samples and come in twins: see `Observations`."""
+
+
+class SeriesIndex:
+    """Finds series by a 64-bit hash of their names, a whole batch at a time.
+
+    The hash is the interpreter's, keyed afresh in each process, and never stored. Known series are checked
+    to be distinct. An unknown name is taken for a known one with a chance of 1 in 10^13.
+    """
+
+    def __init__(self, catalog: Catalog) -> None:
+        self.catalog = catalog
+        hashes = np.fromiter(map(hash, catalog.keys()), np.int64, catalog.size - 1)
+        order = np.argsort(hashes)
+        self._hashes = np.append(hashes[order], np.iinfo(np.int64).max)
+        self._series = np.append(order + 1, STRAY)
+        if (np.diff(self._hashes) == 0).any():
+            raise RuntimeError("two series share a hash: start again, which draws a new hash key")
+        self._subjects = {block.signal: block.of for block in catalog.blocks}
+
+    def find(self, keys: Sequence[Key]) -> Integers:
+        return self._find_hashes([hash(key) for key in keys])
+
+    def _find_hashes(self, hashes: list[int]) -> Integers:
+        wanted = np.array(hashes, np.int64)
+        at = np.searchsorted(self._hashes, wanted)
+        return np.where(self._hashes[at] == wanted, self._series[at], STRAY)
+
+    def rows(self, events: list[Event], source: str | None = None) -> Rows:
+        series = self._find_hashes([hash((e.signal, e.service, e.host, e.tenant)) for e in events])
+        ts = np.array([event.ts for event in events], np.float64)
+        value = _doubles([event.value for event in events])
+        details = {
+            row: Detail(row, event.text, event.labels)
+            for row, event in enumerate(events)
+            if event.text is not None or event.labels is not None
+        }
+        odd = np.flatnonzero((series == STRAY) | (np.abs(value) >= _EXACT_BELOW)).tolist()
+        for row in odd:
+            e = events[row]
+            integer = str(e.value) if isinstance(e.value, int) and abs(e.value) >= _EXACT_BELOW else None
+            details[row] = Detail(row, e.text, e.labels, (e.signal, e.service, e.host, e.tenant), integer)
+        if odd:
+            series[odd] = self.find([self._needed_names(events[row]) for row in odd])
+        return Rows(series, ts, value, list(details.values()), self.catalog.version, source)
+
+    def _needed_names(self, event: Event) -> Key:
+        """An event may name more than its signal needs, such as the tenant of a service."""
+        of = self._subjects.get(event.signal)
+        return (
+            event.signal,
+            event.service if of in ("service", "instance") else None,
+            event.host if of in ("host", "instance") else None,
+            event.tenant if of == "tenant" else None,
+        )
+
+
+def _doubles(values: list[int | float | None]) -> Floats:
+    try:
+        return np.array(values, np.float64)
+    except OverflowError:
+        return np.array([v if v is None else min(max(v, -1e308), 1e308) for v in values], np.float64)
+
+
+class _Stored(msgspec.Struct, frozen=True, array_like=True):
+    format: Literal[1]
+    catalog_version: int
+    sources: list[str | None]
+    columns: bytes
+    details: bytes
+
+
+_compressor = zstandard.ZstdCompressor(level=1)
+_decompressor = zstandard.ZstdDecompressor()
+_stored = msgspec.msgpack.Decoder(_Stored)
+_columns = msgspec.msgpack.Decoder(tuple[Packed, Packed, Packed])
+_details = msgspec.msgpack.Decoder(list[list[Detail]])
+
+
+def pack_frame(batches: Sequence[Rows]) -> bytes:
+    series = np.concatenate([rows.series for rows in batches])
+    if not len(series):
+        return b""
+    columns = (
+        pack_integers(series),
+        pack_floats(np.concatenate([rows.ts for rows in batches])),
+        pack_floats(np.concatenate([rows.value for rows in batches])),
+    )
+    details = [rows.details for rows in batches]
+    return msgspec.msgpack.encode(
+        _Stored(
+            1,
+            min(rows.catalog_version for rows in batches),
+            [rows.source for rows in batches],
+            _compressor.compress(msgspec.msgpack.encode(columns)),
+            _compressor.compress(msgspec.msgpack.encode(details)) if any(details) else b"",
+        )
+    )
+
+
+class Frame:
+    """The events of one committed entry, less any batches that the log skipped. Row 0 is `entry.first`."""
+
+    def __init__(self, entry: Entry) -> None:
+        self.entry = entry
+        self._stored = _stored.decode(entry.payload)
+        self.catalog_version = self._stored.catalog_version
+        counts = [batch.count for batch in entry.batches]
+        packed, total = _columns.decode(_decompressor.decompress(self._stored.columns)), sum(counts)
+        self.series = unpack_integers(packed[0], total)
+        self.ts, self.value = unpack_floats(packed[1], total), unpack_floats(packed[2], total)
+        if entry.skipped:
+            kept = np.ones(len(counts), np.bool_)
+            kept[entry.skipped] = False
+            kept = np.repeat(kept, counts)
+            self.series, self.ts, self.value = self.series[kept], self.ts[kept], self.value[kept]
+
+    def _kept_batches(self) -> Iterator[tuple[int, int]]:
+        """Each batch's number in the frame, and its first row."""
+        row, skipped = 0, set(self.entry.skipped)
+        for number, batch in enumerate(self.entry.batches):
+            if number not in skipped:
+                yield number, row
+                row += batch.count
+
+    def sources(self) -> list[tuple[int, str | None]]:
+        """Each first row of a source, with that source."""
+        if self._stored.sources.count(None) == len(self._stored.sources):
+            return [(0, None)]
+        return [(row, self._stored.sources[number]) for number, row in self._kept_batches()]
+
+    @cached_property
+    def details(self) -> dict[int, Detail]:
+        if not self._stored.details:
+            return {}
+        batches = _details.decode(_decompressor.decompress(self._stored.details))
+        return {
+            row + detail.row: detail for number, row in self._kept_batches() for detail in batches[number]
+        }
+
+    def events(self, catalog: Catalog, start: int, stop: int) -> list[Event]:
+        """Rows `start` to `stop`, as they were sent."""
+        columns = catalog.keys_of(self.series[start:stop]), self.ts[start:stop].tolist()
+        events, plain = [], Detail(0)
+        for row, (key, ts, value) in enumerate(
+            zip(*columns, self.value[start:stop].tolist(), strict=True), start
+        ):
+            detail = self.details.get(row, plain)
+            if detail.integer is not None:
+                value = int(detail.integer)
+            elif value.is_integer() and abs(value) < _EXACT_BELOW:
+                value = int(value)
+            elif value != value:
+                value = None
+            events.append(Event(ts, *(detail.key or key), value, detail.text, detail.labels))
+        return events

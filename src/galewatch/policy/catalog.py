@@ -1,0 +1,107 @@
+"""Numbers for series: one for each declared signal of each subject.
+
+The catalog only grows. A number, once given, means the same series for ever, so the newest catalog reads
+every frame ever stored. Number 0 is every event that belongs to no known series.
+"""
+
+from collections.abc import Iterator
+from functools import cached_property
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.policy.inventory import Inventory
+from galewatch.policy.schema import Policy, Subject
+
+Key = tuple[str, str | None, str | None, str | None]
+"""A series as an event names it: signal, service, host and tenant."""
+
+STRAY = 0
+
+
+class Block(msgspec.Struct, frozen=True, array_like=True):
+    """Consecutive series: one signal of the subjects numbered `start` to `stop`."""
+
+    signal: str
+    of: Subject
+    start: int
+    stop: int
+
+
+class Catalog(msgspec.Struct, dict=True):
+    version: int = 0
+    hosts: list[str] = []
+    tenants: list[str] = []
+    services: list[str] = []
+    instance_services: list[int] = []
+    instance_hosts: list[int] = []
+    blocks: list[Block] = []
+
+    def names(self, of: Subject) -> list[str]:
+        return {"host": self.hosts, "tenant": self.tenants, "service": self.services}[of]
+
+    def subjects(self, of: Subject) -> int:
+        return len(self.instance_hosts if of == "instance" else self.names(of))
+
+    @cached_property
+    def starts(self) -> NDArray[np.int64]:
+        """Each block's first series, and then the number of series."""
+        return np.cumsum([1] + [block.stop - block.start for block in self.blocks])
+
+    @property
+    def size(self) -> int:
+        return int(self.starts[-1])
+
+    def keys(self) -> Iterator[Key]:
+        """Every series from number 1 on."""
+        for block in self.blocks:
+            for subject in range(block.start, block.stop):
+                yield self._key(block, subject)
+
+    def keys_of(self, series: NDArray[np.int64]) -> list[Key | None]:
+        blocks = np.searchsorted(self.starts, series, side="right") - 1
+        offsets = series - self.starts[blocks]
+        return [
+            self._key(self.blocks[block], self.blocks[block].start + offset) if block >= 0 else None
+            for block, offset in zip(blocks.tolist(), offsets.tolist(), strict=True)
+        ]
+
+    def _key(self, block: Block, subject: int) -> Key:
+        if block.of == "instance":
+            service, host = self.instance_services[subject], self.instance_hosts[subject]
+            return block.signal, self.services[service], self.hosts[host], None
+        if block.of == "host":
+            return block.signal, None, self.hosts[subject], None
+        if block.of == "tenant":
+            return block.signal, None, None, self.tenants[subject]
+        return block.signal, self.services[subject], None, None
+
+    def extended(self, policy: Policy, inventory: Inventory) -> "Catalog":
+        """The next version: this one, plus whatever the policy and inventory name for the first time."""
+        hosts = _numbered(self.hosts, [host.id for host in inventory.hosts])
+        tenants = _numbered(self.tenants, [tenant.id for tenant in inventory.tenants])
+        services = _numbered(self.services, [service.id for service in inventory.services])
+        instances = dict.fromkeys(zip(self.instance_services, self.instance_hosts, strict=True))
+        for service in inventory.services:
+            for host in service.hosts:
+                instances[services[service.id], hosts[host]] = None
+        grown = Catalog(
+            self.version + 1,
+            list(hosts),
+            list(tenants),
+            list(services),
+            [service for service, _ in instances],
+            [host for _, host in instances],
+            list(self.blocks),
+        )
+        covered = {(block.signal, block.of): block.stop for block in self.blocks}
+        for name, signal in policy.signals.items():
+            start, stop = covered.get((name, signal.of), 0), grown.subjects(signal.of)
+            if start < stop:
+                grown.blocks.append(Block(name, signal.of, start, stop))
+        return grown
+
+
+def _numbered(known: list[str], named: list[str]) -> dict[str, int]:
+    return {name: number for number, name in enumerate(dict.fromkeys(known + named))}

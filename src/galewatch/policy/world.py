@@ -1,0 +1,231 @@
+"""A policy and an inventory, compiled for look-up. Immutable: a change makes a new `World`."""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterator
+from functools import cached_property
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import zstandard
+from numpy.typing import NDArray
+
+from galewatch.policy.catalog import STRAY, Catalog
+from galewatch.policy.inventory import Inventory
+from galewatch.policy.schema import Policy, Subject, Target
+
+Numbers = NDArray[np.int64]
+
+
+class Need(NamedTuple):
+    """An action that a target may need. Slots, votes and reasoning are all about one of these."""
+
+    kind: str
+    target: str
+
+
+class World:
+    def __init__(self, policy: Policy, inventory: Inventory, catalog: Catalog) -> None:
+        self.policy, self.inventory, self.catalog = policy, inventory, catalog
+        self.services = {service.id: service for service in inventory.services}
+        self.rack_of = {host.id: host.rack for host in inventory.hosts}
+        self.racks: dict[str, set[str]] = defaultdict(set)
+        for host in inventory.hosts:
+            self.racks[host.rack].add(host.id)
+        self.groups = sorted({service.group for service in inventory.services}) or ["default"]
+        self.targets: dict[Target, dict[str, int]] = {
+            "host": _listed(catalog.hosts, self.rack_of),
+            "tenant": _listed(catalog.tenants, {tenant.id for tenant in inventory.tenants}),
+            "service": _listed(catalog.services, self.services),
+        }
+        """Each target in the inventory, with its number in the catalog."""
+        self.deploy_signal = next((name for name, s in policy.signals.items() if s.role == "deploy"), None)
+        self._index_series()
+        self._index_instances()
+        self._owners = {kind: self._choose_owners(kind, turn) for turn, kind in enumerate(policy.actions)}
+        self._kinds_reading = {
+            signal: [kind for kind in policy.actions if signal in self.signals_of(kind)]
+            for signal in policy.signals
+        }
+
+    @cached_property
+    def packed(self) -> bytes:
+        return zstandard.compress(msgspec.msgpack.encode((self.policy, self.inventory, self.catalog)), 1)
+
+    @classmethod
+    def unpack(cls, packed: bytes) -> "World":
+        parts = msgspec.msgpack.decode(zstandard.decompress(packed), type=tuple[Policy, Inventory, Catalog])
+        world = cls(*parts)
+        world.packed = packed
+        return world
+
+    # Series
+
+    def signal_of(self, series: int) -> str | None:
+        """None for a series whose signal the policy no longer declares."""
+        return self._signal_names[self.series_signal[series]]
+
+    def subject_name(self, series: int, of: Target) -> str:
+        """The host, tenant or service that a series is about."""
+        subject = int(self._series_subject[series])
+        if self.policy.signals[self.signal_of(series) or ""].of == "instance":
+            subject = (self.catalog.instance_hosts if of == "host" else self.catalog.instance_services)[
+                subject
+            ]
+        return self.catalog.names(of)[subject]
+
+    def series_about(self, signal: str, of: Target, target: str) -> list[int]:
+        """A target's one series of a signal, or one for each of its instances."""
+        subject = self.targets[of].get(target)
+        if subject is None:
+            return []
+        if self.policy.signals[signal].of != "instance":
+            return [int(self.series[signal][subject])]
+        series: list[int] = self.series[signal][self._instances[of].of(subject)].tolist()
+        return series
+
+    def series_named(self, signal: str, service: str | None, host: str | None, tenant: str | None) -> int:
+        """The series of an event that may name more than its signal needs. Slow, so only for strays."""
+        declared = self.policy.signals.get(signal)
+        if declared is None:
+            return STRAY
+        if declared.of == "instance":
+            candidates = self.series_about(signal, "service", service or "")
+            return next((series for series in candidates if self.subject_name(series, "host") == host), STRAY)
+        name = {"service": service, "host": host, "tenant": tenant}[declared.of]
+        return next(iter(self.series_about(signal, declared.of, name or "")), STRAY)
+
+    # Needs
+
+    def signals_of(self, kind: str) -> list[str]:
+        """Every signal that bears on an action."""
+        action = self.policy.actions[kind]
+        signals = [self.policy.conditions[premise.condition].signal for premise in action.when]
+        signals += [caution.fact for caution in action.unless if caution.fact]
+        if action.reverts_deploy_within_s and self.deploy_signal:
+            signals.append(self.deploy_signal)
+        return signals
+
+    def knows(self, need: Need) -> bool:
+        action = self.policy.actions.get(need.kind)
+        return action is not None and need.target in self.targets[action.target]
+
+    def needs_reading(self, series: int) -> Iterator[Need]:
+        for kind in self._kinds_reading.get(self.signal_of(series) or "", ()):
+            need = Need(kind, self.subject_name(series, self.policy.actions[kind].target))
+            if self.knows(need):
+                yield need
+
+    def needs_on(self, of: Target, target: str) -> list[Need]:
+        needs = [Need(kind, target) for kind, action in self.policy.actions.items() if action.target == of]
+        return [need for need in needs if self.knows(need)]
+
+    def related(self, of: Target, target: str, to: Target) -> Collection[str]:
+        """The targets of type `to` that share a service with this one."""
+        subject = self.targets[of].get(target)
+        if of == to or subject is None:
+            return [target] if of == to else []
+        instances = self._instances[of].of(subject)
+        names = self.catalog.names(to)
+        return dict.fromkeys(names[number] for number in self._instance_subjects[to][instances].tolist())
+
+    # Groups
+
+    def owner(self, need: Need) -> str:
+        """The group whose replicas reason about a need."""
+        subject = self.targets[self.policy.actions[need.kind].target][need.target]
+        return self.groups[self._owners[need.kind][subject]]
+
+    def readers(self) -> Iterator[tuple[Numbers, Numbers]]:
+        """Pairs of equally long arrays: series, and the number of a group that reads each."""
+        for signal, declared in self.policy.signals.items():
+            if declared.of == "instance":
+                yield self.series[signal], self._service_groups[self._instance_subjects["service"]]
+            elif declared.of == "service":
+                yield self.series[signal], self._service_groups
+            for kind in self._kinds_reading[signal]:
+                of = self.policy.actions[kind].target
+                if of != "service":
+                    owners = self._owners[kind]
+                    by_instance = declared.of == "instance"
+                    yield self.series[signal], owners[self._instance_subjects[of]] if by_instance else owners
+
+    def series_read_by(self, groups: Collection[str]) -> NDArray[np.bool_]:
+        wanted = set(groups)
+        chosen = np.array([group in wanted for group in self.groups])
+        mask = np.zeros(self.catalog.size, np.bool_)
+        for series, readers in self.readers():
+            mask[series[chosen[readers]]] = True
+        return mask
+
+    # Construction
+
+    def _index_series(self) -> None:
+        catalog, signals = self.catalog, self.policy.signals
+        self._signal_names: list[str | None] = [None, *signals]
+        self.series_signal = np.zeros(catalog.size, np.int16)
+        self._series_subject = np.zeros(catalog.size, np.int32)
+        self.series = {name: np.zeros(catalog.subjects(s.of), np.int64) for name, s in signals.items()}
+        """For each signal, its series by subject number."""
+        for block, first in zip(catalog.blocks, catalog.starts.tolist(), strict=False):
+            if block.signal in signals and signals[block.signal].of == block.of:
+                numbers = np.arange(first, first + block.stop - block.start)
+                self.series[block.signal][block.start : block.stop] = numbers
+                self.series_signal[numbers] = self._signal_names.index(block.signal)
+                self._series_subject[numbers] = np.arange(block.start, block.stop)
+        self.is_deploy = np.zeros(catalog.size, np.bool_)
+        if self.deploy_signal:
+            self.is_deploy[self.series[self.deploy_signal]] = True
+
+    def _index_instances(self) -> None:
+        catalog, hosts = self.catalog, self.targets["host"]
+        group_numbers = {group: number for number, group in enumerate(self.groups)}
+        listed = [self.services.get(name) for name in catalog.services]
+        self._service_groups = np.array([group_numbers[s.group] if s else 0 for s in listed], np.int64)
+        tenants = np.array([self.targets["tenant"][s.tenant] if s else 0 for s in listed], np.int64)
+        services = np.array(catalog.instance_services, np.int64)
+        self._instance_subjects: dict[Subject, Numbers] = {
+            "service": services,
+            "host": np.array(catalog.instance_hosts, np.int64),
+            "tenant": tenants[services],
+        }
+        width = len(catalog.hosts)
+        placed = [number * width + hosts[host] for number, s in enumerate(listed) if s for host in s.hosts]
+        running = np.flatnonzero(np.isin(services * width + self._instance_subjects["host"], placed))
+        self._instances = {
+            of: _Grouped(running, subjects[running], catalog.subjects(of))
+            for of, subjects in self._instance_subjects.items()
+        }
+
+    def _choose_owners(self, kind: str, turn: int) -> Numbers:
+        """A service's own group; for a host or tenant, one of the groups that have a service there.
+
+        One group is enough, and more would repeat its reasoner calls. Kinds take turns, which spreads the
+        work, so a drain and its undrain usually come from different groups.
+        """
+        of = self.policy.actions[kind].target
+        if of == "service":
+            return self._service_groups
+        instances = self._instances[of]
+        counts = np.diff(instances.starts)
+        owners = np.arange(len(counts)) % len(self.groups)
+        used = np.flatnonzero(counts)
+        chosen = instances.items[instances.starts[used] + (used + turn) % counts[used]]
+        owners[used] = self._service_groups[self._instance_subjects["service"][chosen]]
+        return owners
+
+
+class _Grouped:
+    """Items sorted by an integer key, without a list for each key."""
+
+    def __init__(self, items: Numbers, keys: Numbers, key_count: int) -> None:
+        order = np.argsort(keys, kind="stable")
+        self.items = items[order]
+        self.starts = np.searchsorted(keys[order], np.arange(key_count + 1))
+
+    def of(self, key: int) -> Numbers:
+        return self.items[self.starts[key] : self.starts[key + 1]]
+
+
+def _listed(names: list[str], present: Collection[str]) -> dict[str, int]:
+    return {name: number for number, name in enumerate(names) if name in present}
