@@ -1,0 +1,23 @@
+# Everything that the Kubernetes actuator is allowed to do. The tests run it with exactly these rights.
+apiVersion: v1
+kind: ServiceAccount
+metadata: {name: galewatch, namespace: default}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata: {name: galewatch}
+rules:
+  - {apiGroups: [""], resources: [nodes], verbs: [get, update]}
+  - {apiGroups: [""], resources: [pods], verbs: [list]}
+  - {apiGroups: [""], resources: [pods/eviction], verbs: [create]}
+  - {apiGroups: [apps], resources: [deployments], verbs: [get, update]}
+  - {apiGroups: [apps], resources: [replicasets], verbs: [list]}
+  - {apiGroups: [""], resources: [resourcequotas], verbs: [create]}
+  - {apiGroups: [""], resources: [resourcequotas], resourceNames: [galewatch-throttle], verbs: [get, update]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata: {name: galewatch}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: galewatch}
+subjects:
+  - {kind: ServiceAccount, name: galewatch, namespace: default}

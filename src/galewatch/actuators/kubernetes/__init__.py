@@ -1,0 +1,1 @@
+"""The Kubernetes actuator. Hosts are nodes, services are Deployments, and tenants are namespaces."""

@@ -1,0 +1,128 @@
+"""A real Kubernetes control plane on loopback: etcd, the API server and a few controllers, but no kubelet."""
+
+import json
+import secrets
+import subprocess
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from tests.programs import conda, eventually, free_port, running
+
+RBAC = Path(__file__).parent.parent / "examples/kubernetes/rbac.yaml"
+AGENT = "system:serviceaccount:default:galewatch"
+AUDIT_POLICY = {
+    "apiVersion": "audit.k8s.io/v1",
+    "kind": "Policy",
+    "omitStages": ["RequestReceived"],
+    "rules": [{"level": "Request", "users": [AGENT], "verbs": ["create", "update", "patch", "delete"]}],
+}
+
+
+class ControlPlane:
+    def __init__(self, folder):
+        self.folder = folder
+        self.bin = conda("kubernetes-1.34", "kubernetes-server=1.34", "kubernetes-client=1.34", "etcd")
+        self.port = free_port()
+        self.admin_config = folder / "admin.kubeconfig"
+        self.agent_config = folder / "agent.kubeconfig"
+        self.actuator_url = f"kubernetes://{self.agent_config}"
+
+    def try_kubectl(self, *arguments, stdin=None):
+        """Run kubectl as a person with every right."""
+        command = [
+            self.bin / "kubectl",
+            "--kubeconfig",
+            self.admin_config,
+            "--cache-dir",
+            self.folder / "cache",
+        ]
+        return subprocess.run([*command, *arguments], input=stdin, capture_output=True, text=True)
+
+    def kubectl(self, *arguments, stdin=None):
+        result = self.try_kubectl(*arguments, stdin=stdin)
+        assert result.returncode == 0, result.stderr
+        return result.stdout
+
+    def get(self, *arguments):
+        return json.loads(self.kubectl("get", *arguments, "--output=json"))
+
+    def create(self, *objects):
+        items = {"apiVersion": "v1", "kind": "List", "items": objects}
+        self.kubectl("create", "--filename=-", stdin=json.dumps(items))
+
+    def create_node(self, name):
+        self.create({"apiVersion": "v1", "kind": "Node", "metadata": {"name": name}})
+
+    def is_cordoned(self, node):
+        return self.get("node", node)["spec"].get("unschedulable", False)
+
+    def agent_writes(self, name):
+        """Every body that the agent has stored under this name, from the API server's own audit log."""
+        records = [json.loads(line) for line in (self.folder / "audit.log").read_text().splitlines()]
+        return [
+            record["requestObject"]
+            for record in records
+            if record["objectRef"].get("name") == name and record["responseStatus"]["code"] < 300
+        ]
+
+    def write_config(self, path, token):
+        server = {"server": f"https://127.0.0.1:{self.port}", "certificate-authority": "certs/apiserver.crt"}
+        config = {
+            "apiVersion": "v1",
+            "kind": "Config",
+            "current-context": "test",
+            "clusters": [{"name": "test", "cluster": server}],
+            "users": [{"name": "test", "user": {"token": token}}],
+            "contexts": [{"name": "test", "context": {"cluster": "test", "user": "test"}}],
+        }
+        path.write_text(json.dumps(config))
+
+
+@contextmanager
+def control_plane(folder):
+    plane = ControlPlane(folder)
+    token = secrets.token_hex()
+    plane.write_config(plane.admin_config, token)
+    (folder / "tokens.csv").write_text(f"{token},admin,1,system:masters\n")
+    (folder / "audit.json").write_text(json.dumps(AUDIT_POLICY))
+    (folder / "accounts.key").write_bytes(
+        ec.generate_private_key(ec.SECP256R1()).private_bytes(
+            serialization.Encoding.PEM,
+            serialization.PrivateFormat.TraditionalOpenSSL,
+            serialization.NoEncryption(),
+        )
+    )
+    clients, peers = f"http://127.0.0.1:{free_port()}", f"http://127.0.0.1:{free_port()}"
+    etcd = f"""--data-dir=etcd --listen-client-urls={clients} --advertise-client-urls={clients}
+        --listen-peer-urls={peers} --initial-advertise-peer-urls={peers} --initial-cluster=default={peers}"""
+    api_server = f"""--etcd-servers={clients} --bind-address=127.0.0.1 --advertise-address=127.0.0.1
+        --secure-port={plane.port} --endpoint-reconciler-type=none --cert-dir=certs --token-auth-file=tokens.csv
+        --anonymous-auth=false --authorization-mode=RBAC --service-account-key-file=accounts.key
+        --service-account-signing-key-file=accounts.key --service-account-issuer=https://127.0.0.1:{plane.port}
+        --service-cluster-ip-range=10.0.0.0/24 --disable-admission-plugins=ServiceAccount
+        --audit-policy-file=audit.json --audit-log-path=audit.log"""
+    controllers = """--kubeconfig=admin.kubeconfig --secure-port=0 --bind-address=127.0.0.1 --leader-elect=false
+        --controllers=deployment,replicaset,disruption,resourcequota"""
+
+    with ExitStack() as stack:
+
+        def start(program, options, ready=lambda: True):
+            stack.enter_context(
+                running([plane.bin / program, *options.split()], folder / f"{program}.log", ready)
+            )
+
+        start("etcd", etcd)
+        start(
+            "kube-apiserver",
+            api_server,
+            lambda: plane.try_kubectl("get", "namespace/default").returncode == 0,
+        )
+        start("kube-controller-manager", controllers)
+        plane.kubectl("create", "--filename", RBAC)
+        plane.write_config(plane.agent_config, plane.kubectl("create", "token", "galewatch").strip())
+        may_act = ("auth", "can-i", "update", "nodes", "--as", AGENT)
+        eventually(lambda: plane.try_kubectl(*may_act).returncode == 0, "the agent's rights")
+        yield plane
