@@ -54,7 +54,8 @@ class ControlPlane:
         self.kubectl("create", "--filename=-", stdin=json.dumps(items))
 
     def create_node(self, name):
-        self.create({"apiVersion": "v1", "kind": "Node", "metadata": {"name": name}})
+        metadata = {"name": name, "labels": {"kubernetes.io/hostname": name}}
+        self.create({"apiVersion": "v1", "kind": "Node", "metadata": metadata})
 
     def is_cordoned(self, node):
         return self.get("node", node)["spec"].get("unschedulable", False)
@@ -99,13 +100,14 @@ def control_plane(folder):
     etcd = f"""--data-dir=etcd --listen-client-urls={clients} --advertise-client-urls={clients}
         --listen-peer-urls={peers} --initial-advertise-peer-urls={peers} --initial-cluster=default={peers}"""
     api_server = f"""--etcd-servers={clients} --bind-address=127.0.0.1 --advertise-address=127.0.0.1
-        --secure-port={plane.port} --endpoint-reconciler-type=none --cert-dir=certs --token-auth-file=tokens.csv
-        --anonymous-auth=false --authorization-mode=RBAC --service-account-key-file=accounts.key
-        --service-account-signing-key-file=accounts.key --service-account-issuer=https://127.0.0.1:{plane.port}
+        --secure-port={plane.port} --endpoint-reconciler-type=none --cert-dir=certs
+        --token-auth-file=tokens.csv --anonymous-auth=false --authorization-mode=RBAC
+        --service-account-key-file=accounts.key --service-account-signing-key-file=accounts.key
+        --service-account-issuer=https://127.0.0.1:{plane.port}
         --service-cluster-ip-range=10.0.0.0/24 --disable-admission-plugins=ServiceAccount
         --audit-policy-file=audit.json --audit-log-path=audit.log"""
-    controllers = """--kubeconfig=admin.kubeconfig --secure-port=0 --bind-address=127.0.0.1 --leader-elect=false
-        --controllers=deployment,replicaset,disruption,resourcequota"""
+    controllers = """--kubeconfig=admin.kubeconfig --secure-port=0 --bind-address=127.0.0.1
+        --leader-elect=false --controllers=deployment,replicaset,disruption,resourcequota"""
 
     with ExitStack() as stack:
 

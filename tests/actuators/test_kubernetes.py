@@ -27,10 +27,8 @@ def plane(tmp_path_factory):
 def name(plane):
     """The name of a node and a namespace that only this test uses."""
     name = f"test-{next(fences)}"
-    plane.create(
-        {"apiVersion": "v1", "kind": "Node", "metadata": {"name": name}},
-        {"apiVersion": "v1", "kind": "Namespace", "metadata": {"name": name}},
-    )
+    plane.create_node(name)
+    plane.kubectl("create", "namespace", name)
     return name
 
 
@@ -167,6 +165,15 @@ def test_a_cordon_that_a_person_made_again_is_never_lifted(plane, name):
 
     assert execute(plane, action("undrain_host", name)) == Outcome.REFUSED
     assert plane.is_cordoned(name)
+
+
+def test_our_cordon_is_lifted_on_a_node_whose_fields_the_server_does_not_track(plane):
+    plane.create({"apiVersion": "v1", "kind": "Node", "metadata": {"name": "bare"}})
+    drained(plane, "bare")
+
+    assert "managedFields" not in plane.get("node/bare", "--show-managed-fields")["metadata"]
+    assert execute(plane, action("undrain_host", "bare")) == Outcome.DONE
+    assert not plane.is_cordoned("bare")
 
 
 @pytest.mark.parametrize("kind", ["drain_host", "throttle_tenant"])

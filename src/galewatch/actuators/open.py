@@ -1,4 +1,4 @@
-"""Choose an actuator by its URL: `http(s)://...` is a webhook, and `kubernetes:///PATH` names a kubeconfig."""
+"""Choose an actuator by URL: `http(s)://...` is a webhook, and `kubernetes:///PATH` names a kubeconfig."""
 
 from pathlib import Path
 from urllib.parse import unquote

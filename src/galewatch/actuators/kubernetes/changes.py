@@ -12,6 +12,7 @@ from galewatch.actuators.kubernetes.api import FIELD_MANAGER, Api, ApiError, Obj
 
 log = logging.getLogger(__name__)
 
+CORDON_ANNOTATION = "galewatch.io/cordoned-by"
 QUOTA_NAME = "galewatch-throttle"
 VERSION_LABEL = "app.kubernetes.io/version"
 LIVE_PODS = "status.phase!=Succeeded,status.phase!=Failed"
@@ -60,7 +61,9 @@ class Drain(_NodeChange):
     outcome_of_edit = Outcome.RUNNING
 
     async def edit(self, target: Object) -> None:
-        target["spec"]["unschedulable"] = True
+        if not target["spec"].get("unschedulable"):
+            target["spec"]["unschedulable"] = True
+            target["metadata"].setdefault("annotations", {})[CORDON_ANNOTATION] = self.attempt.id
 
     async def advance(self, target: Object) -> Outcome:
         pods = await self.api.items("api/v1/pods", fieldSelector=f"spec.nodeName={self.name},{LIVE_PODS}")
@@ -97,7 +100,8 @@ class Drain(_NodeChange):
 
 class Undrain(_NodeChange):
     async def edit(self, target: Object) -> None:
-        if target["spec"].pop("unschedulable", False) and not _cordoned_by_us(target):
+        we_cordoned = target["metadata"].get("annotations", {}).pop(CORDON_ANNOTATION, None) is not None
+        if target["spec"].pop("unschedulable", False) and (not we_cordoned or _cordoned_by_another(target)):
             raise Declined("someone else cordoned the node")
 
 
@@ -199,14 +203,12 @@ def _must_leave(pod: Object) -> bool:
     return deadline is None or datetime.now(UTC) < datetime.fromisoformat(deadline) + DELETION_PATIENCE
 
 
-def _cordoned_by_us(node: Object) -> bool:
-    """The API server records who last set each field, which a note of our own could not keep up with."""
-    managers = {
-        entry["manager"]
+def _cordoned_by_another(node: Object) -> bool:
+    """Our annotation survives a person's uncordon and cordon, but the server records who last set a field."""
+    return any(
+        entry["manager"] != FIELD_MANAGER and "f:unschedulable" in entry.get("fieldsV1", {}).get("f:spec", {})
         for entry in node["metadata"].get("managedFields", ())
-        if "f:unschedulable" in entry.get("fieldsV1", {}).get("f:spec", {})
-    }
-    return managers == {FIELD_MANAGER}
+    )
 
 
 def _version(workload: Object) -> str:
