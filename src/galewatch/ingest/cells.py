@@ -1,0 +1,113 @@
+"""Numbers and times as spreadsheets spell them. Where a spelling has two readings, the user must choose."""
+
+import math
+import re
+from dataclasses import dataclass
+from datetime import datetime, tzinfo
+
+from dateutil import parser, tz
+
+from galewatch.errors import InvalidInput
+
+NO_VALUE = frozenset({"", "-", "na", "n/a", "#n/a", "nan", "null", "none"})
+
+_GROUP_SPACES = re.compile(r"(?<=\d)[ \u00a0\u202f'\u2019](?=\d{3}\b)")
+_NUMBER = {
+    decimal: re.compile(rf"[-+]?([1-9]\d{{0,2}}(\{group}\d{{3}})+|\d*)(\{decimal}\d*)?([eE][-+]?\d+)?")
+    for decimal, group in (".,", ",.")
+}
+_DIGITS_ONLY = re.compile(r"[-+]?[\d,.' \u00a0\u202f]+([eE][-+]?\d+)?")
+_DOTTED_DATE = re.compile(r"\d{1,4}\.\d{1,2}\.\d{2}(\d{2})?\b(?!\.)")
+_UNIX_SECONDS = (1e8, 1e11)  # From 1973. Below are spreadsheet serial dates, and above are milliseconds.
+_UNLIKE_DATES = datetime(2000, 1, 1), datetime(2004, 3, 3, 1)
+
+
+@dataclass(frozen=True)
+class Spelling:
+    """What the user has said about a file. `None` means that the file must leave no doubt."""
+
+    decimal: str | None = None
+    day_first: bool | None = None
+    zone: tzinfo | None = None
+
+
+def read_number(text: str, decimal: str | None, *, point_is_usual: bool) -> float | None:
+    """`point_is_usual` holds in a file split by commas, where 1.234 can hardly mean 1234."""
+    if text.lower() in NO_VALUE:
+        return None
+    bare = _GROUP_SPACES.sub("", text).replace("\u2212", "-")
+    readings = {mark: _as_number(bare, mark) for mark in decimal or ".,"}
+    numbers = {number for number in readings.values() if number is not None}
+    if len(numbers) == 1:
+        return numbers.pop()
+    if not numbers:
+        raise InvalidInput(f"{text!r} is not a plain, finite number")
+    if point_is_usual and "," not in bare:
+        return readings["."]
+    raise InvalidInput(
+        f"{text!r} could be {readings['.']:g} or {readings[',']:g}: pass --decimal . or --decimal ,"
+    )
+
+
+def _as_number(text: str, decimal: str) -> float | None:
+    if not _NUMBER[decimal].fullmatch(text):
+        return None
+    try:
+        number = float(text.replace("," if decimal == "." else ".", "").replace(",", "."))
+    except ValueError:
+        return None
+    return number if math.isfinite(number) else None
+
+
+def read_time(text: str, spelling: Spelling) -> float:
+    if not text:
+        raise InvalidInput("the time is missing")
+    if _DIGITS_ONLY.fullmatch(text) and not _DOTTED_DATE.match(text):
+        return _unix_seconds(text, spelling)
+    try:
+        moment = datetime.fromisoformat(text)
+    except ValueError:
+        moment = _written_time(text, spelling.day_first)
+    if moment.tzinfo is None:
+        if spelling.zone is None:
+            raise InvalidInput(
+                f"the time {text!r} has no offset: pass --timezone, such as UTC or Europe/Oslo"
+            )
+        moment = moment.replace(tzinfo=spelling.zone)
+        if moment.utcoffset() != moment.replace(fold=1).utcoffset():
+            raise InvalidInput(f"the time {text!r} falls in a change of the clocks: give it an offset")
+    return moment.timestamp()
+
+
+def _unix_seconds(text: str, spelling: Spelling) -> float:
+    if re.fullmatch(r"\d[.,]\d{0,8}[eE]\+?\d+", text):
+        raise InvalidInput(
+            f"the time {text!r} has been rounded: save the column as a number with all its digits"
+        )
+    seconds = read_number(text, spelling.decimal, point_is_usual=True)
+    if seconds is None or not _UNIX_SECONDS[0] <= seconds < _UNIX_SECONDS[1]:
+        raise InvalidInput(f"the time {text!r} is not in Unix seconds: use those, or a date and time")
+    return seconds
+
+
+def _written_time(text: str, day_first: bool | None) -> datetime:
+    """Parse with each order of day and month, and with unlike defaults, which shows up any missing part."""
+    orders = [False] if re.match(r"\d{4}", text) else [False, True] if day_first is None else [day_first]
+    try:
+        by_order = [
+            {parser.parse(text, default=default, dayfirst=order, tzinfos=_zone) for default in _UNLIKE_DATES}
+            for order in orders
+        ]
+    except (ValueError, OverflowError):
+        raise InvalidInput(f"{text!r} is neither Unix seconds nor a date and time") from None
+    if len(by_order[0]) > 1:
+        raise InvalidInput(f"the time {text!r} needs a year, month, day and time of day")
+    if by_order[0] != by_order[-1]:
+        raise InvalidInput(f"the date in {text!r} has two readings: pass --day-first or --month-first")
+    return by_order[0].pop()
+
+
+def _zone(name: str | None, offset_s: int | None) -> tzinfo | None:
+    if offset_s is None and name:
+        raise InvalidInput(f"the zone {name!r} could be one of several: give an offset, such as +01:00")
+    return None if offset_s is None else tz.tzoffset(None, offset_s)

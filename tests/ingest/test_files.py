@@ -1,0 +1,124 @@
+import io
+from zoneinfo import ZoneInfo
+
+import pytest
+from msgspec import to_builtins
+
+from galewatch.errors import InvalidInput
+from galewatch.evidence.event import Event
+from galewatch.ingest.cells import Spelling, read_number, read_time
+from galewatch.ingest.files import read_events
+
+NOON = 1_801_396_800  # 2027-01-31T12:00:00Z
+UTC = ZoneInfo("UTC")
+
+
+def read(text, defaults=None, **spelling):
+    return list(read_events(io.StringIO(text, newline=""), Spelling(**spelling), defaults or {}))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f'{{"ts": {NOON}, "signal": "a", "host": "007", "value": 0.5}}',
+        '\r\n{"ts": "2027-01-31T13:00:00+01:00", "signal": "a", "host": "007", "value": 0.5}\r\n\r\n',
+        f"ts,signal,host,value\n{NOON},a,007,0.5\n",
+        f"ts,signal,host,value\r{NOON},a,007,0.5\r",
+        f'"Value", "Host", "Metric", "Timestamp"\r\n"5E-01", "007", " a ", "{NOON}"\r\n',
+        f"sep=;\r\nts;signal;host;value;;\r\n;;;;;\r\n{NOON};a;007;0,5;;\r\n",
+        f"Errors by time\n\n\tts\tsignal\thost\tvalue\n0\t{NOON}\ta\t007\t.5\n",
+        "time|signal|host|value\ntime|signal|host|value\n31 Jan 2027 12:00 UTC|a|007|0.5",
+    ],
+)
+def test_one_event_saved_in_many_ways(text):
+    assert to_builtins(read(text)) == [{"ts": NOON, "signal": "a", "host": "007", "value": 0.5}]
+
+
+def test_other_columns_are_labels_and_options_fill_what_is_missing():
+    text = f'ts,host,value,text,Rack\n{NOON},,N/A,"two\nlines",r1\n{NOON},b,1,,\n'
+    assert read(text, {"signal": "cpu", "host": "a"}) == [
+        Event(NOON, "cpu", host="a", text="two\nlines", labels={"Rack": "r1"}),
+        Event(NOON, "cpu", host="b", value=1),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (" \n", "the file is empty"),
+        ("[{}]", "a JSON array"),
+        (f"{NOON},a,1\n", "no header"),
+        ("ts,time,value\n", "line 1: two columns both mean 'ts'"),
+        (f"Title\nts,signal,value\n{NOON},a,0,5\n", "line 3: the row has 4 cells"),
+        (f"ts,signal,value\n{NOON},a\n", "line 2: the row has 2 cells"),
+        (f'ts,signal,text\n{NOON},a,"open\n', "line 2: unexpected end"),
+        (f"ts,value\n{NOON},1\n", "line 2: the signal is missing"),
+        (f"ts;signal;value\n{NOON};a;1.234\n", "line 2: '1.234' could be 1.234 or 1234: pass --decimal"),
+        ('{"ts": 1, "signal": "a"}\n' * 4500 + '{"ts": 1}\n', "line 4501: .*`signal`"),
+    ],
+    ids=range(10),
+)
+def test_a_bad_file_is_refused_with_its_line_and_cause(text, message):
+    with pytest.raises(InvalidInput, match=message):
+        read(text)
+
+
+@pytest.mark.parametrize(
+    ("text", "decimal", "number"),
+    [
+        ("1.234", None, 1.234),
+        ("0,234", None, 0.234),
+        ("1,234.5", None, 1234.5),
+        ("1.234,5", None, 1234.5),
+        ("\u22121\u00a0234,5", None, -1234.5),
+        ("1,234", ".", 1234),
+        ("1.234", ",", 1234),
+    ],
+)
+def test_numbers(text, decimal, number):
+    assert read_number(text, decimal, point_is_usual=True) == number
+
+
+@pytest.mark.parametrize("text", ["1,234", "5%", "12 ms", "1e999", "inf", "1.2.3", ".", "1_000", "1 2"])
+def test_doubtful_numbers_are_refused(text):
+    with pytest.raises(InvalidInput):
+        read_number(text, None, point_is_usual=True)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "1,801,396,800",
+        "1801396800,0",
+        "2027-01-31 12:00",
+        "2027/01/31 12:00",
+        "1/31/2027 12:00 PM",
+        "31.01.2027 12:00",
+    ],
+)
+def test_times(text):
+    assert read_time(text, Spelling(zone=UTC)) == NOON
+
+
+def test_the_user_settles_the_order_of_day_and_month():
+    assert read_time("01/02/2027 12:00", Spelling(zone=UTC, day_first=True)) == NOON + 86_400
+    assert read_time("02/01/2027 12:00", Spelling(zone=UTC, day_first=False)) == NOON + 86_400
+
+
+@pytest.mark.parametrize(
+    ("text", "zone", "message"),
+    [
+        ("2027-01-31 12:00", None, "--timezone"),
+        ("01/02/2027 12:00", UTC, "--day-first"),
+        ("12:00:00", UTC, "needs a year"),
+        ("31 Jan 2027 12:00 CST", UTC, "give an offset"),
+        ("2027-10-31 02:30", ZoneInfo("Europe/Oslo"), "change of the clocks"),
+        (f"{NOON}000", UTC, "not in Unix seconds"),
+        ("46418.5", UTC, "not in Unix seconds"),
+        ("1.8E+09", UTC, "rounded"),
+        ("Total", UTC, "neither"),
+    ],
+)
+def test_doubtful_times_are_refused(text, zone, message):
+    with pytest.raises(InvalidInput, match=message):
+        read_time(text, Spelling(zone=zone))

@@ -1,0 +1,218 @@
+"""The decoders alone. `tests/stack` feeds the same routes from the real senders."""
+
+import json
+import math
+import struct
+
+import cramjam
+import msgspec
+import pytest
+from google.protobuf import json_format
+from hypothesis import given
+from hypothesis import strategies as st
+from opentelemetry.proto.collector.metrics.v1.metrics_service_pb2 import ExportMetricsServiceRequest
+
+from galewatch.errors import InvalidInput
+from galewatch.evidence.event import Event
+from galewatch.ingest import limits
+from galewatch.ingest.alertmanager import decode_alerts
+from galewatch.ingest.limits import TooLarge
+from galewatch.ingest.otlp import decode_logs, decode_metrics
+from galewatch.ingest.remote_write import WriteRequest, decode_remote_write
+from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch.policy.schema import Labels
+
+POLICY = parse_policy(default_policy_text())
+STALE = struct.unpack("<d", struct.pack("<Q", 0x7FF0000000000002))[0]
+
+
+def snappy(data):
+    return bytes(cramjam.snappy.compress_raw(data))
+
+
+def write_request(*series):
+    """Each series is its name, its labels, and its values a second apart."""
+    request = WriteRequest()
+    for name, labels, values in series:
+        request.timeseries.add(
+            labels=[{"name": key, "value": value} for key, value in {"__name__": name, **labels}.items()],
+            samples=[{"timestamp": 1000 * second, "value": value} for second, value in enumerate(values, 1)],
+        )
+    return snappy(request.SerializeToString())
+
+
+def attributes(**values):
+    return [{"key": key, "value": {"stringValue": value}} for key, value in values.items()]
+
+
+def metrics(*each, **resource):
+    scopes = [{"metrics": list(each)}]
+    return {"resourceMetrics": [{"resource": {"attributes": attributes(**resource)}, "scopeMetrics": scopes}]}
+
+
+def test_a_declared_signal_keeps_only_its_subject_and_any_other_keeps_everything():
+    labels = {"host": "h", "service": "s", "tenant": "t", "job": "j"}
+    names = ["error_rate", "hw_errors", "quota_used", "up"]
+    body = write_request(*[(name, labels, [1]) for name in names], ("error_rate", {"service": "s"}, [1]))
+
+    assert decode_remote_write(body, POLICY) == {
+        "prometheus": [
+            Event(1, "error_rate", service="s", host="h", value=1),
+            Event(1, "hw_errors", host="h", value=1),
+            Event(1, "quota_used", tenant="t", value=1),
+            Event(1, "up", "s", "h", "t", 1, labels=labels),
+            Event(1, "error_rate", service="s", value=1, labels={"service": "s"}),
+        ]
+    }
+
+
+def test_the_policy_renames_metrics_and_chooses_labels_in_order():
+    names = Labels(host=["node", "instance"], signals={"node_edac_errors": "hw_errors"})
+    body = write_request(
+        ("node_edac_errors", {"instance": "a:9100", "node": "a"}, [1]),
+        ("node_edac_errors", {"instance": "b", "node": ""}, [1]),
+    )
+    events = decode_remote_write(body, msgspec.structs.replace(POLICY, labels=names))["prometheus"]
+    assert [(event.signal, event.host) for event in events] == [("hw_errors", "a"), ("hw_errors", "b")]
+
+
+def test_twins_are_separate_sources():
+    body = write_request(*[("hw_errors", {"host": "h", "prometheus_replica": twin}, [1]) for twin in "ab"])
+    assert list(decode_remote_write(body, POLICY)) == ["prometheus/a", "prometheus/b"]
+
+
+def test_stale_markers_and_divisions_by_zero_have_no_value():
+    body = write_request(("hw_errors", {"host": "h"}, [STALE, math.nan, math.inf, 0]))
+    assert [event.value for event in decode_remote_write(body, POLICY)["prometheus"]] == [None, None, None, 0]
+
+
+def test_a_request_with_only_metadata_holds_no_events():
+    assert decode_remote_write(snappy(b"\x1a\x06\x08\x01\x12\x02up"), POLICY) == {}
+
+
+@pytest.mark.parametrize(
+    ("body", "error", "cause"),
+    [
+        (lambda: bytes(cramjam.snappy.compress(b"framed")), InvalidInput, "block format"),
+        (lambda: snappy(b"\x0a\xff"), InvalidInput, "not a remote write"),
+        (lambda: write_request(("", {}, [1])), InvalidInput, "series 1 has no __name__"),
+        (lambda: write_request(("a", {f"l{n}": "v" for n in range(300)}, [1])), InvalidInput, "301 labels"),
+        (
+            lambda: write_request(*[("a", {"__replica__": str(n)}, [1]) for n in range(17)]),
+            InvalidInput,
+            "replica",
+        ),
+        (lambda: snappy(bytes(limits.PROTOBUF_BYTES_MAX + 1)), TooLarge, "8 MiB after decompression"),
+        (lambda: write_request(("a", {}, [0] * (limits.EVENTS_MAX + 1))), TooLarge, "100,000 events"),
+        (lambda: write_request(("a", {"big": "x" * 2**20}, [0] * 33)), TooLarge, "labels add up"),
+    ],
+)
+def test_a_bad_remote_write_is_refused_with_its_cause(body, error, cause):
+    with pytest.raises(error, match=cause):
+        decode_remote_write(body(), POLICY)
+
+
+@pytest.mark.parametrize("as_json", [False, True])
+def test_otlp_metrics_of_every_type(as_json):
+    time = {"timeUnixNano": "2000000000"}
+    request = metrics(
+        {"name": "hw_errors", "gauge": {"dataPoints": [{**time, "asInt": "12"}, {**time, "flags": 1}]}},
+        {
+            "name": "hw_errors",
+            "sum": {"dataPoints": [{**time, "asDouble": 0, "attributes": attributes(host="b")}]},
+        },
+        {"name": "wait", "histogram": {"dataPoints": [{"timeUnixNano": 2 * 10**9, "count": 2, "sum": 0.5}]}},
+        {"name": "size", "exponentialHistogram": {"dataPoints": [{**time, "count": "3"}]}},
+        {"name": "gc", "summary": {"dataPoints": [{**time, "count": "4", "sum": 8}]}},
+        {"name": "empty"},
+        host="a",
+    )
+    protobuf = json_format.ParseDict(request, ExportMetricsServiceRequest()).SerializeToString()
+    body = json.dumps({**request, "newField": 1}).encode() if as_json else protobuf
+
+    events = decode_metrics(body, POLICY, as_json=as_json)["otlp"]
+    assert {event.ts for event in events} == {2}
+    assert [(event.signal, event.host, event.value) for event in events] == [
+        ("hw_errors", "a", 12),
+        ("hw_errors", "b", 0),
+        ("wait_count", "a", 2),
+        ("wait_sum", "a", 0.5),
+        ("size_count", "a", 3),
+        ("gc_count", "a", 4),
+        ("gc_sum", "a", 8),
+    ]
+
+
+def test_otlp_logs_become_deploys_facts_and_plain_lines():
+    nested = {
+        "kvlistValue": {"values": [{"key": "ok", "value": {"arrayValue": {"values": [{"boolValue": True}]}}}]}
+    }
+    records = [
+        {"timeUnixNano": "1000000000", "eventName": "deploy", "body": {"stringValue": "v42"}},
+        {"observedTimeUnixNano": "2000000000", "eventName": "burn_in", "body": {"intValue": "1"}},
+        {"severityText": "WARN", "body": nested, "traceId": "0AF7651916cd43dd8448eb211c80319c"},
+    ]
+    resource = {"attributes": attributes(service="s", host="h")}
+    body = json.dumps({"resourceLogs": [{"resource": resource, "scopeLogs": [{"logRecords": records}]}]})
+
+    assert decode_logs(body.encode(), POLICY, as_json=True, now=3)["otlp"] == [
+        Event(1, "deploy", service="s", text="v42"),
+        Event(2, "burn_in", host="h", value=1),
+        Event(
+            3, "log", "s", "h", text='{"ok":[true]}', labels={"service": "s", "host": "h", "severity": "WARN"}
+        ),
+    ]
+
+
+def test_an_otlp_point_needs_a_time():
+    body = json.dumps(metrics({"name": "a", "gauge": {"dataPoints": [{"asInt": 1}]}})).encode()
+    with pytest.raises(InvalidInput, match="'a' has no time"):
+        decode_metrics(body, POLICY, as_json=True)
+
+
+def test_each_alert_has_its_own_status_and_time():
+    def alert(status, host, ends_at):
+        labels = {"alertname": "hw_errors", "host": host}
+        return {
+            "status": status,
+            "labels": labels,
+            "startsAt": "1970-01-01T00:00:05.123456789Z",
+            "endsAt": ends_at,
+        }
+
+    alerts = [
+        alert("firing", "a", "0001-01-01T00:00:00Z"),
+        alert("resolved", "b", "1970-01-01T01:00:09+01:00"),
+    ]
+    body = json.dumps({"version": "4", "status": "firing", "alerts": alerts}).encode()
+
+    assert decode_alerts(body, POLICY)["alertmanager"] == [
+        Event(5.123457, "hw_errors", host="a", value=1),
+        Event(9, "hw_errors", host="b", value=0),
+    ]
+
+
+KEYS = "resourceMetrics resourceLogs scopeMetrics metrics gauge dataPoints asInt name version alerts"
+JSON = st.recursive(
+    st.none() | st.booleans() | st.integers() | st.floats(allow_nan=False) | st.text(max_size=3),
+    lambda inner: (
+        st.lists(inner, max_size=2) | st.dictionaries(st.sampled_from(KEYS.split()), inner, max_size=2)
+    ),
+)
+
+
+@given(st.binary(max_size=40) | JSON.map(msgspec.json.encode))
+def test_any_body_is_decoded_or_refused_but_never_crashes_a_decoder(body):
+    for decode in [
+        lambda: decode_remote_write(body, POLICY),
+        lambda: decode_remote_write(snappy(body), POLICY),
+        lambda: decode_metrics(body, POLICY, as_json=False),
+        lambda: decode_metrics(body, POLICY, as_json=True),
+        lambda: decode_logs(body, POLICY, as_json=False, now=1),
+        lambda: decode_logs(body, POLICY, as_json=True, now=1),
+        lambda: decode_alerts(body, POLICY),
+    ]:
+        try:
+            assert isinstance(decode(), dict)
+        except InvalidInput as error:
+            assert str(error)
