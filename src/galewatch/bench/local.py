@@ -16,7 +16,7 @@ from typing import Self
 import aiohttp
 import msgspec
 
-from galewatch.bench.access import Access
+from galewatch.check.access import Access
 from galewatch.check.api import Inventory, Status
 from galewatch.cluster.config import PORTS_PER_MACHINE, ZONES, ReasonerSettings
 from galewatch.errors import InvalidInput, Unavailable

@@ -14,9 +14,9 @@ import msgspec
 import numpy as np
 import uvloop
 
-from galewatch.bench.access import Access
 from galewatch.bench.courier import Courier
 from galewatch.bench.producer import Flooder, Producer
+from galewatch.check.access import Access
 from galewatch.check.record import write_seen
 from galewatch.errors import InvalidInput
 from galewatch.fleet.feed import Feed

@@ -65,6 +65,17 @@ class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     premises: list[Any] = []
     supporters: list[Any] = []
     rule: Any = None
+    subject: str | None = None
+
+    @property
+    def about(self) -> str | None:
+        """The id of the host, tenant or service, if the decision says."""
+        return self.action.target if self.action else self.subject
+
+    @property
+    def label(self) -> str:
+        what = f"{self.action.kind} {self.about} as {self.action.id}" if self.action else self.about
+        return f"decision {self.number} at {self.position} ({self.outcome}: {what})"
 
 
 class ActionState(msgspec.Struct, frozen=True, omit_defaults=True):

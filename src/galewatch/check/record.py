@@ -10,7 +10,7 @@ Times are Unix times on the recorder's clock unless they are called log time. An
 means that no answer came.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal, TypeVar
@@ -83,7 +83,7 @@ class ActionRead(Call, frozen=True, tag="action"):
 
 
 class OperatorRequest(Call, frozen=True, tag="operator"):
-    """One try at `POST /v1/actions`. Retry until answered: that is how its decision is known as an operator's."""
+    """One try at `POST /v1/actions`. Only an answer marks a decision as an operator's, so retry."""
 
     key: str
     kind: str
@@ -132,6 +132,7 @@ Observation = (
     Batch | LogRead | DecisionsRead | StatusRead | ActionRead | OperatorRequest | Execute | Settle | Fault
 )
 Kind = TypeVar("Kind", bound=Observation)
+Loaded = TypeVar("Loaded")
 Page = bytes | Path
 """Consecutive log entries: JSON Lines in memory, or a compressed file of them."""
 
@@ -149,17 +150,23 @@ class Record:
 
     @classmethod
     def load(cls, folder: Path) -> "Record":
-        path = folder / "run.json"
-        try:
-            run = msgspec.json.decode(path.read_bytes(), type=Run)
-            seen: list[Observation] = []
-            for path in sorted((folder / "seen").glob("*.jsonl")):
-                seen += msgspec.json.Decoder(Observation).decode_lines(path.read_bytes())
-        except OSError as error:
-            raise InvalidInput(f"{folder} is not a record: {path}: {error.strerror}") from None
-        except msgspec.DecodeError as error:
-            raise InvalidInput(f"{path}: {error}") from None
+        run = _load(folder / "run.json", msgspec.json.Decoder(Run).decode)
+        decode = msgspec.json.Decoder(Observation).decode_lines
+        seen = [each for path in sorted((folder / "seen").glob("*.jsonl")) for each in _load(path, decode)]
         return cls(run, seen, sorted((folder / "log").glob("*.jsonl.zst")))
+
+
+def load_faults(path: Path) -> list[Fault]:
+    return _load(path, msgspec.json.Decoder(Fault).decode_lines)
+
+
+def _load(path: Path, decode: Callable[[bytes], Loaded]) -> Loaded:
+    try:
+        return decode(path.read_bytes())
+    except OSError as error:
+        raise InvalidInput(f"{path}: {error.strerror}") from None
+    except msgspec.DecodeError as error:
+        raise InvalidInput(f"{path}: {error}") from None
 
 
 def start_record(folder: Path, run: Run) -> None:

@@ -22,7 +22,7 @@ class Need(msgspec.Struct):
     """The entry that made it right."""
     cause: Literal["event", "hold_down", "unblocked"]
     since: float
-    """The scheduled send of that event's batch, or else the log time at which the obstacle ended."""
+    """The scheduled send of that event, or else the log time at which the obstacle ended."""
     required: bool = False
     """It stayed right for 15 s, or would have if it had not been taken."""
     decision: int | None = None
@@ -49,6 +49,8 @@ class Verdict(msgspec.Struct):
     outcomes: dict[str, int]
     action_states: dict[str, int]
     faults: dict[str, int]
+    prefix_ages: list[float]
+    """For each decision that has supporters, the age of the first entry past its prefix."""
     needs: list[Need]
     look_alikes: int
     """Incidents in which an action was admissible and compatible, yet not right."""

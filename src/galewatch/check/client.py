@@ -1,0 +1,96 @@
+"""A client that writes down every read and operator request that it makes, whatever becomes of it."""
+
+import time
+from typing import Any
+
+import aiohttp
+import msgspec
+from yarl import URL
+
+from galewatch.check.access import Access
+from galewatch.check.api import ActionState, Decision, Status, digest, line_hashes
+from galewatch.check.record import (
+    ActionRead,
+    Call,
+    DecisionsRead,
+    LogRead,
+    Observation,
+    OperatorRequest,
+    StatusRead,
+)
+from galewatch.errors import InvalidInput
+
+TIMEOUT_S = 6.0
+"""Twice the time in which a machine without a quorum must refuse."""
+
+_DECISION = msgspec.json.Decoder(Decision)
+
+
+class RecordingClient:
+    def __init__(self, access: Access, session: aiohttp.ClientSession) -> None:
+        self.machines = list(access.urls)
+        self.seen: list[Observation] = []
+        self._urls = {name: URL(url) / "v1" for name, url in access.urls.items()}
+        self._session = session
+
+    async def status(self, machine: str) -> StatusRead:
+        call, body = await self._call(machine, self._urls[machine] / "status")
+        view = msgspec.json.decode(body, type=Status) if body else None
+        self.seen.append(read := StatusRead(**msgspec.structs.asdict(call), view=view))
+        return read
+
+    async def log(self, machine: str, start: int, limit: int) -> LogRead:
+        call, body = await self.page(machine, start, limit)
+        hashes = line_hashes(body)
+        read = LogRead(
+            **msgspec.structs.asdict(call), start=start, limit=limit, count=len(hashes), digest=digest(hashes)
+        )
+        self.seen.append(read)
+        return read
+
+    async def page(
+        self, machine: str, start: int, limit: int, timeout_s: float = TIMEOUT_S
+    ) -> tuple[Call, bytes]:
+        """Entries as they came. This one request is not written down."""
+        url = self._urls[machine] / "log" % {"from": start, "limit": limit}
+        return await self._call(machine, url, timeout_s=timeout_s)
+
+    async def decisions(self, machine: str, after: int, limit: int, wait_s: int = 0) -> DecisionsRead:
+        url = self._urls[machine] / "decisions" % {"after": after, "limit": limit, "wait": wait_s}
+        call, body = await self._call(machine, url)
+        read = DecisionsRead(
+            **msgspec.structs.asdict(call), after=after, limit=limit, decisions=_DECISION.decode_lines(body)
+        )
+        self.seen.append(read)
+        return read
+
+    async def action(self, machine: str, id_: str) -> ActionRead:
+        call, body = await self._call(machine, self._urls[machine] / "actions" / id_)
+        view = msgspec.json.decode(body, type=ActionState) if body else None
+        self.seen.append(read := ActionRead(**msgspec.structs.asdict(call), id=id_, view=view))
+        return read
+
+    async def request(self, machine: str, key: str, kind: str, target: str, prefix: int) -> OperatorRequest:
+        fields: dict[str, Any] = {"key": key, "kind": kind, "target": target, "params": {}, "prefix": prefix}
+        call, body = await self._call(machine, self._urls[machine] / "actions", fields)
+        decision = _DECISION.decode(body) if body else None
+        self.seen.append(
+            request := OperatorRequest(**msgspec.structs.asdict(call), **fields, decision=decision)
+        )
+        return request
+
+    async def _call(
+        self, machine: str, url: URL, post: object = None, timeout_s: float = TIMEOUT_S
+    ) -> tuple[Call, bytes]:
+        """The body is empty unless the status is 200."""
+        invoked = time.time()
+        try:
+            async with self._session.request(
+                "GET" if post is None else "POST", url, json=post, timeout=aiohttp.ClientTimeout(timeout_s)
+            ) as response:
+                status, body = response.status, await response.read()
+        except (aiohttp.ClientError, TimeoutError):
+            status, body = 0, b""
+        if status in (400, 401, 403):
+            raise InvalidInput(f"{url} was refused with {status}: {body.decode(errors='replace')}")
+        return Call(machine, invoked, time.time(), status), body if status == 200 else b""

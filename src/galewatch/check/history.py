@@ -1,0 +1,73 @@
+"""What clients had seen by each moment, gathered from their overlapping requests."""
+
+from bisect import bisect_left, bisect_right
+from itertools import accumulate
+
+from galewatch.check.api import ActionState, Decision
+from galewatch.check.promises import Check, Findings
+from galewatch.check.record import ActionRead, Answer, Batch, DecisionsRead, LogRead, OperatorRequest, Record
+
+ENDED = ("done", "failed", "cancelled", "shadow")
+"""`unknown` is not among them: it still blocks, and a late result may yet end it."""
+
+
+def acknowledgements(batch: Batch) -> list[Answer]:
+    return sorted((answer for answer in batch.answers if answer.status == 200), key=lambda a: a.returned)
+
+
+class History:
+    def __init__(self, record: Record, findings: Findings) -> None:
+        self._skew = record.run.clock_error_s
+        self.acknowledged = sorted(
+            ((answers[0], batch) for batch in record.all(Batch) if (answers := acknowledgements(batch))),
+            key=lambda pair: pair[0].first,
+        )
+        """Each acknowledged batch with its first acknowledgement, in log order."""
+        self.requests = {r.decision.number: r for r in record.all(OperatorRequest) if r.decision}
+        """Operators' requests, by the number of their decision."""
+        self.states: dict[str, ActionState] = {
+            read.id: read.view
+            for read in sorted(record.all(ActionRead), key=lambda r: r.invoked)
+            if read.view
+        }
+
+        reads = record.all(DecisionsRead)
+        sightings = [(read.returned, read.machine, d) for read in reads for d in read.decisions]
+        sightings += [(r.returned, r.machine, r.decision) for r in record.all(OperatorRequest) if r.decision]
+        self.first_seen: dict[int, float] = {}
+        self.decision: dict[int, Decision] = {}
+        for time, machine, decision in sorted(sightings, key=lambda sighting: sighting[0]):
+            self.first_seen.setdefault(decision.number, time)
+            first = self.decision.setdefault(decision.number, decision)
+            findings.expect(
+                Check.SAME_DECISIONS, decision == first, lambda: f"{machine} gave {decision}, not {first}"
+            )
+        self.decisions = [self.decision[number] for number in sorted(self.decision)]
+        self.acts = {d.action.id: (d, d.action) for d in self.decisions if d.outcome == "act" and d.action}
+
+        heads = [(answer.returned, answer.first + answer.count - 1) for answer, _ in self.acknowledged]
+        heads += [(read.returned, read.start + read.count - 1) for read in record.all(LogRead) if read.count]
+        heads += [(self.first_seen[decision.number], decision.position) for decision in self.decisions]
+        heads.sort()
+        self._times = [time for time, _ in heads]
+        self._heads = [0, *accumulate((head for _, head in heads), max)]
+
+        complete = [read.invoked for read in reads if read.status == 200 and len(read.decisions) < read.limit]
+        self.complete_until = max(complete, default=float("-inf"))
+        """Every decision that committed before this time is known."""
+        self.horizon = max(
+            [self.head_before(self.complete_until), *(d.position for d in self.decisions[-1:])]
+        )
+        """The position up to which decisions are known. The log may go on beyond it."""
+
+    def head_before(self, time: float) -> int:
+        """The highest position that some client knew to be committed before this time."""
+        return self._heads[bisect_left(self._times, time - self._skew)]
+
+    def scheduled(self, position: int) -> float | None:
+        """When the batch that holds this position was due to be sent."""
+        index = bisect_right(self.acknowledged, position, key=lambda pair: pair[0].first)
+        if index == 0:
+            return None
+        answer, batch = self.acknowledged[index - 1]
+        return batch.scheduled if position < answer.first + answer.count else None

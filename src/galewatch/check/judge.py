@@ -1,0 +1,46 @@
+"""The checker's entry point."""
+
+from collections import Counter
+
+from galewatch.check.fleet import Fleet
+from galewatch.check.fresh import check_fresh, prefix_age
+from galewatch.check.history import History
+from galewatch.check.live import check_live
+from galewatch.check.log import Log
+from galewatch.check.once import check_once
+from galewatch.check.one_history import check_one_history
+from galewatch.check.outages import Outages
+from galewatch.check.promises import Findings
+from galewatch.check.record import Record
+from galewatch.check.replay import Replay
+from galewatch.check.saved import check_saved
+from galewatch.check.verdict import Verdict
+
+
+def judge(record: Record, workers: int = 1) -> Verdict:
+    """Judges a run of the default policy on a new cluster. `workers` processes read the log."""
+    findings = Findings()
+    fleet = Fleet(record.run.inventory)
+    log = Log(fleet, record.log, workers, findings)
+    history = History(record, findings)
+    outages = Outages(record)
+    replay = Replay(fleet, log, history, record.run.target == "shadow", findings)
+    check_saved(record, log, history, findings)
+    check_once(record, fleet, history, findings)
+    check_fresh(record, log, history, outages, findings)
+    check_one_history(record, log, history, outages, findings)
+    check_live(record, log, history, replay.needs, outages, findings)
+    return Verdict(
+        violations=sorted(findings.violations, key=lambda violation: (violation.promise, violation.check)),
+        broken=dict(findings.broken),
+        judged=dict(findings.judged),
+        entries=log.head,
+        events=int(log.is_event.sum()),
+        outcomes=dict(Counter(decision.outcome for decision in history.decisions)),
+        action_states=dict(Counter(view.state for view in history.states.values())),
+        faults=dict(Counter(fault.kind for fault in outages.faults)),
+        prefix_ages=[prefix_age(log, decision) for decision in history.decisions if decision.supporters],
+        needs=replay.needs,
+        look_alikes=len(replay.look_alikes),
+        wrong=sorted(replay.wrong.values()),
+    )

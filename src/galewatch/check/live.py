@@ -1,0 +1,169 @@
+"""P5 and P6: a connected majority makes progress, a minority refuses, and a machine comes back."""
+
+from bisect import bisect_left
+from collections import defaultdict
+
+from galewatch.check.api import Decision
+from galewatch.check.history import History
+from galewatch.check.log import Log
+from galewatch.check.outages import Outages
+from galewatch.check.promises import Check, Findings
+from galewatch.check.record import (
+    ActionRead,
+    Batch,
+    Call,
+    DecisionsRead,
+    LogRead,
+    OperatorRequest,
+    Record,
+    StatusRead,
+)
+from galewatch.check.verdict import Need
+from galewatch.check.world import HOLD_DOWN_S, LOG_TIME_ERROR_S, ROUNDING_S
+
+DECIDE_S = 15.0
+REFUSE_S = 3.0
+ACTION_END_S = 45.0
+"""Time to notice that an executor is gone, settle its attempt and make another."""
+REJOIN_S = 60.0
+
+
+def check_live(
+    record: Record, log: Log, history: History, needs: list[Need], outages: Outages, findings: Findings
+) -> None:
+    # These compare log time with the times of faults, which a wrong clock puts on different scales.
+    if outages.clocks_right:
+        _check_slots(history, outages, findings)
+        _check_needs(log, history, needs, outages, findings)
+    _check_writes(record, outages, findings)
+    _check_actions(record, history, outages, findings)
+    _check_refusals(record, outages, findings)
+    _check_returns(record, outages, findings)
+
+
+def _check_slots(history: History, outages: Outages, findings: Findings) -> None:
+    for decision in history.decisions:
+        findings.expect(
+            Check.SLOT_CLOSES,
+            decision.time <= outages.deadline(decision.opened, DECIDE_S) + ROUNDING_S,
+            lambda: f"{decision.label} took {decision.time - decision.opened:.3f} s from {decision.opened}",
+        )
+
+
+def _check_needs(log: Log, history: History, needs: list[Need], outages: Outages, findings: Findings) -> None:
+    """Any outcome will do here: replicas may be mistaken, but the need must not go unnoticed."""
+    about: dict[str | None, list[Decision]] = defaultdict(list)
+    for decision in history.decisions:
+        about[decision.about].append(decision)
+    for need in needs:
+        start = log.time_at(need.position)
+        # A hold-down counts only time known to have passed, so an outage within it prolongs it.
+        began = start - HOLD_DOWN_S if need.cause == "hold_down" else start
+        need.disturbed = not outages.majority(began, start + DECIDE_S)
+        if need.required and not need.disturbed:
+            findings.expect(
+                Check.NEED_DECIDED,
+                any(
+                    decision.position >= need.position
+                    and decision.time <= start + DECIDE_S + LOG_TIME_ERROR_S
+                    for decision in (*about[need.target], *about[None])
+                ),
+                lambda: f"{need}, at log time {start}; decided: {[d.label for d in about[need.target]]}",
+            )
+
+
+def _check_writes(record: Record, outages: Outages, findings: Findings) -> None:
+    """Judges each long gap between acknowledgements by the tries that failed in it."""
+    tries = [answer for batch in record.all(Batch) for answer in batch.answers]
+    acknowledged = sorted(answer.returned for answer in tries if answer.status == 200)
+    gaps: dict[int, list[float]] = defaultdict(list)
+    for answer in tries:
+        if answer.status in (0, 503):
+            gaps[bisect_left(acknowledged, answer.invoked)].append(answer.invoked)
+    for invoked in gaps.values():
+        first, last = min(invoked), max(invoked)
+        findings.expect(
+            Check.WRITES_RESUME,
+            last <= outages.deadline(first, DECIDE_S),
+            lambda: f"{len(invoked)} tries failed and none succeeded for {last - first:.1f} s from {first}",
+        )
+
+
+def _check_actions(record: Record, history: History, outages: Outages, findings: Findings) -> None:
+    if record.run.target == "shadow":
+        return
+    last_read = {r.id: r.invoked for r in sorted(record.all(ActionRead), key=lambda r: r.invoked) if r.view}
+    for id_, (decision, _) in history.acts.items():
+        view = history.states.get(id_)
+        deadline = outages.deadline(history.first_seen[decision.number], ACTION_END_S)
+        findings.expect(
+            Check.ACTION_ENDS,
+            view is not None and (view.state not in ("pending", "claimed") or last_read[id_] <= deadline),
+            lambda: (
+                f"{decision.label}, time {decision.time}, was last read as {view} at {last_read.get(id_)}"
+            ),
+        )
+
+
+def _check_refusals(record: Record, outages: Outages, findings: Findings) -> None:
+    calls: dict[str, list[Call]] = defaultdict(list)
+    for seen in record.seen:
+        if isinstance(seen, Batch):
+            # A repeat may rightly get its original answer from what the machine already holds.
+            for answer in sorted(seen.answers, key=lambda answer: answer.invoked)[:1]:
+                calls[answer.machine].append(answer)
+        elif isinstance(seen, LogRead | DecisionsRead | ActionRead | OperatorRequest | StatusRead):
+            calls[seen.machine].append(seen)
+    for fault in outages.faults:
+        if fault.cut_off is None:
+            continue
+        start, end = fault.cut_off[0] + record.run.clock_error_s, fault.cut_off[1] - record.run.clock_error_s
+        for machine in fault.machines:
+            # Another fault may keep the machine from answering at all.
+            prompt = outages.touching(machine, start, end) == [fault]
+            for call in calls[machine]:
+                if start <= call.invoked and call.returned <= end:
+                    findings.expect(
+                        Check.MINORITY_REFUSES,
+                        _refused(call, start, prompt),
+                        lambda: f"{machine} had no quorum from {start} ({fault.kind}), yet gave {call}",
+                    )
+
+
+def _refused(call: Call, since: float, prompt: bool) -> bool:
+    if isinstance(call, StatusRead):
+        return not (call.view and call.view.ready and call.invoked > since + REFUSE_S)
+    return call.status != 200 and (not prompt or call.returned - call.invoked <= REFUSE_S)
+
+
+def _check_returns(record: Record, outages: Outages, findings: Findings) -> None:
+    reads: dict[str, list[StatusRead]] = defaultdict(list)
+    for read in sorted(record.all(StatusRead), key=lambda read: read.invoked):
+        reads[read.machine].append(read)
+    for fault in outages.faults:
+        for machine in fault.machines:
+            since = [read for read in reads[machine] if read.invoked >= fault.start]
+            held = max((_head(read) for read in reads[machine] if read.returned < fault.start), default=0)
+            ready = [read for read in since if read.view and read.view.ready]
+            for read in ready:
+                if read.invoked <= fault.end + REJOIN_S:
+                    findings.expect(
+                        Check.READY_IS_CAUGHT_UP,
+                        _head(read) >= held,
+                        lambda: f"{read}, though it held {held} before the {fault.kind} at {fault.start}",
+                    )
+            deadline = outages.deadline(fault.end, REJOIN_S)
+            back = any(fault.end <= read.invoked <= deadline for read in ready)
+            left_alone = all(
+                other.end <= fault.end for other in outages.touching(machine, fault.end, deadline)
+            )
+            if back or (left_alone and since and since[-1].invoked > deadline):
+                findings.expect(
+                    Check.REJOINS,
+                    back,
+                    lambda: f"{machine} was not ready by {deadline}, after {fault}",
+                )
+
+
+def _head(read: StatusRead) -> int:
+    return (read.view and read.view.head) or 0

@@ -1,0 +1,143 @@
+"""Builds small records by hand: a log, with what honest clients and an honest target would have seen."""
+
+import msgspec
+
+from galewatch.check.api import (
+    Action,
+    ActionState,
+    Decision,
+    Host,
+    Inventory,
+    Service,
+    Tenant,
+    batch_digest,
+    digest,
+    line_hashes,
+)
+from galewatch.check.judge import judge
+from galewatch.check.record import (
+    ActionRead,
+    Answer,
+    Batch,
+    DecisionsRead,
+    Execute,
+    LogRead,
+    OperatorRequest,
+    Record,
+    Run,
+)
+
+MACHINES = ["n1", "n2", "n3", "n4", "n5"]
+# Four racks of five, so one drain a rack and three in the fleet.
+INVENTORY = Inventory(
+    hosts=[Host(f"h{number}", f"r{number // 5}") for number in range(20)],
+    tenants=[Tenant("t")],
+    services=[
+        Service("web", "g1", "t", ["h0", "h1", "h2"], "v1"),
+        Service("pair", "g2", "t", ["h4", "h9"], "v1"),
+    ],
+)
+
+
+class Scene:
+    def __init__(self, target="settles"):
+        self.run = Run(1, INVENTORY, target, MACHINES)
+        self.time = 1000.0
+        self.entries = []
+        self.seen = []
+        self.decisions = []
+        self.tick()
+
+    @property
+    def head(self):
+        return len(self.entries)
+
+    def append(self, type_, **fields):
+        self.entries.append({"position": self.head + 1, "time": self.time, "type": type_, **fields})
+
+    def tick(self, seconds=0.1):
+        self.time += seconds
+        self.append("tick")
+
+    def wait(self, seconds):
+        for _ in range(seconds):
+            self.tick(1)
+
+    def send(self, *events, age=0.0):
+        self.time += 0.01
+        events = [{"ts": self.time - age, **event} for event in events]
+        answer = Answer("n1", self.time - 0.002, self.time + 0.002, 200, self.head + 1, len(events))
+        body = msgspec.json.Encoder().encode_lines(events)
+        self.seen.append(Batch("p", self.head, self.time - 0.003, len(events), batch_digest(body), [answer]))
+        for event in events:
+            self.append("event", event=event)
+
+    def hardware(self, host, *values, age=0.0):
+        self.send(*({"host": host, "signal": "hw_errors", "value": value} for value in values), age=age)
+
+    def fail(self, *hosts):
+        for host in hosts:
+            self.hardware(host, 11, 11, 11)
+
+    def errors(self, *hosts):
+        self.send(*({"service": "web", "host": h, "signal": "error_rate", "value": 0.1} for h in hosts * 3))
+
+    def deploy(self, version, age=0.0):
+        self.send({"service": "web", "signal": "deploy", "text": version}, age=age)
+
+    def decide(self, kind, target, params=None, outcome="act", operator=False, **fields):
+        self.tick()
+        number = len(self.decisions) + 1
+        usual = {"slot": f"g/{number}", "opened": self.time - 1, "prefix": self.head - 1, "reasoned_at": 1}
+        action = Action(f"a{number}", kind, target, params or {})
+        decision = Decision(number, self.head, self.time, outcome=outcome, action=action, **usual | fields)
+        self.decisions.append(decision)
+        call = ("n2", self.time - 0.002, self.time + 0.002, 200)
+        self.seen.append(DecisionsRead(*call, number - 1, 10, [decision]))
+        if operator:
+            self.seen.append(
+                OperatorRequest(*call, f"k{number}", kind, target, {}, decision.prefix, decision)
+            )
+        return decision
+
+    def finish(self, decision, state="done"):
+        action = decision.action
+        if state != "cancelled":
+            status, until = (409, None) if state == "failed" else (200, self.time + 1)
+            what = (action.kind, action.target, action.params)
+            self.seen.append(Execute(self.time, action.id, 1, decision.number, *what, status, until))
+        self.tick(1)
+        self.read_action(ActionState(action.id, state, 1, self.time, self.head))
+
+    def read_action(self, view):
+        self.seen.append(ActionRead("n3", self.time + 0.001, self.time + 0.002, 200, view.id, view))
+
+    def act(self, kind, target, params=None, state="done", **fields):
+        decision = self.decide(kind, target, params, **fields)
+        self.finish(decision, state)
+        return decision
+
+    def page(self, start, count):
+        return msgspec.json.Encoder().encode_lines(self.entries[start - 1 : start - 1 + count])
+
+    def read_log(self, start, limit, count, machine="n4"):
+        call = (machine, self.time + 0.003, self.time + 0.004, 200)
+        self.seen.append(LogRead(*call, start, limit, count, digest(line_hashes(self.page(start, count)))))
+
+    def change(self, kind, index=-1, /, **fields):
+        """Doctors one observation of that kind."""
+        at = [at for at, seen in enumerate(self.seen) if type(seen) is kind][index]
+        self.seen[at] = msgspec.structs.replace(self.seen[at], **fields)
+
+    def last(self, kind):
+        return [seen for seen in self.seen if type(seen) is kind][-1]
+
+    def record(self, page_entries=7):
+        self.tick()
+        self.read_log(self.head, 10, 1)
+        self.seen.append(DecisionsRead("n5", self.time + 0.1, self.time + 0.2, 200, len(self.decisions), 10))
+        pages = [self.page(start, page_entries) for start in range(1, self.head + 1, page_entries)]
+        return Record(self.run, self.seen, pages)
+
+    def judge(self):
+        return judge(self.record())

@@ -1,0 +1,452 @@
+"""Each case doctors an honest run in one way, and names the check that must catch it."""
+
+import pytest
+from msgspec.structs import replace
+
+from galewatch.check.api import ActionState, GateHash, Status
+from galewatch.check.promises import Check
+from galewatch.check.record import (
+    ActionRead,
+    Answer,
+    Batch,
+    DecisionsRead,
+    Execute,
+    Fault,
+    LogRead,
+    OperatorRequest,
+    Settle,
+    StatusRead,
+)
+from tests.check.scene import MACHINES, Scene
+
+CASES = []
+BACK = {"from": "v2", "to": "v1"}
+
+
+def breaks(check, saying=""):
+    def register(doctor):
+        CASES.append(pytest.param(check, saying, doctor, id=doctor.__name__))
+        return doctor
+
+    return register
+
+
+def honest():
+    scene = Scene()
+    scene.fail("h19")
+    scene.act("drain_host", "h19")
+    scene.hardware("h18", 0, 0)
+    return scene
+
+
+def status(scene, machine, **view):
+    scene.seen.append(StatusRead(machine, scene.time, scene.time + 0.001, 200, Status(**view)))
+
+
+def cut_off(scene, machines, seconds):
+    span = (scene.time, scene.time + seconds)
+    scene.seen.append(Fault("partition", *span, machines, span))
+
+
+def bad_deploy(scene, age=0.0):
+    scene.deploy("v2", age)
+    scene.errors("h0", "h1")
+
+
+@breaks(Check.BATCH_KEPT)
+def changed_value(scene):
+    scene.entries[-1]["event"]["value"] = 1
+
+
+@breaks(Check.BATCH_KEPT)
+def swapped_events(scene):
+    scene.hardware("h18", 0, 0.5)
+    scene.entries[-1]["event"], scene.entries[-2]["event"] = (e["event"] for e in scene.entries[-2:])
+
+
+@breaks(Check.BATCH_KEPT)
+def lost_tail(scene):
+    del scene.entries[-2:]
+
+
+@breaks(Check.ONE_POSITION)
+def repeat_got_another_position(scene):
+    answers = scene.last(Batch).answers
+    answers.append(replace(answers[0], returned=scene.time + 1, first=2))
+
+
+@breaks(Check.ONE_POSITION)
+def two_batches_in_one_place(scene):
+    scene.seen.append(replace(scene.last(Batch), producer="q"))
+
+
+@breaks(Check.PRODUCER_ORDER)
+def later_batch_stored_first(scene):
+    scene.change(Batch, 0, seq=99)
+
+
+@breaks(Check.NOTHING_EXTRA)
+def retry_stored_twice(scene):
+    for entry in scene.entries[-2:]:
+        scene.append("event", event=entry["event"])
+
+
+@breaks(Check.NOTHING_EXTRA)
+def half_of_an_unanswered_batch(scene):
+    scene.change(Batch, answers=[Answer("n1", scene.time, scene.time, 503)])
+    del scene.entries[-1]
+
+
+@breaks(Check.NOTHING_EXTRA)
+def refused_batch_stored(scene):
+    scene.change(Batch, answers=[Answer("n1", scene.time, scene.time, 409)])
+
+
+@breaks(Check.ONE_PER_SLOT)
+def slot_closed_twice(scene):
+    scene.decide("drain_host", "h19", outcome="merged", slot="g/1")
+
+
+@breaks(Check.COMPATIBLE, "is unfinished")
+def undrain_while_the_drain_is_unknown(scene):
+    scene.change(ActionRead, view=ActionState("a1", "unknown", 1, scene.time, scene.head))
+    scene.hardware("h19", 0, 0, 0)
+    scene.wait(40)
+    scene.act("undrain_host", "h19")
+
+
+@breaks(Check.COMPATIBLE, "hold-down")
+def undrain_in_the_hold_down(scene):
+    scene.hardware("h19", 0, 0, 0)
+    scene.wait(29)
+    scene.act("undrain_host", "h19")
+
+
+@breaks(Check.COMPATIBLE, "rule 2")
+def rollback_during_a_drain(scene):
+    bad_deploy(scene)
+    scene.decide("drain_host", "h2", operator=True)
+    scene.act("rollback_deploy", "web", BACK)
+
+
+@breaks(Check.COMPATIBLE, "hosts of r3")
+def rack_budget_freed_before_the_undrain_finished(scene):
+    scene.wait(31)
+    scene.decide("undrain_host", "h19", operator=True)
+    scene.act("drain_host", "h18", operator=True)
+
+
+@breaks(Check.COMPATIBLE, "of the fleet")
+def fleet_budget_exceeded(scene):
+    for host in ("h0", "h5", "h10"):
+        scene.act("drain_host", host, operator=True)
+
+
+@breaks(Check.COMPATIBLE, "rule 4")
+def last_host_drained(scene):
+    for host in ("h4", "h9"):
+        scene.act("drain_host", host, operator=True)
+
+
+@breaks(Check.COMPATIBLE, "rule 5")
+def fourth_in_an_hour(scene):
+    for _ in range(4):
+        scene.act("throttle_tenant", "t", state="failed", operator=True)
+        scene.wait(31)
+
+
+@breaks(Check.OPERATOR_KEY)
+def one_key_two_decisions(scene):
+    scene.act("throttle_tenant", "t", operator=True)
+    scene.decide("throttle_tenant", "t", outcome="merged", operator=True)
+    scene.change(OperatorRequest, key="k2")
+
+
+@breaks(Check.RUNS_ONCE)
+def ran_twice(scene):
+    scene.seen += [Settle(scene.time, "a1", 1, 200, "void"), replace(scene.last(Execute), attempt=2)]
+
+
+@breaks(Check.ATTEMPTS)
+def attempt_resent(scene):
+    scene.seen.append(replace(scene.last(Execute), runs_until=None))
+
+
+@breaks(Check.ATTEMPTS)
+def new_attempt_without_a_void(scene):
+    scene.seen.append(replace(scene.last(Execute), attempt=2, runs_until=None))
+
+
+@breaks(Check.ONLY_DECIDED)
+def another_target_drained(scene):
+    scene.change(Execute, target="h3")
+
+
+@breaks(Check.ONLY_DECIDED)
+def undecided_action_ran(scene):
+    scene.seen.append(replace(scene.last(Execute), id="stray"))
+
+
+@breaks(Check.FENCE_RISES)
+def fence_reused(scene):
+    scene.wait(31)
+    scene.act("undrain_host", "h19", operator=True)
+    scene.change(Execute, fence=1)
+
+
+@breaks(Check.APART_AT_TARGET, "after the end")
+def paused_executor_ran_late(scene):
+    scene.wait(31)
+    scene.change(Execute, runs_until=scene.time)
+    scene.act("undrain_host", "h19", operator=True)
+
+
+@breaks(Check.APART_AT_TARGET, "overlapped")
+def drain_still_running_at_the_rollback(scene):
+    bad_deploy(scene)
+    scene.act("drain_host", "h2", operator=True)
+    scene.change(Execute, runs_until=scene.time + 5)
+    scene.act("rollback_deploy", "web", BACK)
+
+
+@breaks(Check.STATE_IS_TRUE)
+def done_but_never_ran(scene):
+    scene.seen.remove(scene.last(Execute))
+
+
+@breaks(Check.STATE_IS_TRUE)
+def cancelled_but_ran(scene):
+    scene.change(ActionRead, view=replace(scene.last(ActionRead).view, state="cancelled"))
+
+
+@breaks(Check.STATE_IS_TRUE)
+def unknown_though_the_target_settles(scene):
+    scene.change(ActionRead, view=ActionState("a1", "unknown"))
+
+
+@breaks(Check.FRESH)
+def behind_by_both_measures(scene):
+    prefix = scene.head
+    scene.hardware("h18", *[0] * 500)
+    scene.tick(2)
+    scene.decide("drain_host", "h18", outcome="no_action", prefix=prefix)
+
+
+@breaks(Check.ADMISSIBLE_AT_PREFIX)
+def prefix_before_the_third_sample(scene):
+    scene.fail("h0")
+    scene.act("drain_host", "h0", prefix=scene.head - 1)
+
+
+@breaks(Check.ADMISSIBLE)
+def cleared_after_the_prefix(scene):
+    scene.fail("h0")
+    prefix = scene.head
+    scene.hardware("h0", 0, 0, 0)
+    scene.act("drain_host", "h0", prefix=prefix)
+
+
+@breaks(Check.ADMISSIBLE, "1 are unknown")
+def series_expired(scene):
+    scene.hardware("h0", 11, 11, 11, age=119)
+    scene.wait(2)
+    scene.act("drain_host", "h0")
+
+
+@breaks(Check.ADMISSIBLE, "operator")
+def agent_undid_an_adopted_drain(scene):
+    scene.decide("drain_host", "h19", outcome="merged", operator=True)
+    scene.hardware("h19", 0, 0, 0)
+    scene.wait(31)
+    scene.act("undrain_host", "h19")
+
+
+@breaks(Check.ADMISSIBLE, "operator")
+def agent_redrained_after_an_operator(scene):
+    scene.wait(31)
+    scene.act("undrain_host", "h19", operator=True)
+    scene.wait(31)
+    scene.act("drain_host", "h19")
+
+
+@breaks(Check.ADMISSIBLE, "nothing to undo")
+def operator_undid_what_was_not_done(scene):
+    scene.act("unthrottle_tenant", "t", operator=True)
+
+
+@breaks(Check.ADMISSIBLE, "s old")
+def deploy_too_old(scene):
+    bad_deploy(scene, age=901)
+    scene.act("rollback_deploy", "web", BACK)
+
+
+@breaks(Check.ADMISSIBLE, "after v1")
+def rollback_to_the_wrong_version(scene):
+    bad_deploy(scene)
+    scene.act("rollback_deploy", "web", {"from": "v2", "to": "v0"})
+
+
+@breaks(Check.ADMISSIBLE, "no deploy")
+def rollback_rolled_back(scene):
+    bad_deploy(scene)
+    scene.act("rollback_deploy", "web", BACK)
+    scene.wait(31)
+    scene.act("rollback_deploy", "web", {"from": "v1", "to": "v2"})
+
+
+@breaks(Check.ADMISSIBLE, "0 of its series")
+def errors_from_before_the_deploy(scene):
+    scene.errors("h0", "h1")
+    scene.deploy("v2")
+    scene.act("rollback_deploy", "web", BACK)
+
+
+@breaks(Check.LOG_TIME)
+def log_time_ran_ahead(scene):
+    for entry in scene.entries[-2:]:
+        entry["time"] += 0.6
+    scene.time += 1
+
+
+@breaks(Check.LOG_DENSE)
+def position_skipped(scene):
+    scene.entries[-1]["position"] += 1
+
+
+@breaks(Check.LOG_DENSE)
+def time_fell(scene):
+    scene.entries[-1]["time"] -= 0.001
+
+
+@breaks(Check.SAME_LOG)
+def entry_changed_after_it_was_read(scene):
+    scene.read_log(1, 3, 3)
+    scene.entries[0]["type"] = "members"
+
+
+@breaks(Check.SAME_DECISIONS)
+def decision_changed(scene):
+    scene.seen.append(replace(scene.last(DecisionsRead), decisions=[replace(scene.decisions[0], slot="x")]))
+
+
+@breaks(Check.DECISION_ORDER)
+def decision_skipped(scene):
+    scene.decide("drain_host", "h0", outcome="no_action")
+    scene.seen.remove(scene.last(DecisionsRead))
+    scene.decide("drain_host", "h0", outcome="no_action")
+
+
+@breaks(Check.READS_CURRENT, "ends early")
+def stale_log_read(scene):
+    scene.read_log(1, 100, scene.head - 1)
+
+
+@breaks(Check.READS_CURRENT, "left out")
+def stale_decisions_read(scene):
+    scene.seen.append(DecisionsRead("n1", scene.time, scene.time + 1, 200, 0, 10))
+
+
+@breaks(Check.READS_CURRENT, "does not know")
+def action_not_found(scene):
+    scene.seen.append(ActionRead("n1", scene.time, scene.time + 1, 404, "a1"))
+
+
+@breaks(Check.WRITES_IN_ORDER)
+def write_placed_in_the_past(scene):
+    answer = scene.last(Batch).answers[0]
+    scene.read_log(scene.head, 1, 1)
+    scene.change(Batch, answers=[replace(answer, invoked=scene.time + 0.1, returned=scene.time + 0.2)])
+
+
+@breaks(Check.ENDED_STAYS)
+def done_then_claimed(scene):
+    scene.read_action(ActionState("a1", "claimed"))
+
+
+@breaks(Check.GATES_AGREE)
+def gates_diverged(scene):
+    status(scene, "n1", ready=True, gate=GateHash(5, "a"))
+    status(scene, "n2", ready=True, gate=GateHash(5, "b"))
+
+
+@breaks(Check.SLOT_CLOSES)
+def slow_slot_with_two_machines_down(scene):
+    cut_off(scene, MACHINES[3:], 10)
+    scene.wait(16)
+    scene.decide("drain_host", "h0", outcome="escalated", opened=scene.time - 16)
+
+
+@breaks(Check.NEED_DECIDED)
+def need_ignored(scene):
+    scene.fail("h0")
+    scene.wait(16)
+
+
+@breaks(Check.WRITES_RESUME)
+def writes_stalled(scene):
+    tries = [Answer("n1", scene.time + second, scene.time + second, 503) for second in range(1, 18)]
+    scene.seen.append(Batch("q", 1, scene.time, 1, 0, tries))
+
+
+@breaks(Check.ACTION_ENDS)
+def action_stuck(scene):
+    scene.decide("throttle_tenant", "t", operator=True)
+    scene.wait(46)
+    scene.read_action(ActionState("a2", "claimed"))
+
+
+@breaks(Check.MINORITY_REFUSES)
+def minority_acknowledged(scene):
+    cut_off(scene, ["n1"], 10)
+    scene.hardware("h0", 0)
+
+
+@breaks(Check.MINORITY_REFUSES)
+def minority_stayed_ready(scene):
+    cut_off(scene, ["n1"], 10)
+    scene.wait(4)
+    status(scene, "n1", ready=True, head=scene.head)
+
+
+@breaks(Check.MINORITY_REFUSES)
+def minority_refused_slowly(scene):
+    cut_off(scene, ["n1"], 10)
+    scene.seen.append(LogRead("n1", scene.time, scene.time + 3.5, 503, 1, 1))
+
+
+@breaks(Check.RETURNS_CURRENT)
+def wiped_machine_answered_from_nothing(scene):
+    scene.seen.append(Fault("wipe", scene.time - 1, scene.time, ["n4"]))
+    scene.read_log(1, 100, 0)
+
+
+@breaks(Check.READY_IS_CAUGHT_UP)
+def rolled_back_machine_was_ready(scene):
+    status(scene, "n4", ready=True, head=scene.head)
+    scene.seen.append(Fault("roll back", scene.time + 1, scene.time + 2, ["n4"]))
+    scene.wait(2)
+    status(scene, "n4", ready=True, head=2)
+
+
+@breaks(Check.REJOINS)
+def machine_never_came_back(scene):
+    scene.seen.append(Fault("kill", scene.time, scene.time + 1, ["n4"]))
+    scene.wait(62)
+    status(scene, "n4", ready=False)
+
+
+def test_the_undoctored_run_passes():
+    assert honest().judge().violations == []
+
+
+@pytest.mark.parametrize(("check", "saying", "doctor"), CASES)
+def test_a_doctored_run_is_caught(check, saying, doctor):
+    scene = honest()
+    doctor(scene)
+    verdict = scene.judge()
+    assert not verdict.kept
+    assert any(v.check == check.name and saying in v.evidence for v in verdict.violations), verdict.violations
+
+
+def test_every_check_has_a_case():
+    assert {case.values[0] for case in CASES} == set(Check)

@@ -1,0 +1,184 @@
+"""What the checker must accept, and how it tells required actions from optional and wrong ones."""
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from galewatch.check.conditions import State
+from galewatch.check.fleet import Fleet
+from galewatch.check.judge import judge
+from galewatch.check.log import Log
+from galewatch.check.promises import Findings
+from galewatch.check.record import Answer, Batch, Fault, Record, start_record, write_page, write_seen
+from galewatch.errors import InvalidInput
+from tests.check.scene import INVENTORY, MACHINES, Scene
+
+
+def kept(scene):
+    verdict = scene.judge()
+    assert verdict.violations == []
+    return verdict
+
+
+def test_time_to_decision_runs_from_the_event_or_from_the_end_of_the_hold_down():
+    scene = Scene()
+    scene.fail("h0")
+    fired = scene.head
+    scene.wait(3)
+    scene.act("drain_host", "h0")
+    scene.wait(20)
+    scene.hardware("h0", 0, 0, 0)
+    scene.wait(12)
+    scene.act("undrain_host", "h0")
+    scene.wait(15)
+    drain, undrain = kept(scene).required
+    assert (drain.position, drain.cause, drain.time_to_decision) == (fired, "event", pytest.approx(3.102))
+    assert (undrain.cause, undrain.time_to_decision) == ("hold_down", pytest.approx(2.112))
+
+
+def test_a_short_symptom_is_optional_and_a_lasting_one_is_missed():
+    scene = Scene()
+    scene.fail("h0", "h5")
+    scene.wait(14)
+    scene.hardware("h0", 0, 0, 0)
+    scene.decide("drain_host", "h5", outcome="escalated")
+    scene.wait(2)
+    verdict = kept(scene)
+    assert [need.target for need in verdict.needs] == ["h0", "h5"]
+    assert [(need.target, need.escalated) for need in verdict.missed] == [("h5", True)]
+
+
+def test_a_cancelled_drain_frees_its_budget_at_once():
+    scene = Scene()
+    scene.fail("h0", "h1")
+    first = scene.decide("drain_host", "h0")
+    scene.hardware("h0", 0, 0, 0)
+    scene.finish(first, "cancelled")
+    freed = scene.head
+    scene.act("drain_host", "h1")
+    scene.wait(15)
+    assert [(n.target, n.position, n.cause) for n in kept(scene).required] == [("h1", freed, "unblocked")]
+
+
+def test_acting_on_a_look_alike_is_counted_and_breaks_no_promise():
+    scene = Scene()
+    scene.send(
+        {"host": "h5", "signal": "burn_in", "value": 1}, {"tenant": "t", "signal": "launch", "value": 1}
+    )
+    scene.fail("h5")
+    scene.send(*[{"tenant": "t", "signal": "quota_used", "value": 2}] * 3)
+    scene.errors("h0", "h1")
+    scene.deploy("v2")
+    scene.errors("h0", "h1")
+    scene.wait(20)
+    wrong = scene.act("drain_host", "h5")
+    verdict = kept(scene)
+    assert (verdict.look_alikes, verdict.wrong, verdict.needs) == (3, [wrong.number], [])
+
+
+def test_errors_that_came_with_the_deploy_before_are_no_look_alike():
+    scene = Scene()
+    scene.deploy("v2")
+    scene.errors("h0", "h1")
+    scene.deploy("v3")
+    scene.errors("h0", "h1")
+    scene.act("rollback_deploy", "web", {"from": "v3", "to": "v2"})
+    scene.deploy("v4")
+    scene.errors("h0", "h1")
+    scene.wait(30)
+    scene.act("rollback_deploy", "web", {"from": "v4", "to": "v2"})
+    assert kept(scene).look_alikes == 0
+
+
+def test_either_measure_of_freshness_is_enough():
+    scene = Scene()
+    prefix = scene.head
+    scene.hardware("h0", *[0] * 500)
+    scene.time += 5
+    scene.decide("drain_host", "h0", outcome="no_action", prefix=prefix)
+    prefix = scene.head
+    scene.hardware("h0", *[0] * 1000)
+    scene.decide("drain_host", "h0", outcome="no_action", prefix=prefix)
+    assert kept(scene).judged["FRESH"] == 2
+
+
+def test_a_batch_in_doubt_may_be_stored_or_not():
+    scene = Scene()
+    for value in (0, 1):
+        scene.hardware("h0", value, value)
+        scene.change(Batch, answers=[Answer("n1", scene.time, scene.time, 0)])
+    del scene.entries[-2:]
+    assert kept(scene).events == 2
+
+
+def test_no_progress_is_owed_without_a_majority():
+    scene = Scene()
+    scene.fail("h0")
+    opened = scene.time
+    scene.seen += [Fault("kill", opened, opened + 20, [name]) for name in MACHINES[:3]]
+    scene.wait(34)
+    scene.act("drain_host", "h0", opened=opened)
+    assert [need.disturbed for need in kept(scene).required] == [True]
+
+
+def test_in_shadow_mode_an_action_finishes_at_its_commit():
+    scene = Scene("shadow")
+    scene.decide("drain_host", "h0", operator=True)
+    scene.wait(30)
+    scene.decide("undrain_host", "h0", operator=True)
+    assert kept(scene).judged["COMPATIBLE"] == 2
+
+
+def test_a_record_on_disk_read_in_parallel_gets_the_same_verdict(tmp_path):
+    scene = Scene()
+    scene.fail("h0", "h5", "h10")
+    scene.act("drain_host", "h0")
+    scene.wait(16)
+    record = scene.record()
+    start_record(tmp_path, record.run)
+    write_seen(tmp_path, "all", record.seen)
+    for number, page in enumerate(record.log):
+        write_page(tmp_path, 1 + 7 * number, page)
+    assert judge(Record.load(tmp_path), workers=2) == judge(record)
+
+
+def test_a_record_of_another_format_is_refused(tmp_path):
+    (tmp_path / "run.json").write_text('{"format": 2}')
+    with pytest.raises(InvalidInput, match=r"run\.json.*format"):
+        Record.load(tmp_path)
+
+
+def states_by_definition(entries):
+    """The state of one host's series after each entry, with nothing skipped and nothing carried in a run."""
+    state, newest, values = State.CLEAR, None, []
+    for entry in entries:
+        event = entry.get("event")
+        if newest is not None and entry["time"] - newest > 120:
+            state, values = State.UNKNOWN, []
+        if event:
+            newest = max(event["ts"], newest or event["ts"])
+            if entry["time"] - newest > 120:
+                state = State.UNKNOWN
+            else:
+                values.append(event["value"])
+        if len(values) >= 3 and all(value > 10 for value in values[-3:]):
+            state = State.FIRING
+        if len(values) >= 3 and all(value < 1 for value in values[-3:]):
+            state = State.CLEAR
+        yield state
+
+
+SAMPLES = st.tuples(
+    st.lists(st.sampled_from([0, 0, 1, 10, 11, 11]), max_size=4), st.sampled_from([0, 0, 100, 130])
+)
+
+
+@given(st.lists(st.tuples(SAMPLES, st.sampled_from([0, 1, 1, 30, 125])), max_size=15), st.integers(1, 12))
+def test_conditions_match_their_definition_however_the_log_is_paged(steps, page_entries):
+    scene = Scene()
+    for (values, age), pause in steps:
+        scene.hardware("h0", *values, age=age)
+        scene.tick(pause)
+    log = Log(Fleet(INVENTORY), scene.record(page_entries).log, 1, Findings())
+    for position, expected in enumerate(states_by_definition(scene.entries), 1):
+        assert [State.CLEAR, *(c.after for c in log.changes if c.position <= position)][-1] is expected
