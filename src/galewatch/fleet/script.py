@@ -134,7 +134,7 @@ class Script:
             (self._bad_deploy if subject in fleet.services else self._fault)(subject, start_s)
 
         return [
-            (burst.start_s + self._random.uniform(0, 0.7 * burst.length_s), strike, partial(draw, services))
+            (burst.start_s + self._random.uniform(0, 0.6 * burst.length_s), strike, partial(draw, services))
             for services in members.values()
         ]
 
