@@ -148,7 +148,7 @@ class LocalCluster:
 async def statuses(client: Path, names: Sequence[str]) -> dict[str, Status]:
     """The status of each of these machines that answers within a second."""
     access = Access.load(client)
-    views = {}
+    views: dict[str, Status] = {}
 
     async def ask(name: str) -> None:
         with contextlib.suppress(aiohttp.ClientError, TimeoutError):
@@ -166,7 +166,7 @@ async def not_ready(client: Path, names: Sequence[str]) -> list[str]:
 
 
 def free_ports(count: int) -> int:
-    """The first of `count` consecutive free ports, below those that the kernel gives to outgoing connections."""
+    """The first of `count` consecutive free ports, below those that outgoing connections take."""
     for first in random.SystemRandom().sample(range(10_000, 30_000 - count, count), 50):
         with contextlib.suppress(OSError):
             for port in range(first, first + count):

@@ -1,0 +1,139 @@
+"""Runs a plan against a cluster and leaves a record of it."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from galewatch.bench.load import Load
+from galewatch.bench.local import LocalCluster, statuses
+from galewatch.bench.scenarios import Plan, inject_faults
+from galewatch.bench.sender import Share
+from galewatch.bench.usage import Usage, disk_bytes, measure
+from galewatch.check.access import Access
+from galewatch.check.observe import Observer
+from galewatch.check.record import Run, start_record
+from galewatch.cluster.config import ZONES, ReasonerSettings
+from galewatch.errors import InvalidInput, Unavailable
+from galewatch.fleet.script import Script
+from galewatch.fleet.target import MockTarget
+
+LEAD_IN_S = 1.0
+DRAIN_S = 30.0
+CLOCK_ERROR_S = 0.05
+"""How far apart the clocks of several load machines are taken to be."""
+
+Say = Callable[[str], None]
+
+
+class Timing(msgspec.Struct, frozen=True):
+    """What the benchmark adds to a record, as `bench.json`."""
+
+    format: Literal[1]
+    plan: Plan
+    start: float
+    usage: Usage | None
+
+    def save(self, record: Path) -> None:
+        (record / "bench.json").write_bytes(msgspec.json.encode(self))
+
+    @classmethod
+    def load(cls, record: Path) -> "Timing":
+        try:
+            return msgspec.json.decode((record / "bench.json").read_bytes(), type=cls)
+        except (OSError, msgspec.DecodeError) as error:
+            raise InvalidInput(f"{record} is not a benchmark's record: {error}") from None
+
+
+class TargetMode(msgspec.Struct, frozen=True):
+    host: str = "127.0.0.1"
+    port: int = 0
+    settles: bool = True
+    accepts_early: bool = False
+
+
+async def run_local(plan: Plan, folder: Path, mode: TargetMode, processes: int, say: Say) -> None:
+    """Start a cluster in `folder`, and write `folder/record`."""
+    record, workload = folder / "record", plan.workload
+    inventory = Script(workload).fleet.inventory()
+    cluster = LocalCluster(folder / "cluster")
+    start_record(record, Run(1, inventory, "settles" if mode.settles else "cannot_settle", cluster.names))
+    async with MockTarget(record, **msgspec.structs.asdict(mode)) as target, cluster:
+        say(f"Starting {ZONES} machines for {len(inventory.services):,} services.")
+        await cluster.init(inventory, target.url, plan.reasoner or ReasonerSettings())
+        await cluster.start_all()
+        async with (
+            Load(workload, cluster.client, record, processes=processes, flood_per_s=plan.flood_per_s) as load,
+            Observer(cluster.client, record) as observer,
+        ):
+            say(f"Running {plan.scenario} for {workload.end_s:g} s.")
+            start = time.time() + LEAD_IN_S
+            _, _, usage = await asyncio.gather(
+                load.run(start),
+                inject_faults(plan, cluster, record, start),
+                measure(cluster, start, start + workload.duration_s),
+            )
+            say("Reading the log back.")
+            await observer.collect()
+    usage.disk_bytes = disk_bytes(cluster)
+    Timing(1, plan, start, usage).save(record)
+
+
+async def run_remote(
+    plan: Plan,
+    folder: Path,
+    mode: TargetMode | None,
+    processes: int,
+    say: Say,
+    *,
+    client: Path,
+    shard: Share,
+    start: float | None,
+) -> None:
+    """Send one shard of the load to a running cluster. The first shard also watches it, and is its target."""
+    record, workload = folder / "record", plan.workload
+    inventory = Script(workload).fleet.inventory()
+    names = list(Access.load(client).urls)
+    await _require_fresh(client, names)
+    kind: Literal["settles", "cannot_settle", "shadow"] = (
+        "shadow" if mode is None else "settles" if mode.settles else "cannot_settle"
+    )
+    start_record(record, Run(1, inventory, kind, names[:ZONES], CLOCK_ERROR_S if shard.count > 1 else 0))
+    load = Load(
+        workload,
+        client,
+        record,
+        processes=processes,
+        shard=shard,
+        flood_per_s=plan.flood_per_s,
+        drain_s=DRAIN_S,
+    )
+    async with load, contextlib.AsyncExitStack() as stack:
+        start = start or time.time() + LEAD_IN_S
+        if start < time.time():
+            raise InvalidInput(f"the start time passed {time.time() - start:.0f} s before the load was ready")
+        say(f"Running {plan.scenario} for {workload.end_s:g} s, from Unix time {start:.1f}.")
+        if shard.index > 0:
+            await load.run(start)
+            return
+        if mode is not None:
+            await stack.enter_async_context(MockTarget(record, **msgspec.structs.asdict(mode)))
+        observer = await stack.enter_async_context(Observer(client, record))
+        await load.run(start)
+        if shard.count > 1:  # The log must be read after the slowest shard's last batch.
+            await asyncio.sleep(start + workload.end_s + DRAIN_S - time.time())
+        say("Reading the log back.")
+        await observer.collect()
+    Timing(1, plan, start, None).save(record)
+
+
+async def _require_fresh(client: Path, names: list[str]) -> None:
+    views = (await statuses(client, names)).values()
+    if not any(view.ready for view in views):
+        raise Unavailable(f"no machine in {client} is ready")
+    if any(view.decisions for view in views):
+        raise InvalidInput(f"the cluster of {client} has already made decisions: a benchmark needs a new one")

@@ -1,0 +1,187 @@
+"""`galewatch bench`, and the two commands that a benchmark on separate machines needs."""
+
+import asyncio
+import os
+import re
+import shutil
+import signal
+import sys
+import tempfile
+from collections.abc import Coroutine, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Annotated, Any
+
+import msgspec
+import typer
+import uvloop
+from rich.console import Console
+from typer import Argument, Option
+
+from galewatch.bench import figures, report
+from galewatch.bench.run import TargetMode, Timing, run_local, run_remote
+from galewatch.bench.scenarios import Scenario, make_plan
+from galewatch.bench.sender import Share
+from galewatch.check.judge import judge
+from galewatch.check.record import Record
+from galewatch.check.report import render
+from galewatch.cli.check import WORKERS
+from galewatch.cluster.config import ReasonerSettings
+from galewatch.errors import InvalidInput
+from galewatch.fleet.inventory import Fleet
+
+Seed = Annotated[int, Option(min=0, help="Chooses the fleet, its incidents and the reasoner's draws.")]
+Scale = Annotated[float, Option(help="The fleet's size. 1 is 40,000 services and 60,000 events/s.")]
+Json = Annotated[Path | None, Option("--json", dir_okay=False, help="Also write the figures to this file.")]
+CORES = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+_REASONER, _REMOTE = "The reasoner", "A cluster that is already running"
+_USUAL = ReasonerSettings()
+
+
+def bench(
+    scenario: Annotated[Scenario, Argument()] = Scenario.ORDINARY,
+    seed: Seed = 1,
+    scale: Scale = 1.0,
+    duration: Annotated[
+        float | None, Option(min=1, help="Seconds. Default: 120, or 20 for throughput.")
+    ] = None,
+    rate: Annotated[
+        float | None, Option(min=1, help="Events/s offered. Default: by scale, or 3,000,000 for throughput.")
+    ] = None,
+    storms: Annotated[int | None, Option(min=0, help="How many storms. Default: the scenario's.")] = None,
+    processes: Annotated[int | None, Option(min=1, max=64, help="Load processes. Default: by rate.")] = None,
+    settle: Annotated[bool, Option(help="Whether the mock target can settle an attempt.")] = True,
+    accept_early: Annotated[bool, Option("--accept-early", help="The mock target answers 202.")] = False,
+    keep: Annotated[Path | None, Option(help="Work in this new folder, and keep it.")] = None,
+    json: Json = None,
+    reasoner_median: Annotated[float, Option(rich_help_panel=_REASONER)] = _USUAL.median_s,
+    reasoner_p99: Annotated[float, Option(rich_help_panel=_REASONER)] = _USUAL.p99_s,
+    reasoner_error: Annotated[float, Option(rich_help_panel=_REASONER)] = _USUAL.error,
+    reasoner_correlation: Annotated[float, Option(rich_help_panel=_REASONER)] = _USUAL.correlation,
+    client: Annotated[Path | None, Option(help="Its client.json.", rich_help_panel=_REMOTE)] = None,
+    target: Annotated[
+        str | None,
+        Option(
+            metavar="HOST:PORT",
+            help="Serve its --actuator here. Omit for shadow mode.",
+            rich_help_panel=_REMOTE,
+        ),
+    ] = None,
+    shard: Annotated[
+        str, Option(metavar="I/N", help="Send this share of the load.", rich_help_panel=_REMOTE)
+    ] = "1/1",
+    start_at: Annotated[
+        float | None, Option(help="The Unix time at which all shards start.", rich_help_panel=_REMOTE)
+    ] = None,
+) -> None:
+    """Drive a cluster with a simulated fleet, check every answer, and print the figures."""
+    reasoner = ReasonerSettings(reasoner_median, reasoner_p99, reasoner_error, reasoner_correlation)
+    share = _parse_shard(shard)
+    if client is None and (share.count > 1 or start_at or target):
+        raise InvalidInput("--target, --shard and --start-at need --client")
+    if client is not None and reasoner != _USUAL:
+        raise InvalidInput("a running cluster's reasoner was set by `galewatch init`, and cannot be set here")
+    if client is not None and scenario.has_faults:
+        raise InvalidInput(f"{scenario} stops machines, which needs a local cluster: leave out --client")
+    if share.count > 1 and not (start_at and keep):
+        raise InvalidInput("--shard needs --start-at and --keep")
+    plan = make_plan(
+        scenario,
+        seed=seed,
+        scale=scale,
+        reasoner=None if client else msgspec.structs.replace(reasoner, seed=seed),
+        duration_s=duration,
+        events_per_s=rate,
+        storms=storms,
+    )
+    processes = processes or min(CORES, plan.load_processes(share.count))
+    mode = TargetMode(*_parse_address(target or "127.0.0.1:0"), settle, accept_early)
+    # Not the system's temporary folder: that may be in memory, where a sync costs nothing.
+    with workspace(keep, Path.cwd()) as folder:
+        if client is None:
+            run_until_signalled(run_local(plan, folder, mode, processes, _say))
+        else:
+            served = mode if target else None
+            run_until_signalled(
+                run_remote(plan, folder, served, processes, _say, client=client, shard=share, start=start_at)
+            )
+        if share.count > 1:
+            _say("Gather every shard's record/seen files on the first, and run `galewatch bench-report`.")
+        else:
+            bench_report(folder / "record", json)
+
+
+def bench_report(
+    record: Annotated[Path, Argument(help="A benchmark's record folder.")], json: Json = None
+) -> None:
+    """Check a benchmark's record and print its figures. Exits with 1 if the run failed."""
+    timing, loaded = Timing.load(record), Record.load(record)
+    _say("Checking every answer.")
+    verdict = judge(loaded, WORKERS)
+    result = figures.compute(timing, loaded, verdict)
+    console = Console(highlight=False)
+    console.print(render(verdict), "", report.table(result), "")
+    print(report.summary_line(result))
+    if json is not None:
+        json.write_bytes(msgspec.json.format(msgspec.json.encode(result)) + b"\n")
+    if not result.passed:
+        raise typer.Exit(1)
+
+
+def bench_inventory(seed: Seed = 1, scale: Scale = 1.0) -> None:
+    """Print the simulated fleet's inventory, for `galewatch init`."""
+    typer.echo(msgspec.json.encode(Fleet(scale, seed).inventory()))
+
+
+@contextmanager
+def workspace(keep: Path | None, parent: Path | None) -> Iterator[Path]:
+    """`keep`, or else a new folder under `parent` that outlives only a run that ran and failed."""
+    if keep is not None:
+        if keep.exists() and (not keep.is_dir() or any(keep.iterdir())):
+            raise InvalidInput(f"{keep} is not an empty folder: name a new one")
+        keep.mkdir(parents=True, exist_ok=True)
+        yield keep.resolve()
+        return
+    folder = Path(tempfile.mkdtemp(prefix="galewatch-run-", dir=parent))
+    try:
+        yield folder
+    except (InvalidInput, KeyboardInterrupt):
+        shutil.rmtree(folder)
+        raise
+    except Exception:
+        _say(f"The record and the machines' output are kept in {folder}.")
+        raise
+    shutil.rmtree(folder)
+
+
+def run_until_signalled(work: Coroutine[Any, Any, None]) -> None:
+    """Treat a hang-up or termination like Ctrl-C, so that the machines are never left running."""
+
+    async def main() -> None:
+        task = asyncio.ensure_future(work)
+        for number in (signal.SIGTERM, signal.SIGHUP):
+            asyncio.get_running_loop().add_signal_handler(number, task.cancel)
+        await task
+
+    try:
+        uvloop.run(main())
+    except asyncio.CancelledError:
+        raise KeyboardInterrupt from None
+
+
+def _say(text: str) -> None:
+    typer.echo(text, err=True)
+
+
+def _parse_shard(text: str) -> Share:
+    if not (match := re.fullmatch(r"([0-9]{1,3})/([0-9]{1,3})", text)) or not 1 <= int(match[1]) <= int(
+        match[2]
+    ):
+        raise InvalidInput(f"--shard {text!r} is not I/N with I from 1 to N")
+    return Share(int(match[1]) - 1, int(match[2]))
+
+
+def _parse_address(text: str) -> tuple[str, int]:
+    if not (match := re.fullmatch(r"(.+):([0-9]{1,5})", text)) or int(match[2]) > 65_535:
+        raise InvalidInput(f"--target {text!r} is not HOST:PORT")
+    return match[1], int(match[2])
