@@ -1,0 +1,195 @@
+"""Runs the demo: a real cluster under a simulated fleet, recorded for the checker like a benchmark."""
+
+import asyncio
+import contextlib
+import time
+from pathlib import Path
+
+import aiohttp
+import msgspec
+from rich.console import Console
+from rich.live import Live
+from rich.text import Text
+
+from galewatch.bench.load import Load
+from galewatch.bench.local import LocalCluster
+from galewatch.bench.run import LEAD_IN_S, Timing
+from galewatch.bench.scenarios import Plan, Scenario
+from galewatch.check.access import Access
+from galewatch.check.observe import Observer
+from galewatch.check.record import Fault, Run, start_record, write_seen
+from galewatch.cluster.config import ReasonerSettings
+from galewatch.demo import view
+from galewatch.demo.scene import Scene, Why
+from galewatch.fleet.script import Incident, Script
+from galewatch.fleet.target import MockTarget
+from galewatch.fleet.workload import Workload
+
+INCIDENTS_PER_S = 1.0
+SPOTLIGHT_S = 8.0
+DOWN_S = 12.0
+REFRESH_S = 0.25
+
+
+def demo_workload(cores: int, seed: int, scale: float | None, duration_s: float) -> Workload:
+    """Five machines share this host, so the fleet grows with the cores that are left after two."""
+    scale = scale or min(1.0, max(0.025, (cores - 2) / 20))
+    return Workload(seed, scale, duration_s, incidents_per_s=INCIDENTS_PER_S)
+
+
+def incident_to_interrupt(script: Script) -> Incident | None:
+    """The most sudden one in the middle of the run: the replicas are still reasoning when it fires.
+
+    Drains are left out, because a budget may block one before anyone reasons.
+    """
+    duration_s = script.workload.duration_s
+    return min(
+        (
+            incident
+            for incident in script.incidents
+            if incident.answer == "act"
+            and incident.subject not in script.fleet.hosts
+            and duration_s / 4 <= incident.due_s <= duration_s * 3 / 4
+        ),
+        key=lambda incident: script.series.period[script.series.of(incident.subject)[0]],
+        default=None,
+    )
+
+
+async def run_demo(workload: Workload, folder: Path, console: Console) -> None:
+    """Leaves a benchmark's record in `folder/record`."""
+    script, record, cluster = Script(workload), folder / "record", LocalCluster(folder / "cluster")
+    inventory, reasoner = script.fleet.inventory(), ReasonerSettings(seed=workload.seed)
+    start_record(record, Run(1, inventory, "settles", cluster.names))
+    async with MockTarget(record) as target, cluster:
+        console.print(f"Starting five machines to watch {len(inventory.services):,} services.")
+        await cluster.init(inventory, target.url, reasoner)
+        await cluster.start_all()
+        async with (
+            Load(workload, cluster.client, record) as load,
+            Observer(cluster.client, record) as observer,
+        ):
+            start = time.time() + LEAD_IN_S
+            scene = Scene(
+                script, start, cluster.names, target.executes, observer.statuses, observer.decisions
+            )
+            await _Show(scene, cluster, record, console).play(load)
+            console.print("Reading the log back.")
+            await observer.collect()
+    Timing(1, Plan(Scenario.LEADER_KILLED, workload, reasoner), start, None).save(record)
+
+
+class _Show:
+    """On a terminal it redraws the whole scene. Anywhere else it prints what changed, line by line."""
+
+    def __init__(self, scene: Scene, cluster: LocalCluster, record: Path, console: Console) -> None:
+        self._scene = scene
+        self._cluster = cluster
+        self._record = record
+        self._console = console
+        self._access = Access.load(cluster.client)
+        self._featured: int | None = None
+        self._featured_until = 0.0
+        self._failover: Why | None = None
+
+    async def play(self, load: Load) -> None:
+        async with self._access.session(timeout_s=2) as session:
+            story = asyncio.gather(load.run(self._scene.start), self._kill_the_leader(session))
+            display = asyncio.gather(self._move_spotlight(session), self._draw())  # Ends only by failing.
+            try:
+                done, _ = await asyncio.wait([story, display], return_when=asyncio.FIRST_COMPLETED)
+                done.pop().result()
+            finally:
+                story.cancel()
+                display.cancel()
+                await asyncio.gather(story, display, return_exceptions=True)
+        if self._failover is not None:
+            self._console.print("The decision that the leader's death interrupted:")
+            self._console.print(view.spotlight(self._scene, self._failover, lines_each=3))
+
+    async def _move_spotlight(self, session: aiohttp.ClientSession) -> None:
+        scene = self._scene
+        while True:
+            acts = [decision.number for decision in scene.decisions if decision.outcome == "act"]
+            if acts and time.time() > self._featured_until:
+                self._feature(acts[-1], SPOTLIGHT_S)
+            if self._featured is not None:  # Asked again each time, since votes can follow the decision.
+                scene.spotlight = await self._why(session, self._featured) or scene.spotlight
+            await asyncio.sleep(REFRESH_S)
+
+    async def _kill_the_leader(self, session: aiohttp.ClientSession) -> None:
+        scene, cluster = self._scene, self._cluster
+        incident = incident_to_interrupt(scene.script)
+        kill_s = incident.due_s + 0.15 if incident else scene.script.workload.duration_s / 2
+        await asyncio.sleep(scene.start + kill_s - time.time())
+        leader = await cluster.leader()
+        killed_at = time.time()
+        cluster.kill(leader)
+        scene.killed = leader
+        during = f", during the {incident.story} of {scene.name(incident)}" if incident else ""
+        self._announce(f"Killed the leader, {leader}{during}.")
+
+        decision = None
+        while time.time() < killed_at + DOWN_S:
+            await asyncio.sleep(REFRESH_S)
+            if (
+                decision is None
+                and incident
+                and (found := scene.decision_on(incident))
+                and found.outcome == "act"
+            ):
+                decision = found
+                self._feature(decision.number, DOWN_S)
+                after_s = decision.time - killed_at
+                self._announce(
+                    f"Killed the leader, {leader}. {scene.name(incident)} was decided "
+                    f"{abs(after_s):.1f} s {'later' if after_s > 0 else 'before that'}; "
+                    f"{await cluster.leader()} leads now."
+                )
+        if decision is not None and decision.time > killed_at:
+            self._failover = await self._why(session, decision.number)
+
+        cluster.start(leader)
+        scene.killed = None
+        self._announce(f"Started {leader} again. It must catch up before it answers.")
+        await cluster.ready()
+        write_seen(self._record, "faults", [Fault("kill", killed_at, time.time(), [leader])])
+        self._announce(f"{leader} has caught up.")
+
+    async def _draw(self) -> None:
+        scene, console = self._scene, self._console
+        if console.is_terminal:
+            with Live(console=console, screen=True, auto_refresh=False) as live:
+                while True:
+                    live.update(view.screen(scene, time.time(), console.height), refresh=True)
+                    await asyncio.sleep(REFRESH_S)
+        told: set[Incident] = set()
+        while True:
+            for incident in scene.script.incidents:
+                decision = scene.decision_on(incident)
+                if (
+                    incident not in told
+                    and decision
+                    and (decision.outcome != "act" or scene.executions(decision))
+                ):
+                    told.add(incident)
+                    console.print(Text("  ").join(view.incident_cells(scene, incident, time.time())))
+            await asyncio.sleep(REFRESH_S)
+
+    def _feature(self, number: int, for_s: float) -> None:
+        self._featured, self._featured_until = number, time.time() + for_s
+
+    def _announce(self, text: str) -> None:
+        self._scene.caption = text
+        if not self._console.is_terminal:
+            self._console.print(Text(text))
+
+    async def _why(self, session: aiohttp.ClientSession, number: int) -> Why | None:
+        """None if no machine answers just now. The next refresh asks again."""
+        ready = [name for name, status in self._scene.statuses.items() if status and status.ready]
+        with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+            if ready:
+                url = f"{self._access.urls[min(ready)]}/v1/decisions/{number}/why"
+                async with session.get(url, raise_for_status=True) as response:
+                    return msgspec.json.decode(await response.read(), type=Why)
+        return None
