@@ -1,0 +1,59 @@
+"""Real Prometheus, node exporter and Alertmanager processes, on loopback."""
+
+import subprocess
+import urllib.request
+from contextlib import contextmanager
+
+import pytest
+import yaml
+
+from tests.programs import debian, free_port, running
+
+_direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def fetch(url):
+    with _direct.open(url, timeout=10) as response:
+        return response.read()
+
+
+@contextmanager
+def _serving(folder, command, ready_path):
+    """Yields the address that the program listens on."""
+    address = f"127.0.0.1:{free_port()}"
+    command = [*command, f"--web.listen-address={address}"]
+    with running(command, folder / "output.log", lambda: fetch(f"http://{address}{ready_path}")):
+        yield address
+
+
+def prometheus(folder, config):
+    folder.mkdir(exist_ok=True)
+    (folder / "config.yml").write_text(yaml.safe_dump(config))
+    program = debian("prometheus") / "usr/bin/prometheus"
+    return _serving(folder, [program, "--config.file=config.yml", "--storage.tsdb.path=data"], "/-/ready")
+
+
+def node_exporter(folder):
+    """Exports only what `report` writes."""
+    folder.mkdir(exist_ok=True)
+    program = debian("prometheus-node-exporter") / "usr/bin/prometheus-node-exporter"
+    options = ["--collector.disable-defaults", "--collector.textfile", "--web.disable-exporter-metrics"]
+    return _serving(folder, [program, *options, f"--collector.textfile.directory={folder}"], "/metrics")
+
+
+def report(folder, text):
+    (folder / "next").write_text(text + "\n")
+    (folder / "next").replace(folder / "host.prom")
+
+
+def alertmanager(folder, config):
+    folder.mkdir(exist_ok=True)
+    (folder / "config.yml").write_text(yaml.safe_dump(config))
+    root = debian("prometheus-alertmanager")
+    # Debian's build reads its templates from /usr/share, so it gets a private view of that folder.
+    view = ["unshare", "--map-root-user", "--mount", "sh", "-c", 'mount --bind "$0" /usr/share && exec "$@"']
+    view.append(root / "usr/share")
+    if subprocess.run([*view, "true"], capture_output=True).returncode:
+        pytest.skip("running Alertmanager without installing it needs user namespaces")
+    options = ["--config.file=config.yml", "--storage.path=data", "--cluster.listen-address="]
+    return _serving(folder, [*view, root / "usr/bin/prometheus-alertmanager", *options], "/-/ready")
