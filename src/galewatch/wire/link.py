@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import time
+from collections import deque
 
 import msgspec
 
@@ -17,6 +18,7 @@ _DIAL_TIMEOUT_S = 1.5
 """A fresh attempt finds a healed network sooner than the kernel's backed-off retransmissions do."""
 _REDIAL_GAP_S = 0.05
 _QUIET_BEATS_MAX = 5
+_HELD_NOTICES_MAX = 8
 
 
 class NotSent(Unavailable):
@@ -37,6 +39,7 @@ class Link:
         self._connection: _Dialled | None = None
         self._dialling: asyncio.Task[str | None] | None = None
         self._redial_at = 0.0
+        self._held: deque[tuple[str, object]] = deque(maxlen=_HELD_NOTICES_MAX)
         self._turn = asyncio.Lock()
         self._ids = itertools.count()
         self._in_flight = 0
@@ -63,11 +66,13 @@ class Link:
                 connection.waiting.pop(call.id, None)
 
     def notify(self, topic: Topic[Req], message: Req) -> None:
-        """Send at once, or drop the message if the connection is down or congested."""
+        """Never waits. The message is dropped if the connection is congested, or the next dial fails."""
         connection = self._connection
         if connection is None or not connection.usable:
             if time.monotonic() >= self._redial_at:
                 self._start_dialling()
+            if self._dialling is not None and not self._dialling.done():
+                self._held.append((topic.name, message))
         elif connection.writable.is_set():
             connection.send(Notice(topic.name, frames.pack(message)))
 
@@ -116,12 +121,15 @@ class Link:
                 refusal = await connection.greeting
             if refusal is None:
                 self._connection = connection
+                for topic, message in self._held:
+                    connection.send(Notice(topic, frames.pack(message)))
             return refusal
         except TimeoutError:
             return None
         except OSError as error:
             return str(error) or type(error).__name__
         finally:
+            self._held.clear()
             if connection is not None and connection is not self._connection:
                 connection.transport.abort()
 

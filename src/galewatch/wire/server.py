@@ -19,7 +19,8 @@ _QUIET_BEATS_MAX = 150
 class Server:
     """Handlers run concurrently, and start in the order that their calls arrived.
 
-    `Unavailable` and `InvalidInput` from a handler are raised again at the caller. Anything else ends `serve`.
+    `Unavailable` and `InvalidInput` from a handler are raised again at the caller. Anything else ends
+    `serve`.
     """
 
     def __init__(self, site: Site) -> None:

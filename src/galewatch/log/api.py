@@ -1,0 +1,77 @@
+"""What a log process answers on its port."""
+
+import msgspec
+
+from galewatch.cluster.config import Machine, Site
+from galewatch.log.entries import Appended, Batch, Entry, Head, Kind, LogStatus
+from galewatch.log.ledger import Members
+from galewatch.log.messages import Message
+from galewatch.log.requests import Declined
+from galewatch.log.segment import Span
+from galewatch.wire.rpc import Method, Topic
+
+PATIENCE_S = 2.3
+"""How long a request may wait for a quorum."""
+
+
+class Write(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    kind: Kind
+    payload: bytes
+    batches: list[Batch]
+
+
+class Barrier(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+class ListMembers(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+class Replace(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    old: str
+    new: Machine
+
+
+Request = Write | Barrier | ListMembers | Replace
+
+
+class ForLeader(msgspec.Struct, frozen=True, array_like=True):
+    request: Request
+    pass_on: bool
+    """The caller cannot reach the leader, and asks this member to."""
+
+
+class FromLeader(msgspec.Struct, frozen=True, array_like=True):
+    declined: Declined | None = None
+    appended: Appended | None = None
+    head: Head | None = None
+    members: Members | None = None
+    replaced: bool = False
+
+
+class Read(msgspec.Struct, frozen=True, array_like=True):
+    span: Span
+    wait_s: float
+
+
+class View(msgspec.Struct, frozen=True):
+    term: int
+    leader: str | None
+    """Only one that this member hears now."""
+    members: Members
+    waiting_for: str | None
+
+
+PEER: Topic[Message] = Topic("log.peer", Message)
+LEADER: Method[ForLeader, FromLeader] = Method("log.leader", ForLeader, FromLeader)
+READ: Method[Read, list[Entry] | None] = Method("log.read", Read, list[Entry] | None)
+"""None means "I have none of that, but I am out of touch, so another member might"."""
+VIEW: Method[None, View] = Method("log.view", None, View)
+STATUS: Method[None, LogStatus] = Method("log.status", None, LogStatus)
+HAND_OVER: Method[None, bool] = Method("log.hand_over", None, bool)
+
+
+def address(site: Site, machine: Machine) -> Machine:
+    """This machine's own configuration knows best how to reach another. The log knows of later members."""
+    return next((known for known in site.cluster.machines if known.name == machine.name), machine)

@@ -1,0 +1,191 @@
+"""The log, as the other processes of any machine use it."""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+from typing import TypeVar
+
+from galewatch.cluster.config import ZONES, Machine, Site
+from galewatch.errors import Unavailable
+from galewatch.log import api
+from galewatch.log.entries import Appended, Batch, Entry, Head, Kind, LogStatus
+from galewatch.log.routing import Router
+from galewatch.log.segment import Span
+from galewatch.wire.rpc import Method
+
+T = TypeVar("T")
+
+_POLL_S = 0.5
+"""The longest that one call waits for entries, so that a member that has frozen is soon noticed."""
+_ANSWER_S = 1.0
+_SLOW_READ_S = 8.0
+"""A member that is known to be alive gets this long, since it may be reading a slow disk or the archive."""
+_SHUN_S = 2.0
+_RETRY_GAP_S = 0.05
+
+
+class LogClient:
+    """Every method raises `Unavailable` if it gets no answer.
+
+    Construct it anywhere; use it on one event loop.
+    """
+
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        self._router = Router(site)
+        self._shunned_until: dict[str, float] = {}
+        self._barriers: list[tuple[float, asyncio.Future[Head]]] = []
+        self._barrier_task: asyncio.Task[None] | None = None
+
+    async def append(
+        self, kind: Kind, payload: bytes, batches: Sequence[Batch] = (), *, resend: bool
+    ) -> Appended:
+        """With `resend`, the entry may be appended twice.
+
+        Without, it is sent again only if it certainly was not.
+        """
+        reply = await self._router.call(
+            api.Write(kind, payload, list(batches)), resend, _now() + api.PATIENCE_S
+        )
+        return _present(reply.appended)
+
+    async def barrier(self) -> Head:
+        """A head that includes everything acknowledged to anyone before this call."""
+        future: asyncio.Future[Head] = asyncio.get_running_loop().create_future()
+        self._barriers.append((_now() + api.PATIENCE_S, future))
+        if self._barrier_task is None or self._barrier_task.done():
+            self._barrier_task = asyncio.create_task(self._run_barriers())
+        return await future
+
+    async def entries(self, from_index: int, wait_s: float = 0.0, max_bytes: int = 4 << 20) -> list[Entry]:
+        """Committed entries from `from_index` on, or none if there are none within `wait_s`."""
+        return await self._read(Span(from_index, None, max_bytes), wait_s)
+
+    async def entries_at(self, position: int, count: int, max_bytes: int = 4 << 20) -> list[Entry]:
+        """At least the first of the committed entries that cover `count` positions from `position`."""
+        entries = await self._read(Span(position, count, max_bytes), api.PATIENCE_S)
+        if not entries:
+            raise Unavailable(f"no member within reach has committed position {position}")
+        return entries
+
+    async def status(self) -> LogStatus:
+        """The view of this machine's own member. A machine without one asks the nearest that is ready."""
+        if self._site.machine.holds_log:
+            return await self._ask(self._site.machine.name, api.STATUS)
+        status = None
+        for name in self._nearest_first():
+            with contextlib.suppress(Unavailable):
+                status = await self._ask(name, api.STATUS)
+                if status.ready:
+                    break
+        if status is None:
+            raise Unavailable("no member of the log answers")
+        return status
+
+    async def members(self) -> list[Machine]:
+        """The voters, as the leader has them."""
+        return _present(
+            (await self._router.call(api.ListMembers(), True, _now() + api.PATIENCE_S)).members
+        ).voters
+
+    async def replace_member(self, old: str, new: Machine, timeout_s: float = 3600.0) -> None:
+        """Returns once `new` holds the whole log and votes, and `old` does not. Safe to call again.
+
+        `new` must be running its log process. Until it has caught up, a call that names another machine
+        cancels this one.
+        """
+        deadline = _now() + timeout_s
+        while not (await self._router.call(api.Replace(old, new), True, _now() + api.PATIENCE_S)).replaced:
+            if _now() >= deadline:
+                raise Unavailable(f"{new.name} has not caught up yet; the replacement goes on by itself")
+            await asyncio.sleep(4 * _RETRY_GAP_S)
+
+    async def hand_over(self) -> None:
+        """If this machine's member leads, it gives that up."""
+        machine = self._site.machine
+        if machine.holds_log and not await self._ask(machine.name, api.HAND_OVER, api.PATIENCE_S):
+            raise Unavailable(f"no other member is able to take over from {machine.name}")
+
+    def close(self) -> None:
+        if self._barrier_task is not None:
+            self._barrier_task.cancel()
+        self._router.close()
+
+    async def _run_barriers(self) -> None:
+        """A round serves only those who asked before it began. Later callers share the next one."""
+        while self._barriers:
+            callers, self._barriers = self._barriers, []
+            try:
+                head = _present((await self._router.call(api.Barrier(), True, callers[0][0])).head)
+            except Unavailable as error:
+                patient = _now() + _RETRY_GAP_S
+                self._barriers[:0] = [caller for caller in callers[1:] if caller[0] > patient]
+                for number, (deadline, future) in enumerate(callers):
+                    if (number == 0 or deadline <= patient) and not future.done():
+                        future.set_exception(Unavailable(str(error)))
+            else:
+                for _, future in callers:
+                    if not future.done():
+                        future.set_result(head)
+
+    async def _read(self, span: Span, wait_s: float) -> list[Entry]:
+        deadline = _now() + wait_s
+        while True:
+            entries = await self._read_once(span, min(_POLL_S, max(0.0, deadline - _now())))
+            if entries or _now() >= deadline:
+                return entries or []
+            if entries is None:
+                await asyncio.sleep(_RETRY_GAP_S)
+
+    async def _read_once(self, span: Span, wait_s: float) -> list[Entry] | None:
+        """Returns None if some members answered, but none of them is in touch with a leader."""
+        failures = []
+        names = self._nearest_first()
+        for name in names:
+            try:
+                entries = await self._read_from(name, api.Read(span, wait_s))
+            except Unavailable as error:
+                failures.append(str(error))
+            else:
+                if entries is not None:
+                    return entries
+        if len(failures) == len(names):
+            raise Unavailable("no member can give that part of the log: " + "; ".join(failures))
+        return None
+
+    async def _read_from(self, name: str, read: api.Read) -> list[Entry] | None:
+        link = self._router.link(name, "reads")
+        call = asyncio.create_task(link.call(api.READ, read, read.wait_s + _SLOW_READ_S))
+        try:
+            while not (await asyncio.wait([call], timeout=read.wait_s + _RETRY_GAP_S))[0]:
+                await self._ask(name, api.STATUS, _POLL_S)
+            return call.result()
+        finally:
+            if not call.cancel() and not call.cancelled():
+                call.exception()
+
+    async def _ask(self, name: str, method: Method[None, T], timeout_s: float = _ANSWER_S) -> T:
+        try:
+            return await self._router.link(name, "questions").call(method, None, timeout_s)
+        except Unavailable:
+            self._shunned_until[name] = _now() + _SHUN_S
+            raise
+
+    def _nearest_first(self) -> list[str]:
+        """Those that have just failed to answer are left out, unless that leaves nobody."""
+        here, now = self._site.machine, _now()
+        machines = sorted(
+            self._router.machines.values(), key=lambda m: (m.name != here.name, (m.zone - here.zone) % ZONES)
+        )
+        names = [machine.name for machine in machines]
+        return [name for name in names if self._shunned_until.get(name, now) <= now] or names
+
+
+def _now() -> float:
+    return asyncio.get_running_loop().time()
+
+
+def _present(answer: T | None) -> T:
+    if answer is None:
+        raise Unavailable("the leader's reply does not answer the request")
+    return answer

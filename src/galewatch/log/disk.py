@@ -1,0 +1,138 @@
+"""The little that the log asks of a file system, and the real thing."""
+
+import contextlib
+import errno
+import os
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Protocol
+
+PARTIAL = ".partial"
+
+
+class DiskFull(OSError):
+    """A write found no space. Unlike a failed sync, it can safely be tried again."""
+
+
+class Disk(Protocol):
+    """One flat folder. Bytes are durable after `sync`; creations, renames and removals after `sync_folder`.
+
+    A crash may drop any unsynced write, cut it short, or leave zeros in some of its 512-byte sectors.
+    A missing file raises `FileNotFoundError`.
+    """
+
+    def names(self) -> list[str]: ...
+
+    def size(self, name: str) -> int: ...
+
+    def identity(self, name: str) -> str:
+        """Something that stays the same while the file is left alone, and that a copy does not share."""
+
+    def read(self, name: str, offset: int, length: int) -> bytes: ...
+
+    def write(self, name: str, offset: int, data: bytes) -> None:
+        """Creates the file if need be. May raise `DiskFull`, having written part of the data."""
+
+    def truncate(self, name: str, size: int) -> None: ...
+
+    def rename(self, name: str, new_name: str) -> None: ...
+
+    def remove(self, name: str) -> None: ...
+
+    def sync(self, name: str) -> None: ...
+
+    def sync_folder(self) -> None: ...
+
+
+def read_file(disk: Disk, name: str) -> bytes:
+    return disk.read(name, 0, disk.size(name))
+
+
+def replace_file(disk: Disk, name: str, data: bytes) -> None:
+    """After a crash the file holds either what it held before, or all of `data`."""
+    disk.write(name + PARTIAL, 0, data)
+    disk.truncate(name + PARTIAL, len(data))
+    disk.sync(name + PARTIAL)
+    disk.rename(name + PARTIAL, name)
+    disk.sync_folder()
+
+
+class Folder:
+    """A `Disk` on the real file system. Threads may share it, as long as they write different files."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._written: dict[str, int] = {}
+        """Files stay open once written: only that descriptor is sure to hear of a failed write-back."""
+        created = [folder for folder in (path, *path.parents) if not folder.exists()]
+        path.mkdir(parents=True, exist_ok=True)
+        for folder in created:
+            _sync_folder(folder.parent)
+
+    def names(self) -> list[str]:
+        return os.listdir(self._path)
+
+    def size(self, name: str) -> int:
+        return (self._path / name).stat().st_size
+
+    def identity(self, name: str) -> str:
+        status = (self._path / name).stat()
+        return f"{status.st_ino}:{status.st_ctime_ns}"
+
+    def read(self, name: str, offset: int, length: int) -> bytes:
+        with open(self._path / name, "rb") as file:
+            file.seek(offset)
+            return file.read(length)
+
+    def write(self, name: str, offset: int, data: bytes) -> None:
+        with _noticing_full():
+            descriptor = self._open(name)
+            written = 0
+            while written < len(data):
+                written += os.pwrite(descriptor, memoryview(data)[written:], offset + written)
+
+    def truncate(self, name: str, size: int) -> None:
+        os.ftruncate(self._open(name), size)
+
+    def rename(self, name: str, new_name: str) -> None:
+        with _noticing_full():
+            os.replace(self._path / name, self._path / new_name)
+        self._close(name)
+        self._close(new_name)
+
+    def remove(self, name: str) -> None:
+        self._close(name)
+        os.unlink(self._path / name)
+
+    def sync(self, name: str) -> None:
+        os.fsync(self._open(name))
+
+    def sync_folder(self) -> None:
+        _sync_folder(self._path)
+
+    def _open(self, name: str) -> int:
+        if name not in self._written:
+            self._written[name] = os.open(self._path / name, os.O_WRONLY | os.O_CREAT, 0o600)
+        return self._written[name]
+
+    def _close(self, name: str) -> None:
+        if name in self._written:
+            os.close(self._written.pop(name))
+
+
+def _sync_folder(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+@contextlib.contextmanager
+def _noticing_full() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno in (errno.ENOSPC, errno.EDQUOT):
+            raise DiskFull(error.errno, error.strerror) from None
+        raise

@@ -1,0 +1,231 @@
+"""One term of leadership (Ongaro's thesis, chapters 3, 4 and 6.4).
+
+Invariants:
+- An entry commits when a majority of voters have it on disk and it is of this term. The leader's own disk is
+  one among them: it writes while it replicates, and need not be in that majority.
+- A read is answered only after this term has committed an entry, and a majority has answered a heartbeat that
+  was sent after the read arrived. No lease is involved.
+- Membership changes by one voter at a time, each change after the last has committed and after this term has
+  committed an entry. A leader never removes itself: it hands over first.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable, Sequence
+
+import msgspec
+
+from galewatch.cluster.config import Machine
+from galewatch.errors import InvalidInput
+from galewatch.log.entries import Batch, Head, Kind
+from galewatch.log.ledger import Members
+from galewatch.log.messages import Accepted, Heartbeat, HeartbeatReply, Rejected, TakeOver
+from galewatch.log.replication import Stream
+from galewatch.log.requests import Declined
+from galewatch.log.sequencer import Sequencer
+from galewatch.log.state import State
+
+
+class Leader:
+    def __init__(self, state: State) -> None:
+        self._state = state
+        self._sequencer = Sequencer(state)
+        self._streams = {name: Stream(state, name) for name in state.peers}
+        self._reads: deque[tuple[int, int]] = deque()
+        """Each request, after the round that must be answered for it."""
+        self._round = 0
+        self._round_at = -math.inf
+        self._announced_commit = 0
+        self._handing_over_until = -math.inf
+        self._heir_asked_at = -math.inf
+        self._marked_at = state.now
+        """When the last entry that is not events was appended."""
+        self._opening_index = self._append_own(Kind.TICK, b"")
+        if state.store.ledger.members is None and state.store.tail.latest_change is None:
+            self._change_members(state.members)
+
+    def append(self, request: int, kind: Kind, payload: bytes, batches: Sequence[Batch]) -> None:
+        state = self._state
+        if declined := self._obstacle():
+            state.requests.answer(request, declined)
+            return
+        state.requests.answer_on_commit(request, *self._sequencer.append(kind, payload, batches))
+        if kind != Kind.EVENTS:
+            self._marked_at = state.now
+
+    def read(self, request: int) -> None:
+        self._reads.append((self._round + 1, request))
+
+    def replace(self, old: str, new: Machine) -> bool:
+        """Starts the replacement unless it is under way. Returns whether it is complete."""
+        members = self._state.members
+        if not self._may_change_members():
+            return False
+        if new in members.voters and members.leaving in (None, old) and members.joining is None:
+            if members.leaving is None and members.votes(old):
+                raise InvalidInput(f"{new.name} holds the log already")
+            return members.leaving is None
+        if members.leaving is not None and members.joining is None:
+            return False
+        if not members.votes(old):
+            raise InvalidInput(f"{old} does not hold the log: {', '.join(v.name for v in members.voters)} do")
+        if members.votes(new.name):
+            raise InvalidInput(f"{new.name} holds the log already: a new member needs a new name")
+        if (members.joining, members.leaving) != (new, old):
+            self._change_members(Members(members.voters, new, old))
+        return False
+
+    def hand_over(self) -> None:
+        """Stop taking entries, and ask a follower that has them all to take over. Gives up if none can."""
+        state = self._state
+        if self._heirs() and state.now >= self._handing_over_until + state.settings.hand_over_s:
+            self._handing_over_until = state.now + state.settings.hand_over_s
+
+    def resign(self) -> None:
+        for _, request in self._reads:
+            self._state.requests.answer(request, Declined(f"{self._state.name} no longer leads"))
+
+    def on_reply(self, reply: Accepted | Rejected | HeartbeatReply) -> None:
+        stream = self._streams.get(reply.sender)
+        if stream is None:
+            return
+        stream.heard_at = self._state.now
+        match reply:
+            case Accepted():
+                stream.on_accepted(reply)
+            case Rejected():
+                stream.on_rejected(reply)
+            case HeartbeatReply():
+                stream.round = max(stream.round, reply.round)
+                stream.fit, stream.whole = reply.fit, reply.whole
+                self._state.note_wall_clock(reply.sender, reply.wall)
+
+    def on_restart(self, name: str) -> None:
+        """What it acknowledged before may be gone."""
+        if name in self._streams:
+            self._streams[name] = Stream(self._state, name)
+
+    def excuse(self, stall_s: float) -> None:
+        for stream in self._streams.values():
+            stream.heard_at = min(self._state.now, stream.heard_at + stall_s)
+
+    def has_quorum(self) -> bool:
+        state = self._state
+        return (
+            state.now - self._reached(state.now, lambda stream: stream.heard_at)
+            < state.settings.quorum_silence_s
+        )
+
+    def tick(self) -> None:
+        state, store, settings = self._state, self._state.store, self._state.settings
+        if store.stalled(state.now) and (store.full or store.commit_index > store.durable_index):
+            self.hand_over()
+        busy = store.tail.last.kind == Kind.EVENTS
+        due = state.now - self._marked_at >= (settings.busy_tick_s if busy else settings.idle_tick_s)
+        if due and not self._obstacle():
+            self._append_own(Kind.TICK, b"")
+        if state.members.leaving is not None and self._may_change_members():
+            self._continue_replacement()
+
+    def advance(self) -> None:
+        """Acts on all the inputs since the last call at once, so that they share messages."""
+        state, store = self._state, self._state.store
+        index = int(self._reached(store.durable_index, lambda stream: stream.durable))
+        if index >= self._opening_index:
+            self._sequencer.committed(state.commit(index, index))
+        for stream in self._streams.values():
+            stream.pump()
+        self._send_heartbeats()
+        if self._reads and store.commit_index >= self._opening_index:
+            confirmed = self._reached(self._round, lambda stream: stream.round)
+            while self._reads and self._reads[0][0] <= confirmed:
+                state.requests.answer(
+                    self._reads.popleft()[1], Head(store.commit_index, store.ledger.last.last)
+                )
+        if state.now < self._handing_over_until:
+            self._ask_heir()
+
+    def _reached(self, own: float, measure: Callable[[Stream], float]) -> float:
+        """The highest value that a majority of voters have reached."""
+        members, streams = self._state.members, self._streams
+        values = sorted(measure(streams[v.name]) if v.name in streams else own for v in members.voters)
+        return values[-members.majority]
+
+    def _obstacle(self) -> Declined | None:
+        state, store = self._state, self._state.store
+        if store.full:
+            return Declined(f"the disk of {state.name} is full")
+        if state.now < self._handing_over_until:
+            return Declined(f"{state.name} is handing over leadership")
+        uncommitted = store.tail.weight_between(store.commit_index, store.tail.last.index)
+        if uncommitted >= state.settings.uncommitted_bytes_max or store.backlogged:
+            return Declined("overloaded: the log's disks or links are not keeping up", overloaded=True)
+        return None
+
+    def _append_own(self, kind: Kind, payload: bytes) -> int:
+        self._marked_at = self._state.now
+        return self._sequencer.append(kind, payload, ())[0].index
+
+    def _send_heartbeats(self) -> None:
+        """A new round asks for replies. Repeating the last one only spreads the news of a commit."""
+        state, commit = self._state, self._state.store.commit_index
+        wanted = bool(self._reads) and self._reads[-1][0] > self._round
+        if wanted or state.now - self._round_at >= state.settings.heartbeat_s:
+            self._round += 1
+            self._round_at = state.now
+        elif commit == self._announced_commit:
+            return
+        self._announced_commit = commit
+        heartbeat = Heartbeat(state.name, state.term, commit, self._round)
+        for name in self._streams:
+            state.send(name, heartbeat)
+
+    def _heirs(self) -> list[str]:
+        state = self._state
+        return [
+            name
+            for name, stream in self._streams.items()
+            if stream.fit
+            and state.now - stream.heard_at < state.settings.leader_silence_s
+            and state.members.votes(name)
+            and name != state.members.leaving
+        ]
+
+    def _ask_heir(self) -> None:
+        state, last_index = self._state, self._state.store.tail.last.index
+        if (
+            state.store.commit_index == last_index
+            and state.now - self._heir_asked_at >= state.settings.resend_s
+        ):
+            for name in self._heirs():
+                if self._streams[name].durable == last_index:
+                    self._heir_asked_at = state.now
+                    state.send(name, TakeOver(state.name, state.term))
+                    return
+
+    def _may_change_members(self) -> bool:
+        store = self._state.store
+        change = store.tail.latest_change
+        return (
+            store.commit_index >= max(self._opening_index, change[0] if change else 0)
+            and not self._obstacle()
+        )
+
+    def _continue_replacement(self) -> None:
+        state, members = self._state, self._state.members
+        if members.joining is not None:
+            learner = self._streams[members.joining.name]
+            if learner.whole and state.now - learner.heard_at < state.settings.leader_silence_s:
+                self._change_members(Members(members.machines, None, members.leaving))
+        elif members.leaving == state.name:
+            self.hand_over()
+        else:
+            self._change_members(
+                Members([voter for voter in members.voters if voter.name != members.leaving])
+            )
+
+    def _change_members(self, members: Members) -> None:
+        state = self._state
+        names = [machine.name for machine in members.machines if machine.name != state.name]
+        self._streams = {name: self._streams.get(name) or Stream(state, name) for name in names}
+        self._append_own(Kind.MEMBERS, msgspec.msgpack.encode(members))

@@ -1,0 +1,138 @@
+"""What members say to each other. Any message may be lost, delayed, repeated or reordered."""
+
+from typing import NamedTuple
+
+import msgspec
+
+from galewatch.log.entries import Entry
+from galewatch.log.ledger import Members
+
+
+class LogEnd(NamedTuple):
+    """A log's last entry. The greater of two is the more complete log."""
+
+    term: int
+    last_index: int
+
+
+class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    sender: str
+    term: int
+
+
+class Canvass(_Message, frozen=True):
+    """Asks for a vote in `term`, or, as a `trial`, whether one would be given in the term after it."""
+
+    trial: bool
+    end: LogEnd
+
+
+class Vote(_Message, frozen=True):
+    trial: bool
+    granted: bool
+    wall: float
+    starts: list[int]
+    """The latest incarnations that the voter has seen start, its own included."""
+
+
+class TakeOver(_Message, frozen=True):
+    """The leader asks a follower to stand for election at once."""
+
+
+class Heartbeat(_Message, frozen=True):
+    commit: int
+    round: int
+
+
+class HeartbeatReply(_Message, frozen=True):
+    round: int
+    wall: float
+    fit: bool
+    """It has rejoined and its disk works, so it could lead."""
+    whole: bool
+    """It also lacks no sealed segment."""
+
+
+class Append(_Message, frozen=True):
+    previous: LogEnd
+    entries: list[Entry]
+    commit: int
+    relayed: bool = False
+    """Committed entries, passed on by a member that is not acting as the leader."""
+
+
+class Install(_Message, frozen=True):
+    snapshot: bytes
+    relayed: bool = False
+
+
+class Accepted(_Message, frozen=True):
+    matched: int
+    durable: int
+    """The sender's log equals the leader's up to `matched`, and is on disk up to here."""
+
+
+class Rejected(_Message, frozen=True):
+    previous_index: int
+    hint: LogEnd
+    """The sender's last entry that might still match."""
+
+
+class Follow(_Message, frozen=True):
+    """Asks a peer to relay what commits after `commit`, because the sender cannot hear the leader."""
+
+    commit: int
+
+
+class Inquiry(_Message, frozen=True):
+    incarnation: int
+
+
+class Report(_Message, frozen=True):
+    """The answer to an inquiry."""
+
+    incarnation: int
+    end: LogEnd
+    leads: bool
+    intact: bool
+    holds_entries: bool
+    remembers: bool
+    """Its disk or its witness says something of its past."""
+    seen: LogEnd
+    """The most that the inquirer has shown it: a term, and the index acknowledged in that term."""
+    members: Members
+    starts: list[int]
+
+
+class WantPiece(_Message, frozen=True):
+    """Asks for part of the sealed segment that holds `index`."""
+
+    index: int
+    offset: int
+
+
+class Piece(_Message, frozen=True):
+    index: int
+    offset: int
+    name: str | None
+    """None if the sender has no such segment to give."""
+    size: int
+    data: bytes
+
+
+Message = (
+    Canvass
+    | Vote
+    | TakeOver
+    | Heartbeat
+    | HeartbeatReply
+    | Append
+    | Install
+    | Accepted
+    | Rejected
+    | Follow
+    | Inquiry
+    | Report
+    | WantPiece
+    | Piece
+)

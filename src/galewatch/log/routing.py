@@ -1,0 +1,182 @@
+"""How a client's request finds the leader, and finds the next one quickly.
+
+While answers come promptly, this costs nothing. Once a request has waited a little, every member is asked
+over and over whom it hears, so a new leader is found within one round of asking, even if the old one is
+frozen and its connections stay open.
+"""
+
+import asyncio
+import math
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from galewatch.cluster.config import Machine, Port, Site
+from galewatch.errors import Unavailable
+from galewatch.log import api
+from galewatch.wire.rpc import Link, NotSent
+
+_SLOW_S = 0.1
+_ASK_GAP_S = 0.025
+_ASK_TIMEOUT_S = 0.5
+_DETOUR_REVIEW_S = 1.0
+_LAST_WORD_S = 0.2
+"""How long a request that cannot be sent again still waits for an answer from a leader that was replaced."""
+
+
+class _Route(NamedTuple):
+    term: int
+    leader: str
+    through: str
+
+
+@dataclass(eq=False)
+class _Flight:
+    resend: bool
+    started_at: float
+    route: _Route | None = None
+    scope: asyncio.Timeout | None = None
+    """Set while it is on its way, so that a change of route can cut the wait short."""
+
+
+class Router:
+    def __init__(self, site: Site) -> None:
+        self.machines = {machine.name: machine for machine in site.cluster.log_machines}
+        """Every machine that has been known to hold the log."""
+        self._site = site
+        self._links: dict[tuple[str, str], Link] = {}
+        self._route: _Route | None = None
+        self._routed = asyncio.Event()
+        self._flights: dict[_Flight, None] = {}
+        self._views: dict[str, api.View] = {}
+        self._unreachable: set[str] = set()
+        self._askers: dict[str, asyncio.Task[None]] = {}
+        self._asked_at = -math.inf
+
+    def link(self, name: str, lane: str) -> Link:
+        """Each lane is its own connection, so that a small question never queues behind a large entry."""
+        if (name, lane) not in self._links:
+            self._links[name, lane] = Link(self._site, self.machines[name], Port.LOG)
+        return self._links[name, lane]
+
+    def learn(self, machines: list[Machine]) -> None:
+        for machine in machines:
+            self.machines.setdefault(machine.name, api.address(self._site, machine))
+
+    def close(self) -> None:
+        for asker in self._askers.values():
+            asker.cancel()
+        for link in self._links.values():
+            link.close()
+
+    async def call(self, request: api.Request, resend: bool, deadline: float) -> api.FromLeader:
+        loop = asyncio.get_running_loop()
+        flight = _Flight(resend, loop.time())
+        self._flights[flight] = None
+        alarm = loop.call_later(_SLOW_S, self._ask_everyone)
+        obstacle = None
+        try:
+            async with asyncio.timeout_at(deadline):
+                while True:
+                    while (route := self._route) is None:
+                        self._ask_everyone()
+                        await self._routed.wait()
+                    if route.through != route.leader and loop.time() - self._asked_at > _DETOUR_REVIEW_S:
+                        self._ask_everyone()
+                    reply = await self._attempt(flight, route, request)
+                    if isinstance(reply, api.FromLeader):
+                        return reply
+                    obstacle = reply
+                    self._abandon(route)
+        except TimeoutError:
+            raise Unavailable(self._explain(obstacle)) from None
+        finally:
+            alarm.cancel()
+            del self._flights[flight]
+
+    async def _attempt(self, flight: _Flight, route: _Route, request: api.Request) -> api.FromLeader | str:
+        """Returns the reply, or why to try again."""
+        link = self.link(route.through, "writes" if isinstance(request, api.Write) else "questions")
+        flight.route = route
+        try:
+            async with asyncio.timeout(None) as flight.scope:
+                call = api.ForLeader(request, pass_on=route.through != route.leader)
+                reply = await link.call(api.LEADER, call, 2 * api.PATIENCE_S)
+        except NotSent as error:
+            self._unreachable.add(route.through)
+            return str(error)
+        except (TimeoutError, Unavailable) as error:
+            reason = str(error) or f"{route.leader} did not answer, and is no longer the way to the log"
+            if flight.resend:
+                return reason
+            self._abandon(route)
+            raise Unavailable(reason) from None
+        finally:
+            flight.scope = None
+        if reply.declined is None:
+            return reply
+        if reply.declined.overloaded:
+            raise Unavailable(reply.declined.reason)
+        return reply.declined.reason
+
+    def _abandon(self, route: _Route) -> None:
+        if self._route == route:
+            self._route = None
+            self._views.pop(route.through, None)
+            self._routed.clear()
+
+    def _explain(self, obstacle: str | None) -> str:
+        waits = [
+            f"{name} waits for {view.waiting_for}"
+            for name, view in sorted(self._views.items())
+            if view.waiting_for
+        ]
+        silent = [f"{name} does not answer" for name in sorted(self._unreachable)]
+        return "the log has no working quorum: " + "; ".join(
+            [obstacle or "no leader answered", *waits, *silent]
+        )
+
+    def _ask_everyone(self) -> None:
+        self._asked_at = asyncio.get_running_loop().time()
+        if all(asker.done() for asker in self._askers.values()):
+            self._views.clear()
+        for name in self.machines:
+            if name not in self._askers or self._askers[name].done():
+                self._askers[name] = asyncio.create_task(self._keep_asking(name))
+
+    async def _keep_asking(self, name: str) -> None:
+        loop = asyncio.get_running_loop()
+        while True:
+            try:
+                view = await self.link(name, "questions").call(api.VIEW, None, _ASK_TIMEOUT_S)
+            except Unavailable:
+                self._views.pop(name, None)
+                self._unreachable.add(name)
+            else:
+                self._views[name] = view
+                self._unreachable.discard(name)
+                self.learn(view.members.machines)
+            self._choose()
+            await asyncio.sleep(_ASK_GAP_S)
+            oldest = next(iter(self._flights), None)
+            if oldest is None or (self._route is not None and loop.time() - oldest.started_at < _SLOW_S):
+                return
+            self._ask_everyone()
+
+    def _choose(self) -> None:
+        old = self._route
+        claims = [_Route(view.term, view.leader, name) for name, view in self._views.items() if view.leader]
+        if not claims:
+            return
+        route = max(claims, key=lambda claim: (claim.term, claim == old, claim.through))
+        if route.leader in self.machines and route.leader not in self._unreachable:
+            route = route._replace(through=route.leader)
+        if route == old or (old is not None and route.term < old.term):
+            return
+        self._route = route
+        self._routed.set()
+        if old is not None and old[:2] == route[:2] and old.through not in self._unreachable:
+            return  # A shorter way to the same leader. What is on its way will arrive.
+        now = asyncio.get_running_loop().time()
+        for flight in self._flights:
+            if flight.scope is not None and flight.scope.when() is None and flight.route != route:
+                flight.scope.reschedule(now if flight.resend else now + _LAST_WORD_S)

@@ -1,0 +1,136 @@
+"""A sealed segment: a run of committed entries, in a file that never changes again.
+
+    one record for each entry | a record that lists blocks of about 64 KiB | that record's offset (8 bytes)
+
+Where a segment ends depends only on the entries, so every member seals the very same bytes under the same
+name. That is what lets any member's copy, or the archive's, stand in for any other.
+"""
+
+import bisect
+import re
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from galewatch.errors import Malformed
+from galewatch.log import records
+from galewatch.log.entries import Entry
+
+_BLOCK_BYTES = 64 << 10
+_TRAILER_BYTES = 8
+_NAME = re.compile(r"([0-9]{16})-([0-9]{16})-([0-9]{20})\.(segment|archived)")
+
+ENTRY = msgspec.msgpack.Decoder(Entry)
+
+
+class Segment(NamedTuple):
+    """All of this is in the file's name, so that a member starts without opening any sealed file."""
+
+    first_index: int
+    last_index: int
+    last_position: int
+    archived: bool = False
+    """The bytes are in the archive, and the local file is an empty marker."""
+
+    @property
+    def name(self) -> str:
+        suffix = "archived" if self.archived else "segment"
+        return f"{self.first_index:016}-{self.last_index:016}-{self.last_position:020}.{suffix}"
+
+    @classmethod
+    def named(cls, name: str) -> "Segment | None":
+        match = _NAME.fullmatch(name)
+        return cls(int(match[1]), int(match[2]), int(match[3]), match[4] == "archived") if match else None
+
+
+class Span(msgspec.Struct, frozen=True, array_like=True):
+    """Which entries a reader wants: from index `start` on, or those that cover `count` positions from
+    `start`.
+    """
+
+    start: int
+    count: int | None
+    max_bytes: int
+
+
+class _Block(NamedTuple):
+    first_index: int
+    first_position: int
+    offset: int
+
+
+_BLOCKS = msgspec.msgpack.Decoder(list[_Block])
+
+
+def footer(entries: Sequence[Entry], offsets: Sequence[int]) -> bytes:
+    """`offsets` holds where each entry's record starts, and then where the last one ends."""
+    blocks: list[_Block] = []
+    for entry, offset in zip(entries, offsets, strict=False):
+        if not blocks or offset - blocks[-1].offset >= _BLOCK_BYTES:
+            blocks.append(_Block(entry.index, entry.first, offset))
+    return records.encode(blocks) + offsets[-1].to_bytes(_TRAILER_BYTES, "little")
+
+
+def verify(data: bytes) -> Segment:
+    """Checks every byte of a sealed segment, and says which one it is."""
+    end = int.from_bytes(data[-_TRAILER_BYTES:], "little")
+    entries: list[Entry] = []
+    offsets = [0]
+    while offsets[-1] < end:
+        entry, offset = records.decode(ENTRY, data, offsets[-1])
+        if entries:
+            check_follows(entries[-1], entry)
+        entries.append(entry)
+        offsets.append(offset)
+    if not entries or data[offsets[-1] :] != footer(entries, offsets):
+        raise Malformed("the footer does not describe the entries")
+    return Segment(entries[0].index, entries[-1].index, entries[-1].last)
+
+
+def verify_is(expected: Segment, data: bytes) -> None:
+    if (found := verify(data)) != expected:
+        raise Malformed(f"it holds the entries of {found.name}")
+
+
+def check_follows(previous: Entry, entry: Entry) -> None:
+    if entry.index != previous.index + 1 or entry.first != previous.last + 1 or entry.term < previous.term:
+        raise Malformed(
+            f"entry {entry.index} at position {entry.first} does not follow entry {previous.index}"
+        )
+
+
+def read(read_range: Callable[[int, int], bytes], size: int, span: Span) -> list[Entry]:
+    """Reads the start of `span`, touching only the blocks that it needs.
+
+    `read_range` takes offset and length.
+    """
+    end = int.from_bytes(read_range(max(0, size - _TRAILER_BYTES), _TRAILER_BYTES), "little")
+    if end >= size:
+        raise Malformed("the footer is missing")
+    blocks, _ = records.decode(_BLOCKS, read_range(end, size - end))
+    starts = [block.first_index if span.count is None else block.first_position for block in blocks]
+    first = bisect.bisect_right(starts, span.start) - 1
+    if first < 0:
+        raise Malformed(f"the segment starts after {span.start}")
+    offsets = [block.offset for block in blocks] + [end]
+    stop = bisect.bisect_left(offsets, offsets[first] + span.max_bytes, first + 1, len(blocks))
+    if span.count is not None:
+        stop = bisect.bisect_left(starts, span.start + span.count, first + 1, stop)
+    data = read_range(offsets[first], offsets[stop] - offsets[first])
+    entries: list[Entry] = []
+    offset = 0
+    while offset < len(data):
+        entry, offset = records.decode(ENTRY, data, offset)
+        if entry.index != blocks[first].first_index + len(entries):
+            raise Malformed(f"entry {entry.index} is out of place")
+        entries.append(entry)
+    if span.count is None:
+        wanted = [entry for entry in entries if entry.index >= span.start]
+    else:
+        wanted = [
+            entry for entry in entries if entry.last >= span.start and entry.first < span.start + span.count
+        ]
+    if not wanted:
+        raise Malformed(f"the segment ends before {span.start}")
+    return wanted

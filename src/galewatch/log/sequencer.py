@@ -1,0 +1,78 @@
+"""The leader's pen: it gives each new entry its positions and its times, and decides which batches it stores.
+
+Verdicts rest on entries that have not committed yet. That is sound because a verdict is given out only when
+its own entry commits, and with it everything before.
+"""
+
+from collections.abc import Sequence
+
+from galewatch.log import ledger
+from galewatch.log.entries import Batch, Entry, Kind, Refused, Stored
+from galewatch.log.state import State
+
+_SLOWEST_RATE = 0.9
+"""Log time that is ahead of the members' clocks runs this fast until they catch up. It never stands still."""
+
+
+class Sequencer:
+    def __init__(self, state: State) -> None:
+        self._state = state
+        self._uncommitted: dict[str, tuple[bytes, int]] = {}
+        """Producers' histories that are ahead of the ledger's, each with the index that last changed it."""
+        store = state.store
+        for entry in store.tail.between(store.commit_index, store.tail.last.index):
+            for producer, batch, first in ledger.numbered_batches(entry):
+                self._uncommitted[producer] = (
+                    ledger.extend(self._history(producer), batch, first),
+                    entry.index,
+                )
+
+    def append(
+        self, kind: Kind, payload: bytes, batches: Sequence[Batch]
+    ) -> tuple[Entry, list[Stored | Refused]]:
+        state = self._state
+        last = state.store.tail.last
+        index, first = last.index + 1, last.last + 1
+        verdicts: list[Stored | Refused] = []
+        skipped: list[int] = []
+        count = 0
+        if kind != Kind.EVENTS:
+            verdicts, count = [Stored(first, 1)], 1
+        for number, batch in enumerate(batches):
+            verdict = self._deduplicate(batch, index, first + count)
+            if verdict is None:
+                verdict = Stored(first + count, batch.count)
+                count += batch.count
+            else:
+                skipped.append(number)
+            verdicts.append(verdict)
+        passed = state.now - state.appended_at if last.index else 0.0
+        time = max(state.median_wall_clock(), last.time + passed * _SLOWEST_RATE)
+        payload = payload if count else b""
+        entry = Entry(
+            index, state.term, first, count, time, last.steady + passed, kind, list(batches), skipped, payload
+        )
+        state.append(entry)
+        return entry, verdicts
+
+    def committed(self, entries: list[Entry]) -> None:
+        for entry in entries:
+            for batch in entry.batches:
+                if (
+                    batch.producer in self._uncommitted
+                    and self._uncommitted[batch.producer][1] == entry.index
+                ):
+                    del self._uncommitted[batch.producer]
+
+    def _deduplicate(self, batch: Batch, index: int, first: int) -> Stored | Refused | None:
+        if batch.producer is None:
+            return None
+        history = self._history(batch.producer)
+        verdict = ledger.judge(history, batch)
+        if verdict is None:
+            self._uncommitted[batch.producer] = (ledger.extend(history, batch, first), index)
+        return verdict
+
+    def _history(self, producer: str) -> bytes | None:
+        ahead = self._uncommitted.get(producer)
+        return ahead[0] if ahead else self._state.store.ledger.producers.get(producer)

@@ -1,0 +1,48 @@
+"""Every timeout and bound of a member. Timeouts affect only how soon things happen, never what is safe."""
+
+from dataclasses import dataclass
+
+PAYLOAD_BYTES_MAX = 128 << 20
+
+
+@dataclass(frozen=True)
+class Settings:
+    beat_s: float = 0.02
+    """How often the driver calls `Member.tick`."""
+    heartbeat_s: float = 0.05
+    leader_silence_s: float = 0.25
+    """A member that has heard its leader this recently helps nobody to replace it."""
+    election_s: float = 0.3
+    election_stagger_s: float = 0.03
+    quorum_silence_s: float = 0.75
+    """A leader that no majority has answered for this long steps down."""
+    resend_s: float = 0.1
+    snapshot_resend_s: float = 3.0
+    hand_over_s: float = 0.5
+    disk_stall_s: float = 2.0
+    ready_s: float = 1.5
+    """A member is ready while it has kept up with a commit this recently."""
+    busy_tick_s: float = 0.1
+    idle_tick_s: float = 0.25
+
+    inquiry_s: float = 0.3
+    """How long a starting member with a proven disk waits for a majority's answers, before it does with
+    fewer.
+    """
+    caution_s: float = 2.0
+    """How long a starting member holds candidates to what those answers said, before it thinks again."""
+    witness_sync_s: float = 0.25
+
+    segment_bytes: int = 32 << 20
+    segment_entries: int = 16_384
+    """These two decide where segments end, so they are part of the format: all members must agree on them."""
+    message_bytes: int = 1 << 20
+    window_bytes: int = 16 << 20
+    """Sent to one follower, and not yet on its disk."""
+    uncommitted_bytes_max: int = 64 << 20
+    unsynced_bytes_max: int = 192 << 20
+    producers_max: int = 65_536
+
+    copy_timeout_s: float = 2.0
+    scrub_s: float = 10.0
+    """One sealed segment is read back and checked this often."""

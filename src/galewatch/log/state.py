@@ -1,0 +1,117 @@
+"""What all the roles of a member share: its term, its store, its clock and its outbox.
+
+The order of durability is enforced here and in one other place. No message leaves while the term or vote that
+it was made under is not on disk (`take_messages`), and no entry is acknowledged before it is
+(`Follower.acknowledge`).
+"""
+
+import math
+import random
+import statistics
+from collections import deque
+from typing import Protocol
+
+from galewatch.cluster.config import Machine
+from galewatch.log.entries import Entry
+from galewatch.log.ledger import Members
+from galewatch.log.messages import Message
+from galewatch.log.requests import Requests
+from galewatch.log.settings import Settings
+from galewatch.log.store import Store
+
+_OUTBOX_MAX = 1024
+_CAUGHT_UP_ENTRIES = 512
+
+
+class Clock(Protocol):
+    """The `time` module is one."""
+
+    def monotonic(self) -> float: ...
+
+    def time(self) -> float: ...
+
+
+class State:
+    def __init__(
+        self,
+        name: str,
+        founders: list[Machine],
+        store: Store,
+        clock: Clock,
+        rng: random.Random,
+        settings: Settings,
+    ) -> None:
+        self.name = name
+        self.store = store
+        self.clock = clock
+        self.rng = rng
+        self.settings = settings
+        self.requests = Requests()
+        self.now = clock.monotonic()
+        self.leader: str | None = None
+        self.leader_heard_at = -math.inf
+        self.kept_up_at = -math.inf
+        """When this member last learned of a commit, and was then close to the newest that it knew of."""
+        self.appended_at = self.now
+        """The last entry was stamped no later than this."""
+        self._founders = Members(founders)
+        self._outbox: deque[tuple[str, Message]] = deque(maxlen=_OUTBOX_MAX)
+        self._wall_offsets: dict[str, float] = {}
+
+    @property
+    def term(self) -> int:
+        return self.store.promises.term
+
+    @property
+    def members(self) -> Members:
+        change = self.store.tail.latest_change
+        return change[1] if change else self.store.ledger.members or self._founders
+
+    @property
+    def peers(self) -> list[str]:
+        return [machine.name for machine in self.members.machines if machine.name != self.name]
+
+    @property
+    def hears_leader(self) -> bool:
+        recently = self.now - self.leader_heard_at < self.settings.leader_silence_s
+        return self.leader == self.name or (self.leader is not None and recently)
+
+    @property
+    def keeping_up(self) -> bool:
+        return self.now - self.kept_up_at < self.settings.ready_s
+
+    def is_majority(self, names: set[str]) -> bool:
+        members = self.members
+        return sum(voter.name in names for voter in members.voters) >= members.majority
+
+    def send(self, to: str, message: Message) -> None:
+        self._outbox.append((to, message))
+
+    def take_messages(self) -> list[tuple[str, Message]]:
+        if not self.store.promises_saved:
+            return []
+        messages = list(self._outbox)
+        self._outbox.clear()
+        return messages
+
+    def append(self, entry: Entry) -> None:
+        self.store.append(entry)
+        self.appended_at = self.now
+
+    def commit(self, index: int, newest: int) -> list[Entry]:
+        """Commit up to `index`. The cluster is known to have committed up to `newest`."""
+        if index <= self.store.commit_index:
+            return []
+        entries = self.store.commit(index)
+        self.requests.committed(entries)
+        if newest - index <= _CAUGHT_UP_ENTRIES:
+            self.kept_up_at = self.now
+        return entries
+
+    def note_wall_clock(self, name: str, wall: float) -> None:
+        self._wall_offsets[name] = wall - self.now
+
+    def median_wall_clock(self) -> float:
+        self.note_wall_clock(self.name, self.clock.time())
+        known = self._wall_offsets
+        return self.now + statistics.median_low(known[v.name] for v in self.members.voters if v.name in known)

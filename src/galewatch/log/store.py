@@ -1,0 +1,238 @@
+"""A member's durable state. It changes at once in memory, and reaches the disk through jobs.
+
+The driver runs one job at a time, away from the event loop, and reports back. Whatever changes meanwhile goes
+into the next job, which is all that group commit is.
+
+Invariants:
+- A job writes the promises first, then the log's changes in the order they were made, then the witness.
+  A crash between any two of its steps leaves a state that `survey` accepts.
+- Entries up to `durable_index` are on disk. Nothing above it is ever acknowledged.
+- The witness never claims more than the disk holds, so it is lowered, durably, before entries are dropped.
+- A segment is sealed only once its last entry has committed. So a majority holds all of it by then, and a
+  member that skips it by installing a snapshot takes no needed copy away.
+"""
+
+from collections import deque
+from dataclasses import dataclass, field
+from functools import partial
+
+import msgspec
+
+from galewatch.log import records, segment
+from galewatch.log.disk import Disk, replace_file
+from galewatch.log.entries import Entry
+from galewatch.log.ledger import Ledger
+from galewatch.log.messages import LogEnd
+from galewatch.log.segment import Segment
+from galewatch.log.settings import Settings
+from galewatch.log.shelf import Shelf
+from galewatch.log.survey import IDENTITY, PROMISES, SNAPSHOT, Promises, Step, open_name, survey
+from galewatch.log.tail import Tail
+from galewatch.log.witness import Witness
+
+
+@dataclass
+class Job:
+    """Disk work.
+
+    If a step raises `DiskFull`, run the job again later. Any other error must end the process.
+    """
+
+    steps: deque[Step] = field(default_factory=deque)
+    sealed: list[Segment] = field(default_factory=list)
+    size: int = 0
+    promises: Promises | None = None
+    last_index: int = 0
+    started_at: float = 0.0
+
+    def step(self) -> None:
+        self.steps[0]()
+        self.steps.popleft()
+
+    def run(self) -> None:
+        while self.steps:
+            self.step()
+
+
+class Store:
+    def __init__(self, disk: Disk, witness: Witness, cluster: str, settings: Settings) -> None:
+        found = survey(disk, witness.found, cluster, settings)
+        self.promises = found.promises
+        self.ledger = found.ledger
+        self.tail = found.tail
+        self.snapshot = found.snapshot
+        self.shelf = Shelf(found.sealed)
+        self.durable_index = found.tail.base_index
+        self.testimony = witness.found
+        self.running: Job | None = None
+        self.full = False
+        self._disk = disk
+        self._witness = witness
+        self._settings = settings
+        self._offsets = found.offsets
+        self._damaged = set(found.damaged)
+        self._saved_promises: Promises | None = None
+        self._next = Job(deque(found.repairs))
+        self._unwritten: list[bytes] = []
+        """Records for the end of the last open segment."""
+        self._identity: str | None = None
+        self._witness_due_at = 0.0
+        self._witness_unsynced = False
+
+    @property
+    def commit_index(self) -> int:
+        return self.ledger.last.index
+
+    @property
+    def promises_saved(self) -> bool:
+        return self._saved_promises is self.promises
+
+    @property
+    def holds_entries(self) -> bool:
+        return bool(self.tail.last.index or self.shelf.last_index or self._damaged)
+
+    @property
+    def backlogged(self) -> bool:
+        return self._next.size >= self._settings.unsynced_bytes_max
+
+    def stalled(self, now: float) -> bool:
+        return self.full or (
+            self.running is not None and now - self.running.started_at > self._settings.disk_stall_s
+        )
+
+    def promise(self, term: int, vote: str | None) -> None:
+        if (term, vote) != (self.promises.term, self.promises.vote):
+            self.promises = msgspec.structs.replace(self.promises, term=term, vote=vote)
+
+    def suspect(self, doubt: str) -> None:
+        self.promises = msgspec.structs.replace(self.promises, doubt=doubt)
+
+    def trust(self) -> None:
+        """Everything that this member may ever have acknowledged is on its disk again."""
+        self.promises = msgspec.structs.replace(self.promises, doubt=None)
+        self.testimony = None
+        self._next.steps += [partial(self._disk.remove, name) for name in sorted(self._damaged)]
+        self._damaged.clear()
+
+    def append(self, entry: Entry) -> None:
+        start = self.tail.segment_starts[-1]
+        self.tail.append(entry)
+        record = records.encode(entry)
+        offsets = self._offsets.setdefault(start, [0])
+        offsets.append(offsets[-1] + len(record))
+        self._unwritten.append(record)
+        self._next.size += len(record)
+        if self.tail.segment_starts[-1] != start:
+            self._queue_records()
+
+    def drop_after(self, index: int) -> None:
+        if index < self.commit_index:
+            raise AssertionError(f"dropping entries after {index}, but {self.commit_index} has committed")
+        self._retreat_to(index)
+        self._remove_open_segments(after=index)
+        self.tail.drop_after(index)
+        start = self.tail.segment_starts[-1]
+        if start in self._offsets:
+            del self._offsets[start][index - start + 2 :]
+            name, size = open_name(start), self._offsets[start][-1]
+            self._next.steps += [partial(self._disk.truncate, name, size), partial(self._disk.sync, name)]
+
+    def commit(self, index: int) -> list[Entry]:
+        entries = self.tail.between(self.commit_index, index)
+        for entry in entries:
+            self.ledger.apply(entry)
+            if entry.index + 1 in self.tail.segment_starts:
+                self._seal(min(self._offsets), entry)
+        return entries
+
+    def install(self, snapshot: bytes, ledger: Ledger) -> None:
+        """Start again from a snapshot whose last entry this log lacks."""
+        self._retreat_to(self.commit_index)
+        # Files past the snapshot would seem to follow it, so they go first. The others may hold acknowledged
+        # entries, so they stay until the snapshot is safe.
+        self._remove_open_segments(after=ledger.last.index)
+        self._next.steps.append(partial(replace_file, self._disk, SNAPSHOT, snapshot))
+        self._next.size += len(snapshot)
+        self._remove_open_segments(after=0)
+        self.snapshot, self.ledger, self.tail = snapshot, ledger, Tail(ledger.last, self._settings)
+
+    def take_job(self, now: float) -> Job | None:
+        if self.running is not None:
+            return None
+        self._queue_records()
+        job, due = self._next, now >= self._witness_due_at
+        if not self.promises_saved:
+            job.steps.appendleft(partial(replace_file, self._disk, PROMISES, records.encode(self.promises)))
+        if not job.steps and not (due and self._witness_unsynced):
+            return None
+        sync = due or not self.promises_saved
+        self._queue_testimony(self.tail.end, sync)
+        self._witness_unsynced = not sync
+        if sync:
+            self._witness_due_at = now + self._settings.witness_sync_s
+        job.promises, job.last_index, job.started_at = self.promises, self.tail.last.index, now
+        self.running, self._next = job, Job()
+        return job
+
+    def job_done(self) -> None:
+        job, self.running, self.full = self.running, None, False
+        if job is None or job.steps:
+            raise AssertionError("no job has finished")
+        self._saved_promises = job.promises
+        self.durable_index = job.last_index
+        for sealed in job.sealed:
+            self.shelf.add(sealed)
+            self.tail.forget_before(sealed.first_index)
+
+    def _queue_records(self) -> None:
+        if not self._unwritten:
+            return
+        start, data = max(self._offsets), b"".join(self._unwritten)
+        name, offset = open_name(start), self._offsets[start][-1] - len(data)
+        self._unwritten.clear()
+        self._next.steps += [partial(self._disk.write, name, offset, data), partial(self._disk.sync, name)]
+        if offset == 0:
+            self._next.steps.append(self._disk.sync_folder)
+
+    def _retreat_to(self, index: int) -> None:
+        self._queue_records()
+        self._queue_testimony(self.tail.end_at(index), sync=True)
+        self.durable_index = min(self.durable_index, index)
+        if self.running is not None:
+            self.running.last_index = min(self.running.last_index, index)
+
+    def _remove_open_segments(self, after: int) -> None:
+        for start in sorted(self._offsets, reverse=True):
+            if start > after:
+                del self._offsets[start]
+                self._next.steps += [partial(self._disk.remove, open_name(start)), self._disk.sync_folder]
+
+    def _seal(self, start: int, last: Entry) -> None:
+        name, offsets, sealed = (
+            open_name(start),
+            self._offsets.pop(start),
+            Segment(start, last.index, last.last),
+        )
+        self.snapshot = self.ledger.snapshot()
+        footer = segment.footer(self.tail.between(start - 1, last.index), offsets)
+        self._next.sealed.append(sealed)
+        self._next.steps += [
+            partial(self._disk.write, name, offsets[-1], footer),
+            partial(self._disk.sync, name),
+            partial(replace_file, self._disk, SNAPSHOT, self.snapshot),
+            partial(self._disk.rename, name, sealed.name),
+        ]
+
+    def _queue_testimony(self, end: LogEnd, sync: bool) -> None:
+        """While the disk is in doubt, the witness keeps what it knew of the time before."""
+        if self.promises.doubt is None:
+            self._next.steps.append(partial(self._testify, self.promises, end, sync))
+
+    def _testify(self, promises: Promises, end: LogEnd, sync: bool) -> None:
+        if self._identity is None:
+            if IDENTITY not in self._disk.names():
+                self._disk.write(IDENTITY, 0, records.encode(promises.cluster))
+            self._disk.sync(IDENTITY)
+            self._disk.sync_folder()
+            self._identity = self._disk.identity(IDENTITY)
+        self._witness.record(self._identity, promises.term, promises.vote is not None, end, sync)

@@ -1,0 +1,62 @@
+"""A note, kept outside the data folder, of how far that folder had got.
+
+A folder that was restored from a copy, or lost the end of a file, looks healthy by itself. It cannot match
+this. The note is written after every sync and before the acknowledgement, but is itself synced only a few
+times a second. So it never claims more than the disk held, and only a power cut makes it claim less.
+"""
+
+import contextlib
+
+import msgspec
+
+from galewatch.errors import Malformed
+from galewatch.log import records
+from galewatch.log.disk import Disk, replace_file
+from galewatch.log.messages import LogEnd
+
+_SLOT_BYTES = 4096
+
+
+class Testimony(msgspec.Struct, frozen=True, array_like=True):
+    serial: int
+    cluster: str
+    identity: str
+    term: int
+    voted: bool
+    end: LogEnd
+
+
+_TESTIMONY = msgspec.msgpack.Decoder(Testimony)
+
+
+class Witness:
+    """The file has two slots. Writes go to one until it is synced, so a crash cannot tear the other."""
+
+    def __init__(self, disk: Disk, name: str, cluster: str) -> None:
+        self._disk = disk
+        self._name = name
+        self._cluster = cluster
+        self._serial = 0
+        self._slot = 0
+        self._synced = False
+        self.found: Testimony | None = None
+        """What it said when this process started."""
+        for slot in (0, 1):
+            with contextlib.suppress(FileNotFoundError, Malformed):
+                testimony, _ = records.decode(_TESTIMONY, disk.read(name, slot * _SLOT_BYTES, _SLOT_BYTES))
+                if testimony.serial > self._serial:
+                    self._serial = testimony.serial
+                    self.found = testimony if testimony.cluster == cluster else None
+
+    def record(self, identity: str, term: int, voted: bool, end: LogEnd, sync: bool) -> None:
+        self._serial += 1
+        record = records.encode(Testimony(self._serial, self._cluster, identity, term, voted, end))
+        if not self._synced:
+            # Either slot might be the only durable one. Filling both, in a new file, needs no guess.
+            replace_file(self._disk, self._name, record.ljust(_SLOT_BYTES, b"\0") * 2)
+            self._synced = True
+            return
+        self._disk.write(self._name, self._slot * _SLOT_BYTES, record)
+        if sync:
+            self._disk.sync(self._name)
+            self._slot = 1 - self._slot

@@ -1,0 +1,105 @@
+"""A cluster of real log processes on loopback. Run as a script, it is one of those processes."""
+
+import asyncio
+import json
+import logging
+import os
+import random
+import signal
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import msgspec
+import uvloop
+
+from galewatch.cluster.config import Cluster, Machine, Port, Site
+from galewatch.errors import Unavailable
+from galewatch.log.client import LogClient
+from galewatch.log.server import serve
+from galewatch.log.settings import Settings
+
+
+def free_machine(name, zone, holds_log=True):
+    while True:
+        port = random.randrange(10_000, 30_000)
+        with socket.socket() as probe:
+            try:
+                probe.bind(("127.0.0.1", port + Port.LOG))
+            except OSError:
+                continue
+        return Machine(name, "127.0.0.1", port, zone, holds_log)
+
+
+async def eventually(condition, timeout_s=60):
+    async with asyncio.timeout(timeout_s):
+        while True:
+            try:
+                if result := await condition():
+                    return result
+            except Unavailable:
+                pass
+            await asyncio.sleep(0.02)
+
+
+class Processes:
+    def __init__(self, folder, size=5, archive=None, **settings):
+        self.folder = folder
+        self.settings = settings
+        self.names = [f"n{number + 1}" for number in range(size)]
+        machines = [free_machine(name, zone) for zone, name in enumerate(self.names)]
+        machines.append(free_machine("outside", 0, holds_log=False))
+        self.configure(Cluster(1, "test", machines, "token", "secret", False, archive=archive))
+        self.running = {}
+        self.clients = {}
+
+    def configure(self, cluster):
+        self.cluster = cluster
+        (self.folder / "cluster.json").write_bytes(msgspec.json.encode(cluster))
+
+    async def __aenter__(self):
+        for name in self.names:
+            self.start(name)
+        return self
+
+    async def __aexit__(self, *_):
+        for client in self.clients.values():
+            client.close()
+        for name in list(self.running):
+            self.stop(name)
+
+    def start(self, name):
+        source = str(Path(sys.modules["galewatch"].__file__).parents[1])
+        command = [sys.executable, __file__, self.folder, name, json.dumps(self.settings)]
+        self.running[name] = subprocess.Popen(command, env=os.environ | {"PYTHONPATH": source})
+
+    def stop(self, name, how=signal.SIGKILL):
+        process = self.running.pop(name)
+        process.send_signal(how)
+        return process.wait()
+
+    def data(self, name):
+        return self.folder / "data" / name / "log"
+
+    def client(self, name="outside"):
+        if name not in self.clients:
+            self.clients[name] = LogClient(Site.load(self.folder, name))
+        return self.clients[name]
+
+    async def settled(self):
+        """Waits until every running member is ready and lacks nothing, and returns their leader."""
+
+        async def leader():
+            statuses = [await self.client(name).status() for name in self.running]
+            leaders = {status.leader for status in statuses}
+            content = all(status.ready and not status.waiting_for for status in statuses)
+            return content and len(leaders) == 1 and leaders <= set(self.running) and leaders.pop()
+
+        return await eventually(leader)
+
+
+if __name__ == "__main__":
+    folder, name, settings = sys.argv[1:]
+    logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {name} %(message)s")
+    uvloop.run(serve(Site.load(Path(folder), name), Settings(**json.loads(settings))))
