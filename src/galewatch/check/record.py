@@ -120,7 +120,7 @@ class Fault(msgspec.Struct, frozen=True, tag="fault", omit_defaults=True):
     kind: str
     start: float
     end: float
-    """When the machines were whole again: healed or restarted, and caught up if they had lost data."""
+    """When the links were healed, or the machines were resumed or started again."""
     machines: list[str]
     """The machines that cannot be counted on meanwhile. Progress is demanded while three others remain."""
     cut_off: tuple[float, float] | None = None

@@ -1,0 +1,1 @@
+"""Runs a cluster under load while its machines, links and disks fail, and records what clients see."""

@@ -1,0 +1,107 @@
+"""One recorded run: a fleet, readers, an operator and a target, against a cluster that is being hurt."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from galewatch.bench.load import Load
+from galewatch.bench.local import LocalCluster
+from galewatch.chaos.nemesis import Nemesis
+from galewatch.chaos.network import Network
+from galewatch.chaos.operator import Operator
+from galewatch.chaos.stage import Stage
+from galewatch.check.access import Access
+from galewatch.check.api import Inventory
+from galewatch.check.observe import Observer
+from galewatch.check.record import Fault, Run, start_record
+from galewatch.cluster.config import ZONES, ReasonerSettings, load_cluster
+from galewatch.errors import Unavailable
+from galewatch.fleet.inventory import Fleet
+from galewatch.fleet.target import MockTarget, Quirk
+from galewatch.fleet.workload import Burst, Workload
+
+PROBE_EVERY_S = 0.25
+OVERLOAD_EVERY_S = 120
+OVERLOAD_S = 15.0
+QUIRKS = {Quirk.SLOW: 0.01, Quirk.REFUSES: 0.01, Quirk.DROPS_REQUEST: 0.01, Quirk.DROPS_ANSWER: 0.01}
+
+
+@dataclass(frozen=True)
+class Plan:
+    record: Path
+    seed: int
+    scale: float
+    duration_s: float
+    overload: float
+    """How many times the usual load comes in a storm, once every two minutes."""
+    settles: bool
+
+    @property
+    def workload(self) -> Workload:
+        starts = range(OVERLOAD_EVERY_S // 2, int(self.duration_s - OVERLOAD_S), OVERLOAD_EVERY_S)
+        bursts = tuple(Burst(start, OVERLOAD_S, self.overload) for start in starts)
+        return Workload(self.seed, self.scale, self.duration_s, bursts=bursts)
+
+    def target(self, host: str = "127.0.0.1", port: int = 0) -> MockTarget:
+        # A target that answers 202 can be followed up only by settling.
+        early = self.settles and self.seed % 2 == 0
+        return MockTarget(
+            self.record,
+            host=host,
+            port=port,
+            settles=self.settles,
+            accepts_early=early,
+            quirks=QUIRKS,
+            seed=self.seed,
+        )
+
+    def begin(self, machines: list[str]) -> Inventory:
+        inventory = Fleet(self.scale, self.seed).inventory()
+        start_record(self.record, Run(1, inventory, "settles" if self.settles else "cannot_settle", machines))
+        return inventory
+
+
+async def run_local(plan: Plan, kinds: Sequence[str], announce: Callable[[Fault], None]) -> str | None:
+    """Starts a cluster in the record's folder and hurts it. Returns why faults had to stop, if they did."""
+    stopped = None
+    cluster = LocalCluster(plan.record / "machines" / "init")
+    inventory = plan.begin(cluster.names)
+    async with plan.target() as target:
+        await cluster.init(inventory, target.url, ReasonerSettings(seed=plan.seed))
+        async with Network(load_cluster(cluster.folder)) as network, cluster:
+            stage = Stage(cluster, network, plan.record, announce)
+            for name in cluster.names:
+                stage.start(name)
+            await cluster.ready()
+
+            async def hurt(start: float) -> None:
+                nonlocal stopped
+                try:
+                    await Nemesis(stage, kinds, plan.seed).run(start, plan.duration_s, plan.workload.bursts)
+                except Unavailable as error:
+                    stopped = str(error)
+
+            await _record(plan, inventory, cluster.client, hurt)
+    return stopped
+
+
+async def run_remote(plan: Plan, client: Path, host: str, port: int) -> None:
+    """Records a new cluster that something else hurts. Its actuator must be this host and port."""
+    inventory = plan.begin(list(Access.load(client).urls)[:ZONES])
+    async with plan.target(host, port):
+        await _record(plan, inventory, client, lambda start: asyncio.sleep(0))
+
+
+async def _record(
+    plan: Plan, inventory: Inventory, client: Path, hurt: Callable[[float], Awaitable[None]]
+) -> None:
+    async with (
+        Load(plan.workload, client, plan.record, processes=2) as load,
+        Observer(client, plan.record, PROBE_EVERY_S) as observer,
+    ):
+        start = time.time() + 1
+        operator = Operator(observer, inventory, plan.seed)
+        await asyncio.gather(load.run(start), operator.run(start + plan.duration_s), hurt(start))
+        await observer.collect()
