@@ -13,8 +13,8 @@ from galewatch.check.record import Fault, write_seen
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.fleet.workload import Burst, Workload
 
-FLOOD_PER_S = 3_000_000
-EVENTS_PER_PROCESS_S = 750_000
+FLOOD_PER_S = 6_000_000
+EVENTS_PER_PROCESS_S = 1_500_000
 PEAK_S = 4.0
 """How far into a storm the leader is struck. Hundreds of decisions are in flight by then."""
 FROZEN_S = 10.0

@@ -46,7 +46,7 @@ def bench(
         float | None, Option(min=1, help="Seconds. Default: 120, or 20 for throughput.")
     ] = None,
     rate: Annotated[
-        float | None, Option(min=1, help="Events/s offered. Default: by scale, or 3,000,000 for throughput.")
+        float | None, Option(min=1, help="Events/s offered. Default: by scale, or 6,000,000 for throughput.")
     ] = None,
     storms: Annotated[int | None, Option(min=0, help="How many storms. Default: the scenario's.")] = None,
     processes: Annotated[int | None, Option(min=1, max=64, help="Load processes. Default: by rate.")] = None,

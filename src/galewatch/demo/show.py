@@ -34,26 +34,7 @@ REFRESH_S = 0.25
 def demo_workload(cores: int, seed: int, scale: float | None, duration_s: float) -> Workload:
     """Five machines share this host, so the fleet grows with the cores that are left after two."""
     scale = scale or min(1.0, max(0.025, (cores - 2) / 20))
-    return Workload(seed, scale, duration_s, incidents_per_s=INCIDENTS_PER_S)
-
-
-def incident_to_interrupt(script: Script) -> Incident | None:
-    """The most sudden one in the middle of the run: the replicas are still reasoning when it fires.
-
-    Drains are left out, because a budget may block one before anyone reasons.
-    """
-    duration_s = script.workload.duration_s
-    return min(
-        (
-            incident
-            for incident in script.incidents
-            if incident.answer == "act"
-            and incident.subject not in script.fleet.hosts
-            and duration_s / 4 <= incident.due_s <= duration_s * 3 / 4
-        ),
-        key=lambda incident: script.series.period[script.series.of(incident.subject)[0]],
-        default=None,
-    )
+    return Workload(seed, scale, duration_s, incidents_per_s=INCIDENTS_PER_S, sudden_s=duration_s / 2)
 
 
 async def run_demo(workload: Workload, folder: Path, console: Console) -> None:
@@ -119,25 +100,18 @@ class _Show:
 
     async def _kill_the_leader(self, session: aiohttp.ClientSession) -> None:
         scene, cluster = self._scene, self._cluster
-        incident = incident_to_interrupt(scene.script)
-        kill_s = incident.due_s + 0.15 if incident else scene.script.workload.duration_s / 2
-        await asyncio.sleep(scene.start + kill_s - time.time())
+        incident = scene.script.incidents[0]  # The sudden one: the replicas have only just begun to reason.
+        await asyncio.sleep(scene.start + incident.due_s + 0.1 - time.time())
         leader = await cluster.leader()
         killed_at = time.time()
         cluster.kill(leader)
         scene.killed = leader
-        during = f", during the {incident.story} of {scene.name(incident)}" if incident else ""
-        self._announce(f"Killed the leader, {leader}{during}.")
+        self._announce(f"Killed the leader, {leader}, during the {incident.story} of {scene.name(incident)}.")
 
         decision = None
         while time.time() < killed_at + DOWN_S:
             await asyncio.sleep(REFRESH_S)
-            if (
-                decision is None
-                and incident
-                and (found := scene.decision_on(incident))
-                and found.outcome == "act"
-            ):
+            if decision is None and (found := scene.decision_on(incident)) and found.outcome == "act":
                 decision = found
                 self._feature(decision.number, DOWN_S)
                 after_s = decision.time - killed_at

@@ -12,7 +12,7 @@ from galewatch.fleet.script import Incident
 _SHOULD = {
     "act": "needs action",
     "hold": "look-alike",
-    "hold_then_act": "look-alike, for now",
+    "hold_then_act": "look-alike",
     "either": "borderline",
     "nothing": "harmless",
 }
@@ -21,7 +21,7 @@ _HEADER_ROWS, _INCIDENT_ROWS_MIN = 4, 4
 
 def screen(scene: Scene, now: float, height: int) -> RenderableType:
     """Incidents get a third of the screen, and the traces as many lines as the rest allows."""
-    incident_rows = max(_INCIDENT_ROWS_MIN, height // 3 - 2)
+    incident_rows = max(_INCIDENT_ROWS_MIN, height // 3 - 4)
     lines_each = max(1, (height - _HEADER_ROWS - incident_rows - 2 - 4) // len(scene.machines))
     layout = Layout()
     layout.split_column(
@@ -108,7 +108,7 @@ def _header(scene: Scene, now: float) -> RenderableType:
 def _incidents(scene: Scene, now: float, rows: int) -> Panel:
     """The latest to have become plain. One that is still building up has nothing to show yet."""
     plain = [incident for incident in scene.script.incidents if scene.start + incident.due_s <= now]
-    table = Table.grid(padding=(0, 2))
+    table = Table.grid(padding=(0, 1))
     for _ in range(5):
         table.add_column(no_wrap=True)
     for incident in sorted(plain, key=lambda incident: incident.due_s)[-rows:]:

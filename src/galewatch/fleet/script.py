@@ -65,6 +65,10 @@ class Script:
         self._deploys: dict[int, list[float]] = defaultdict(list)
         self._traffic = np.concatenate([[0], self.series.subject_rate.cumsum()])
 
+        if workload.sudden_s is not None:  # First in `incidents`, and its service is in no earlier story.
+            busiest = fleet.services[self.series.subject_rate[fleet.services.start :].argmax()]
+            self._bad_deploy(busiest, workload.sudden_s)
+
         # The weights of the stories that make an action admissible add up to about 1.
         stories: list[tuple[float, Story, range]] = [
             (0.28, self._fault, fleet.hosts),
@@ -190,7 +194,7 @@ class Script:
         self._deploy(service, deploy_s)
         due_s = self._fires_at(instances, deploy_s)
         self._spoil(service, instances, start_s, due_s + self._lasts())
-        self.incidents.append(Incident("failing before its deploy", service, start_s, due_s, answer))
+        self.incidents.append(Incident("errors, then a deploy", service, start_s, due_s, answer))
 
     def _healthy_deploy(self, service: int, start_s: float) -> None:
         """One in four starts cold: a bad sample or two from every instance."""
@@ -209,7 +213,7 @@ class Script:
 
     def _errors_without_deploy(self, service: int, start_s: float) -> None:
         answer: Answer = "either" if self._has_fresh_deploy(service, start_s) else "nothing"
-        self._harmless("errors with no deploy", service, self.series.of(service), start_s, answer)
+        self._harmless("errors, no deploy", service, self.series.of(service), start_s, answer)
 
     def _slowness(self, service: int, start_s: float) -> None:
         self._harmless("slowness", service, self.series.of(service, Signal.LATENCY_MS), start_s, "nothing")
