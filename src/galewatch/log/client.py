@@ -15,7 +15,7 @@ from galewatch.wire.rpc import Method
 
 T = TypeVar("T")
 
-_POLL_S = 0.5
+_POLL_S = 0.3
 """The longest that one call waits for entries, so that a member that has frozen is soon noticed."""
 _ANSWER_S = 1.0
 _SLOW_READ_S = 8.0

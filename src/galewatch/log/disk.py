@@ -110,6 +110,10 @@ class Folder:
     def sync_folder(self) -> None:
         _sync_folder(self._path)
 
+    def close(self) -> None:
+        for name in list(self._written):
+            self._close(name)
+
     def _open(self, name: str) -> int:
         if name not in self._written:
             self._written[name] = os.open(self._path / name, os.O_WRONLY | os.O_CREAT, 0o600)

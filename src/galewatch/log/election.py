@@ -20,26 +20,20 @@ class Election:
         self._rejoin = rejoin
         self._trial_votes: set[str] = set()
         self._votes: set[str] = set()
-        self._starts_known = 0
         self._deadline = 0.0
         self._back_off()
 
     @property
     def won(self) -> bool:
-        unchanged = self._starts_known == self._rejoin.starts.count
-        return (
-            bool(self._votes)
-            and unchanged
-            and self._state.store.promises_saved
-            and self._state.is_majority(self._votes)
-        )
+        state = self._state
+        return bool(self._votes) and state.store.promises_saved and state.is_majority(self._votes)
 
     def withdraw(self) -> None:
         self._trial_votes.clear()
         self._votes.clear()
 
     def on_leader_heard(self) -> None:
-        """Followers time out one after another, starting with the leader's neighbour, so votes seldom split."""
+        """Followers time out one after another, the leader's neighbour first, so votes seldom split."""
         state, settings = self._state, self._state.settings
         self.withdraw()
         names = [voter.name for voter in state.members.voters]
@@ -47,6 +41,11 @@ class Election:
         if state.name in names and state.leader in names:
             turn = (names.index(state.name) - names.index(state.leader) - 1) % len(names)
         self._deadline = state.now + settings.election_s + turn * settings.election_stagger_s
+
+    def on_starts(self, incarnations: list[int]) -> None:
+        if self._rejoin.starts.learn(incarnations) and self._votes:
+            self.withdraw()
+            self._deadline = self._state.now
 
     def excuse(self, stall_s: float) -> None:
         self._deadline += stall_s
@@ -68,7 +67,6 @@ class Election:
             state.leader = None
             self._trial_votes.clear()
             self._votes = {state.name}
-            self._starts_known = self._rejoin.starts.count
             self._back_off()
             self._canvass(trial=False)
 
@@ -96,7 +94,7 @@ class Election:
 
     def on_vote(self, vote: Vote) -> None:
         self._state.note_wall_clock(vote.sender, vote.wall)
-        self._rejoin.starts.learn(vote.starts)
+        self.on_starts(vote.starts)
         votes = self._trial_votes if vote.trial else self._votes
         if vote.granted and votes:
             votes.add(vote.sender)

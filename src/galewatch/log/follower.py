@@ -59,7 +59,7 @@ class Follower:
             ledger = Ledger.restore(install.snapshot, state.settings.producers_max)
         except Malformed:
             return
-        # Whole segments of ours may be among the few copies. Committing them seals them, so that they are kept.
+        # Our whole segments may be among the few copies. Committing seals them, so that they are kept.
         ours = store.tail.between(store.commit_index, store.tail.last.index)
         shared = next((entry.index for entry in reversed(ours) if ledger.includes(entry)), 0)
         state.commit(shared, newest=max(self._newest_commit, ledger.last.index))

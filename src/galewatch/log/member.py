@@ -137,8 +137,10 @@ class Member:
             case messages.Inquiry():
                 if self._rejoin.starts.witness(message.incarnation) and isinstance(self._role, Leader):
                     self._role.on_restart(message.sender)
+                self._election.on_starts([message.incarnation])
                 self._rejoin.report(message)
             case messages.Report():
+                self._election.on_starts(message.starts)
                 self._rejoin.on_report(message)
             case messages.WantPiece():
                 self._upkeep.on_want(message)

@@ -28,7 +28,6 @@ class Starts:
     """The incarnations that this member knows to have started. See the last invariant in `election`."""
 
     def __init__(self, own: int) -> None:
-        self.count = 0
         self._own = own
         self._witnessed: deque[int] = deque(maxlen=16)
         self._known: deque[int] = deque([own], maxlen=512)
@@ -42,16 +41,13 @@ class Starts:
         if incarnation in self._witnessed:
             return False
         self._witnessed.append(incarnation)
-        self.learn([incarnation])
         return True
 
-    def learn(self, incarnations: list[int]) -> None:
-        for incarnation in incarnations:
-            if incarnation in self._known:
-                self._known.remove(incarnation)
-            else:
-                self.count += 1
-            self._known.append(incarnation)
+    def learn(self, incarnations: list[int]) -> bool:
+        """Returns whether any of them is news."""
+        news = [incarnation for incarnation in incarnations if incarnation not in self._known]
+        self._known += news
+        return bool(news)
 
 
 class Rejoin:
@@ -125,7 +121,6 @@ class Rejoin:
         state, store = self._state, self._state.store
         if report.incarnation != self._incarnation or self.done:
             return
-        self.starts.learn(report.starts)
         if store.promises.doubt is None and report.seen > (state.term, store.tail.last.index):
             store.suspect(f"its disk has gone back: {report.sender} has seen more from it")
             self._start_over()

@@ -19,7 +19,7 @@ from galewatch.log.entries import Entry
 
 _BLOCK_BYTES = 64 << 10
 _TRAILER_BYTES = 8
-_NAME = re.compile(r"([0-9]{16})-([0-9]{16})-([0-9]{20})\.(segment|archived)")
+_NAME = re.compile(r"([0-9]{16})-([0-9]{16})-([0-9]{16,})-([0-9]{16,})\.(segment|archived)")
 
 ENTRY = msgspec.msgpack.Decoder(Entry)
 
@@ -29,6 +29,7 @@ class Segment(NamedTuple):
 
     first_index: int
     last_index: int
+    first_position: int
     last_position: int
     archived: bool = False
     """The bytes are in the archive, and the local file is an empty marker."""
@@ -36,12 +37,19 @@ class Segment(NamedTuple):
     @property
     def name(self) -> str:
         suffix = "archived" if self.archived else "segment"
-        return f"{self.first_index:016}-{self.last_index:016}-{self.last_position:020}.{suffix}"
+        numbers = (self.first_index, self.last_index, self.first_position, self.last_position)
+        return "-".join(f"{number:016}" for number in numbers) + f".{suffix}"
+
+    @classmethod
+    def of(cls, entries: Sequence[Entry]) -> "Segment":
+        return cls(entries[0].index, entries[-1].index, entries[0].first, entries[-1].last)
 
     @classmethod
     def named(cls, name: str) -> "Segment | None":
         match = _NAME.fullmatch(name)
-        return cls(int(match[1]), int(match[2]), int(match[3]), match[4] == "archived") if match else None
+        if match is None:
+            return None
+        return cls(int(match[1]), int(match[2]), int(match[3]), int(match[4]), match[5] == "archived")
 
 
 class Span(msgspec.Struct, frozen=True, array_like=True):
@@ -85,7 +93,7 @@ def verify(data: bytes) -> Segment:
         offsets.append(offset)
     if not entries or data[offsets[-1] :] != footer(entries, offsets):
         raise Malformed("the footer does not describe the entries")
-    return Segment(entries[0].index, entries[-1].index, entries[-1].last)
+    return Segment.of(entries)
 
 
 def verify_is(expected: Segment, data: bytes) -> None:

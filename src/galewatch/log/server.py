@@ -11,17 +11,17 @@ import signal
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from typing import NoReturn
 
 from galewatch.cluster.config import Machine, Port, Site
-from galewatch.errors import InvalidInput, Malformed, Unavailable
-from galewatch.log import api, messages, segment
+from galewatch.errors import InvalidInput, Unavailable
+from galewatch.log import api, messages
 from galewatch.log.disk import DiskFull, Folder
 from galewatch.log.entries import Appended, Entry, Head, LogStatus
+from galewatch.log.history import History
 from galewatch.log.member import Member
 from galewatch.log.requests import Answer, Declined, Unknown
-from galewatch.log.segment import Segment, Span
+from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
 from galewatch.log.store import Job
 from galewatch.log.upkeep import Chore
@@ -31,7 +31,6 @@ logger = logging.getLogger(__name__)
 
 _FULL_DISK_RETRY_S = 0.25
 _HAND_OVER_PATIENCE_S = 1.5
-_READERS = 4
 _LANES = {messages.Append: "entries", messages.Install: "entries", messages.Piece: "copies"}
 """Bulky messages have connections of their own, so that a heartbeat never queues behind one."""
 
@@ -65,7 +64,6 @@ class _Process:
             settings,
         )
         self._site = site
-        self._disk = disk
         self._settings = settings
         self._loop = asyncio.get_running_loop()
         self._links: dict[tuple[str, str], Link] = {}
@@ -75,7 +73,7 @@ class _Process:
         self._committed = asyncio.Event()
         self._jobs: asyncio.Queue[Job] = asyncio.Queue()
         self._chores: asyncio.Queue[Chore] = asyncio.Queue()
-        self._readers = ThreadPoolExecutor(_READERS, "read")
+        self._history = History(site, self._member, disk, settings)
 
     async def run(self) -> None:
         server = Server(self._site)
@@ -95,6 +93,7 @@ class _Process:
                 self._run_jobs(),
                 self._run_chores(),
                 self._narrate(),
+                self._history.keep_archiving(),
             )
             tasks = [group.create_task(duty) for duty in duties]
             await terminated.wait()
@@ -155,7 +154,8 @@ class _Process:
         while True:
             await asyncio.sleep(0.5)
             status = self._member.status()
-            news = f"term {status.term}, led by {status.leader or 'nobody'}, {'' if status.ready else 'not '}ready"
+            news = f"term {status.term}, led by {status.leader or 'nobody'}"
+            news += ", ready" if status.ready else ", not ready"
             if status.waiting_for:
                 news += f", waiting for {status.waiting_for}"
             if news != told:
@@ -238,18 +238,8 @@ class _Process:
                 f"{self._site.machine.name} has yet to copy that part of the log from its peers"
             )
         if isinstance(found, Segment):
-            return await self._read_sealed(found, span)
+            return await self._history.read(found, span)
         return found if found or member.state.keeping_up else None
-
-    async def _read_sealed(self, sealed: Segment, span: Span) -> list[Entry]:
-        def read() -> list[Entry]:
-            return segment.read(partial(self._disk.read, sealed.name), self._disk.size(sealed.name), span)
-
-        try:
-            return await self._loop.run_in_executor(self._readers, read)
-        except (Malformed, OSError) as error:
-            self._member.found_damage(sealed, str(error))
-            raise Unavailable(f"{sealed.name} is damaged on {self._site.machine.name}") from None
 
     async def _on_view(self, _: None) -> api.View:
         member = self._member

@@ -44,5 +44,8 @@ class Settings:
     producers_max: int = 65_536
 
     copy_timeout_s: float = 2.0
-    scrub_s: float = 10.0
+    scrub_s: float = 30.0
     """One sealed segment is read back and checked this often."""
+    segments_kept: int = 4
+    """With an archive, at least this many of the newest stay on each disk."""
+    archive_retry_s: float = 5.0

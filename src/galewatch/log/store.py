@@ -142,7 +142,7 @@ class Store:
         for entry in entries:
             self.ledger.apply(entry)
             if entry.index + 1 in self.tail.segment_starts:
-                self._seal(min(self._offsets), entry)
+                self._seal(min(self._offsets), entry.index)
         return entries
 
     def install(self, snapshot: bytes, ledger: Ledger) -> None:
@@ -207,14 +207,10 @@ class Store:
                 del self._offsets[start]
                 self._next.steps += [partial(self._disk.remove, open_name(start)), self._disk.sync_folder]
 
-    def _seal(self, start: int, last: Entry) -> None:
-        name, offsets, sealed = (
-            open_name(start),
-            self._offsets.pop(start),
-            Segment(start, last.index, last.last),
-        )
+    def _seal(self, start: int, last_index: int) -> None:
+        entries, offsets = self.tail.between(start - 1, last_index), self._offsets.pop(start)
+        name, sealed, footer = open_name(start), Segment.of(entries), segment.footer(entries, offsets)
         self.snapshot = self.ledger.snapshot()
-        footer = segment.footer(self.tail.between(start - 1, last.index), offsets)
         self._next.sealed.append(sealed)
         self._next.steps += [
             partial(self._disk.write, name, offsets[-1], footer),

@@ -6,6 +6,7 @@ chores, which the driver runs one at a time, apart from the store's jobs, so tha
 Invariant: a copy goes on the shelf only after every byte of it has been checked, and it is on disk.
 """
 
+import contextlib
 import logging
 import math
 from collections import deque
@@ -68,15 +69,14 @@ class Upkeep:
             self._state.store.shelf.discard(damaged)
 
     def tick(self) -> None:
-        state, segments = self._state, self._state.store.shelf.segments
+        state, local = self._state, self._state.store.shelf.local
         if state.now >= self._ask_at and not self._storing and state.peers and self.missing_index is not None:
             self._source = self._next_source()
             self._start_copy()
-        if state.now >= self._scrub_at and segments and not self._chores:
+        if state.now >= self._scrub_at and local and not self._chores:
             self._scrub_at = state.now + state.settings.scrub_s
             self._scrub_turn += _SCRUB_STRIDE
-            if local := [held for held in segments if not held.archived]:
-                self._chores.append(partial(self._scrub, local[self._scrub_turn % len(local)]))
+            self._chores.append(partial(self._scrub, local[self._scrub_turn % len(local)]))
 
     def on_want(self, want: WantPiece) -> None:
         held = self._state.store.shelf.holding(want.index)
@@ -152,6 +152,9 @@ class Upkeep:
             if not offered.archived:
                 segment.verify_is(offered, data)
             replace_file(self._disk, offered.name, data)
+            if offered.archived:
+                with contextlib.suppress(FileNotFoundError):
+                    self._disk.remove(offered._replace(archived=False).name)  # It was damaged.
         except (Malformed, DiskFull) as error:
             logger.warning("cannot use the copy of %s from %s: %s", offered.name, self._source, error)
             return partial(self._copied, None)
