@@ -1,3 +1,3 @@
-from galewatch.cli.main import app
+from galewatch.cli.main import main
 
-app(prog_name="galewatch")
+main()

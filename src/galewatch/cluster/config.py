@@ -69,7 +69,9 @@ class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         for machine in self.machines:
             if machine.name == name:
                 return machine
-        raise InvalidInput(f"no machine is named {name!r}: there are {', '.join(m.name for m in self.machines)}")
+        raise InvalidInput(
+            f"no machine is named {name!r}: there are {', '.join(m.name for m in self.machines)}"
+        )
 
 
 def load_cluster(folder: Path) -> Cluster:
@@ -95,6 +97,10 @@ class Site:
     def load(cls, folder: Path, name: str, data: Path | None = None) -> "Site":
         cluster = load_cluster(folder)
         return cls(folder, cluster, cluster.machine(name), data or folder / "data" / name)
+
+    def locate(self, machine: Machine) -> Machine:
+        """This folder's address for a machine wins over the one in the log."""
+        return next((listed for listed in self.cluster.machines if listed.name == machine.name), machine)
 
     @property
     def witness(self) -> Path:

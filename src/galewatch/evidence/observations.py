@@ -25,6 +25,9 @@ from galewatch.policy.catalog import STRAY
 from galewatch.policy.schema import Condition
 from galewatch.policy.world import World
 
+FUTURE_S_MAX = 600.0
+"""A sample dated further ahead of log time counts as dated at log time, or it would be the newest for ever."""
+
 # A series' row in the table: 32 bytes, so that a sample touches one cache line.
 _LOW, _HIGH, _NEWEST, _CHANGED = range(4)
 _ALWAYS_QUIET, _NEVER_QUIET = (-math.inf, math.inf), (math.inf, -math.inf)
@@ -132,6 +135,7 @@ class Observations:
     # The fold
 
     def fold(self, samples: Samples) -> None:
+        samples = samples.with_ts_capped(FUTURE_S_MAX)
         series, ts, value = samples.series, samples.ts, samples.value
         rows = self._table.take(series, axis=0)
         cutoff = samples.spans[-1][1] - self.world.policy.unknown_after_s

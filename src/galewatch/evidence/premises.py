@@ -95,6 +95,15 @@ def symptoms_since(need: Need, seen: Observations, time: float) -> list[int] | N
     return positions
 
 
+def last_change(need: Need, signals: list[str], seen: Observations) -> int:
+    """The position at which any of these signals last changed for the need's target."""
+    world = seen.world
+    of = world.policy.actions[need.kind].target
+    declared = [signal for signal in signals if signal in world.policy.signals]
+    series = [one for signal in declared for one in world.series_about(signal, of, need.target)]
+    return max(map(seen.changed_at, series), default=0)
+
+
 def grounds(need: Need, seen: Observations, standing: Standing, time: float) -> Grounds | None:
     """Why the action is admissible now, or None if it is not."""
     params = possible_params(need, seen, standing, time)

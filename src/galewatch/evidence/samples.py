@@ -2,8 +2,8 @@
 
 from bisect import bisect_right
 from collections.abc import Sequence
-from dataclasses import dataclass
-from operator import itemgetter
+from dataclasses import dataclass, replace
+from operator import attrgetter, itemgetter
 
 import msgspec
 import numpy as np
@@ -40,20 +40,20 @@ class Samples:
 
     @classmethod
     def read(cls, entries: Sequence[Entry], world: World) -> "Samples":
-        """From entries of events that hold consecutive positions."""
+        """From entries that hold events, in log order."""
         frames = [Frame(entry) for entry in entries]
         for frame in frames:
             if frame.catalog_version < world.catalog.version:
                 _adopt_strays(frame, world)
-        series = np.concatenate([frame.series for frame in frames])
-        first, versions = entries[0].first, {}
-        for row in np.flatnonzero(world.is_deploy[series]).tolist():
-            frame = frames[bisect_right(entries, first + row, key=lambda entry: entry.first) - 1]
-            detail = frame.details.get(first + row - frame.entry.first)
+        positions = np.concatenate([np.arange(entry.first, entry.last + 1) for entry in entries])
+        series, versions = np.concatenate([frame.series for frame in frames]), {}
+        for position in positions[world.is_deploy[series]].tolist():
+            frame = frames[bisect_right(entries, position, key=attrgetter("first")) - 1]
+            detail = frame.details.get(position - frame.entry.first)
             if detail and detail.text:
-                versions[first + row] = detail.text
+                versions[position] = detail.text
         return cls(
-            np.arange(first, first + len(series)),
+            positions,
             series,
             np.concatenate([frame.ts for frame in frames]),
             np.concatenate([frame.value for frame in frames]),
@@ -63,6 +63,13 @@ class Samples:
 
     def span_at(self, position: int) -> Span:
         return self.spans[bisect_right(self.spans, position, key=itemgetter(0)) - 1]
+
+    def with_ts_capped(self, ahead_s: float) -> "Samples":
+        if self.ts.max(initial=0) <= self.spans[0][1] + ahead_s:
+            return self
+        starts, times, _ = zip(*self.spans, strict=True)
+        time = np.array(times)[np.searchsorted(starts, self.positions, side="right") - 1]
+        return replace(self, ts=np.where(self.ts > time + ahead_s, time, self.ts))
 
     def select(self, rows: Integers | NDArray[np.bool_]) -> "Samples":
         columns = self.positions[rows], self.series[rows], self.ts[rows], self.value[rows]

@@ -104,8 +104,8 @@ Rule = HoldDown | Exclusive | Budget | Keep | Rate
 class Labels(Declared, frozen=True):
     """Where Prometheus, OTLP and Alertmanager input names its subject: the first label present wins."""
 
-    service: list[str] = field(default_factory=lambda: ["service"])
-    host: list[str] = field(default_factory=lambda: ["host"])
+    service: list[str] = field(default_factory=lambda: ["service", "service.name"])
+    host: list[str] = field(default_factory=lambda: ["host", "host.name"])
     tenant: list[str] = field(default_factory=lambda: ["tenant"])
     replica: list[str] = field(default_factory=lambda: ["prometheus_replica", "__replica__"])
     signals: dict[str, str] = {}

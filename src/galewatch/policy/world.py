@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 from functools import cached_property
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import msgspec
 import numpy as np
@@ -22,6 +22,16 @@ class Need(NamedTuple):
 
     kind: str
     target: str
+
+
+def target_key(of: Target, target: str) -> str:
+    """A host and a tenant may share an id."""
+    return f"{of}:{target}"
+
+
+def split_key(key: str) -> tuple[Target, str]:
+    of, _, target = key.partition(":")
+    return cast(Target, of), target
 
 
 class World:
@@ -106,6 +116,9 @@ class World:
             signals.append(self.deploy_signal)
         return signals
 
+    def key_of(self, need: Need) -> str:
+        return target_key(self.policy.actions[need.kind].target, need.target)
+
     def knows(self, need: Need) -> bool:
         action = self.policy.actions.get(need.kind)
         return action is not None and need.target in self.targets[action.target]
@@ -143,6 +156,9 @@ class World:
                 yield self.series[signal], self._service_groups[self._instance_subjects["service"]]
             elif declared.of == "service":
                 yield self.series[signal], self._service_groups
+            elif not self._kinds_reading[signal]:
+                # A later policy may ask about it, and should not have to read the whole log again.
+                yield self.series[signal], np.arange(len(self.series[signal])) % len(self.groups)
             for kind in self._kinds_reading[signal]:
                 of = self.policy.actions[kind].target
                 if of != "service":

@@ -1,0 +1,29 @@
+"""The list of commands, and how their errors reach the user."""
+
+import sys
+
+import typer
+
+from galewatch.cli import bench, chaos, check, demo, machines
+from galewatch.errors import InvalidInput, Unavailable
+from galewatch.node.supervisor import ProcessFailed
+
+app = typer.Typer(
+    help="A replicated on-call agent: it turns telemetry into drains, rollbacks and throttles, once.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+)
+
+for command in machines.init, machines.up, machines.node, demo.demo:
+    app.command(rich_help_panel="Run")(command)
+for command in bench.bench, bench.bench_inventory, bench.bench_report, chaos.chaos, check.check:
+    app.command(rich_help_panel="Test")(command)
+
+
+def main() -> None:
+    try:
+        app(prog_name="galewatch")
+    except (InvalidInput, Unavailable, ProcessFailed, OSError) as error:
+        typer.echo(f"galewatch: {error}", err=True)
+        sys.exit(2 if isinstance(error, InvalidInput) else 1)

@@ -1,0 +1,67 @@
+"""A private certificate authority, and one certificate from it for each machine."""
+
+import ipaddress
+from datetime import UTC, datetime, timedelta
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from galewatch.cluster.config import Machine
+
+LIFETIME = timedelta(days=3650)
+CLOCK_SLACK = timedelta(days=2)
+
+
+def make_authority(cluster: str) -> tuple[bytes, bytes]:
+    """Its certificate and its private key, as PEM."""
+    key, name = ec.generate_private_key(ec.SECP256R1()), _name(f"Galewatch {cluster}")
+    usage = x509.KeyUsage(False, False, False, False, False, True, True, False, False)  # Signs certificates.
+    certificate = (
+        _draft(name, name, key)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(usage, critical=True)
+        .sign(key, hashes.SHA256())
+    )
+    return certificate.public_bytes(serialization.Encoding.PEM), _pem(key)
+
+
+def make_identity(machine: Machine, authority_pem: bytes, authority_key_pem: bytes) -> bytes:
+    """The machine's private key and certificate in one PEM. It serves both as a server and as a client."""
+    signer = serialization.load_pem_private_key(authority_key_pem, None)
+    assert isinstance(signer, ec.EllipticCurvePrivateKey)
+    key = ec.generate_private_key(ec.SECP256R1())
+    address: x509.GeneralName
+    try:
+        address = x509.IPAddress(ipaddress.ip_address(machine.host))
+    except ValueError:
+        address = x509.DNSName(machine.host)
+    purposes = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
+    certificate = (
+        _draft(_name(machine.name), x509.load_pem_x509_certificate(authority_pem).subject, key)
+        .add_extension(x509.SubjectAlternativeName([address]), critical=False)
+        .add_extension(purposes, critical=False)
+        .add_extension(
+            x509.AuthorityKeyIdentifier.from_issuer_public_key(signer.public_key()), critical=False
+        )
+        .sign(signer, hashes.SHA256())
+    )
+    return _pem(key) + certificate.public_bytes(serialization.Encoding.PEM)
+
+
+def _draft(subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:
+    now, public = datetime.now(UTC), key.public_key()
+    builder = x509.CertificateBuilder(issuer, subject, public, x509.random_serial_number())
+    builder = builder.not_valid_before(now - CLOCK_SLACK).not_valid_after(now + LIFETIME)
+    return builder.add_extension(x509.SubjectKeyIdentifier.from_public_key(public), critical=False)
+
+
+def _name(common_name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+
+
+def _pem(key: ec.EllipticCurvePrivateKey) -> bytes:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )

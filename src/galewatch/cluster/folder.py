@@ -1,0 +1,77 @@
+"""Writes a cluster's folder: settings, secrets, certificates and `client.json`."""
+
+import os
+import re
+from itertools import combinations
+from pathlib import Path
+
+import msgspec
+from yarl import URL
+
+from galewatch.cluster.certificates import make_authority, make_identity
+from galewatch.cluster.config import PORTS_PER_MACHINE, ZONES, Cluster, Machine
+from galewatch.errors import InvalidInput
+
+_ADDRESS = re.compile(
+    r"(?P<name>\w[\w.-]{0,62})=(?:\[(?P<v6>[0-9a-fA-F:]+)\]|(?P<host>[\w.-]+)):(?P<port>\d{1,5})", re.A
+)
+
+
+def parse_machine(text: str, zone: int, holds_log: bool) -> Machine:
+    match = _ADDRESS.fullmatch(text)
+    if match is None:
+        raise InvalidInput(
+            f"{text!r} is not NAME=HOST:PORT, with a name of letters, digits, '_', '.' and '-'"
+        )
+    return Machine(match["name"], match["v6"] or match["host"], int(match["port"]), zone, holds_log)
+
+
+def check_machines(machines: list[Machine]) -> None:
+    if len(machines) < ZONES:
+        raise InvalidInput(f"a cluster needs at least {ZONES} machines, and {len(machines)} were given")
+    for machine in machines:
+        if not 1 <= machine.port <= 65536 - PORTS_PER_MACHINE:
+            raise InvalidInput(f"{machine.name}: the port must be from 1 to {65536 - PORTS_PER_MACHINE}")
+        if machine.host in ("0.0.0.0", "::"):
+            raise InvalidInput(f"{machine.name}: give the address at which the other machines reach it")
+    for one, other in combinations(machines, 2):
+        if one.name == other.name:
+            raise InvalidInput(f"two machines are named {one.name}")
+        if one.host == other.host and abs(one.port - other.port) < PORTS_PER_MACHINE:
+            raise InvalidInput(
+                f"{one.name} and {other.name} share a host: put them {PORTS_PER_MACHINE} ports apart"
+            )
+
+
+def write_cluster(folder: Path, cluster: Cluster) -> None:
+    """Writes the settings and `client.json`, and makes whichever certificates are missing."""
+    check_machines(cluster.machines)
+    folder.mkdir(parents=True, exist_ok=True)
+    authority, authority_key = folder / "ca.pem", folder / "ca.key"
+    if cluster.tls and not authority.exists():
+        certificate, key = make_authority(cluster.id)
+        _write_secret(authority_key, key)
+        authority.write_bytes(certificate)
+    for machine in cluster.machines if cluster.tls else ():
+        identity = folder / "machines" / f"{machine.name}.pem"
+        if not identity.exists():
+            identity.parent.mkdir(exist_ok=True)
+            _write_secret(
+                identity, make_identity(machine, authority.read_bytes(), authority_key.read_bytes())
+            )
+    scheme = "https" if cluster.tls else "http"
+    client = {
+        "urls": {
+            m.name: f"{scheme}://{URL.build(host=m.host).host_subcomponent}:{m.port}"
+            for m in cluster.machines
+        },
+        "token": cluster.token,
+        "ca": authority.name if cluster.tls else None,
+    }
+    for name, contents in ("client.json", client), ("cluster.json", cluster):
+        _write_secret(folder / name, msgspec.json.format(msgspec.json.encode(contents)) + b"\n")
+
+
+def _write_secret(path: Path, contents: bytes) -> None:
+    with open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+        file.write(contents)

@@ -1,0 +1,231 @@
+"""Every action from its commit to its end, and what it leaves on its target.
+
+    pending ──claim──▶ claimed ──▶ done | failed
+       │  ◀──void, unsent──┘ └───▶ unknown ──late result, or an operator──▶ done | failed
+       └──▶ cancelled
+
+Invariants:
+- An attempt has one claimant, and a new attempt follows only the target's `void`.
+- A target has at most one unfinished action, and `unknown` is unfinished.
+- Budget is taken at commit, and comes back only when the undo is done or the action is known not to have run.
+"""
+
+from collections import defaultdict
+from typing import Literal
+
+import msgspec
+
+from galewatch.evidence.premises import Standing
+from galewatch.gate.clock import Clock
+from galewatch.gate.records import Result
+from galewatch.policy.schema import HoldDown, Params, Policy, Rate, Target
+from galewatch.policy.world import split_key, target_key
+
+State = Literal["pending", "claimed", "done", "failed", "cancelled", "unknown", "shadow"]
+Ending = Literal["done", "failed", "cancelled", "shadow"]
+
+_UNTOUCHED = Standing()
+
+
+class Act(msgspec.Struct, kw_only=True):
+    id: str
+    kind: str
+    of: Target
+    target: str
+    params: Params
+    by: str
+    fence: int
+    """Its decision's number, which rises from each action on a target to the next."""
+    position: int
+    steady: float
+    lasts: bool
+    """Whether it stays in force until it is undone."""
+    undoes: str | None
+    reverts: int | None
+    """The position of the deploy that it rolls back."""
+    watches: list[str] = []
+    state: State = "pending"
+    attempt: int = 1
+    releases: int = 0
+    """How often a claimant gave its claim back, having sent nothing."""
+    claimant: str | None = None
+    settling: bool = False
+    never_ran: Literal["refused", "unsent"] | None = None
+    approve_by: float | None = None
+    note: str = ""
+    finished: float | None = None
+    finished_position: int | None = None
+    finished_steady: float = 0
+
+    @property
+    def key(self) -> str:
+        return target_key(self.of, self.target)
+
+
+class Force(msgspec.Struct):
+    by: str
+    action: str
+    shadow: bool = False
+
+
+class Veto(msgspec.Struct, frozen=True):
+    position: int
+    shadow: bool = False
+
+
+class Dossier(msgspec.Struct):
+    """One target's past, for as long as any rule or premise can ask about it."""
+
+    recent: list[Act] = []
+    """Oldest first, without cancelled ones. Only the last can be unfinished."""
+    in_force: dict[str, Force] = {}
+    restored: dict[int, str] = {}
+    vetoed: dict[str, Veto] = {}
+    """Kinds that a person went against, and where. The agent takes them again only on a new symptom."""
+    settled_at: int = 0
+
+    @property
+    def unfinished(self) -> Act | None:
+        return self.recent[-1] if self.recent and self.recent[-1].finished is None else None
+
+
+class Actions:
+    def __init__(self, dossiers: dict[str, Dossier], clock: Clock, policy: Policy) -> None:
+        self.dossiers, self._clock = dossiers, clock
+        rules = policy.rules.values()
+        self._hold_down_s = max((rule.seconds for rule in rules if isinstance(rule, HoldDown)), default=0)
+        self._memory_s = max(
+            [self._hold_down_s, 60] + [rule.per_s for rule in rules if isinstance(rule, Rate)]
+        )
+        self.live: dict[str, Act] = {}
+        self.holding: dict[str, set[str]] = defaultdict(set)
+        """For each kind, the targets that count against its budgets."""
+        for key, dossier in dossiers.items():
+            for kind in dossier.in_force:
+                self.holding[kind].add(split_key(key)[1])
+            if act := dossier.unfinished:
+                self.live[act.id] = act
+                self.holding[act.kind].add(act.target)
+        self.changed: list[Act] = []
+        self.retitled: set[str] = set()
+        """Targets whose standing changed though none of their actions did."""
+
+    def dossier(self, key: str) -> Dossier:
+        return self.dossiers.get(key) or Dossier()
+
+    def standing(self, key: str) -> Standing:
+        dossier = self.dossiers.get(key)
+        if dossier is None:
+            return _UNTOUCHED
+        act, last = dossier.unfinished, dossier.recent[-1].finished if dossier.recent else None
+        return Standing(
+            {kind: force.by for kind, force in dossier.in_force.items()},
+            act.kind if act else None,
+            dossier.settled_at,
+            last + self._hold_down_s if last else 0,
+            dict(dossier.restored),
+        )
+
+    def begin(self, act: Act) -> None:
+        dossier = self.dossiers.setdefault(act.key, Dossier())
+        if dossier.unfinished:
+            raise AssertionError(f"{act.id} would start while {dossier.unfinished.id} is unfinished")
+        dossier.recent.append(act)
+        dossier.vetoed.pop(act.kind, None)
+        if act.lasts:
+            dossier.in_force[act.kind] = Force(act.by, act.id)
+        if act.reverts is not None:
+            dossier.restored[act.reverts] = str(act.params["to"])
+            for position in sorted(dossier.restored)[:-2]:
+                del dossier.restored[position]
+        self.live[act.id] = act
+        self.holding[act.kind].add(act.target)
+        self.changed.append(act)
+
+    def claim(self, act: Act, incarnation: str) -> None:
+        act.state, act.claimant = "claimed", incarnation
+        self.changed.append(act)
+
+    def take_over(self, act: Act) -> None:
+        """Someone other than the claimant is about to settle the attempt, and may get it voided."""
+        act.settling = True
+        self.changed.append(act)
+
+    def report(self, act: Act, result: Result) -> None:
+        """Applies what an executor learnt about the action's current attempt."""
+        match result.outcome:
+            case "done" | "failed":
+                return self.end(act, result.outcome)
+            case "void":
+                act.attempt += 1
+                _reopen(act)
+            case "unsent" if result.incarnation != act.claimant:
+                return None
+            case "unsent" if not act.settling or act.state == "unknown":
+                # Nothing was sent, and nobody has had the attempt voided. It is as good as new.
+                act.releases += 1
+                _reopen(act)
+            case "refused" if not act.settling or act.state == "unknown":
+                return self.end(act, "failed", "the target refused it")
+            case "refused" | "unsent":
+                # Another executor may have had it voided meanwhile. What that one learns decides.
+                act.never_ran = result.outcome
+            case "unknown" if act.never_ran:
+                act.state = "unknown"
+                return self.report(act, Result(act.id, act.attempt, act.claimant or "", act.never_ran))
+            case "unknown":
+                act.state = "unknown"
+        return self.changed.append(act)
+
+    def end(self, act: Act, state: Ending, note: str = "") -> None:
+        clock, dossier = self._clock, self.dossiers[act.key]
+        act.state, act.note, act.approve_by = state, note, None
+        act.finished, act.finished_position, act.finished_steady = clock.time, clock.position, clock.steady
+        dossier.settled_at = clock.position
+        del self.live[act.id]
+        if state in ("failed", "cancelled"):
+            dossier.in_force.pop(act.kind, None)
+            if act.reverts is not None:
+                dossier.restored.pop(act.reverts, None)
+            if state == "cancelled":
+                dossier.recent.pop()
+        elif act.kind in dossier.in_force:
+            dossier.in_force[act.kind].shadow = state == "shadow"
+        elif act.undoes in dossier.in_force:
+            if state == "done" or dossier.in_force[act.undoes].shadow:
+                del dossier.in_force[act.undoes]
+                self.holding[act.undoes].discard(act.target)
+            else:
+                # A shadow undoes nothing real, so the budget stays taken. Do not propose it over and over.
+                dossier.vetoed[act.kind] = Veto(clock.position, shadow=True)
+        if act.kind not in dossier.in_force:
+            self.holding[act.kind].discard(act.target)
+        self.changed.append(act)
+
+    def veto(self, key: str, kind: str) -> None:
+        self.dossiers[key].vetoed[kind] = Veto(self._clock.position)
+
+    def forget_shadows(self, kind: str) -> None:
+        """When a kind goes live, what it only pretended to do must not stand in the way of doing it."""
+        for key, dossier in self.dossiers.items():
+            if kind in dossier.vetoed and dossier.vetoed[kind].shadow:
+                del dossier.vetoed[kind]
+                self.retitled.add(key)
+            if kind in dossier.in_force and dossier.in_force[kind].shadow:
+                del dossier.in_force[kind]
+                self.holding[kind].discard(split_key(key)[1])
+                dossier.settled_at = self._clock.position
+                self.retitled.add(key)
+
+    def sweep(self) -> None:
+        """Forgets what no rule can ask about any more."""
+        horizon = self._clock.steady - self._memory_s
+        for key, dossier in list(self.dossiers.items()):
+            dossier.recent = [a for a in dossier.recent if a.finished is None or a.finished_steady > horizon]
+            if not (dossier.recent or dossier.in_force or dossier.restored or dossier.vetoed):
+                del self.dossiers[key]
+                self.retitled.add(key)
+
+
+def _reopen(act: Act) -> None:
+    act.state, act.claimant, act.settling, act.never_ran = "pending", None, False, None

@@ -1,0 +1,184 @@
+"""What the other processes may ask of a gate. A request's `index` is how far it must have applied first."""
+
+import msgspec
+
+from galewatch.cluster.config import Machine
+from galewatch.evidence.premises import Standing
+from galewatch.evidence.samples import PackedSamples
+from galewatch.gate.actions import Act
+from galewatch.gate.controls import Controls
+from galewatch.gate.decisions import Page
+from galewatch.gate.gate import Answer
+from galewatch.policy.catalog import Catalog
+from galewatch.policy.schema import Policy
+from galewatch.policy.world import Need
+from galewatch.wire.rpc import Method
+
+WAIT_S = 1.0
+"""The longest that a gate holds a request."""
+
+# For workers
+
+
+class Assignment(msgspec.Struct, frozen=True):
+    version: int
+    world: bytes
+    """Empty if the worker already has this version."""
+    groups: list[str]
+    machines: list[Machine]
+
+
+class Question(msgspec.Struct, frozen=True, array_like=True):
+    """What replicas hear of a case: whether its slot is open, and which round of answers it wants."""
+
+    need: Need
+    open: bool
+    round: int
+
+
+class Update(msgspec.Struct, frozen=True):
+    """Everything for one worker's groups since its last update, up to `position`."""
+
+    index: int
+    position: int
+    time: float
+    samples: list[PackedSamples]
+    standings: dict[str, Standing]
+    questions: list[Question]
+
+
+class Session(msgspec.Struct, frozen=True):
+    worker: str
+    session: str
+    index: int = 0
+    version: int = 0
+
+
+ASSIGNMENT: Method[Session, Assignment] = Method("assignment", Session, Assignment)
+OPEN_FEED: Method[Session, Update] = Method("open_feed", Session, Update)
+"""The first update has no samples, and all standings and questions."""
+PULL_FEED: Method[Session, Update] = Method("pull_feed", Session, Update)
+"""`index` is that of the last update. If any was lost, the feed is closed."""
+
+# For executors
+
+
+class Work(msgspec.Struct, frozen=True):
+    index: int
+    whole: bool
+    """Whether `acts` is every unfinished action, and not only the changes."""
+    acts: list[Act]
+    pages: list[Page] | None
+    connected: bool
+    machines: list[str]
+
+
+WORK: Method[int, Work] = Method("work", int, Work)
+
+# For gateways
+
+
+class Settings(msgspec.Struct, frozen=True):
+    index: int
+    controls: Controls
+    machines: list[Machine]
+    version: int
+    policy: Policy
+    policy_text: str
+    catalog: Catalog | None
+    """None if the gateway already has this version."""
+
+
+class Known(msgspec.Struct, frozen=True):
+    index: int
+    """The answer is None if nothing has changed since this index, unless `version` is out of date."""
+    version: int
+
+
+class Read(msgspec.Struct, frozen=True):
+    index: int
+    after: int
+    limit: int
+    wait_s: float = 0
+
+
+class Decisions(msgspec.Struct, frozen=True):
+    lines: list[bytes]
+    total: int
+    index: int
+
+
+class Lookup(msgspec.Struct, frozen=True):
+    index: int
+    number: int
+    """A decision's number, or an operator's record's position."""
+
+
+class WorkerView(msgspec.Struct, frozen=True):
+    name: str
+    zone: int
+    groups: int
+    voting: bool
+    prefix: int
+
+
+class GateStatus(msgspec.Struct, frozen=True):
+    index: int
+    position: int
+    time: float
+    decisions: int
+    hash: str
+    history_complete: bool
+    version: int
+    """Of the policy and inventory."""
+
+
+class InForce(msgspec.Struct, frozen=True):
+    kind: str
+    target: str
+    by: str
+    action: str
+    shadow: bool
+
+
+class BudgetUse(msgspec.Struct, frozen=True):
+    rule: str
+    scope: str
+    used: int
+    limit: int
+
+
+class Overview(msgspec.Struct, frozen=True):
+    workers: list[WorkerView]
+    open_slots: int
+    blocked: int
+    silent_series: int
+    unfinished: list[Act]
+    in_force: list[InForce]
+    budgets: list[BudgetUse]
+    pages: list[Page]
+
+
+SETTINGS: Method[Known, Settings | None] = Method("settings", Known, Settings | None)
+DECISIONS: Method[Read, Decisions] = Method("decisions", Read, Decisions)
+ACTION: Method[Lookup, bytes | None] = Method("action", Lookup, bytes | None)
+ANSWER: Method[Lookup, Answer | None] = Method("answer", Lookup, Answer | None)
+OVERVIEW: Method[int, Overview] = Method("overview", int, Overview)
+WORLD: Method[int, bytes] = Method("world", int, bytes)
+REACH: Method[int, None] = Method("reach", int, None)
+STATUS: Method[None, GateStatus] = Method("status", None, GateStatus)
+
+# For other gates
+
+
+class Row(msgspec.Struct, frozen=True, array_like=True):
+    """One decision in the history, and its action once that has ended. Both as JSON."""
+
+    number: int
+    decision: bytes
+    action: bytes | None
+
+
+CHECKPOINT: Method[None, bytes] = Method("checkpoint", None, bytes)
+ROWS: Method[Read, list[Row]] = Method("rows", Read, list[Row])
+DIGEST: Method[int, str | None] = Method("digest", int, str | None)

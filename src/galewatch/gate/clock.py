@@ -1,0 +1,35 @@
+"""Where the gate stands in the log, and which prefixes are fresh from there."""
+
+import msgspec
+
+from galewatch.log.entries import Entry
+
+LAG_ENTRIES_MAX = 500
+LAG_S_MAX = 2.0
+
+
+class Clock(msgspec.Struct):
+    index: int = 0
+    term: int = 0
+    position: int = 0
+    time: float = 0
+    steady: float = 0
+    recent: list[tuple[int, float]] = []
+    """The first position and the time of this term's entries of the last `LAG_S_MAX`, oldest first."""
+
+    def advance(self, entry: Entry) -> None:
+        if entry.term != self.term:
+            # Nobody knows how long the gap between two leaders was.
+            self.recent.clear()
+        self.index, self.term, self.position = entry.index, entry.term, entry.last
+        self.time, self.steady = entry.time, entry.steady
+        if entry.count:
+            self.recent.append((entry.first, entry.time))
+        while self.recent and self.time - self.recent[0][1] > LAG_S_MAX:
+            del self.recent[0]
+
+    def is_fresh(self, prefix: int) -> bool:
+        """Whether a decision at the current position may rely on this prefix."""
+        if prefix >= self.position:
+            return False
+        return self.position - 1 - prefix <= LAG_ENTRIES_MAX or prefix + 1 >= self.recent[0][0]

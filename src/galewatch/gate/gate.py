@@ -1,0 +1,297 @@
+"""The gate: committed entries in, decisions out. It does no IO and reads no clock.
+
+Invariant: its state after an entry depends only on the log up to that entry. So members agree without
+talking, a checkpoint from any member serves any other, and a failover loses nothing.
+
+Events only mark needs as due. Slots open and close at control records and ticks, which makes the result
+independent of how many entries arrive together.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from itertools import groupby
+from typing import Literal
+
+import msgspec
+import zstandard
+
+from galewatch.errors import InvalidInput, Malformed
+from galewatch.evidence.observations import Cell, Deploy, Observations, Observed, State
+from galewatch.evidence.samples import Samples
+from galewatch.gate import records
+from galewatch.gate.actions import Act, Actions, Dossier
+from galewatch.gate.clock import Clock
+from galewatch.gate.controls import Controls
+from galewatch.gate.decisions import Decision, Outlet, Totals
+from galewatch.gate.desk import Desk, Refusal
+from galewatch.gate.roster import Roster
+from galewatch.gate.rules import Rules, wakes
+from galewatch.gate.slots import Case, Slots
+from galewatch.log.entries import Entry, Kind
+from galewatch.policy.catalog import Catalog
+from galewatch.policy.inventory import Inventory
+from galewatch.policy.schema import Policy
+from galewatch.policy.world import Need, World, split_key
+
+ANSWERS_MAX = 1024
+REVIEW_EVERY_S = 1.0
+PLACE_EVERY_S = 5.0
+SWEEP_EVERY_S = 60.0
+BLIND_SHARE = 0.1
+"""A person is paged when more than this share of the series that ever reported have gone silent."""
+
+
+class Answer(msgspec.Struct, frozen=True):
+    """What became of an operator's record."""
+
+    decision: int | None = None
+    error: str | None = None
+    message: str = ""
+
+
+class Memory(msgspec.Struct):
+    """All of the gate's state, but for the world, the observations and the cases."""
+
+    cluster: str = ""
+    policy_text: str = ""
+    clock: Clock = msgspec.field(default_factory=Clock)
+    roster: Roster = msgspec.field(default_factory=Roster)
+    controls: Controls = msgspec.field(default_factory=Controls)
+    totals: Totals = msgspec.field(default_factory=Totals)
+    dossiers: dict[str, Dossier] = {}
+    requests: dict[str, tuple[int, int]] = {}
+    answers: dict[int, Answer] = {}
+    chores_steady: float = 0
+    silent_series: int = 0
+
+
+class Checkpoint(msgspec.Struct, frozen=True):
+    format: Literal[1]
+    world: bytes
+    memory: Memory
+    observed: Observed
+    cases: list[Case]
+    due: list[Need]
+
+
+@dataclass
+class Output:
+    """What applying some entries changed."""
+
+    samples: list[Samples] = field(default_factory=list)
+    decisions: list[tuple[Decision, bytes, str]] = field(default_factory=list)
+    acts: dict[str, Act] = field(default_factory=dict)
+    targets: set[str] = field(default_factory=set)
+    needs: set[Need] = field(default_factory=set)
+    paged: bool = False
+    ordered: bool = False
+    """Whether an operator's record was among them."""
+
+
+class Gate:
+    def __init__(self, checkpoint: bytes | None = None) -> None:
+        self._output = Output()
+        if checkpoint is None:
+            self.memory = Memory()
+            self._assemble(World(Policy(1, {}, {}, {}), Inventory([], [], []), Catalog()), [])
+        else:
+            saved = msgspec.msgpack.decode(checkpoint, type=Checkpoint)
+            self.memory = saved.memory
+            self._assemble(World.unpack(saved.world), saved.cases)
+            self.seen.restore(saved.observed)
+            self.slots.due.update(saved.due)
+
+    def checkpoint(self) -> bytes:
+        cases, due = list(self.slots.cases.values()), sorted(self.slots.due)
+        return msgspec.msgpack.encode(
+            Checkpoint(1, self.world.packed, self.memory, self.seen.save(), cases, due)
+        )
+
+    def _assemble(self, world: World, cases: list[Case]) -> None:
+        memory = self.memory
+        self.world, self.clock = world, memory.clock
+        self.seen = Observations(world, self)
+        self.actions = Actions(memory.dossiers, self.clock, world.policy)
+        self._outlet = Outlet(memory.totals, self.clock)
+        self.rules = Rules(world, self.actions, memory.controls, self.clock)
+        parts = self.clock, self.seen, self.actions, self.rules
+        self._desk = Desk(memory.cluster, memory.requests, *parts, memory.controls, self._outlet)
+        self.slots = Slots(cases, *parts, memory.roster, self._outlet, self._desk.commit)
+
+    def apply(self, entries: Iterable[Entry]) -> Output:
+        for are_events, run in groupby(entries, lambda entry: entry.kind is Kind.EVENTS or not entry.count):
+            if are_events:
+                self._fold(list(run))
+            else:
+                for entry in run:
+                    self._control(entry)
+        output, self._output = self._output, Output()
+        return output
+
+    def _advance(self, entry: Entry) -> None:
+        if entry.index != self.clock.index + 1 or entry.first != self.clock.position + 1:
+            raise AssertionError(f"entry {entry.index} at {entry.first} does not follow {self.clock.index}")
+        self.clock.advance(entry)
+
+    # Events
+
+    def _fold(self, entries: list[Entry]) -> None:
+        for entry in entries:
+            self._advance(entry)
+        if frames := [entry for entry in entries if entry.count]:
+            samples = Samples.read(frames, self.world)
+            self.seen.fold(samples)
+            self._output.samples.append(samples)
+
+    def condition_moved(self, cell: Cell, was: State, position: int, interval_s: float) -> None:
+        if cell.state is not was:
+            self.slots.due.update(self.world.needs_reading(cell.series))
+
+    def fact_seen(self, series: int, position: int, value: float) -> None:
+        """What a fact means is the replicas' business."""
+
+    def deploy_seen(self, series: int, deploy: Deploy, time: float) -> None:
+        self.slots.due.update(self.world.needs_reading(series))
+
+    # Control records
+
+    def _control(self, entry: Entry) -> None:
+        self._advance(entry)
+        if entry.kind is Kind.RECORD:
+            record = records.unpack_record(entry.payload)
+            if isinstance(record, records.Order):
+                self._answer(record)
+            else:
+                self._note(record)
+        self._do_chores()
+        while due := self._due():
+            for need in due:
+                self.slots.consider(need)
+        output = self._output
+        output.decisions += self._outlet.decided
+        output.needs |= self.slots.changed
+        output.paged |= self._outlet.paged
+        self._outlet.decided, self._outlet.paged, self.slots.changed = [], False, set()
+
+    def _due(self) -> list[Need]:
+        actions, targets = self.actions, self.actions.retitled
+        for act in actions.changed:
+            self._output.acts[act.id] = act
+            targets.add(act.key)
+            if act.finished is not None:
+                for cause in wakes(act, self.world):
+                    self.slots.wake(cause)
+        for key in targets:
+            self.slots.due.update(self.world.needs_on(*split_key(key)))
+        self._output.targets |= targets
+        actions.changed, actions.retitled = [], set()
+        return self.slots.take_due()
+
+    def _note(self, record: records.Record) -> None:
+        match record:
+            case records.Report():
+                if worker := self.memory.roster.hear(record, self.clock):
+                    self.slots.hear(record, worker)
+            case records.Join():
+                self.memory.roster.join(record, self.clock)
+            case records.Claim():
+                self._desk.claim(record)
+            case records.Result():
+                self._desk.result(record)
+            case records.Paged():
+                self._outlet.delivered(record.keys)
+            case records.Connect():
+                self.memory.controls.connected = self._output.ordered = True
+                self._controls_changed()
+
+    def _answer(self, order: records.Order) -> None:
+        try:
+            answer = Answer(self._obey(order))
+        except InvalidInput as error:
+            answer = Answer(None, error.code if isinstance(error, Refusal) else "invalid", str(error))
+        answers = self.memory.answers
+        answers[self.clock.position] = answer
+        if len(answers) > ANSWERS_MAX:
+            del answers[next(iter(answers))]
+
+    def _obey(self, order: records.Order) -> int | None:
+        controls = self.memory.controls
+        match order:
+            case records.Request():
+                return self._desk.request(order)
+            case records.Configure():
+                self._configure(order)
+            case records.Enlist():
+                self.memory.roster.enlist(order, self.clock)
+                self._place()
+            case records.Stop():
+                controls.stop = order if order.stopped else None
+            case records.Hold():
+                if order.held and order.target not in self.world.targets[order.of]:
+                    raise InvalidInput(f"the inventory has no {order.of} {order.target!r}")
+                controls.hold(order)
+            case records.SetMode():
+                if order.kind not in self.world.policy.actions:
+                    raise InvalidInput(f"{order.kind!r} is not one of {', '.join(self.world.policy.actions)}")
+                controls.modes[order.kind] = order
+                self._desk.require_approval(order.kind, order.expires_s if order.mode == "approve" else None)
+            case records.Approve():
+                self._desk.approve(order)
+            case records.Resolve():
+                self._desk.resolve(order)
+            case records.Grant():
+                controls.grant(order)
+            case records.Revoke():
+                controls.revoke(order)
+        self._output.ordered = True
+        self._controls_changed()
+        return None
+
+    def _controls_changed(self) -> None:
+        for kind in self.world.policy.actions:
+            if self.memory.controls.mode(kind) != "shadow":
+                self.actions.forget_shadows(kind)
+        self._desk.review_pending()
+        self.slots.due.update(self.slots.cases)
+
+    def _configure(self, configure: records.Configure) -> None:
+        old, memory = self.world, self.memory
+        if configure.rules > records.RULES:
+            raise Malformed(f"the log switches to rules {configure.rules}, which need a newer Galewatch")
+        if configure.replaces != old.catalog.version:
+            raise Refusal("conflict", f"the configuration is now at version {old.catalog.version}")
+        policy, inventory = configure.policy or old.policy, old.inventory
+        if configure.inventory:
+            inventory = msgspec.msgpack.decode(zstandard.decompress(configure.inventory), type=Inventory)
+        memory.cluster, memory.policy_text = configure.cluster, configure.policy_text or memory.policy_text
+        observed, cases = self.seen.save(), list(self.slots.cases.values())
+        self._assemble(World(policy, inventory, old.catalog.extended(policy, inventory)), cases)
+        self.seen.restore(observed, saved_under=old)
+        for series, _ in self.seen.cells:
+            self.slots.due.update(self.world.needs_reading(series))
+        self.actions.retitled.update(memory.dossiers)
+        memory.roster.enlist(records.Enlist(configure.founders), self.clock)
+        # Votes were cast under the old policy. Each worker starts over, and asks itself again.
+        for worker in memory.roster.workers.values():
+            worker.session = None
+        self._place()
+
+    def _place(self) -> None:
+        self.memory.roster.place(self.world.groups, self.clock)
+
+    def _do_chores(self) -> None:
+        before, now = self.memory.chores_steady, self.clock.steady
+        self.memory.chores_steady = now
+        if before // REVIEW_EVERY_S != now // REVIEW_EVERY_S:
+            self._desk.review_pending()
+        if before // PLACE_EVERY_S != now // PLACE_EVERY_S:
+            self._place()
+        if before // SWEEP_EVERY_S != now // SWEEP_EVERY_S:
+            self.slots.sweep()
+            self.actions.sweep()
+            self._outlet.sweep()
+            silent, known = self.seen.silent_series(self.clock.time)
+            self.memory.silent_series = silent
+            if silent > BLIND_SHARE * known:
+                summary = f"{silent} of {known} series have stopped reporting, and support no action"
+                self._outlet.page("blind", summary)

@@ -1,0 +1,185 @@
+"""Control records: everything in the log that is not an event. Each takes effect at its one position."""
+
+from typing import Literal
+
+import msgspec
+
+from galewatch.cluster.config import Machine
+from galewatch.errors import Malformed
+from galewatch.policy.schema import Params, Policy, Target
+from galewatch.policy.world import Need
+
+FORMAT = b"\x01"
+RULES = 1
+"""The version of the gate's rules. A `Configure` switches it, so an upgrade never rewrites history."""
+
+Mode = Literal["live", "approve", "shadow"]
+Role = Literal["send", "read", "operate"]
+
+
+class Tagged(msgspec.Struct, frozen=True, tag=str.lower, omit_defaults=True):
+    pass
+
+
+# From replicas
+
+
+class Join(Tagged, frozen=True):
+    """A worker starts a session. Whatever its earlier sessions still send is ignored."""
+
+    worker: str
+    session: str
+
+
+class Proposal(msgspec.Struct, frozen=True, gc=False):
+    """One finished reasoner call, for or against one action. It may come before the action's slot opens."""
+
+    need: Need
+    call: str
+    act: bool
+    params: Params
+    basis: int
+    """The position of the newest belief that shaped the question. Answers to one question add up."""
+    reasoned_at: int
+    round: int
+    watches: list[str]
+    """Premises beyond the policy's: signals of the target that must not have changed since the prefix."""
+    summary: str
+    trace: list[str]
+
+
+class Withdrawal(msgspec.Struct, frozen=True, gc=False):
+    need: Need
+    basis: int
+
+
+class Report(Tagged, frozen=True):
+    """ "My proposals, with these changes, still stand at this prefix." Sending it twice is harmless."""
+
+    worker: str
+    session: str
+    seq: int
+    prefix: int
+    withdrawals: list[Withdrawal] = []
+    proposals: list[Proposal] = []
+    loads: dict[str, int] = {}
+    """Now and then, the events a second of each group."""
+
+
+# From executors
+
+
+class Claim(Tagged, frozen=True):
+    """Asks for the right to send an attempt or, with `to_settle`, says that its claimant seems gone."""
+
+    action: str
+    attempt: int
+    incarnation: str
+    releases: int
+    to_settle: bool = False
+
+
+class Result(Tagged, frozen=True):
+    action: str
+    attempt: int
+    incarnation: str
+    outcome: Literal["running", "done", "failed", "refused", "void", "unsent", "unknown"]
+
+
+class Paged(Tagged, frozen=True):
+    keys: list[str]
+
+
+class Connect(Tagged, frozen=True):
+    """An actuator exists. Until this record, every action is a shadow."""
+
+
+# From operators
+
+
+class Order(Tagged, frozen=True, kw_only=True):
+    author: str = ""
+    reason: str = ""
+
+
+class Configure(Order, frozen=True):
+    replaces: int
+    """The version that this was made against. If another came first, this one is refused."""
+    cluster: str
+    rules: int
+    policy: Policy | None = None
+    policy_text: str = ""
+    inventory: bytes = b""
+    """MessagePack in a zstd frame, or empty for no change."""
+    founders: list[Machine] = []
+
+
+class Enlist(Order, frozen=True):
+    """Adds or replaces machines, by name, and removes others."""
+
+    machines: list[Machine] = []
+    without: list[str] = []
+
+
+class Request(Order, frozen=True):
+    key: str
+    kind: str
+    target: str
+    prefix: int
+    params: Params = {}
+    override_hold_down: bool = False
+
+
+class Stop(Order, frozen=True):
+    stopped: bool
+
+
+class Hold(Order, frozen=True):
+    of: Target
+    target: str
+    held: bool
+
+
+class SetMode(Order, frozen=True, tag="mode"):
+    kind: str
+    mode: Mode
+    expires_s: float = 900
+    """How long an action may wait for approval."""
+
+
+class Approve(Order, frozen=True):
+    """Approves a pending action, or cancels it."""
+
+    action: str
+    approved: bool
+
+
+class Resolve(Order, frozen=True):
+    action: str
+    state: Literal["done", "failed"]
+
+
+class Grant(Order, frozen=True):
+    name: str
+    digest: str
+    roles: list[Role]
+
+
+class Revoke(Order, frozen=True):
+    name: str
+
+
+Control = Enlist | Stop | Hold | SetMode | Approve | Resolve | Grant | Revoke
+Record = Join | Report | Claim | Result | Paged | Connect | Configure | Request | Control
+
+_decoder: msgspec.msgpack.Decoder[Record] = msgspec.msgpack.Decoder(Record)
+
+
+def pack_record(record: Record) -> bytes:
+    return FORMAT + msgspec.msgpack.encode(record)
+
+
+def unpack_record(payload: bytes) -> Record:
+    if payload[:1] != FORMAT:
+        raise Malformed(f"a record has format {payload[:1]!r}, which needs a newer Galewatch")
+    return _decoder.decode(memoryview(payload)[1:])

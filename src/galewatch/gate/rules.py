@@ -1,0 +1,137 @@
+"""Compatibility: whether an action may commit beside everything already decided, in any group."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from galewatch.evidence.premises import share_of
+from galewatch.gate.actions import Act, Actions
+from galewatch.gate.clock import Clock
+from galewatch.gate.controls import Controls
+from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Params, Rate, Rule
+from galewatch.policy.world import Need, World, target_key
+
+FLEET = "the fleet"
+
+
+@dataclass(frozen=True)
+class Block:
+    rule: str
+    reason: str
+    waits_on: str | None = None
+    """What must change first: one of `wakes`."""
+    wait_s: float | None = None
+    page: str | None = None
+    """If a person should hear of it, the key of that page."""
+
+
+def wakes(act: Act, world: World) -> Iterator[str]:
+    """What may have changed for blocked needs, now that this action has ended."""
+    yield act.key
+    for kind in act.kind, act.undoes:
+        yield f"{kind} {FLEET}"
+        if act.of == "host":
+            yield f"{kind} rack {world.rack_of.get(act.target)}"
+
+
+class Rules:
+    def __init__(self, world: World, actions: Actions, controls: Controls, clock: Clock) -> None:
+        self._world, self._actions, self._controls, self._clock = world, actions, controls, clock
+
+    def at_commit(self, need: Need, params: Params, *, override_hold_down: bool = False) -> Block | None:
+        dossier = self._actions.dossier(self._world.key_of(need))
+        if block := self._objection(need):
+            return block
+        if act := dossier.unfinished:
+            return Block("unfinished", f"{act.kind} ({act.id}) is still {act.state}", waits_on=act.key)
+        for name, rule in self._world.policy.rules.items():
+            if isinstance(rule, HoldDown):
+                block = None if override_hold_down else self._hold_down(name, rule, dossier.recent)
+            elif isinstance(rule, Rate):
+                block = self._rate(name, rule, need, params, dossier.recent)
+            else:
+                block = self._among_targets(name, rule, need)
+            if block:
+                return block
+        return None
+
+    def at_claim(self, need: Need) -> Block | None:
+        """What can have changed since the commit: the operators' word, the policy and the inventory."""
+        blocks = (self._among_targets(name, rule, need) for name, rule in self._world.policy.rules.items())
+        return self._objection(need) or next(filter(None, blocks), None)
+
+    def _objection(self, need: Need) -> Block | None:
+        objection = self._controls.objection(self._world.policy.actions[need.kind].target, need.target)
+        return objection and Block(*objection)
+
+    def _hold_down(self, name: str, rule: HoldDown, recent: list[Act]) -> Block | None:
+        if recent:
+            last, clock = recent[-1], self._clock
+            left_s = rule.seconds - min(
+                clock.steady - last.finished_steady, clock.time - (last.finished or 0)
+            )
+            if left_s > 0:
+                return Block(name, f"{last.kind} finished less than {rule.seconds:g} s ago", wait_s=left_s)
+        return None
+
+    def _rate(self, name: str, rule: Rate, need: Need, params: Params, recent: list[Act]) -> Block | None:
+        alike = [a for a in recent if a.kind == need.kind and (a.params == params or not rule.same_params)]
+        if len(alike) < rule.times:
+            return None
+        left_s = alike[-rule.times].steady + rule.per_s - self._clock.steady
+        reason = f"{need.target} has had {need.kind} {rule.times} times in {rule.per_s:g} s"
+        return (
+            Block(name, reason, wait_s=left_s, page=f"{name} {need.kind} {need.target}")
+            if left_s >= 0
+            else None
+        )
+
+    def _among_targets(self, name: str, rule: Rule, need: Need) -> Block | None:
+        """The rules about other targets. They leave this one out, so they read the same after its commit."""
+        if isinstance(rule, Exclusive) and need.kind in rule.actions:
+            return self._exclusive(name, rule, need)
+        if isinstance(rule, Budget) and rule.action == need.kind:
+            return self._budget(name, rule, need)
+        if isinstance(rule, Keep) and rule.action == need.kind:
+            return self._keep(name, rule, need)
+        return None
+
+    def _exclusive(self, name: str, rule: Exclusive, need: Need) -> Block | None:
+        declared = self._world.policy.actions
+        rival = rule.actions[rule.actions[0] == need.kind]
+        of, rival_of = declared[need.kind].target, declared[rival].target
+        for other in self._world.related(of, need.target, rival_of):
+            if other in self._actions.holding[rival] and (of, other) != (rival_of, need.target):
+                act = self._actions.dossier(target_key(rival_of, other)).unfinished
+                if act and act.kind == rival:
+                    reason = f"{rival} of {other} ({act.id}) is still {act.state}"
+                    return Block(name, reason, waits_on=target_key(rival_of, other))
+        return None
+
+    def _budget(self, name: str, rule: Budget, need: Need) -> Block | None:
+        scope, used, limit = self.budget_use(rule, need.target)
+        if used - (need.target in self._actions.holding[need.kind]) < limit:
+            return None
+        reason = f"{scope} has {used} under {need.kind}, and allows {limit}"
+        return Block(name, reason, f"{need.kind} {scope}", page=f"{name} {scope}" if rule.page else None)
+
+    def budget_use(self, rule: Budget, target: str) -> tuple[str, int, int]:
+        """The scope that a target falls in, how much of its budget is taken, and its limit."""
+        world, holding = self._world, self._actions.holding[rule.action]
+        if rule.per == "rack":
+            rack = world.rack_of[target]
+            scope, size, used = f"rack {rack}", len(world.racks[rack]), len(holding & world.racks[rack])
+        else:
+            scope, size, used = (
+                FLEET,
+                len(world.targets[world.policy.actions[rule.action].target]),
+                len(holding),
+            )
+        return scope, used, max(rule.at_least, share_of(rule.share, size))
+
+    def _keep(self, name: str, rule: Keep, need: Need) -> Block | None:
+        holding = self._actions.holding[need.kind]
+        for service in self._world.related("host", need.target, "service"):
+            hosts = self._world.services[service].hosts
+            if sum(host != need.target and host not in holding for host in hosts) < rule.hosts:
+                return Block(name, f"{service} would be left with too few hosts", f"{need.kind} {FLEET}")
+        return None

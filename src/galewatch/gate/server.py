@@ -1,0 +1,221 @@
+"""The gate process: reads committed entries, applies them, and serves the result."""
+
+import asyncio
+import logging
+import shutil
+import sqlite3
+from collections import deque
+from typing import NoReturn
+
+import msgspec
+
+from galewatch.bell import Bell
+from galewatch.cluster.config import Port, Site
+from galewatch.errors import Unavailable
+from galewatch.gate import api
+from galewatch.gate.actions import Act
+from galewatch.gate.client import GateClient
+from galewatch.gate.feed import Feed
+from galewatch.gate.gate import Answer, Output
+from galewatch.gate.keeper import Diverged, Keeper
+from galewatch.gate.overview import overview
+from galewatch.log.client import LogClient
+from galewatch.wire.rpc import Server
+
+log = logging.getLogger(__name__)
+
+LINGER_S = 0.005
+"""A pause between reads of the log's tail, so that each pass over the columns has more to do."""
+READ_BYTES_MAX = 1 << 20
+ACT_CHANGES_KEPT = 10_000
+
+
+async def serve(site: Site) -> NoReturn:
+    folder, log_client = site.data / "gate", LogClient(site)
+    while True:
+        try:
+            keeper = Keeper(folder, GateClient(site, log_client))
+            await keeper.borrow_if_behind()
+            await GateServer(site, log_client, keeper).run()
+        except* (sqlite3.DatabaseError, Diverged) as errors:
+            log.error("rebuilding the gate from its peers and the log: %s", errors.exceptions[0])
+            shutil.rmtree(folder)
+            await asyncio.sleep(1)
+
+
+class GateServer:
+    def __init__(self, site: Site, log_client: LogClient, keeper: Keeper) -> None:
+        self._site, self._log, self._keeper, self._gate = site, log_client, keeper, keeper.gate
+        self._bell = Bell()
+        self._feeds: dict[str, Feed] = {}
+        self._act_changes: deque[tuple[int, Act]] = deque()
+        self._act_changes_from = self._paged_index = self._ordered_index = self._gate.clock.index
+
+    async def run(self) -> None:
+        server, keeper = Server(self._site), self._keeper
+        server.on(api.ASSIGNMENT, self._assignment)
+        server.on(api.OPEN_FEED, self._open_feed)
+        server.on(api.PULL_FEED, self._pull_feed)
+        server.on(api.WORK, self._work)
+        server.on(api.SETTINGS, self._settings)
+        server.on(api.DECISIONS, self._decisions)
+        server.on(api.ACTION, self._action)
+        server.on(api.ANSWER, self._answer)
+        server.on(api.OVERVIEW, self._overview)
+        server.on(api.WORLD, self._world)
+        server.on(api.REACH, self._reach)
+        server.on(api.STATUS, self._status)
+        server.on(api.CHECKPOINT, lambda _: asyncio.to_thread(keeper.sealed_checkpoint))
+        server.on(api.ROWS, self._rows)
+        server.on(api.DIGEST, self._digest)
+        async with asyncio.TaskGroup() as tasks:
+            for job in server.serve(Port.GATE), self._follow():
+                tasks.create_task(job)
+            for job in keeper.keep_saving(), keeper.keep_filling(), keeper.keep_comparing():
+                tasks.create_task(job)
+
+    async def _follow(self) -> NoReturn:
+        while True:
+            try:
+                entries = await self._log.entries(self._gate.clock.index + 1, api.WAIT_S, READ_BYTES_MAX)
+            except Unavailable:
+                await asyncio.sleep(0.1)
+                continue
+            self._publish(self._gate.apply(entries))
+            at_tail = sum(len(entry.payload) for entry in entries) < READ_BYTES_MAX / 2
+            await asyncio.sleep(LINGER_S if at_tail else 0)
+
+    def _publish(self, output: Output) -> None:
+        index = self._gate.clock.index
+        self._keeper.record(output)
+        self._feeds = {name: feed for name, feed in self._feeds.items() if not feed.closed}
+        for feed in self._feeds.values():
+            feed.add(output)
+        self._act_changes.extend((index, act) for act in output.acts.values())
+        while len(self._act_changes) > ACT_CHANGES_KEPT:
+            self._act_changes_from = self._act_changes.popleft()[0]
+        if output.paged:
+            self._paged_index = index
+        if output.ordered:
+            self._ordered_index = index
+        self._bell.ring()
+
+    async def _reach(self, index: int) -> None:
+        if not await self._bell.wait(lambda: self._gate.clock.index >= index, api.WAIT_S):
+            raise Unavailable(f"{self._site.machine.name}'s gate is catching up with the log")
+
+    # Workers
+
+    async def _check(self, session: api.Session) -> None:
+        await self._reach(session.index)
+        if not self._gate.memory.roster.in_session(session.worker, session.session):
+            raise Unavailable(f"{session.worker}'s session has ended")
+
+    async def _assignment(self, session: api.Session) -> api.Assignment:
+        await self._check(session)
+        world, workers = self._gate.world, self._gate.memory.roster.workers
+        packed = world.packed if session.version != world.catalog.version else b""
+        machines = [worker.machine for worker in workers.values()]
+        return api.Assignment(world.catalog.version, packed, list(workers[session.worker].groups), machines)
+
+    async def _open_feed(self, session: api.Session) -> api.Update:
+        await self._check(session)
+        feed = self._feeds[session.worker] = Feed(self._gate, session.worker, session.session)
+        return feed.take()
+
+    async def _pull_feed(self, session: api.Session) -> api.Update:
+        feed = self._feeds.get(session.worker)
+        if feed is not None:
+            await self._bell.wait(lambda: feed.has_news, api.WAIT_S)
+        if feed is None or feed.closed or (feed.session, feed.sent_index) != (session.session, session.index):
+            raise Unavailable(f"{session.worker}'s feed was closed")
+        return feed.take()
+
+    # Executors
+
+    async def _work(self, after: int) -> api.Work:
+        changes, gate = self._act_changes, self._gate
+
+        def newest() -> int:
+            return max(changes[-1][0] if changes else 0, self._paged_index, self._ordered_index)
+
+        await self._reach(after)
+        await self._bell.wait(lambda: newest() > after, api.WAIT_S)
+        whole = not after or after < self._act_changes_from
+        acts = dict(gate.actions.live) if whole else {}
+        for index, act in () if whole else reversed(changes):
+            if index <= after:
+                break
+            acts[act.id] = act
+        pages = [page for page in gate.memory.totals.pages.values() if not page.delivered]
+        machines = [
+            name for name, worker in gate.memory.roster.workers.items() if worker.is_heard(gate.clock)
+        ]
+        return api.Work(
+            gate.clock.index,
+            whole,
+            list(acts.values()),
+            pages if whole or self._paged_index > after else None,
+            gate.memory.controls.connected,
+            machines,
+        )
+
+    # Gateways
+
+    async def _settings(self, known: api.Known) -> api.Settings | None:
+        await self._reach(known.index)
+        outdated = known.version != self._gate.world.catalog.version
+        if not await self._bell.wait(lambda: outdated or self._ordered_index > known.index, api.WAIT_S):
+            return None
+        world, memory = self._gate.world, self._gate.memory
+        return api.Settings(
+            self._gate.clock.index,
+            memory.controls,
+            [worker.machine for worker in memory.roster.workers.values()],
+            world.catalog.version,
+            world.policy,
+            memory.policy_text,
+            world.catalog if world.catalog.version != known.version else None,
+        )
+
+    async def _decisions(self, read: api.Read) -> api.Decisions:
+        await self._reach(read.index)
+        if read.wait_s:
+            await self._bell.wait(lambda: self._gate.memory.totals.decisions > read.after, read.wait_s)
+        total, index = self._gate.memory.totals.decisions, self._gate.clock.index
+        return api.Decisions([row.decision for row in await self._keeper.rows(read)], total, index)
+
+    async def _action(self, lookup: api.Lookup) -> bytes | None:
+        await self._reach(lookup.index)
+        if act := self._gate.actions.live.get(f"{self._gate.memory.cluster}-{lookup.number}"):
+            return msgspec.json.encode(act)
+        rows = await self._keeper.rows(api.Read(lookup.index, lookup.number - 1, 1))
+        return rows[0].action if rows else None
+
+    async def _answer(self, lookup: api.Lookup) -> Answer | None:
+        await self._reach(lookup.index)
+        return self._gate.memory.answers.get(lookup.number)
+
+    async def _overview(self, index: int) -> api.Overview:
+        await self._reach(index)
+        return overview(self._gate)
+
+    async def _world(self, index: int) -> bytes:
+        await self._reach(index)
+        return self._gate.world.packed
+
+    async def _status(self, _: None) -> api.GateStatus:
+        clock, totals = self._gate.clock, self._gate.memory.totals
+        complete, version = self._keeper.history_complete, self._gate.world.catalog.version
+        return api.GateStatus(
+            clock.index, clock.position, clock.time, totals.decisions, totals.digest, complete, version
+        )
+
+    # Other gates
+
+    async def _rows(self, read: api.Read) -> list[api.Row]:
+        await self._reach(read.index)
+        return self._keeper.local_rows(read)
+
+    async def _digest(self, number: int) -> str | None:
+        return self._keeper.digest(number)

@@ -1,0 +1,340 @@
+"""Slots: from an admissible action and the replicas' votes to one decision.
+
+A *case* follows one need. While its action is admissible, the case either has an open slot or rests after
+a decision not to act, and knows what will wake it. A need that lasts is never forgotten.
+
+    idle ──admissible──▶ open ──▶ act | no_action (rests) | escalated (rests)
+                           └────▶ blocked (waits for its blocker)
+
+A slot closes in one step at one position, so it cannot be half committed. An action commits only if it is
+admissible *at that position*, no rule blocks it, and it is carried by replicas whose prefixes are fresh and
+include the last change to its premises.
+"""
+
+import heapq
+import statistics
+from collections import defaultdict
+from collections.abc import Callable
+from typing import Literal
+
+import msgspec
+
+from galewatch.evidence.observations import Observations
+from galewatch.evidence.premises import AGENT, Grounds, grounds, last_change
+from galewatch.gate.actions import Actions
+from galewatch.gate.clock import Clock
+from galewatch.gate.decisions import Ordered, Outcome, Outlet, Slot, Voter
+from galewatch.gate.records import Proposal, Report
+from galewatch.gate.roster import Roster, Worker
+from galewatch.gate.rules import Block, Rules
+from galewatch.gate.support import Ballot, Tally, still_dismissed
+from galewatch.policy.schema import Params
+from galewatch.policy.world import Need
+
+ESCALATE_AFTER_S = 13.0
+"""Leaves time for a failover within the 15 s that are promised."""
+POLL_S = 0.5
+REVIEW_FIRST_S = {"no_action": 60.0, "escalated": 10.0}
+REVIEW_LAST_S = 3600.0
+
+Commit = Callable[[Need, Params, list[str]], Ordered]
+
+
+class Case(msgspec.Struct):
+    need: Need
+    ballots: dict[int, Ballot] = {}
+    """By zone."""
+    slot: Slot | None = None
+    rests: Literal["blocked", "no_action", "escalated"] | None = None
+    round: int = 0
+    reviews: int = 0
+    review_at: float = 0
+    wake_at: float | None = None
+    waits_on: str | None = None
+    awaits_prefixes: bool = False
+
+
+class Slots:
+    def __init__(
+        self,
+        cases: list[Case],
+        clock: Clock,
+        seen: Observations,
+        actions: Actions,
+        rules: Rules,
+        roster: Roster,
+        outlet: Outlet,
+        commit: Commit,
+    ) -> None:
+        self._clock, self._seen, self._actions, self._rules = clock, seen, actions, rules
+        self._roster, self._outlet, self._commit, self._world = roster, outlet, commit, seen.world
+        self.cases = {case.need: case for case in cases}
+        self.due: set[Need] = set()
+        """Needs to look at again at the next control record."""
+        self.changed: set[Need] = set()
+        """Needs whose slot or round the replicas have yet to hear of."""
+        self._timers = sorted((case.wake_at, case.need) for case in cases if case.wake_at is not None)
+        self._awaiting_prefixes = {case.need for case in cases if case.awaits_prefixes}
+        self._waiting: dict[str, set[Need]] = defaultdict(set)
+        for case in cases:
+            if case.waits_on:
+                self._waiting[case.waits_on].add(case.need)
+
+    # Inputs
+
+    def hear(self, report: Report, worker: Worker) -> None:
+        for withdrawal in report.withdrawals:
+            if withdrawal.need in self.cases and (
+                ballot := self._ballot(withdrawal.need, withdrawal.basis, worker)
+            ):
+                ballot.latest = None
+        for proposal in report.proposals:
+            if ballot := self._ballot(proposal.need, proposal.basis, worker):
+                if ballot.call != proposal.call:
+                    ballot.ayes += proposal.act
+                    ballot.noes += not proposal.act
+                ballot.call, ballot.position = proposal.call, self._clock.position
+                ballot.latest = msgspec.structs.replace(proposal, trace=[])
+        self.due |= self._awaiting_prefixes
+
+    def _ballot(self, need: Need, basis: int, worker: Worker) -> Ballot | None:
+        if not self._world.knows(need) or self._world.owner(need) not in worker.groups:
+            return None
+        ballots = self.cases.setdefault(need, Case(need)).ballots
+        name, session, zone = worker.machine.name, worker.session or "", worker.machine.zone
+        if zone not in ballots or ballots[zone].basis != basis:
+            ballots[zone] = Ballot(name, session, basis)
+        ballots[zone].worker, ballots[zone].session = name, session
+        self.due.add(need)
+        return ballots[zone]
+
+    def wake(self, cause: str) -> None:
+        self.due |= self._waiting.pop(cause, set())
+
+    def take_due(self) -> list[Need]:
+        """In an order that every member shares."""
+        while self._timers and self._timers[0][0] <= self._clock.time:
+            wake_at, need = heapq.heappop(self._timers)
+            if need in self.cases and self.cases[need].wake_at == wake_at:
+                self.due.add(need)
+        due = sorted(self.due)
+        self.due.clear()
+        return due
+
+    def sweep(self) -> None:
+        """Forgets idle cases whose votes no session stands behind any more."""
+        for case in [case for case in self.cases.values() if not (case.slot or case.rests)]:
+            if not any(
+                b.latest and self._roster.in_session(b.worker, b.session) for b in case.ballots.values()
+            ):
+                del self.cases[case.need]
+        self._timers = sorted((c.wake_at, c.need) for c in self.cases.values() if c.wake_at is not None)
+
+    # The decision
+
+    def consider(self, need: Need) -> None:
+        case, found = self.cases.get(need), None
+        if self._world.knows(need):
+            found = grounds(
+                need, self._seen, self._actions.standing(self._world.key_of(need)), self._clock.time
+            )
+        if case is not None:
+            self._stop_waiting(case)
+        if found is None:
+            if case is not None:
+                if case.slot:
+                    self._close(case, "no_action", "its premises no longer hold")
+                case.rests, case.reviews = None, 0
+            return
+        case = case or self.cases.setdefault(need, Case(need))
+        if block := self._vetoed(need, found) or self._rules.at_commit(need, found.params):
+            self._block(case, block, found)
+        else:
+            self._count(case, found)
+
+    def _vetoed(self, need: Need, found: Grounds) -> Block | None:
+        dossier = self._actions.dossier(self._world.key_of(need))
+        veto = dossier.vetoed.get(need.kind)
+        if veto is None or found.since > veto.position:
+            return None
+        if veto.shadow:
+            return Block("shadow", f"{need.kind} is in shadow mode, and has been decided once")
+        return Block("operator", f"a person went against {need.kind} at position {veto.position}")
+
+    def _block(self, case: Case, block: Block, found: Grounds) -> None:
+        if case.rests != "blocked":
+            self._close(case, "blocked", block.reason, found, rule=block.rule)
+            case.rests = "blocked"
+        if block.page:
+            self._outlet.page(block.page, f"{case.need.kind} is blocked: {block.reason}", rule=block.rule)
+        if block.waits_on:
+            case.waits_on = block.waits_on
+            self._waiting[block.waits_on].add(case.need)
+        if block.wait_s is not None:
+            self._wake_in(case, block.wait_s)
+
+    def _count(self, case: Case, found: Grounds) -> None:
+        time, ballots = self._clock.time, list(case.ballots.values())
+        standing = self._standing_ballots(case)
+        ayes = [b for b in standing if b.latest and b.latest.act and self._equivalent(b.latest, found.params)]
+        noes = [b for b in standing if b.latest and not b.latest.act and b.latest.round >= case.round]
+        support = Tally.of(True, [b for b in ayes if self._is_current(b, found)], ballots)
+        if support.carries_action():
+            return self._act(case, support, found)
+
+        if case.rests in ("no_action", "escalated"):
+            undisturbed = case.rests == "escalated" or still_dismissed(ballots)
+            if time < case.review_at and undisturbed:
+                self._await_prefixes(case, Tally.of(True, ayes, ballots).carries_action())
+                return self._wake_in(case, case.review_at - time)
+            if undisturbed:
+                case.round, noes = case.round + 1, []
+        slot = self._open(case)
+
+        objection = Tally.of(False, [b for b in noes if self._is_current(b, found)], ballots)
+        if objection.carries_dismissal() and still_dismissed(ballots):
+            reason = f"the replicas are against it, {objection.votes_for} to {objection.votes_against}"
+            return self._rest(case, "no_action", reason, found, objection.backers)
+        if time - slot.opened >= ESCALATE_AFTER_S:
+            kind, target = case.need
+            self._outlet.page(
+                f"escalated {kind} {target}", f"Decide whether {target} needs {kind}", slot=slot.name
+            )
+            return self._rest(case, "escalated", "the replicas did not agree in time", found, [])
+
+        nearly = (
+            Tally.of(True, ayes, ballots).carries_action()
+            or Tally.of(False, noes, ballots).carries_dismissal()
+        )
+        self._await_prefixes(case, nearly)
+        if not nearly and self._all_have_answered(case, standing):
+            case.round += 1
+            self.changed.add(case.need)
+        return self._wake_in(case, min(POLL_S, slot.opened + ESCALATE_AFTER_S - time))
+
+    def _standing_ballots(self, case: Case) -> list[Ballot]:
+        """Those that a worker still stands behind, reasoned after the target's last outcome."""
+        need, clock = case.need, self._clock
+        settled_at = self._actions.dossier(self._world.key_of(need)).settled_at
+        return [
+            ballot
+            for ballot in case.ballots.values()
+            if ballot.latest
+            and ballot.latest.reasoned_at >= settled_at
+            and (worker := self._roster.in_session(ballot.worker, ballot.session))
+            and worker.is_voting(clock)
+        ]
+
+    def _is_current(self, ballot: Ballot, found: Grounds) -> bool:
+        assert ballot.latest
+        prefix = self._roster.workers[ballot.worker].prefix
+        changed_at = last_change(ballot.latest.need, ballot.latest.watches, self._seen)
+        return self._clock.is_fresh(prefix) and prefix >= max(found.since, changed_at)
+
+    def _equivalent(self, proposal: Proposal, params: Params) -> bool:
+        declared = self._world.policy.actions[proposal.need.kind].params
+
+        def close(name: str) -> bool:
+            ours, theirs = params[name], proposal.params[name]
+            if isinstance(ours, str) or isinstance(theirs, str):
+                return ours == theirs
+            return abs(ours - theirs) <= declared[name].tolerance
+
+        return proposal.params.keys() == params.keys() and all(map(close, params))
+
+    def _all_have_answered(self, case: Case, standing: list[Ballot]) -> bool:
+        voting = self._roster.replicas_voting(self._world.owner(case.need), self._clock)
+        return 2 <= voting <= sum(b.latest is not None and b.latest.round >= case.round for b in standing)
+
+    # Transitions
+
+    def _open(self, case: Case) -> Slot:
+        if case.slot is None:
+            case.slot, case.rests = self._outlet.open_slot(self._world.owner(case.need)), None
+            self.changed.add(case.need)
+        return case.slot
+
+    def _act(self, case: Case, support: Tally, found: Grounds) -> None:
+        proposals = [ballot.latest for ballot in support.backers if ballot.latest]
+        params: Params = {
+            name: value
+            if isinstance(value, str)
+            else statistics.median(float(p.params[name]) for p in proposals)
+            for name, value in found.params.items()
+        }
+        watches = sorted({signal for proposal in proposals for signal in proposal.watches})
+        action = self._commit(case.need, params, watches)
+        reason = f"the replicas are for it, {support.votes_for} to {support.votes_against}"
+        self._close(case, "act", reason, found, support.backers, action=action)
+        del self.cases[case.need]
+
+    def _rest(
+        self,
+        case: Case,
+        outcome: Literal["no_action", "escalated"],
+        reason: str,
+        found: Grounds,
+        by: list[Ballot],
+    ) -> None:
+        self._close(case, outcome, reason, found, by)
+        delay_s = min(REVIEW_FIRST_S[outcome] * 4 ** min(case.reviews, 8), REVIEW_LAST_S)
+        case.rests, case.reviews, case.review_at = outcome, case.reviews + 1, self._clock.time + delay_s
+        self._wake_in(case, delay_s)
+
+    def _close(
+        self,
+        case: Case,
+        outcome: Outcome,
+        reason: str,
+        found: Grounds | None = None,
+        backers: list[Ballot] | None = None,
+        action: Ordered | None = None,
+        rule: str | None = None,
+    ) -> None:
+        slot = self._open(case)
+        group = slot.name.rpartition("/")[0]
+        supporters: list[Voter] = []
+        others: list[Voter] = []
+        for zone, ballot in sorted(case.ballots.items()):
+            if latest := ballot.latest:
+                worker = self._roster.in_session(ballot.worker, ballot.session)
+                prefix = worker.prefix if worker else latest.reasoned_at
+                voter = Voter(
+                    f"{group}/r{zone + 1}",
+                    ballot.position,
+                    latest.call,
+                    prefix,
+                    latest.reasoned_at,
+                    latest.summary,
+                )
+                (supporters if ballot in (backers or ()) else others).append(voter)
+        self._outlet.close(
+            slot,
+            case.need,
+            outcome,
+            reason,
+            by=AGENT,
+            action=action,
+            rule=rule,
+            premises=found.premises if found else None,
+            rules_passed=list(self._world.policy.rules) if action else None,
+            supporters=supporters,
+            others=others,
+        )
+        case.slot = None
+        self.changed.add(case.need)
+
+    def _wake_in(self, case: Case, delay_s: float) -> None:
+        case.wake_at = self._clock.time + max(delay_s, 0.001)
+        heapq.heappush(self._timers, (case.wake_at, case.need))
+
+    def _await_prefixes(self, case: Case, awaits: bool) -> None:
+        """The votes are there, and only a report with a newer prefix is missing."""
+        case.awaits_prefixes = awaits
+        (self._awaiting_prefixes.add if awaits else self._awaiting_prefixes.discard)(case.need)
+
+    def _stop_waiting(self, case: Case) -> None:
+        if case.waits_on in self._waiting:
+            self._waiting[case.waits_on].discard(case.need)
+        case.waits_on = case.wake_at = None
+        self._await_prefixes(case, False)

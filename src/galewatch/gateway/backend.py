@@ -1,0 +1,141 @@
+"""A gateway's connections to the log, the gate and the replicas, and its copy of the settings."""
+
+import asyncio
+import contextlib
+import logging
+from typing import NoReturn
+
+import msgspec
+import zstandard
+
+from galewatch.bell import Bell
+from galewatch.cluster.config import ZONES, Port, Site
+from galewatch.errors import InvalidInput, Unavailable
+from galewatch.evidence.frame import SeriesIndex
+from galewatch.gate import api, records
+from galewatch.gate.client import GateClient
+from galewatch.gate.desk import Refusal
+from galewatch.gate.gate import Answer
+from galewatch.log.client import LogClient
+from galewatch.log.entries import Stored
+from galewatch.policy.catalog import Catalog
+from galewatch.policy.inventory import parse_inventory
+from galewatch.policy.parse import parse_policy
+from galewatch.wire.rpc import Link
+
+log = logging.getLogger(__name__)
+
+SLOW_S = 60.0
+"""For calls whose cost grows with the inventory."""
+FOUNDING_TURN_S = 1.5
+
+
+class Backend:
+    def __init__(self, site: Site) -> None:
+        self.site = site
+        self.log = LogClient(site)
+        self.gates = GateClient(site, self.log)
+        self.replicas = Link(site, site.machine, Port.REPLICAS)
+        self._settings: api.Settings | None = None
+        self._index = SeriesIndex(Catalog())
+        self._bell = Bell()
+
+    @property
+    def configured(self) -> bool:
+        return self._settings is not None and self._settings.version > 0
+
+    @property
+    def settings(self) -> api.Settings:
+        if self._settings is None or not self.configured:
+            raise Unavailable(
+                f"{self.site.machine.name} has not read the policy and inventory from the log yet"
+            )
+        return self._settings
+
+    @property
+    def series(self) -> SeriesIndex:
+        return self._index
+
+    async def catalog(self, version: int) -> Catalog:
+        """One that can read a frame packed under `version`."""
+        if not await self._bell.wait(lambda: self._index.catalog.version >= version, api.WAIT_S):
+            raise Unavailable(f"{self.site.machine.name} is still loading the inventory")
+        return self._index.catalog
+
+    async def head_index(self) -> int:
+        """Reading the gate from this index on makes the read linearizable."""
+        return (await self.log.barrier()).index
+
+    async def order(self, order: records.Record, *, resend: bool = False, patience_s: float = 2) -> Answer:
+        """Logs an operator's record, and returns the gate's answer to it."""
+        appended = await self.gates.append(order, resend=resend)
+        (stored,) = appended.verdicts
+        assert isinstance(stored, Stored)
+        lookup, deadline = (
+            api.Lookup(appended.index, stored.first),
+            asyncio.get_running_loop().time() + patience_s,
+        )
+        answer = None
+        while answer is None and asyncio.get_running_loop().time() < deadline:
+            with contextlib.suppress(Unavailable):
+                answer = await self.gates.ask_any(api.ANSWER, lookup)
+            await asyncio.sleep(0 if answer else 0.1)
+        if answer is None:
+            raise Unavailable(f"the record is at position {stored.first}, but the gate has not answered it")
+        if answer.error:
+            raise (
+                InvalidInput(answer.message)
+                if answer.error == "invalid"
+                else Refusal(answer.error, answer.message)
+            )
+        return answer
+
+    def configure(
+        self, replaces: int, policy: bytes | None, inventory: bytes | None, author: str
+    ) -> records.Configure:
+        """Validates a policy, an inventory or both, and makes the record that applies them."""
+        packed = (
+            b""
+            if inventory is None
+            else zstandard.compress(msgspec.msgpack.encode(parse_inventory(inventory)))
+        )
+        return records.Configure(
+            replaces,
+            self.site.cluster.id[:8],
+            records.RULES,
+            parse_policy(policy) if policy is not None else None,
+            policy.decode("utf-8-sig", "replace") if policy else "",
+            packed,
+            author=author,
+        )
+
+    async def keep_current(self) -> NoReturn:
+        known = None
+        while True:
+            try:
+                # Start from the head, so that a gate that is catching up cannot revive a revoked token.
+                known = known or api.Known(await self.head_index(), -1)
+                settings = await self.gates.ask_any(api.SETTINGS, known, SLOW_S)
+            except Unavailable:
+                await asyncio.sleep(0.1)
+                continue
+            if settings is not None:
+                if settings.catalog is not None:
+                    self._index = await asyncio.to_thread(SeriesIndex, settings.catalog)
+                self._settings, known = settings, api.Known(settings.index, settings.version)
+                self._bell.ring()
+
+    async def found(self) -> None:
+        """Puts the folder's machines, policy and inventory into a new log. Members take turns to try."""
+        folder, turn_s = self.site.folder, FOUNDING_TURN_S * self.site.machine.zone
+        while not await self._bell.wait(lambda: self._settings, SLOW_S):
+            pass
+        while self.site.machine.holds_log and not await self._bell.wait(lambda: self.configured, turn_s):
+            turn_s = FOUNDING_TURN_S * ZONES
+            with contextlib.suppress(Unavailable, Refusal):
+                await self.gates.ask(api.REACH, await self.head_index())
+                if (await self.gates.ask(api.STATUS, None)).version == 0:
+                    files = (folder / "policy.yaml").read_bytes(), (folder / "inventory.json").read_bytes()
+                    configure = await asyncio.to_thread(self.configure, 0, *files, "init")
+                    machines = self.site.cluster.machines
+                    await self.order(msgspec.structs.replace(configure, founders=machines), patience_s=SLOW_S)

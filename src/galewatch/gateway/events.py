@@ -1,0 +1,141 @@
+"""Evidence in, and the log out."""
+
+import asyncio
+from typing import Literal
+
+import msgspec
+import numpy as np
+import xxhash
+from aiohttp import web
+
+from galewatch.errors import InvalidInput
+from galewatch.evidence.event import Event, parse_lines
+from galewatch.evidence.frame import Frame, Rows, SeriesIndex
+from galewatch.gate.records import unpack_record
+from galewatch.gateway.backend import Backend
+from galewatch.gateway.http import (
+    BACKEND,
+    INTAKE,
+    authorize,
+    declared_bytes,
+    json_response,
+    lines_response,
+    query_number,
+    read_body,
+    read_json,
+)
+from galewatch.gateway.intake import BODY_BYTES_MAX
+from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.log.ledger import members_in
+
+COLUMNS = "application/vnd.galewatch.columns.v1"
+PRODUCER_CHARACTERS_MAX = 200
+LOG_LIMIT_MAX = 100_000
+LOG_PAGE_BYTES_MAX = 256 << 20
+
+routes = web.RouteTableDef()
+_log_readers = asyncio.Semaphore(4)
+_lines = msgspec.json.Encoder()
+
+
+@routes.post("/v1/events")
+async def post_events(request: web.Request) -> web.Response:
+    authorize(request, "send")
+    producer, seq = request.query.get("producer"), query_number(request, "seq", 0, 1)
+    if (producer is None) != (seq == 0):
+        raise InvalidInput("give both producer and seq, or neither")
+    if producer is not None and not (0 < len(producer) <= PRODUCER_CHARACTERS_MAX and producer.isprintable()):
+        raise InvalidInput(f"producer: give 1 to {PRODUCER_CHARACTERS_MAX} printable characters")
+    intake, series = request.app[INTAKE], request.app[BACKEND].series
+    with intake.room_for(declared_bytes(request, BODY_BYTES_MAX)):
+        body = await read_body(request, BODY_BYTES_MAX)
+        rows = (
+            _from_columns(body, series) if request.content_type == COLUMNS else series.rows(parse_lines(body))
+        )
+        if not len(rows.series):
+            raise InvalidInput("the body holds no event")
+        batch = Batch(len(rows.series), producer, seq, xxhash.xxh3_64_intdigest(body) if producer else 0)
+        stored = await intake.store_rows(rows, batch, len(body))
+    return json_response({"first": stored.first, "count": stored.count})
+
+
+def _from_columns(body: bytes, index: SeriesIndex) -> Rows:
+    """All times, then all values, as little-endian doubles; then all series, as 32-bit numbers."""
+    count, rest = divmod(len(body), 20)
+    if rest:
+        raise InvalidInput(f"columns take 20 bytes an event, and the body has {len(body)}")
+    ts, value = np.frombuffer(body, "<f8", 2 * count).reshape(2, count)
+    series = np.frombuffer(body, "<u4", count, 16 * count).astype(np.int64)
+    for cause, bad in (
+        ("its series has no such number", (series < 1) | (series >= index.catalog.size)),
+        ("its ts or value is not finite", ~(np.isfinite(ts) & np.isfinite(value))),
+    ):
+        if bad.any():
+            raise InvalidInput(f"row {int(bad.argmax()) + 1}: {cause}")
+    return Rows(series, ts, value, [], index.catalog.version)
+
+
+class SeriesName(msgspec.Struct, forbid_unknown_fields=True, gc=False):
+    signal: str
+    service: str | None = None
+    host: str | None = None
+    tenant: str | None = None
+
+
+@routes.post("/v1/series")
+async def post_series(request: web.Request) -> web.Response:
+    """The lasting number of each series named, for sending columns; 0 for one that is not declared."""
+    authorize(request, "send")
+    with request.app[INTAKE].room_for(declared_bytes(request, BODY_BYTES_MAX)):
+        names = await read_json(request, list[SeriesName], BODY_BYTES_MAX)
+    found = request.app[BACKEND].series.find([(n.signal, n.service, n.host, n.tenant) for n in names])
+    return json_response(found.tolist())
+
+
+class _EventLine(msgspec.Struct, gc=False):
+    position: int
+    time: float
+    type: Literal["event"]
+    event: Event
+
+
+@routes.get("/v1/log")
+async def get_log(request: web.Request) -> web.Response:
+    authorize(request, "read")
+    backend, position = request.app[BACKEND], query_number(request, "from", 1, 1)
+    limit = query_number(request, "limit", 1000, 1, LOG_LIMIT_MAX)
+    stop = min(position + limit, (await backend.log.barrier()).position + 1)
+    page = bytearray()
+    async with _log_readers:
+        while position < stop and len(page) < LOG_PAGE_BYTES_MAX:
+            for entry in await backend.log.entries_at(position, stop - position):
+                end = min(stop, entry.last + 1)
+                if position < end and len(page) < LOG_PAGE_BYTES_MAX:
+                    page += await _render(backend, entry, position, end)
+                    position = end
+    return lines_response(bytes(page))
+
+
+async def _render(backend: Backend, entry: Entry, start: int, stop: int) -> bytes:
+    if entry.kind is not Kind.EVENTS:
+        return _lines.encode_lines([{"position": entry.first, "time": entry.time, **_describe(entry)}])
+    await asyncio.sleep(0)  # Evidence goes on arriving while a long page is made.
+    frame = Frame(entry)
+    events = frame.events(
+        await backend.catalog(frame.catalog_version), start - entry.first, stop - entry.first
+    )
+    return _lines.encode_lines(
+        [_EventLine(at, entry.time, "event", event) for at, event in enumerate(events, start)]
+    )
+
+
+def _describe(entry: Entry) -> dict[str, object]:
+    if entry.kind is Kind.TICK:
+        return {"type": "tick", "term": entry.term}
+    if entry.kind is Kind.MEMBERS:
+        return {"type": "members", "members": members_in(entry)}
+    fields: dict[str, object] = msgspec.to_builtins(unpack_record(entry.payload), builtin_types=[bytes])
+    fields.pop("digest", None)
+    if isinstance(inventory := fields.pop("inventory", None), bytes):
+        fields["inventory_digest"] = xxhash.xxh3_64_hexdigest(inventory)
+    return fields

@@ -1,0 +1,133 @@
+"""What all routes share: tokens and roles, errors, query numbers and bodies."""
+
+import asyncio
+import hashlib
+import hmac
+import math
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import msgspec
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+
+from galewatch.errors import InvalidInput, Unavailable
+from galewatch.gate.controls import FIRST_TOKEN
+from galewatch.gate.desk import Refusal
+from galewatch.gate.records import Role
+from galewatch.gateway.backend import Backend
+from galewatch.gateway.intake import Intake
+
+T = TypeVar("T")
+Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+
+BACKEND = web.AppKey("backend", Backend)
+INTAKE = web.AppKey("intake", Intake)
+
+JSON_BYTES_MAX = 64 << 10
+BODY_PATIENCE_S = 60.0
+
+
+def token_digest(token: str) -> str:
+    return hashlib.sha256(token.encode(errors="replace")).hexdigest()
+
+
+def authorize(request: web.Request, role: Role) -> str:
+    """The name of the request's token, which must have this role. One that may operate may also read."""
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() != "bearer":
+        raise web.HTTPUnauthorized(text="send the header `Authorization: Bearer TOKEN`")
+    backend, digest = request.app[BACKEND], token_digest(token.strip())
+    controls = backend.settings.controls
+    if not controls.first_token_revoked and hmac.compare_digest(
+        digest, token_digest(backend.site.cluster.token)
+    ):
+        return FIRST_TOKEN
+    grant = next((grant for grant in controls.tokens.values() if grant.digest == digest), None)
+    if grant is None:
+        raise web.HTTPUnauthorized(text="the token is wrong, or has been revoked")
+    if role not in grant.roles and not (role == "read" and "operate" in grant.roles):
+        raise web.HTTPForbidden(text=f"the token {grant.name!r} does not have the role {role}")
+    return grant.name
+
+
+@web.middleware
+async def as_json_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except Refusal as error:
+        return _error(409, error.code, str(error))
+    except InvalidInput as error:
+        return _error(400, "invalid", str(error))
+    except Unavailable as error:
+        return _error(503, "unavailable", str(error), {"Retry-After": "1"})
+    except web.HTTPError as error:
+        headers = {"WWW-Authenticate": "Bearer"} if error.status == 401 else {}
+        code = "too_large" if error.status == 413 else error.reason.lower().replace(" ", "_")
+        return _error(error.status, code, error.text or error.reason, headers)
+
+
+def _error(status: int, code: str, message: str, headers: dict[str, str] | None = None) -> web.Response:
+    # The standard encoder, since a message may quote input that is not valid Unicode.
+    return web.json_response({"error": code, "message": message}, status=status, headers=headers)
+
+
+def json_response(value: object) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), content_type="application/json")
+
+
+def lines_response(body: bytes) -> web.Response:
+    return web.Response(body=body, content_type="application/x-ndjson")
+
+
+def query_number(request: web.Request, name: str, default: T, low: float, high: float = 2**63 - 1) -> T:
+    """A number of the same type as its default."""
+    if name not in request.query:
+        return default
+    text, kind = request.query[name], type(default)
+    try:
+        number = msgspec.convert(text, kind, strict=False)
+    except msgspec.ValidationError:
+        number = None
+    if not isinstance(number, int | float) or math.isnan(number) or not low <= number <= high:
+        what = "a whole number" if kind is int else "a number"
+        raise InvalidInput(f"{name}: {text!r} is not {what} from {low} to {high}")
+    return number
+
+
+def declared_bytes(request: web.Request, limit: int) -> int:
+    """How large the body may turn out to be. One that says that it is too large is refused unread."""
+    if request.content_length is not None and request.content_length > limit:
+        raise _too_large(limit)
+    known = request.content_length is not None and "Content-Encoding" not in request.headers
+    return request.content_length or 0 if known else limit
+
+
+async def read_body(request: web.Request, limit: int) -> bytes:
+    """The limit also holds after decompression."""
+    declared_bytes(request, limit)
+    chunks, size = [], 0
+    try:
+        async with asyncio.timeout(BODY_PATIENCE_S):
+            while chunk := await request.content.readany():
+                chunks.append(chunk)
+                if (size := size + len(chunk)) > limit:
+                    raise _too_large(limit)
+    except TimeoutError:
+        raise web.HTTPRequestTimeout(text=f"the body did not arrive within {BODY_PATIENCE_S:g} s") from None
+    except (HttpProcessingError, web.RequestPayloadError, ConnectionError) as error:
+        raise InvalidInput(f"the body cannot be read: {error}") from None
+    return b"".join(chunks)
+
+
+async def read_json(request: web.Request, shape: type[T], limit: int = JSON_BYTES_MAX) -> T:
+    try:
+        return msgspec.json.decode(await read_body(request, limit), type=shape)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InvalidInput(str(error)) from None
+
+
+def _too_large(limit: int) -> web.HTTPError:
+    return web.HTTPRequestEntityTooLarge(
+        limit, limit + 1, text=f"the body is larger than the limit of {limit} bytes"
+    )

@@ -1,0 +1,130 @@
+"""From parsed requests to log entries: coalesces whatever is waiting into one frame.
+
+A few frames are in flight at once. While they are, requests queue, so frames grow with the load and the
+leader sees about as many entries at 60,000 events a second as at 6,000,000.
+"""
+
+import asyncio
+import contextlib
+from collections import deque
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import NoReturn
+
+from galewatch.bell import Bell
+from galewatch.errors import Unavailable
+from galewatch.evidence.event import Event
+from galewatch.evidence.frame import Rows, pack_frame
+from galewatch.gate import api
+from galewatch.gate.desk import Refusal
+from galewatch.gateway.backend import Backend
+from galewatch.log.entries import Batch, Kind, Refused, Stored
+
+BODY_BYTES_MAX = 16 << 20
+HELD_BYTES_MAX = 96 << 20
+"""Of request bodies, from their first byte to their answer. Beyond it, requests are turned away unread."""
+HELD_BYTES_EACH = 4096
+FRAMES_IN_FLIGHT = 3
+FRAME_EVENTS_MAX = 65_536
+FRAME_BATCHES_MAX = 1024
+FRAME_BYTES_MAX = 8 << 20
+QUEUED_S_MAX = 0.4
+LAG_PROBE_EVERY_S = 0.25
+
+
+@dataclass(frozen=True)
+class _Waiting:
+    rows: Rows
+    batch: Batch
+    size: int
+    since: float
+    answer: asyncio.Future[Stored | Refused]
+
+
+class Intake:
+    def __init__(self, backend: Backend) -> None:
+        self._backend = backend
+        # Only a frame whose batches all have producers may be sent again after a failover.
+        self._lanes: dict[bool, deque[_Waiting]] = {True: deque(), False: deque()}
+        self._bell = Bell()
+        self._held_bytes = self._appended_index = 0
+        self._gate_lags = False
+        self.events_stored = 0
+
+    @contextlib.contextmanager
+    def room_for(self, body_bytes: int) -> Iterator[None]:
+        if self._gate_lags:
+            raise Unavailable("overloaded: the gate is more than a second behind the log")
+        size = body_bytes + HELD_BYTES_EACH
+        if self._held_bytes + size > HELD_BYTES_MAX:
+            raise Unavailable("overloaded: too many events are waiting to be stored")
+        self._held_bytes += size
+        try:
+            yield
+        finally:
+            self._held_bytes -= size
+
+    async def store(self, events: list[Event], source: str | None = None) -> Stored:
+        """Stores a batch with no producer."""
+        return await self.store_rows(self._backend.series.rows(events, source), Batch(len(events)))
+
+    async def store_rows(self, rows: Rows, batch: Batch, size: int = 0) -> Stored:
+        loop = asyncio.get_running_loop()
+        waiting = _Waiting(rows, batch, size, loop.time(), loop.create_future())
+        self._lanes[batch.producer is not None].append(waiting)
+        self._bell.ring()
+        verdict = await waiting.answer
+        if isinstance(verdict, Refused):
+            raise Refusal(verdict.code, verdict.message)
+        self.events_stored += verdict.count
+        return verdict
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._watch_lag())
+            for resend in [True, False] * FRAMES_IN_FLIGHT:
+                tasks.create_task(self._keep_sending(resend))
+
+    async def _keep_sending(self, resend: bool) -> NoReturn:
+        lane = self._lanes[resend]
+        while True:
+            await self._bell.wait(lambda: lane, 60)
+            if not (frame := _take_frame(lane)):
+                continue
+            payload, batches = pack_frame([w.rows for w in frame]), [w.batch for w in frame]
+            try:
+                appended = await self._backend.log.append(Kind.EVENTS, payload, batches, resend=resend)
+            except Unavailable as error:
+                # Those who queued behind this frame have waited as long, and would fail the same way.
+                stale = asyncio.get_running_loop().time() - QUEUED_S_MAX
+                while lane and lane[0].since < stale:
+                    frame.append(lane.popleft())
+                for waiting in frame:
+                    if not waiting.answer.done():
+                        waiting.answer.set_exception(Unavailable(str(error)))
+                continue
+            self._appended_index = max(self._appended_index, appended.index)
+            for waiting, verdict in zip(frame, appended.verdicts, strict=True):
+                if not waiting.answer.done():
+                    waiting.answer.set_result(verdict)
+
+    async def _watch_lag(self) -> NoReturn:
+        """Taking evidence faster than it is judged would only make every decision late."""
+        reached = 0
+        while True:
+            await asyncio.sleep(LAG_PROBE_EVERY_S)
+            if (index := self._appended_index) > reached:
+                try:
+                    await self._backend.gates.ask_any(api.REACH, index)
+                    reached, self._gate_lags = index, False
+                except Unavailable:
+                    self._gate_lags = True
+
+
+def _take_frame(lane: deque[_Waiting]) -> list[_Waiting]:
+    frame: list[_Waiting] = []
+    events = size = 0
+    while lane and events < FRAME_EVENTS_MAX and size < FRAME_BYTES_MAX and len(frame) < FRAME_BATCHES_MAX:
+        frame.append(lane.popleft())
+        events, size = events + frame[-1].batch.count, size + frame[-1].size
+    return frame

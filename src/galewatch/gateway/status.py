@@ -1,0 +1,76 @@
+"""This machine's own view of itself. It needs no quorum and no token."""
+
+import asyncio
+from collections.abc import Awaitable
+from typing import TypeVar
+
+import msgspec
+from aiohttp import web
+
+from galewatch.errors import Unavailable
+from galewatch.gate import api as gate_api
+from galewatch.gateway.backend import Backend
+from galewatch.gateway.http import BACKEND, json_response
+from galewatch.replica import api as replica_api
+
+T = TypeVar("T")
+
+PATIENCE_S = 1.0
+
+routes = web.RouteTableDef()
+
+
+class Status(msgspec.Struct):
+    node: str
+    ready: bool
+    leader: str | None
+    head: int
+    decisions: int
+    reasoner_calls: int
+    term: int
+    waiting_for: str | None
+    gate: gate_api.GateStatus | None
+    replicas: replica_api.WorkerStatus | None
+
+
+async def read_status(backend: Backend) -> Status:
+    log = await _or_none(backend.log.status())
+    head = log.committed.position if log else 0
+    gate, replicas = await asyncio.gather(
+        _or_none(backend.gates.ask(gate_api.STATUS, None, PATIENCE_S)),
+        _or_none(backend.replicas.call(replica_api.STATUS, head, PATIENCE_S)),
+    )
+    if log is None or not log.ready:
+        waiting_for: str | None = (log.waiting_for or "a quorum") if log else "its log to answer"
+    elif gate is None or replicas is None:
+        waiting_for = f"its {'replicas' if gate else 'gate'} to answer"
+    elif not backend.configured:
+        waiting_for = "the policy and inventory"
+    else:
+        waiting_for = replicas.waiting_for or (
+            "its replicas to reach the head" if replicas.prefix < head else None
+        )
+    return Status(
+        node=backend.site.machine.name,
+        ready=waiting_for is None,
+        leader=log.leader if log else None,
+        head=head,
+        decisions=gate.decisions if gate else 0,
+        reasoner_calls=replicas.reasoner_calls if replicas else 0,
+        term=log.term if log else 0,
+        waiting_for=waiting_for,
+        gate=gate,
+        replicas=replicas,
+    )
+
+
+@routes.get("/v1/status")
+async def get_status(request: web.Request) -> web.Response:
+    return json_response(await read_status(request.app[BACKEND]))
+
+
+async def _or_none(answer: Awaitable[T]) -> T | None:
+    try:
+        return await answer
+    except Unavailable:
+        return None

@@ -1,0 +1,1 @@
+"""One machine: a supervisor, and the five processes that it keeps running."""

@@ -1,0 +1,43 @@
+"""The entry point of every child process: `python -m galewatch.node ROLE DIR NAME DATA`."""
+
+import gc
+import importlib
+import logging
+import os
+import resource
+import signal
+import sys
+import threading
+from pathlib import Path
+
+import uvloop
+
+from galewatch.cluster.config import Site
+from galewatch.node.logs import start_logging
+from galewatch.node.supervisor import MODULES
+
+
+def _end_with_parent() -> None:
+    """The parent holds the other end of standard input, and never writes."""
+    os.read(0, 1)
+    os._exit(0)
+
+
+def main(role: str, folder: str, name: str, data: str) -> None:
+    threading.Thread(target=_end_with_parent, daemon=True).start()
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent stops its children in order.
+    _, files_max = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(files_max, 65536), files_max))
+    start_logging(name, role)
+    serve = importlib.import_module(MODULES[role]).serve
+    # The hot paths make no cycles, and a full collection would walk the whole inventory.
+    gc.freeze()
+    gc.set_threshold(100_000, 20, 100)
+    try:
+        uvloop.run(serve(Site.load(Path(folder), name, Path(data))))
+    except Exception:
+        logging.getLogger("galewatch").exception("stopping")
+        os._exit(1)
+
+
+main(*sys.argv[1:])

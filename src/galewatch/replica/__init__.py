@@ -1,0 +1,1 @@
+"""Replicas: private beliefs, a reasoner, and the votes that come of them."""

@@ -1,0 +1,71 @@
+"""A worker's beliefs together with the place in the log that they have reached, and how to rebuild them.
+
+Beliefs are kept by series, so they can be pieced together from several checkpoints, each taken at its own
+position by a worker with other groups. A series that no checkpoint covers is read from the log's start.
+"""
+
+from collections.abc import Sequence
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from galewatch.evidence.samples import Samples
+from galewatch.log.entries import Entry, Kind
+from galewatch.policy.world import World
+from galewatch.replica.beliefs import Beliefs, Remembered
+
+
+class Checkpoint(msgspec.Struct, frozen=True):
+    format: Literal[1]
+    index: int
+    position: int
+    catalog_size: int
+    remembered: Remembered
+
+
+class Memory:
+    def __init__(self, world: World, zone: int, groups: list[str]) -> None:
+        self.world, self.groups = world, groups
+        self.beliefs = Beliefs(world, zone)
+        self._wanted = world.series_read_by(groups)
+        self.missing = self._wanted.copy()
+        """Series that no checkpoint has supplied yet."""
+        self._pieces: list[tuple[int, int]] = []
+        self._known_to = np.where(self._wanted, 0, np.iinfo(np.int64).max)
+        self.index = self.position = 0
+
+    def adopt(self, checkpoint: Checkpoint) -> None:
+        """Takes whichever missing series the checkpoint has."""
+        size = checkpoint.catalog_size
+        if size > len(self.missing):
+            return
+        covered = np.ones_like(self.missing)  # A series that did not exist yet has no past to miss.
+        covered[:size] = np.unpackbits(
+            np.frombuffer(checkpoint.remembered.observed.series, np.uint8), count=size
+        )
+        taken = covered & self.missing
+        if taken.any():
+            self.beliefs.restore(checkpoint.remembered, taken)
+            self._known_to[taken] = checkpoint.position
+            self.missing &= ~taken
+            self._pieces.append((checkpoint.index, checkpoint.position))
+            self.index, self.position = (0, 0) if self.missing.any() else min(self._pieces)
+
+    @property
+    def whole_from(self) -> int:
+        """The index from which every series stands at the same place."""
+        return max((index for index, _ in self._pieces), default=0)
+
+    def replay(self, entries: Sequence[Entry]) -> None:
+        if entries[0].index != self.index + 1:
+            raise AssertionError(f"entry {entries[0].index} would leave a gap after {self.index}")
+        frames = [entry for entry in entries if entry.kind is Kind.EVENTS and entry.count]
+        if frames:
+            samples = Samples.read(frames, self.world)
+            self.beliefs.seen.fold(samples.select(samples.positions > self._known_to[samples.series]))
+        self.index, self.position = entries[-1].index, entries[-1].last
+
+    def checkpoint(self) -> bytes:
+        remembered = self.beliefs.save(self._wanted)
+        return msgspec.msgpack.encode(Checkpoint(1, self.index, self.position, len(self._wanted), remembered))

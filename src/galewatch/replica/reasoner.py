@@ -1,0 +1,122 @@
+"""The reasoner's interface, and the seeded stand-in for a model."""
+
+import asyncio
+import math
+import random
+from dataclasses import dataclass
+from statistics import NormalDist
+from typing import Protocol
+
+from galewatch.cluster.config import ReasonerSettings
+from galewatch.policy.schema import Action, Caution, Params
+from galewatch.policy.world import Need
+from galewatch.replica.beliefs import Belief
+
+
+@dataclass(frozen=True)
+class Question:
+    """ "If this action's premises hold, is it the right one?" Nothing but the replica's beliefs is given."""
+
+    replica: str
+    need: Need
+    action: Action
+    params: Params
+    beliefs: list[Belief]
+    basis: int
+    reasoned_at: int
+    asked_before: int
+
+
+@dataclass(frozen=True)
+class Conclusion:
+    act: bool
+    params: Params
+    summary: str
+    trace: list[str]
+
+
+class Reasoner(Protocol):
+    async def reason(self, question: Question) -> Conclusion:
+        """May be cancelled, when the beliefs behind the question change or its slot closes."""
+
+
+class SeededReasoner:
+    """Takes a lognormal time, and sometimes concludes the opposite of what the beliefs support.
+
+    With a correlation of c, that share of questions has one draw for all five replicas, as when they all
+    misread the same thing in the same way. Each call's own chance of error stays the same.
+    """
+
+    def __init__(self, settings: ReasonerSettings) -> None:
+        self._settings = settings
+        self._sigma = math.log(settings.p99_s / settings.median_s) / NormalDist().inv_cdf(0.99)
+
+    async def reason(self, question: Question) -> Conclusion:
+        delay_s, conclusion = self.think(question)
+        await asyncio.sleep(delay_s)
+        return conclusion
+
+    def think(self, question: Question) -> tuple[float, Conclusion]:
+        """How long the call takes, and what it concludes."""
+        settings, q = self._settings, question
+        own = random.Random(f"{settings.seed} {q.replica} {q.need} {q.reasoned_at} {q.asked_before}")
+        delay_s = own.lognormvariate(math.log(settings.median_s), self._sigma)
+        errs = own.random() < settings.error
+        if settings.correlation:
+            shared = random.Random(f"{settings.seed} {q.need} {q.basis}")
+            if shared.random() < settings.correlation:
+                errs = shared.random() < settings.error
+        caution = next((c for c in q.action.unless if any(_bears_out(b, c) for b in q.beliefs)), None)
+        act = (caution is None) != errs
+        params: Params = {
+            name: value
+            if isinstance(value, str)
+            else value + own.uniform(-1, 1) * q.action.params[name].tolerance
+            for name, value in q.params.items()
+        }
+        return delay_s, Conclusion(act, params, *_narrate(q, caution, act, own))
+
+
+def _bears_out(belief: Belief, caution: Caution) -> bool:
+    if caution.fact is not None:
+        return (belief.about, belief.name, belief.value) == ("fact", caution.fact, caution.equals)
+    return (belief.about, belief.name) == ("failing_before_deploy", caution.failing_before_deploy)
+
+
+_OPENINGS = ("Asking whether {target} needs {kind}", "{kind} for {target}?", "Weighing {kind} on {target}")
+_NOTING = (
+    "I see that",
+    "The log shows that",
+    "I recall that",
+    "Note:",
+    "It stands out that",
+    "I believe that",
+)
+_ALL_CLEAR = ("nothing explains it away", "I know of no planned cause", "no look-alike fits")
+_OVERLOOKED = ("that looks out of date", "the symptom outweighs that", "I doubt that it applies here")
+_DOUBTS = ("this could be a sensor fault", "it may pass by itself", "the pattern is too thin to trust")
+_FOR = (
+    "Go ahead with {kind} on {target}: {why}",
+    "{kind} is right for {target}, since {why}",
+    "Yes to {kind}: {why}",
+)
+_AGAINST = ("Leave {target} alone: {why}", "No {kind} for {target}, since {why}", "Hold off, because {why}")
+
+
+def _narrate(
+    question: Question, caution: Caution | None, act: bool, rng: random.Random
+) -> tuple[str, list[str]]:
+    """A summary and a trace. Each call walks its own sample of the beliefs, in its own order and words."""
+    names = {"kind": question.need.kind, "target": question.need.target}
+    walked = rng.sample(question.beliefs, min(len(question.beliefs), rng.randint(2, 4)))
+    trace = [rng.choice(_OPENINGS).format(**names)]
+    trace += [
+        f"{rng.choice(_NOTING)} {belief.claim} (confidence {belief.confidence:.2f})" for belief in walked
+    ]
+    if caution is None:
+        why = rng.choice(_ALL_CLEAR if act else _DOUBTS)
+    else:
+        trace.append(f"It may be that {caution.because}")
+        why = rng.choice(_OVERLOOKED) if act else caution.because
+    trace.append(f"So {why}")
+    return rng.choice(_FOR if act else _AGAINST).format(why=why, **names), trace

@@ -1,0 +1,218 @@
+"""The replicas' process: one zone's replica of each group placed on this machine.
+
+A session joins, rebuilds its beliefs in silence, and then follows the gate's feed and reports. Any gap in
+the feed ends the session, and the next one closes the gap from the log before it says anything.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import secrets
+from typing import NoReturn
+
+import msgspec
+import numpy as np
+
+from galewatch import checkpoints
+from galewatch.bell import Bell
+from galewatch.cluster.config import Machine, Port, Site
+from galewatch.errors import Malformed, Unavailable
+from galewatch.gate import api as gate_api
+from galewatch.gate.client import GateClient
+from galewatch.gate.records import Join, Report
+from galewatch.log.client import LogClient
+from galewatch.policy.world import Need, World
+from galewatch.replica import api
+from galewatch.replica.memory import Checkpoint, Memory
+from galewatch.replica.reasoner import Question, Reasoner, SeededReasoner
+from galewatch.replica.stances import REPORT_IDLE_S, Stances
+from galewatch.wire.rpc import Link, Server
+
+log = logging.getLogger(__name__)
+
+CHECKPOINT_EVERY_S = 10.0
+REPLAY_POSITIONS_MAX = 3_000_000
+"""Further behind than this, a peer's checkpoint is quicker than our own."""
+REPLAY_BYTES_MAX = 1 << 20
+REPORT_GAP_S = 0.01
+TRANSFER_S = 30.0
+
+
+async def serve(site: Site) -> None:
+    await Worker(site, SeededReasoner(site.cluster.reasoner)).run()
+
+
+class Worker:
+    def __init__(self, site: Site, reasoner: Reasoner) -> None:
+        self._site, self._reasoner, self._name = site, reasoner, site.machine.name
+        self._log = LogClient(site)
+        self._gates = GateClient(site, self._log)
+        self._path = site.data / "replicas" / "checkpoint"
+        self._path.parent.mkdir(parents=True, exist_ok=True)
+        self._tasks = asyncio.TaskGroup()
+        self._bell = Bell()
+        self._memory: Memory | None = None
+        self._stances: Stances | None = None
+        self._calls: dict[Need, asyncio.Task[None]] = {}
+        self._calls_made = 0
+        self._waiting_for: str | None = "its first session"
+
+    async def run(self) -> None:
+        server = Server(self._site)
+        server.on(api.STATUS, self._status)
+        server.on(api.CHECKPOINT, lambda wanted: asyncio.to_thread(self._share, wanted))
+        async with self._tasks:
+            for job in server.serve(Port.REPLICAS), self._keep_in_session(), self._keep_saving():
+                self._tasks.create_task(job)
+
+    async def _keep_in_session(self) -> NoReturn:
+        while True:
+            try:
+                join = Join(self._name, secrets.token_hex(6))
+                session = gate_api.Session(join.worker, join.session, (await self._gates.append(join)).index)
+                async with asyncio.TaskGroup() as tasks:
+                    tasks.create_task(self._keep_reporting(session))
+                    tasks.create_task(self._follow(session))
+            except* Unavailable as errors:
+                cause = f"a session with the gate ({errors.exceptions[0]})"
+                if cause != self._waiting_for:
+                    log.info("the replicas are waiting for %s", cause)
+                self._waiting_for = cause
+                await asyncio.sleep(0.2)
+
+    # Catching up
+
+    async def _follow(self, session: gate_api.Session) -> NoReturn:
+        memory, stances = await self._take_assignment(session)
+        self._waiting_for = "its replicas to read the log"
+        while (head := await self._gates.ask(gate_api.STATUS, None)).position - memory.position > 100_000:
+            await self._replay(memory, head.index)
+        index = max(session.index, memory.index, memory.whole_from)
+        update = await self._gates.ask(
+            gate_api.OPEN_FEED, msgspec.structs.replace(session, index=index), TRANSFER_S
+        )
+        await self._replay(memory, update.index)
+        stances.resume(update)
+        self._waiting_for = None
+        while True:
+            memory.index, memory.position = update.index, update.position
+            self._start_calls(stances)
+            self._bell.ring()
+            pull = msgspec.structs.replace(session, index=update.index)
+            update = await self._gates.ask(gate_api.PULL_FEED, pull, TRANSFER_S)
+            stances.absorb(update)
+
+    async def _take_assignment(self, session: gate_api.Session) -> tuple[Memory, Stances]:
+        old, zone = self._memory, self._site.machine.zone
+        asking = msgspec.structs.replace(session, version=old.world.catalog.version if old else -1)
+        assignment = await self._gates.ask(gate_api.ASSIGNMENT, asking, TRANSFER_S)
+        if old and self._stances and not assignment.world and assignment.groups == old.groups:
+            return old, self._stances
+        self._waiting_for = "its replicas to load their beliefs"
+        world = old.world if old and not assignment.world else World.unpack(assignment.world)
+        memory = Memory(world, zone, assignment.groups)
+        if old and old.index >= old.whole_from:
+            memory.adopt(msgspec.msgpack.decode(old.checkpoint(), type=Checkpoint))
+        await self._gather(memory, assignment.machines)
+        for call in self._calls.values():
+            call.cancel()
+        self._calls.clear()
+        self._memory, self._stances = memory, Stances(zone, assignment.groups, memory.beliefs)
+        return memory, self._stances
+
+    async def _gather(self, memory: Memory, machines: list[Machine]) -> None:
+        """Pieces the beliefs together from this machine's checkpoint and its peers'."""
+        head = await self._gates.ask(gate_api.STATUS, None)
+        own = _open(checkpoints.read_sealed(self._path), self._name)
+        if own and head.position - own.position <= REPLAY_POSITIONS_MAX:
+            memory.adopt(own)
+        for machine in machines if head.position > REPLAY_POSITIONS_MAX else ():
+            if machine.name != self._name and memory.missing.any():
+                link = Link(self._site, self._site.locate(machine), Port.REPLICAS)
+                with contextlib.closing(link), contextlib.suppress(Unavailable):
+                    await link.call(api.STATUS, 0, 0.5)
+                    sealed = await link.call(
+                        api.CHECKPOINT, np.packbits(memory.missing).tobytes(), TRANSFER_S
+                    )
+                    if theirs := _open(sealed, machine.name):
+                        memory.adopt(theirs)
+        if own:
+            memory.adopt(own)
+
+    async def _replay(self, memory: Memory, to_index: int) -> None:
+        if not memory.groups:
+            head = await self._gates.ask(gate_api.STATUS, None)
+            memory.index, memory.position = head.index, head.position
+        while memory.index < to_index:
+            entries = await self._log.entries(memory.index + 1, gate_api.WAIT_S, REPLAY_BYTES_MAX)
+            if entries:
+                memory.replay(entries[: to_index - memory.index])
+
+    # Reasoning and reporting
+
+    def _start_calls(self, stances: Stances) -> None:
+        calls, stances.calls = stances.calls, {}
+        for need, question in calls.items():
+            if need in self._calls:
+                self._calls.pop(need).cancel()
+            if question is not None:
+                self._calls_made += 1
+                self._calls[need] = self._tasks.create_task(self._reason(stances, question))
+
+    async def _reason(self, stances: Stances, question: Question) -> None:
+        conclusion = await self._reasoner.reason(question)
+        del self._calls[question.need]
+        stances.conclude(question, conclusion)
+        self._bell.ring()
+
+    async def _keep_reporting(self, session: gate_api.Session) -> None:
+        def voting() -> Stances | None:
+            return self._stances if self._waiting_for is None else None
+
+        for seq in itertools.count(1):
+            stances = voting()
+            await self._bell.wait(
+                lambda: (now := voting()) and now.urgent, stances.report_every_s if stances else REPORT_IDLE_S
+            )
+            stances = voting()
+            # While it catches up, a worker says only that it is alive.
+            heading = session.worker, session.session, seq
+            report = stances.report(*heading) if stances else Report(*heading, prefix=0)
+            while True:
+                try:
+                    await self._gates.append(report)
+                    break
+                except Unavailable:
+                    await asyncio.sleep(REPORT_GAP_S)
+            await asyncio.sleep(REPORT_GAP_S)
+
+    # Checkpoints
+
+    async def _keep_saving(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(CHECKPOINT_EVERY_S)
+            if self._memory and self._memory.groups and self._waiting_for is None:
+                await asyncio.to_thread(checkpoints.save, self._path, self._memory.checkpoint())
+
+    def _share(self, wanted: bytes) -> bytes:
+        sealed = checkpoints.read_sealed(self._path)
+        own = _open(sealed, self._name)
+        held = own.remembered.observed.series if own else b""
+        return sealed if int.from_bytes(held, "little") & int.from_bytes(wanted, "little") else b""
+
+    async def _status(self, position: int) -> api.WorkerStatus:
+        await self._bell.wait(
+            lambda: self._waiting_for or (self._memory and self._memory.position >= position), 0.8
+        )
+        memory = self._memory
+        position, groups = (memory.position, len(memory.groups)) if memory else (0, 0)
+        return api.WorkerStatus(self._waiting_for, position, groups, self._calls_made)
+
+
+def _open(sealed: bytes, whose: str) -> Checkpoint | None:
+    try:
+        return msgspec.msgpack.decode(checkpoints.unseal(sealed), type=Checkpoint) if sealed else None
+    except (Malformed, msgspec.DecodeError) as error:
+        log.warning("ignoring %s's checkpoint of beliefs: %s", whose, error)
+        return None
