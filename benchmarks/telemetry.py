@@ -22,9 +22,9 @@ import numpy as np
 from google.protobuf import json_format
 from opentelemetry.proto.metrics.v1.metrics_pb2 import MetricsData
 
-from galewatch.bench.access import Access
 from galewatch.bench.local import LocalCluster, statuses
 from galewatch.bench.usage import measure
+from galewatch.check.access import Access
 from galewatch.evidence.event import parse_lines
 from galewatch.fleet.inventory import Fleet
 from galewatch.ingest.otlp import decode_metrics

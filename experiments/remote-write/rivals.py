@@ -53,7 +53,7 @@ def by_hand(body):
                 labels[inner[1].decode()] = inner[2].decode()
             else:
                 collector.add(labels["__name__"], labels, inner[2] / 1000, inner.get(1, 0.0))
-    return collector.finish()
+    return collector.finish().by_source
 
 
 def with_raw_labels():
@@ -85,7 +85,7 @@ def remembered(body):
 
 
 def product(body):
-    return decode_remote_write(body, POLICY)
+    return decode_remote_write(body, POLICY).by_source
 
 
 if __name__ == "__main__":

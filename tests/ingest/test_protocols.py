@@ -55,7 +55,7 @@ def test_a_declared_signal_keeps_only_its_subject_and_any_other_keeps_everything
     names = ["error_rate", "hw_errors", "quota_used", "up"]
     body = write_request(*[(name, labels, [1]) for name in names], ("error_rate", {"service": "s"}, [1]))
 
-    assert decode_remote_write(body, POLICY) == {
+    assert decode_remote_write(body, POLICY).by_source == {
         "prometheus": [
             Event(1, "error_rate", service="s", host="h", value=1),
             Event(1, "hw_errors", host="h", value=1),
@@ -72,22 +72,27 @@ def test_the_policy_renames_metrics_and_chooses_labels_in_order():
         ("node_edac_errors", {"instance": "a:9100", "node": "a"}, [1]),
         ("node_edac_errors", {"instance": "b", "node": ""}, [1]),
     )
-    events = decode_remote_write(body, msgspec.structs.replace(POLICY, labels=names))["prometheus"]
+    events = decode_remote_write(body, msgspec.structs.replace(POLICY, labels=names)).by_source["prometheus"]
     assert [(event.signal, event.host) for event in events] == [("hw_errors", "a"), ("hw_errors", "b")]
 
 
 def test_twins_are_separate_sources():
     body = write_request(*[("hw_errors", {"host": "h", "prometheus_replica": twin}, [1]) for twin in "ab"])
-    assert list(decode_remote_write(body, POLICY)) == ["prometheus/a", "prometheus/b"]
+    assert list(decode_remote_write(body, POLICY).by_source) == ["prometheus/a", "prometheus/b"]
 
 
 def test_stale_markers_and_divisions_by_zero_have_no_value():
     body = write_request(("hw_errors", {"host": "h"}, [STALE, math.nan, math.inf, 0]))
-    assert [event.value for event in decode_remote_write(body, POLICY)["prometheus"]] == [None, None, None, 0]
+    assert [event.value for event in decode_remote_write(body, POLICY).by_source["prometheus"]] == [
+        None,
+        None,
+        None,
+        0,
+    ]
 
 
 def test_a_request_with_only_metadata_holds_no_events():
-    assert decode_remote_write(snappy(b"\x1a\x06\x08\x01\x12\x02up"), POLICY) == {}
+    assert decode_remote_write(snappy(b"\x1a\x06\x08\x01\x12\x02up"), POLICY).by_source == {}
 
 
 @pytest.mark.parametrize(
@@ -130,7 +135,7 @@ def test_otlp_metrics_of_every_type(as_json):
     protobuf = json_format.ParseDict(request, ExportMetricsServiceRequest()).SerializeToString()
     body = json.dumps({**request, "newField": 1}).encode() if as_json else protobuf
 
-    events = decode_metrics(body, POLICY, as_json=as_json)["otlp"]
+    events = decode_metrics(body, POLICY, as_json=as_json).by_source["otlp"]
     assert {event.ts for event in events} == {2}
     assert [(event.signal, event.host, event.value) for event in events] == [
         ("hw_errors", "a", 12),
@@ -155,7 +160,7 @@ def test_otlp_logs_become_deploys_facts_and_plain_lines():
     resource = {"attributes": attributes(service="s", host="h")}
     body = json.dumps({"resourceLogs": [{"resource": resource, "scopeLogs": [{"logRecords": records}]}]})
 
-    assert decode_logs(body.encode(), POLICY, as_json=True, now=3)["otlp"] == [
+    assert decode_logs(body.encode(), POLICY, as_json=True, now=3).by_source["otlp"] == [
         Event(1, "deploy", service="s", text="v42"),
         Event(2, "burn_in", host="h", value=1),
         Event(
@@ -186,7 +191,7 @@ def test_each_alert_has_its_own_status_and_time():
     ]
     body = json.dumps({"version": "4", "status": "firing", "alerts": alerts}).encode()
 
-    assert decode_alerts(body, POLICY)["alertmanager"] == [
+    assert decode_alerts(body, POLICY).by_source["alertmanager"] == [
         Event(5.123457, "hw_errors", host="a", value=1),
         Event(9, "hw_errors", host="b", value=0),
     ]
@@ -213,6 +218,6 @@ def test_any_body_is_decoded_or_refused_but_never_crashes_a_decoder(body):
         lambda: decode_alerts(body, POLICY),
     ]:
         try:
-            assert isinstance(decode(), dict)
+            assert all(decode().by_source.values())
         except InvalidInput as error:
             assert str(error)

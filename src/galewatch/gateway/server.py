@@ -6,7 +6,7 @@ import ssl
 from aiohttp import web
 
 from galewatch.cluster.config import Port, Site
-from galewatch.gateway import decisions, events, status, why
+from galewatch.gateway import decisions, events, status, telemetry, why
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors
 from galewatch.gateway.intake import Intake
@@ -15,6 +15,7 @@ ROUTES = [
     decisions.routes,
     events.routes,
     status.routes,
+    telemetry.routes,
     why.routes,
 ]
 

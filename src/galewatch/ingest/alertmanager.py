@@ -10,7 +10,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from galewatch.errors import InvalidInput
-from galewatch.ingest.collector import Batches, Collector, check_label_count
+from galewatch.ingest.collector import Collected, Collector, check_label_count
 from galewatch.ingest.limits import JSON_BYTES_MAX, check_size
 from galewatch.policy.schema import Policy
 
@@ -30,7 +30,7 @@ class _Notification(msgspec.Struct):
     alerts: list[_Alert]
 
 
-def decode_alerts(body: bytes, policy: Policy) -> Batches:
+def decode_alerts(body: bytes, policy: Policy) -> Collected:
     check_size(len(body), JSON_BYTES_MAX)
     try:
         notification = msgspec.json.decode(body, type=_Notification)

@@ -2,17 +2,23 @@
 
 import math
 from collections import defaultdict
+from typing import NamedTuple
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.event import Event
 from galewatch.ingest.limits import EVENTS_MAX, EXPANDED_BYTES_MAX, LABELS_MAX, TooLarge
 from galewatch.policy.schema import Policy, Subject
 
-Batches = dict[str, list[Event]]
-"""Events by source. The gate counts each source's runs apart, and ignores a sample that a source repeats."""
-
 SOURCES_MAX = 16
 REPLICA_CHARACTERS_MAX = 253
+_BYTES_AN_EVENT = 150
+
+
+class Collected(NamedTuple):
+    by_source: dict[str, list[Event]]
+    """The gate counts each source's runs apart, and ignores a sample that is not its series' newest."""
+    size: int
+    """About how many bytes the events take."""
 
 
 class Collector:
@@ -43,7 +49,7 @@ class Collector:
 
         self._by_replica[_first(self._names.replica, labels)].append(event)
         self._events += 1
-        self._expanded_bytes += size
+        self._expanded_bytes += size + len(text or "")
         if self._events > EVENTS_MAX:
             raise TooLarge(f"the request holds over {EVENTS_MAX:,} events: send smaller batches")
         if self._expanded_bytes > EXPANDED_BYTES_MAX:
@@ -51,15 +57,16 @@ class Collector:
                 f"the events' labels add up to over {EXPANDED_BYTES_MAX >> 20} MiB: send smaller batches"
             )
 
-    def finish(self) -> Batches:
+    def finish(self) -> Collected:
         if len(self._by_replica) > SOURCES_MAX:
             raise InvalidInput(f"the replica label has over {SOURCES_MAX} values: it should name the sender")
         if any(len(replica or "") > REPLICA_CHARACTERS_MAX for replica in self._by_replica):
             raise InvalidInput(f"the replica label is over {REPLICA_CHARACTERS_MAX} characters long")
-        return {
+        by_source = {
             f"{self._protocol}/{replica}" if replica else self._protocol: events
             for replica, events in self._by_replica.items()
         }
+        return Collected(by_source, self._expanded_bytes + self._events * _BYTES_AN_EVENT)
 
     def _name_subject(self, event: Event, of: Subject, labels: dict[str, str]) -> bool:
         """Name only what the signal is about, which costs least to store. False if the labels do not say."""

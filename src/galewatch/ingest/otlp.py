@@ -16,7 +16,7 @@ from opentelemetry.proto.metrics.v1.metrics_pb2 import (
 )
 
 from galewatch.errors import InvalidInput
-from galewatch.ingest.collector import Batches, Collector, check_label_count
+from galewatch.ingest.collector import Collected, Collector, check_label_count
 from galewatch.ingest.limits import JSON_BYTES_MAX, PROTOBUF_BYTES_MAX, check_size
 from galewatch.policy.schema import Policy
 
@@ -24,7 +24,7 @@ Data = TypeVar("Data", MetricsData, LogsData)
 """These have the same wire form as the export requests, whose modules would bring in gRPC's."""
 
 
-def decode_metrics(body: bytes, policy: Policy, *, as_json: bool) -> Batches:
+def decode_metrics(body: bytes, policy: Policy, *, as_json: bool) -> Collected:
     """Gauges and sums keep their names. A histogram or summary becomes `NAME_count` and `NAME_sum`."""
     collector = Collector("otlp", policy)
     for resource in _parse(MetricsData(), body, as_json).resource_metrics:
@@ -38,7 +38,7 @@ def decode_metrics(body: bytes, policy: Policy, *, as_json: bool) -> Batches:
     return collector.finish()
 
 
-def decode_logs(body: bytes, policy: Policy, *, as_json: bool, now: float) -> Batches:
+def decode_logs(body: bytes, policy: Policy, *, as_json: bool, now: float) -> Collected:
     """A record's signal is its event name, or `log`. A numeric body is its value, and any other its text."""
     collector = Collector("otlp", policy)
     for resource in _parse(LogsData(), body, as_json).resource_logs:

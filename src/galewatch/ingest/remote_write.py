@@ -6,7 +6,7 @@ import cramjam
 from google.protobuf import descriptor_pb2, descriptor_pool, message, message_factory
 
 from galewatch.errors import InvalidInput
-from galewatch.ingest.collector import Batches, Collector, check_label_count
+from galewatch.ingest.collector import Collected, Collector, check_label_count
 from galewatch.ingest.limits import PROTOBUF_BYTES_MAX, check_size
 from galewatch.policy.schema import Policy
 
@@ -36,7 +36,7 @@ def _write_request_class() -> Any:
 WriteRequest = _write_request_class()
 
 
-def decode_remote_write(body: bytes, policy: Policy) -> Batches:
+def decode_remote_write(body: bytes, policy: Policy) -> Collected:
     try:
         check_size(cramjam.snappy.decompress_raw_len(body), PROTOBUF_BYTES_MAX)
         request = WriteRequest.FromString(bytes(cramjam.snappy.decompress_raw(body)))
