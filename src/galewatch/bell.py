@@ -19,7 +19,7 @@ class Bell:
             return True
         loop = asyncio.get_running_loop()
         waiter: asyncio.Future[None] = loop.create_future()
-        timer = loop.call_later(timeout_s, lambda: waiter.done() or waiter.set_result(None))
+        timer = loop.call_later(timeout_s, _wake, waiter)
         self._waiters[waiter] = condition
         try:
             await waiter
@@ -27,3 +27,8 @@ class Bell:
             timer.cancel()
             del self._waiters[waiter]
         return bool(condition())
+
+
+def _wake(waiter: asyncio.Future[None]) -> None:
+    if not waiter.done():
+        waiter.set_result(None)

@@ -16,8 +16,8 @@ from typing import Self
 import aiohttp
 import msgspec
 
-from galewatch.check.access import Access
 from galewatch.check.api import Inventory, Status
+from galewatch.client.access import Access
 from galewatch.cluster.config import PORTS_PER_MACHINE, ZONES, ReasonerSettings
 from galewatch.errors import InvalidInput, Unavailable
 

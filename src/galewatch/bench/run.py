@@ -14,9 +14,9 @@ from galewatch.bench.local import LocalCluster, statuses
 from galewatch.bench.scenarios import Plan, inject_faults
 from galewatch.bench.sender import Share
 from galewatch.bench.usage import Usage, disk_bytes, measure
-from galewatch.check.access import Access
 from galewatch.check.observe import Observer
 from galewatch.check.record import Run, start_record
+from galewatch.client.access import Access
 from galewatch.cluster.config import ZONES, ReasonerSettings
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.fleet.script import Script

@@ -16,8 +16,8 @@ import uvloop
 
 from galewatch.bench.courier import Courier
 from galewatch.bench.producer import Flooder, Producer
-from galewatch.check.access import Access
 from galewatch.check.record import write_seen
+from galewatch.client.access import Access
 from galewatch.errors import InvalidInput
 from galewatch.fleet.feed import Feed
 from galewatch.fleet.script import Script

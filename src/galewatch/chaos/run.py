@@ -12,10 +12,10 @@ from galewatch.chaos.nemesis import Nemesis
 from galewatch.chaos.network import Network
 from galewatch.chaos.operator import Operator
 from galewatch.chaos.stage import Stage
-from galewatch.check.access import Access
 from galewatch.check.api import Inventory
 from galewatch.check.observe import Observer
 from galewatch.check.record import Fault, Run, start_record
+from galewatch.client.access import Access
 from galewatch.cluster.config import ZONES, ReasonerSettings, load_cluster
 from galewatch.errors import Unavailable
 from galewatch.fleet.inventory import Fleet

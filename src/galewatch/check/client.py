@@ -7,7 +7,6 @@ import aiohttp
 import msgspec
 from yarl import URL
 
-from galewatch.check.access import Access
 from galewatch.check.api import ActionState, Decision, Status, digest, line_hashes
 from galewatch.check.record import (
     ActionRead,
@@ -18,6 +17,7 @@ from galewatch.check.record import (
     OperatorRequest,
     StatusRead,
 )
+from galewatch.client.access import Access
 from galewatch.errors import InvalidInput
 
 TIMEOUT_S = 6.0

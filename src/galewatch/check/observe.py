@@ -9,11 +9,11 @@ from functools import partial
 from pathlib import Path
 from typing import Self, TypeVar
 
-from galewatch.check.access import Access
 from galewatch.check.api import Decision, Status
 from galewatch.check.client import TIMEOUT_S, RecordingClient
 from galewatch.check.live import ACTION_END_S
 from galewatch.check.record import Call, write_page, write_seen
+from galewatch.client.access import Access
 from galewatch.errors import Unavailable
 
 STATUS_EVERY_S = 0.25

@@ -1,6 +1,7 @@
 """The list of commands, and how their errors reach the user."""
 
 import sys
+from collections.abc import Callable
 
 import typer
 
@@ -15,6 +16,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
 )
 
+command: Callable[..., None]
 for command in machines.init, machines.up, machines.node, demo.demo:
     app.command(rich_help_panel="Run")(command)
 for command in bench.bench, bench.bench_inventory, bench.bench_report, chaos.chaos, check.check:

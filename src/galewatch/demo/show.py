@@ -15,9 +15,9 @@ from galewatch.bench.load import Load
 from galewatch.bench.local import LocalCluster
 from galewatch.bench.run import LEAD_IN_S, Timing
 from galewatch.bench.scenarios import Plan, Scenario
-from galewatch.check.access import Access
 from galewatch.check.observe import Observer
 from galewatch.check.record import Fault, Run, start_record, write_seen
+from galewatch.client.access import Access
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.demo import view
 from galewatch.demo.scene import Scene, Why

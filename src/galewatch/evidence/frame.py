@@ -207,5 +207,6 @@ class Frame:
                 value = int(value)
             elif value != value:
                 value = None
-            events.append(Event(ts, *(detail.key or key), value, detail.text, detail.labels))
+            signal, service, host, tenant = detail.key or key or ("", None, None, None)
+            events.append(Event(ts, signal, service, host, tenant, value, detail.text, detail.labels))
         return events

@@ -26,7 +26,7 @@ from galewatch.policy.schema import Condition
 from galewatch.policy.world import World
 
 FUTURE_S_MAX = 600.0
-"""A sample dated further ahead of log time counts as dated at log time, or it would be the newest for ever."""
+"""A sample dated further ahead of log time counts as dated now, or it would be the newest for ever."""
 
 # A series' row in the table: 32 bytes, so that a sample touches one cache line.
 _LOW, _HIGH, _NEWEST, _CHANGED = range(4)

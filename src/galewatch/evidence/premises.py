@@ -65,7 +65,7 @@ def versions(service: str, seen: Observations, standing: Standing) -> tuple[str,
     latest, before = seen.releases(service)
     if latest.position in standing.restored:
         return standing.restored[latest.position], None
-    return latest.version, before and standing.restored.get(before.position, before.version)
+    return latest.version, standing.restored.get(before.position, before.version) if before else None
 
 
 def series_of(need: Need, premise: Premise, seen: Observations) -> tuple[list[int], int]:

@@ -235,7 +235,7 @@ class Desk:
             if last_change(need, act.watches, self._seen) > act.position:
                 return "evidence that the replicas relied on has changed"
         block = self._rules.at_claim(need)
-        return block and block.reason
+        return block.reason if block else None
 
     def result(self, result: Result) -> None:
         act = self._actions.live.get(result.action)

@@ -8,6 +8,7 @@ import numpy as np
 import xxhash
 from aiohttp import web
 
+from galewatch.client.producer import COLUMNS
 from galewatch.errors import InvalidInput
 from galewatch.evidence.event import Event, parse_lines
 from galewatch.evidence.frame import Frame, Rows, SeriesIndex
@@ -28,7 +29,6 @@ from galewatch.gateway.intake import BODY_BYTES_MAX
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.log.ledger import members_in
 
-COLUMNS = "application/vnd.galewatch.columns.v1"
 PRODUCER_CHARACTERS_MAX = 200
 LOG_LIMIT_MAX = 100_000
 LOG_PAGE_BYTES_MAX = 256 << 20
@@ -90,6 +90,13 @@ async def post_series(request: web.Request) -> web.Response:
         names = await read_json(request, list[SeriesName], BODY_BYTES_MAX)
     found = request.app[BACKEND].series.find([(n.signal, n.service, n.host, n.tenant) for n in names])
     return json_response(found.tolist())
+
+
+@routes.get("/v1/head")
+async def get_head(request: web.Request) -> web.Response:
+    """Unlike the head in a machine's status, this one is linearizable."""
+    authorize(request, "read")
+    return json_response({"position": (await request.app[BACKEND].log.barrier()).position})
 
 
 class _EventLine(msgspec.Struct, gc=False):

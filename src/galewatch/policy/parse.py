@@ -5,7 +5,8 @@ from collections.abc import Iterator
 from importlib import resources
 
 import msgspec
-from ruamel.yaml import YAML, YAMLError
+from ruamel.yaml import YAML
+from ruamel.yaml.error import YAMLError
 
 from galewatch.errors import InvalidInput
 from galewatch.policy.schema import Action, Budget, Condition, Exclusive, Keep, Policy, Rule, Signal

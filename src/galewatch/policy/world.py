@@ -73,11 +73,11 @@ class World:
 
     def signal_of(self, series: int) -> str | None:
         """None for a series whose signal the policy no longer declares."""
-        return self._signal_names[self.series_signal[series]]
+        return self._signal_names[self._series_signal.item(series)]
 
     def subject_name(self, series: int, of: Target) -> str:
         """The host, tenant or service that a series is about."""
-        subject = int(self._series_subject[series])
+        subject = self._series_subject.item(series)
         if self.policy.signals[self.signal_of(series) or ""].of == "instance":
             subject = (self.catalog.instance_hosts if of == "host" else self.catalog.instance_services)[
                 subject
@@ -147,7 +147,7 @@ class World:
     def owner(self, need: Need) -> str:
         """The group whose replicas reason about a need."""
         subject = self.targets[self.policy.actions[need.kind].target][need.target]
-        return self.groups[self._owners[need.kind][subject]]
+        return self.groups[self._owners[need.kind].item(subject)]
 
     def readers(self) -> Iterator[tuple[Numbers, Numbers]]:
         """Pairs of equally long arrays: series, and the number of a group that reads each."""
@@ -179,7 +179,7 @@ class World:
     def _index_series(self) -> None:
         catalog, signals = self.catalog, self.policy.signals
         self._signal_names: list[str | None] = [None, *signals]
-        self.series_signal = np.zeros(catalog.size, np.int16)
+        self._series_signal = np.zeros(catalog.size, np.int16)
         self._series_subject = np.zeros(catalog.size, np.int32)
         self.series = {name: np.zeros(catalog.subjects(s.of), np.int64) for name, s in signals.items()}
         """For each signal, its series by subject number."""
@@ -187,7 +187,7 @@ class World:
             if block.signal in signals and signals[block.signal].of == block.of:
                 numbers = np.arange(first, first + block.stop - block.start)
                 self.series[block.signal][block.start : block.stop] = numbers
-                self.series_signal[numbers] = self._signal_names.index(block.signal)
+                self._series_signal[numbers] = self._signal_names.index(block.signal)
                 self._series_subject[numbers] = np.arange(block.start, block.stop)
         self.is_deploy = np.zeros(catalog.size, np.bool_)
         if self.deploy_signal:

@@ -16,6 +16,7 @@ from galewatch.gate.records import Proposal, Report, Withdrawal
 from galewatch.policy.schema import Params
 from galewatch.policy.world import Need, split_key
 from galewatch.replica.beliefs import Beliefs
+from galewatch.replica.load import LoadMeter
 from galewatch.replica.reasoner import Conclusion, Question
 
 REPORT_BUSY_S = 0.1
@@ -45,6 +46,7 @@ class Stance:
 class Stances:
     def __init__(self, zone: int, groups: list[str], beliefs: Beliefs) -> None:
         self._zone, self._groups, self._beliefs, self._world = zone, set(groups), beliefs, beliefs.world
+        self._load = LoadMeter(self._world, groups)
         self._stances: dict[Need, Stance] = {}
         self._standings: dict[str, Standing] = {}
         self._rounds: dict[Need, int] = {}
@@ -72,7 +74,9 @@ class Stances:
     def absorb(self, update: api.Update) -> None:
         stirred = self._beliefs.stirred
         for packed in update.samples:
-            self._beliefs.seen.fold(Samples.unpack(packed))
+            samples = Samples.unpack(packed)
+            self._beliefs.seen.fold(samples)
+            self._load.count(samples)
         for key, standing in update.standings.items():
             _assign(self._standings, key, standing, _UNTOUCHED)
             stirred.update(self._world.needs_on(*split_key(key)))
@@ -162,7 +166,7 @@ class Stances:
         withdrawals, self._withdrawals = list(self._withdrawals.values()), {}
         proposals = [self._proposals.pop(need) for need in list(self._proposals)[:PROPOSALS_PER_REPORT_MAX]]
         self.urgent = bool(self._proposals)
-        return Report(worker, session, seq, self.prefix, withdrawals, proposals)
+        return Report(worker, session, seq, self.prefix, withdrawals, proposals, self._load.take(self._time))
 
 
 def _assign(table: dict[K, V], key: K, value: V, default: V) -> None:

@@ -1,0 +1,28 @@
+PYTHON ?= python3
+BIN := .venv/bin
+
+.PHONY: demo test lint
+
+demo: .venv/installed
+	$(BIN)/galewatch demo
+
+# A test of real processes runs 25 of them, so it gets several cores.
+test: .venv/installed-dev
+	$(BIN)/pytest -q --dist loadfile -n $$($(BIN)/python -c 'import os; print(max(1, os.cpu_count() // 4))')
+
+lint: .venv/installed-dev
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+.venv/installed: pyproject.toml | .venv
+	$(BIN)/pip install --quiet --editable .
+	touch $@
+
+.venv/installed-dev: pyproject.toml | .venv
+	$(BIN)/pip install --quiet --editable '.[dev]'
+	touch $@
+
+.venv:
+	$(PYTHON) -m venv .venv
