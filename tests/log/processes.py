@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -17,6 +18,7 @@ import uvloop
 from galewatch.cluster.config import Cluster, Machine, Port, Site
 from galewatch.errors import Unavailable
 from galewatch.log.client import LogClient
+from galewatch.log.entries import Batch, Kind, Stored
 from galewatch.log.server import serve
 from galewatch.log.settings import Settings
 
@@ -41,6 +43,30 @@ async def eventually(condition, timeout_s=60):
             except Unavailable:
                 pass
             await asyncio.sleep(0.02)
+
+
+class Producer:
+    """Sends numbered batches until each is acknowledged, and later checks the log against those answers."""
+
+    def __init__(self, client, name):
+        self.client, self.name, self.stored = client, name, []
+
+    async def send(self, count):
+        for _ in range(count):
+            seq = len(self.stored) + 1
+            batches = [Batch(3, self.name, seq, seq)]
+            send = partial(self.client.append, Kind.EVENTS, b"%d" % seq, batches, resend=True)
+            self.stored += (await eventually(send)).verdicts
+
+    async def check(self):
+        head, log = await eventually(self.client.barrier), []
+        while len(log) < head.index:
+            log += await eventually(partial(self.client.entries, len(log) + 1, wait_s=1))
+        ours = [entry for entry in log if entry.count and [b.producer for b in entry.batches] == [self.name]]
+        assert [Stored(entry.first, entry.count) for entry in ours] == self.stored
+        assert [int(entry.payload) for entry in ours] == list(range(1, len(ours) + 1))
+        for entry in ours[::7]:
+            assert await eventually(partial(self.client.entries_at, entry.first + 1, 2)) == [entry]
 
 
 class Processes:

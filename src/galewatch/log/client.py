@@ -166,10 +166,12 @@ class LogClient:
 
     async def _ask(self, name: str, method: Method[None, T], timeout_s: float = _ANSWER_S) -> T:
         try:
-            return await self._router.link(name, "questions").call(method, None, timeout_s)
+            answer = await self._router.link(name, "questions").call(method, None, timeout_s)
         except Unavailable:
             self._shunned_until[name] = _now() + _SHUN_S
             raise
+        self._shunned_until.pop(name, None)
+        return answer
 
     def _nearest_first(self) -> list[str]:
         """Those that have just failed to answer are left out, unless that leaves nobody."""

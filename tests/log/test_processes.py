@@ -1,0 +1,139 @@
+"""The server and the client, as real processes with real sockets and files."""
+
+import asyncio
+import shutil
+import signal
+
+import msgspec
+import pytest
+
+from galewatch.cluster.config import Site
+from galewatch.errors import InvalidInput, Unavailable
+from galewatch.log.client import LogClient
+from galewatch.log.entries import Batch, Kind, Stored
+from tests.log.processes import Processes, Producer, eventually, free_machine
+
+
+def test_acknowledged_batches_keep_their_positions_while_leaders_die_freeze_and_lose_their_disks(tmp_path):
+    async def scene():
+        async with Processes(tmp_path, segment_entries=40) as cluster:
+            producers = [Producer(cluster.client(name), name) for name in ("n1", "outside")]
+            for how in (signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM):
+                leader = await cluster.settled()
+                sending = asyncio.gather(*(producer.send(60) for producer in producers))
+                await asyncio.sleep(0.03)
+                cluster.running[leader].send_signal(how)
+                await sending
+                if how == signal.SIGTERM:
+                    assert cluster.running[leader].wait() == 0
+                cluster.stop(leader)
+                if how == signal.SIGSTOP:
+                    shutil.rmtree(cluster.data(leader))
+                cluster.start(leader)
+            await cluster.settled()
+            for name in cluster.names:
+                cluster.stop(name)
+            for name in cluster.names[2:]:
+                cluster.start(name)
+            await cluster.settled()
+            for producer in producers:
+                await producer.check()
+
+    asyncio.run(scene())
+
+
+def test_a_minority_refuses_and_says_why(tmp_path):
+    async def scene():
+        async with Processes(tmp_path, size=3) as cluster:
+            leader = await cluster.settled()
+            client = cluster.client(leader)
+            head = await eventually(client.barrier)
+            for name in set(cluster.names) - {leader}:
+                cluster.stop(name)
+            requests = client.append(Kind.RECORD, b"x", resend=True), client.barrier(), client.barrier()
+            for error in await asyncio.gather(*requests, return_exceptions=True):
+                assert isinstance(error, Unavailable) and "no working quorum" in str(error)
+            status = await client.status()
+            assert not status.ready and "majority" in status.waiting_for
+            assert len(await client.entries(1)) >= head.index
+            assert await client.entries(head.index + 1000, wait_s=0.2) == []
+
+    asyncio.run(scene())
+
+
+def test_a_client_that_cannot_reach_the_leader_goes_through_a_member_that_can(tmp_path):
+    async def scene():
+        async with Processes(tmp_path, size=3) as cluster:
+            leader = await cluster.settled()
+            machines = [
+                free_machine(m.name, m.zone) if m.name == leader else m for m in cluster.cluster.machines
+            ]
+            misled = msgspec.structs.replace(cluster.cluster, machines=machines)
+            client = cluster.clients["misled"] = LogClient(Site(tmp_path, misled, machines[-1], tmp_path))
+            producer = Producer(client, "p")
+            await producer.send(20)
+            await producer.check()
+
+    asyncio.run(scene())
+
+
+def test_one_machine_keeps_order_takes_large_records_and_refuses_nonsense(tmp_path):
+    async def scene():
+        async with Processes(tmp_path, size=1) as cluster:
+            await cluster.settled()
+            client = cluster.client("n1")
+            sends = [
+                client.append(Kind.EVENTS, b"x", [Batch(1, "p", seq)], resend=False) for seq in range(1, 201)
+            ]
+            answers = await asyncio.gather(*sends)
+            assert all(isinstance(answer.verdicts[0], Stored) for answer in answers)
+            large = await eventually(lambda: client.append(Kind.RECORD, bytes(10 << 20), resend=True))
+            assert (await client.barrier()).index >= large.index
+            assert len((await client.entries(large.index))[0].payload) == 10 << 20
+            with pytest.raises(InvalidInput, match="only the leader itself"):
+                await client.append(Kind.TICK, b"", resend=False)
+            with pytest.raises(InvalidInput, match="start at 1"):
+                await client.entries(0)
+
+    asyncio.run(scene())
+
+
+def test_a_reader_gets_a_damaged_segments_entries_from_a_peer_and_the_file_is_repaired(tmp_path):
+    async def scene():
+        async with Processes(tmp_path, size=3, segment_entries=20) as cluster:
+            await cluster.settled()
+            producer = Producer(cluster.client("n1"), "p")
+            await producer.send(100)
+            await cluster.settled()
+            file = min(cluster.data("n1").glob("*.segment"))
+            good = file.read_bytes()
+            file.write_bytes(good[:200] + b"rot" + good[203:])
+            await producer.check()
+            await eventually(lambda: asyncio.to_thread(lambda: file.read_bytes() == good))
+
+    asyncio.run(scene())
+
+
+def test_the_leader_is_replaced_by_a_machine_that_the_others_were_never_told_of(tmp_path):
+    async def scene():
+        async with Processes(tmp_path, size=3, segment_entries=20) as cluster:
+            old = await cluster.settled()
+            producer = Producer(cluster.client(), "p")
+            await producer.send(50)
+            new = free_machine("new", 0)
+            kept = [machine for machine in cluster.cluster.machines if machine.name != old]
+            cluster.configure(msgspec.structs.replace(cluster.cluster, machines=[*kept, new]))
+            cluster.start("new")
+
+            async def replaced():
+                await producer.client.replace_member(old, new)
+                return await producer.client.members()
+
+            members, _ = await asyncio.gather(eventually(replaced), producer.send(50))
+            assert members == [*kept[:2], new]
+            cluster.stop(old)
+            cluster.stop(kept[0].name)
+            await producer.send(10)
+            await producer.check()
+
+    asyncio.run(scene())

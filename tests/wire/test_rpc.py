@@ -1,0 +1,207 @@
+"""Calls over real loopback sockets."""
+
+import asyncio
+import contextlib
+import dataclasses
+
+import msgspec
+import pytest
+import uvloop
+
+from galewatch.cluster.certificates import make_authority, make_identity
+from galewatch.cluster.config import Cluster, Machine, Port, Site
+from galewatch.errors import InvalidInput, Unavailable
+from galewatch.wire import connection, frames
+from galewatch.wire.rpc import Link, Method, NotSent, Server, Topic
+from tests.programs import free_port
+
+ECHO = Method("echo", bytes | None, bytes | None)
+FAIL = Method("fail", str, None)
+WAIT = Method("wait", None, None)
+NEWS = Topic("news", int)
+PATIENCE_S = 30
+
+
+def make_site(folder, tls=False, authority=None):
+    machine = Machine("n1", "127.0.0.1", free_port(), 0, True)
+    site = Site(folder, Cluster(1, "test", [machine], "token", "secret", tls), machine, folder)
+    if tls:
+        site.identity.parent.mkdir(parents=True)
+        ours = make_authority("test")
+        site.authority.write_bytes(authority or ours[0])
+        site.identity.write_bytes(make_identity(machine, *ours))
+    return site
+
+
+class Service:
+    def __init__(self, site):
+        self.site, self.heard, self.released = site, [], asyncio.Event()
+        self.link = Link(site, site.machine, Port.HTTP)
+        self.server = Server(site)
+        self.server.on(ECHO, self.echo)
+        self.server.on(FAIL, self.fail)
+        self.server.on(WAIT, self.wait)
+        self.server.on_notice(NEWS, self.heard.append)
+
+    async def echo(self, data):
+        self.heard.append(data)
+        return data
+
+    async def fail(self, how):
+        raise {"invalid": InvalidInput, "unavailable": Unavailable, "bug": KeyError}[how](how)
+
+    async def wait(self, _):
+        await self.released.wait()
+
+    async def __aenter__(self):
+        self.serving = asyncio.create_task(self.server.serve(Port.HTTP))
+        while not self.serving.done():
+            with contextlib.suppress(NotSent):
+                await self.link.call(ECHO, None, PATIENCE_S)
+                break
+        self.heard.clear()
+        return self
+
+    async def __aexit__(self, *_):
+        self.link.close()
+        self.serving.cancel()
+        await asyncio.gather(self.serving, return_exceptions=True)
+
+
+@pytest.mark.parametrize("run", [asyncio.run, uvloop.run])
+@pytest.mark.parametrize("tls", [False, True])
+def test_calls_run_concurrently_and_start_in_order(tmp_path, tls, run):
+    async def scene():
+        async with Service(make_site(tmp_path, tls)) as service:
+            link = Link(service.site, service.site.machine, Port.HTTP)
+            waiting = asyncio.create_task(link.call(WAIT, None, PATIENCE_S))
+            sent = [*(b"%d" % number for number in range(200)), None, bytes(40 << 20)]
+            assert await asyncio.gather(*(link.call(ECHO, data, PATIENCE_S) for data in sent)) == sent
+            assert service.heard == sent and not waiting.done()
+            service.released.set()
+            await waiting
+
+    run(scene())
+
+
+def test_expected_errors_reach_the_caller_and_a_bug_ends_the_server(tmp_path):
+    async def scene():
+        async with Service(make_site(tmp_path)) as service:
+            with pytest.raises(InvalidInput, match="invalid"):
+                await service.link.call(FAIL, "invalid", PATIENCE_S)
+            with pytest.raises(Unavailable, match="unavailable"):
+                await service.link.call(FAIL, "unavailable", PATIENCE_S)
+            with pytest.raises(InvalidInput, match="no method"):
+                await service.link.call(Method("other", None, None), None, PATIENCE_S)
+            with pytest.raises(Unavailable, match="did not answer") as timeout:
+                await service.link.call(WAIT, None, 0.05)
+            assert not isinstance(timeout.value, NotSent)
+            with pytest.raises(Unavailable, match="was lost"):
+                await service.link.call(FAIL, "bug", PATIENCE_S)
+            with pytest.raises(KeyError):
+                await service.serving
+            with pytest.raises(NotSent):
+                await service.link.call(ECHO, None, PATIENCE_S)
+            async with Service(service.site):
+                assert await service.link.call(ECHO, b"back", PATIENCE_S) == b"back"
+
+    asyncio.run(scene())
+
+
+def test_a_notice_sent_before_the_first_dial_still_arrives(tmp_path):
+    async def scene():
+        async with Service(make_site(tmp_path)) as service:
+            link = Link(service.site, service.site.machine, Port.HTTP)
+            link.notify(NEWS, 7)
+            await link.call(ECHO, None, PATIENCE_S)
+            assert service.heard == [7, None]
+
+    asyncio.run(scene())
+
+
+@pytest.mark.parametrize("change", [{"id": "another"}, {"secret": "wrong"}])
+def test_another_cluster_is_turned_away(tmp_path, change):
+    async def scene():
+        async with Service(make_site(tmp_path)) as service:
+            site = service.site
+            other = dataclasses.replace(site, cluster=msgspec.structs.replace(site.cluster, **change))
+            with pytest.raises(NotSent, match="another cluster, or has another secret"):
+                await Link(other, site.machine, Port.HTTP).call(ECHO, b"x", PATIENCE_S)
+            assert not service.heard
+
+    asyncio.run(scene())
+
+
+def test_each_side_needs_a_certificate_from_the_clusters_authority(tmp_path):
+    async def scene():
+        async with Service(make_site(tmp_path / "ours", tls=True)) as service:
+            distrusts_us = make_site(tmp_path / "a", tls=True)
+            is_not_trusted = make_site(tmp_path / "b", True, service.site.authority.read_bytes())
+            for site in (distrusts_us, is_not_trusted, make_site(tmp_path)):
+                with pytest.raises(NotSent):
+                    await Link(site, service.site.machine, Port.HTTP).call(ECHO, b"x", PATIENCE_S)
+            assert not service.heard
+
+    asyncio.run(scene())
+
+
+HELLO = frames.encode(frames.Hello(frames.VERSION, "test", "secret"))
+
+
+@pytest.mark.parametrize(
+    "stream",
+    [
+        b"GET / HTTP/1.1\r\n\r\n",
+        frames.encode(frames.Call(1, "echo", frames.pack(b"x"))),
+        frames.encode(frames.Hello(frames.VERSION + 1, "test", "secret")),
+        HELLO + HELLO,
+        HELLO + b"\x00\x00\x00\x02\xc1\xc1",
+        HELLO + b"\xff\xff\xff\xff",
+        HELLO + frames.encode(frames.Call(1, "echo", frames.pack(1.5))),
+        HELLO + frames.encode(frames.Notice("gossip", frames.pack(1))),
+    ],
+)
+def test_malformed_bytes_close_one_connection_and_nothing_more(tmp_path, stream):
+    async def scene():
+        async with Service(make_site(tmp_path)) as service:
+            waiting = asyncio.create_task(service.link.call(WAIT, None, PATIENCE_S))
+            reader, writer = await asyncio.open_connection("127.0.0.1", service.site.machine.port)
+            writer.write(stream)
+            with contextlib.suppress(ConnectionResetError):
+                await asyncio.wait_for(reader.read(), 8)  # Sooner than silence alone would close it.
+            writer.close()
+            service.released.set()
+            await waiting
+            assert not service.heard
+
+    asyncio.run(scene())
+
+
+def test_a_silent_connection_is_replaced_while_its_calls_wait_on(tmp_path, monkeypatch):
+    monkeypatch.setattr(connection, "BEAT_S", 0.1)
+
+    async def scene():
+        async with Service(make_site(tmp_path)) as service, asyncio.timeout(PATIENCE_S):
+            (accepted,) = service.server.connections
+            accepted.transport.pause_reading()
+            patient = asyncio.create_task(service.link.call(ECHO, b"patient", PATIENCE_S))
+            while not service.heard:
+                with contextlib.suppress(Unavailable):
+                    await service.link.call(ECHO, b"new", 0.05)
+            assert not patient.done()
+            accepted.transport.resume_reading()
+            assert await patient == b"patient"
+
+    asyncio.run(scene())
+
+
+def test_a_peer_that_stops_reading_does_not_grow_our_memory(tmp_path):
+    async def scene():
+        async with Service(make_site(tmp_path)) as service:
+            (accepted,) = service.server.connections
+            accepted.transport.pause_reading()
+            calls = [service.link.call(ECHO, bytes(8 << 20), 0.2) for _ in range(20)]
+            errors = await asyncio.gather(*calls, return_exceptions=True)
+            assert sum(isinstance(error, NotSent) for error in errors) >= 12
+
+    asyncio.run(scene())
