@@ -35,7 +35,7 @@ class Leader:
         """Each request, after the round that must be answered for it."""
         self._round = 0
         self._round_at = -math.inf
-        self._announced_commit = 0
+        self._has_news = False
         self._handing_over_until = -math.inf
         self._heir_asked_at = -math.inf
         self._marked_at = state.now
@@ -132,7 +132,11 @@ class Leader:
         state, store = self._state, self._state.store
         index = int(self._reached(store.durable_index, lambda stream: stream.durable))
         if index >= self._opening_index:
-            self._sequencer.committed(state.commit(index, index))
+            committed = state.commit(index, index)
+            self._sequencer.committed(committed)
+            # Readers act on records and ticks. News of mere events can ride on the next append, unless a
+            # barrier is about to send somebody looking for them.
+            self._has_news |= any(entry.kind != Kind.EVENTS or bool(self._reads) for entry in committed)
         for stream in self._streams.values():
             stream.pump()
         self._send_heartbeats()
@@ -173,9 +177,9 @@ class Leader:
         if wanted or state.now - self._round_at >= state.settings.heartbeat_s:
             self._round += 1
             self._round_at = state.now
-        elif commit == self._announced_commit:
+        elif not self._has_news:
             return
-        self._announced_commit = commit
+        self._has_news = False
         heartbeat = Heartbeat(state.name, state.term, commit, self._round)
         for name in self._streams:
             state.send(name, heartbeat)

@@ -50,6 +50,28 @@ async def serve(site: Site, settings: Settings | None = None) -> NoReturn:
     raise SystemExit(0)
 
 
+class _Pacer:
+    """Lets writes in by the group.
+
+    A round of syncs and messages costs much the same however much it carries.
+    """
+
+    def __init__(self, gap_s: float) -> None:
+        self._gap_s = gap_s
+        self._next_at = 0.0
+        self._opening: asyncio.Event | None = None
+
+    async def turn(self) -> None:
+        if self._opening is None:
+            self._opening = asyncio.Event()
+            asyncio.get_running_loop().call_later(self._next_at - time.monotonic(), self._open, self._opening)
+        await self._opening.wait()
+
+    def _open(self, opening: asyncio.Event) -> None:
+        self._opening, self._next_at = None, time.monotonic() + self._gap_s
+        opening.set()
+
+
 class _Process:
     def __init__(self, site: Site, disk: Folder, settings: Settings) -> None:
         cluster, witness = site.cluster, Folder(site.witness.parent)
@@ -67,6 +89,7 @@ class _Process:
         self._settings = settings
         self._loop = asyncio.get_running_loop()
         self._links: dict[tuple[str, str], Link] = {}
+        self._pacer = _Pacer(settings.round_gap_s)
         self._numbers = itertools.count()
         self._waiting: dict[int, asyncio.Future[Answer]] = {}
         self._stirred = asyncio.Event()
@@ -192,6 +215,8 @@ class _Process:
                 return await link.call(api.LEADER, api.ForLeader(request, pass_on=False), api.PATIENCE_S)
             except NotSent as error:
                 return api.FromLeader(Declined(str(error)))
+        if isinstance(request, api.Write):
+            await self._pacer.turn()
         self._stirred.set()
         if isinstance(request, api.Replace):
             done = member.replace(request.old, request.new)

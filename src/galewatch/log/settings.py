@@ -9,6 +9,8 @@ PAYLOAD_BYTES_MAX = 128 << 20
 class Settings:
     beat_s: float = 0.02
     """How often the driver calls `Member.tick`."""
+    round_gap_s: float = 0.004
+    """The server lets writes in at most this often. One that finds the log idle does not wait."""
     heartbeat_s: float = 0.05
     leader_silence_s: float = 0.25
     """A member that has heard its leader this recently helps nobody to replace it."""
