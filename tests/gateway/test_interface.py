@@ -1,0 +1,133 @@
+"""The HTTP contract, against one real cluster in shadow mode."""
+
+import asyncio
+import gzip
+import json
+import time
+
+import numpy as np
+import pytest
+
+from galewatch.client import Client, Producer, Rejected
+from galewatch.errors import InvalidInput
+from tests.cluster import running_cluster, samples
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with running_cluster(tmp_path_factory.mktemp("interface")) as running:
+        yield running
+
+
+def read_back(cluster, stored):
+    lines = cluster.lines(f"/v1/log?from={stored['first']}&limit={stored['count']}", on="n4")
+    assert [line["position"] for line in lines] == list(
+        range(stored["first"], stored["first"] + stored["count"])
+    )
+    return [line["event"] for line in lines]
+
+
+def refusal(cluster, *request, **options):
+    status, body = cluster.ask(*request, **options)
+    return status, json.loads(body)["error"], json.loads(body)["message"]
+
+
+def test_events_come_back_with_the_values_sent(cluster):
+    now = time.time()
+    events = [
+        {"ts": now, "service": "s1", "host": "h1", "signal": "error_rate", "value": 0.1 + 0.2},
+        {"ts": 1, "service": "s1", "host": "h1", "tenant": "t1", "signal": "latency_ms", "value": 2**63 + 1},
+        {"ts": now, "host": "nowhere", "signal": "hw_errors", "value": -1e-300, "labels": {"é": "\n"}},
+        {"ts": now, "signal": "unheard of", "text": ""},
+        {"ts": now, "service": "s2", "signal": "deploy", "text": "v2"},
+    ]
+    assert read_back(cluster, cluster.send(events)) == events
+
+
+def test_a_producer_numbers_its_batches(cluster):
+    def post(seq, value=0, **options):
+        event = {"ts": 1, "signal": "x", "value": value}
+        return cluster.ask("POST", f"/v1/events?producer=numbers&seq={seq}", [event], **options)
+
+    answers = [post(seq) for seq in range(1, 67)]
+    assert {status for status, _ in answers} == {200}
+    assert post(3, on="n3") == answers[2]
+    assert [post(2)[0], post(68)[0], post(66, value=1)[0]] == [409] * 3
+
+
+def test_a_bad_line_is_named_and_uses_no_number(cluster):
+    path, good = "/v1/events?producer=bad&seq=1", b'{"ts": 1, "signal": "x"}\n'
+    for line, cause in (
+        (b'{"ts": 1}', "signal"),
+        (b'{"ts": 1, "signal": "x", "vaule": 1}', "vaule"),
+        (b"\xff", "JSON"),
+    ):
+        status, _, message = refusal(cluster, "POST", path, good + b"\n" + line)
+        assert status == 400 and message.startswith("line 3: ") and cause in message
+    by_hand = b'\xef\xbb\xbf{"ts": "2027-01-04T12:00:00+01:00", "signal": "x"}\r\n\r\n'
+    assert read_back(cluster, cluster.json("POST", path, by_hand)) == [{"ts": 1799060400, "signal": "x"}]
+
+
+def test_bodies_are_limited_before_and_after_decompression(cluster):
+    line = b'{"ts": 1, "signal": "x", "text": "' + b"a" * 1000 + b'"}\n'
+    assert cluster.send(line * 5000)["count"] == 5000
+    bomb, zipped = gzip.compress(line * 20_000), {"Content-Encoding": "gzip"}
+    assert refusal(cluster, "POST", "/v1/events", bomb, headers=zipped)[:2] == (413, "too_large")
+
+
+@pytest.mark.parametrize(
+    ("path", "status"),
+    [
+        ("/v1/log?from=0", 400),
+        ("/v1/log?limit=100001", 400),
+        ("/v1/decisions?wait=nan", 400),
+        ("/v1/decisions?after=x", 400),
+        ("/v1/actions/none-7", 404),
+        ("/v1/nothing", 404),
+    ],
+)
+def test_bad_requests_get_json_errors(cluster, path, status):
+    assert refusal(cluster, "GET", path)[0] == status
+
+
+def test_all_but_status_needs_the_token(cluster):
+    assert refusal(cluster, "GET", "/v1/log", token="wrong")[:2] == (401, "unauthorized")
+    assert cluster.json("GET", "/v1/status", token="wrong")["node"] == "n1"
+
+
+def test_an_operators_action_is_decided_once_and_only_when_fresh(cluster):
+    old = cluster.status()["head"]
+    cluster.send(samples("x", 0, 600))
+    time.sleep(2.1)
+    request = {"key": "k", "kind": "drain_host", "target": "h30", "params": {}, "prefix": old}
+    assert refusal(cluster, "POST", "/v1/actions", request)[:2] == (409, "stale")
+    request["prefix"] = cluster.json("GET", "/v1/head")["position"]
+    decision = cluster.json("POST", "/v1/actions", request)
+    assert (decision["outcome"], cluster.ended(decision)) == ("act", "shadow")
+    assert cluster.json("POST", "/v1/actions", request, on="n5") == decision
+    assert refusal(cluster, "POST", "/v1/actions", request | {"target": "h31"})[:2] == (409, "conflict")
+    assert refusal(cluster, "POST", "/v1/actions", request | {"key": "all", "target": "*"})[0] == 400
+
+
+def test_the_client_batches_sends_columns_and_follows_through_a_dead_machine(cluster):
+    async def use():
+        async with Client(cluster.client) as client:
+            after = len(await client.decisions(limit=100_000))
+            async with Producer(client) as producer:
+                for number in range(3000):
+                    await producer.add({"ts": number, "signal": "added"})
+                cluster.kill(await cluster.leader())
+                series = await client.series([{"signal": "quota_used", "tenant": "t2"}])
+                stored = await producer.send_columns(series, time.time(), np.array([2.0, 2.5, 3.0]))
+                with pytest.raises(Rejected, match="row 1"):
+                    await producer.send_columns([10**9], 1, 1)
+                with pytest.raises(InvalidInput, match="no series"):
+                    await client.series([{"signal": "quota_used", "tenant": "t9"}])
+            async for decision in client.follow(after):
+                return stored, decision, await client.log(1, 100_000)
+
+    stored, decision, log = asyncio.run(use())
+    assert (decision["kind"], decision["subject"]) == ("throttle_tenant", "t2")
+    events = [line["event"] for line in log if line["type"] == "event"]
+    assert [event["ts"] for event in events if event["signal"] == "added"] == list(range(3000))
+    assert [line["event"]["value"] for line in log[stored.first - 1 : stored.first + 2]] == [2, 2.5, 3]
