@@ -20,6 +20,8 @@ class MemoryDisk:
     class File:
         def __init__(self, data=b""):
             self.data, self.synced, self.identity = bytearray(data), bytes(data), str(next(_identities))
+            self.forgotten = slice(0, 0)
+            """What a failed sync marked clean: it can still be read, but will never reach the disk."""
 
     def __init__(self):
         self.files, self.synced_files = {}, {}
@@ -82,7 +84,14 @@ class MemoryDisk:
         del self.files[name]
 
     def sync(self, name):
-        self._file(name).synced = bytes(self._file(name).data)
+        file = self._file(name)
+        synced = bytearray(file.data)
+        synced[file.forgotten] = bytes(len(synced[file.forgotten]))
+        file.synced = bytes(synced)
+
+    def fail_sync(self, name):
+        file = self._file(name)
+        file.forgotten = slice(len(file.synced), len(file.data))
 
     def sync_folder(self):
         self.synced_files = dict(self.files)
@@ -171,6 +180,15 @@ class Stage:
     def settle(self):
         while any([self._work(name) for name in self.members if name not in self.frozen]):  # noqa: C419
             pass
+
+    def step_disk(self, name):
+        """Runs one step of a stalled member's job."""
+        if job := self.jobs.get(name):
+            job.step()
+            if not job.steps:
+                del self.jobs[name]
+                self.members[name].job_done()
+                self.settle()
 
     def run(self, seconds):
         for _ in range(round(seconds / self.settings.beat_s)):

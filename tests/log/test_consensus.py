@@ -2,11 +2,12 @@
 
 import itertools
 
+import msgspec
 import pytest
 
 from galewatch.errors import InvalidInput
 from galewatch.log.entries import Appended, Batch, Head, Kind
-from galewatch.log.messages import Accepted, HeartbeatReply
+from galewatch.log.messages import Accepted, Append, Canvass, HeartbeatReply, Vote
 from galewatch.log.requests import Declined, Unknown
 from tests.log.stage import Stage, machine, records
 
@@ -35,6 +36,55 @@ def test_nothing_is_acknowledged_until_a_majority_has_synced_it():
     stage.stalled.remove(b)
     stage.settle()
     assert isinstance(stage.answers[request], Appended)
+
+
+def test_a_vote_is_on_disk_before_it_is_sent_and_is_given_once():
+    stage = Stage.running()
+    _, b, c, d, _ = stage.cast
+    term, end = stage.members[b].state.term + 1, stage.members[b].store.tail.end
+    stage.hold = lambda to, message: isinstance(message, Vote)
+    stage.stalled = {b}
+    for candidate in (c, d):
+        stage.members[b].receive(Canvass(candidate, term, False, end))
+    stage.settle()
+    assert not stage.held
+    stage.stalled = set()
+    stage.settle()
+    stage.lose_power(b)
+    stage.start(b)
+    stage.run(0.04)
+    stage.members[b].receive(Canvass(d, term, False, end))
+    stage.settle()
+    assert [(to, vote.granted) for to, vote in stage.held] == [(c, True), (d, False), (d, False)]
+
+
+def test_an_earlier_terms_entry_does_not_commit_by_being_on_a_majority():
+    stage = Stage.running()
+    stage.cut = {(name, stage.leader) for name in stage.names}
+    stage.submit()
+    stage.kill(stage.leader)
+    stage.hold = lambda to, message: isinstance(message, Append) and message.entries
+    stage.until(lambda: stage.leader)
+    committed = stage.members[stage.leader].store.commit_index
+    stage.run(0.5)
+    assert stage.members[stage.leader].store.commit_index == committed
+
+
+def test_the_sync_of_a_dropped_entry_does_not_count_for_the_one_that_replaced_it():
+    stage = Stage.running()
+    a, b, c, *_ = stage.cast
+    member, stage.hold = stage.members[b], lambda to, message: True
+    last, end = member.store.tail.last, member.store.tail.end
+    dropped = msgspec.structs.replace(last, index=last.index + 1, first=last.last + 1, kind=Kind.TICK)
+    term = last.term + 1
+    stage.stalled = {b}
+    member.receive(Append(a, last.term, end, [dropped], 0))
+    member.receive(Append(c, term, end, [], 0))
+    stage.settle()
+    member.receive(Append(c, term, end, [msgspec.structs.replace(dropped, term=term)], 0))
+    for _ in range(len(stage.jobs[b].steps)):
+        stage.step_disk(b)
+    assert max(reply.durable for to, reply in stage.held if to == c) == last.index
 
 
 @pytest.mark.parametrize("seconds_into_the_beat", [0, 0.02, 0.04])

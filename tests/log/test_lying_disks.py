@@ -4,7 +4,7 @@ import pytest
 
 from galewatch.errors import InvalidInput
 from galewatch.log.member import Member
-from galewatch.log.messages import Accepted, Append, Canvass
+from galewatch.log.messages import Accepted, Append, Canvass, Piece
 from tests.log.stage import MemoryDisk, Stage, records
 
 
@@ -183,17 +183,67 @@ def test_a_crash_at_any_step_of_sealing_leaves_a_proven_disk(crash, steps):
     stage.submit()
     acknowledged = len(records(stage.log("a")))
     for _ in range(steps):
-        if "a" in stage.jobs:
-            stage.jobs["a"].step()
-            if not stage.jobs["a"].steps:
-                del stage.jobs["a"]
-                stage.members["a"].job_done()
-                stage.settle()
+        stage.step_disk("a")
     crash(stage, "a")
     stage.stalled = set()
     stage.start("a")
     assert stage.members["a"].store.promises.doubt is None
     assert len(records(stage.converge())) > acknowledged
+
+
+@pytest.mark.parametrize("steps", range(26))
+@pytest.mark.parametrize("kept", [10, 100], ids=["by entries", "by a snapshot"])
+def test_a_power_cut_at_any_step_of_replacing_lost_entries_leaves_a_proven_disk(kept, steps):
+    stage = Stage.running()
+    a, *others = stage.cast
+    stage.partition([a], others)
+    for _ in range(160):
+        stage.submit(b"lost")
+    stage.run(1)
+    for _ in range(kept):
+        stage.write(b"kept")
+    stage.stalled = {a}
+    stage.heal()
+    for _ in range(steps):
+        stage.run(0.04)
+        stage.step_disk(a)
+    stage.lose_power(a)
+    stage.stalled = set()
+    stage.start(a)
+    assert stage.members[a].store.promises.doubt is None
+    assert records(stage.converge()) == [b"kept"] * kept + [b"the end"]
+
+
+def test_what_a_failed_sync_left_in_the_cache_is_written_again_before_it_is_relied_on():
+    stage = Stage.running(1)
+    stage.stalled = {"a"}
+    stage.submit(b"in the cache")
+    stage.step_disk("a")
+    stage.disks["a"].fail_sync(stage.disks["a"].ending(".open")[0])
+    stage.kill("a")
+    stage.stalled = set()
+    stage.start("a")
+    before = stage.converge()
+    assert b"in the cache" in records(before)
+    stage.lose_power("a")
+    stage.start("a")
+    assert stage.converge()[: len(before)] == before
+
+
+def test_a_whole_machine_rolled_back_holds_candidates_to_what_its_peers_report():
+    stage = with_history()
+    a, b, c, d, e = stage.cast
+    old = image(stage, c)
+    stage.partition([a, b, c], [d, e])
+    stage.write(b"only on three")
+    stage.kill(a, b, c)  # So nobody remembers what C acknowledged.
+    stage.disks[c], stage.witnesses[c] = old
+    stage.heal()
+    stage.hold = lambda to, message: isinstance(message, Canvass) and message.sender in (a, b)
+    stage.start(a, b, c)
+    stage.run(1.5)
+    stage.release()
+    assert b"only on three" in records(stage.converge())
 
 
 def test_the_first_start_needs_all_five():
@@ -269,13 +319,13 @@ def test_a_snapshot_does_not_cost_a_member_the_whole_segments_that_it_holds():
     stage.hold = lambda to, message: isinstance(message, Accepted)
     for _ in range(60):
         stage.submit()
-    stage.frozen = {b}
+    stage.kill(b)
     stage.release()
     for _ in range(200):
         stage.write()
     assert not stage.disks[b].ending(".segment")
-    stage.frozen = set()
-    stage.hold = lambda to, message: hasattr(message, "offset")
+    stage.hold = lambda to, message: isinstance(message, Piece)
+    stage.start(b)
     stage.until(lambda: stage.members[b].store.commit_index > 250)
     assert stage.disks[b].ending(".segment") == stage.disks[a].ending(".segment")[:1]
 

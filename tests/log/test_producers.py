@@ -1,6 +1,7 @@
 """A producer's numbered batches are stored once, in order."""
 
 from galewatch.log.entries import Batch, Stored
+from galewatch.log.messages import Accepted
 from galewatch.log.requests import Declined
 from tests.log.stage import Stage
 
@@ -66,7 +67,7 @@ def test_a_new_leader_counts_the_uncommitted_batches_that_it_inherits():
     stage.cut = {(name, a) for name in others}
     stage.submit(b"rows", [batch(1)])
     stage.kill(a)
-    stage.hold = lambda to, message: hasattr(message, "durable")
+    stage.hold = lambda to, message: isinstance(message, Accepted)
     stage.until(lambda: stage.leader)
     stage.submit(b"rows", [batch(1)])
     stage.release()
