@@ -254,6 +254,16 @@ def test_log_time_follows_the_majority_of_clocks(jump_s):
     assert all(before.time <= after.time for before, after in itertools.pairwise(log))
 
 
+def test_two_wrong_clocks_that_elect_a_leader_do_not_drag_log_time_forwards():
+    stage = Stage.running()
+    stage.kill(*stage.names)
+    stage.skew = {"a": 3600, "b": 3600}
+    stage.hold = lambda to, message: isinstance(message, Canvass) and {to, message.sender} & {"d", "e"}
+    stage.start(*stage.names)
+    stage.run(2)
+    assert stage.converge()[-1].time == pytest.approx(stage.wall, abs=0.01)
+
+
 def test_steady_time_leaves_out_an_outage_that_nobody_timed():
     stage = Stage.running()
     stage.kill(*stage.names)

@@ -349,6 +349,25 @@ def test_damage_to_old_segments_is_found_and_repaired_from_whoever_has_a_good_co
     stage.until(repaired, 30)
 
 
+def test_a_segment_is_copied_even_if_every_piece_comes_too_late():
+    stage = Stage.running(message_bytes=1000)
+    for _ in range(60):
+        stage.write()
+    name = stage.cast[1]
+    stage.kill(name)
+    wipe(stage, name, None)
+    for _ in range(60):
+        stage.write()
+    stage.start(name)
+    stage.hold = lambda to, message: isinstance(message, Piece)
+    for _ in range(12):
+        stage.run(stage.settings.copy_timeout_s + 1)
+        late, stage.held = stage.held, []
+        for to, piece in late:
+            stage.members[to].receive(piece)
+    assert stage.members[name].store.shelf.holding(1)
+
+
 def test_another_clusters_data_folder_is_refused():
     stage = Stage.running(1)
     state = stage.members["a"].state

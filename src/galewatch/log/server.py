@@ -126,11 +126,14 @@ class _Process:
 
     async def _work(self) -> NoReturn:
         """Runs once for all the inputs of a turn of the event loop, which is what batches them."""
-        commit_index = 0
+        commit_index, members = 0, None
         while True:
             await self._stirred.wait()
             self._stirred.clear()
             work = self._member.take_work()
+            if members is not self._member.members:
+                members = self._member.members
+                self._drop_outdated_links()
             if work.job is not None:
                 self._jobs.put_nowait(work.job)
             if work.chore is not None:
@@ -186,13 +189,17 @@ class _Process:
                 told = news
 
     def _link(self, name: str, lane: str) -> Link | None:
-        """Links are kept for as long as the process runs. Only a replacement adds a peer."""
         if (name, lane) not in self._links:
             machine = self._machine(name)
             if machine is None:
                 return None
             self._links[name, lane] = Link(self._site, machine, Port.LOG)
         return self._links[name, lane]
+
+    def _drop_outdated_links(self) -> None:
+        for (name, lane), link in list(self._links.items()):
+            if link.machine != self._machine(name):
+                self._links.pop((name, lane)).close()
 
     def _machine(self, name: str) -> Machine | None:
         known = (*self._site.cluster.machines, *self._member.members.machines)

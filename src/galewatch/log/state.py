@@ -111,7 +111,13 @@ class State:
     def note_wall_clock(self, name: str, wall: float) -> None:
         self._wall_offsets[name] = wall - self.now
 
-    def median_wall_clock(self) -> float:
+    def wall_clock(self, all_heard: bool) -> float:
+        """The median of the voters' clocks.
+
+        Until all have had time to be heard, it is the latest time that a majority of them has reached. Log
+        time cannot fall, so a wrong step forwards would last, while one backwards is simply not taken.
+        """
         self.note_wall_clock(self.name, self.clock.time())
-        known = self._wall_offsets
-        return self.now + statistics.median_low(known[v.name] for v in self.members.voters if v.name in known)
+        members, known = self.members, self._wall_offsets
+        offsets = sorted(known[voter.name] for voter in members.voters if voter.name in known)
+        return self.now + (statistics.median_low(offsets) if all_heard else offsets[-members.majority :][0])

@@ -72,7 +72,7 @@ class Upkeep:
         state, local = self._state, self._state.store.shelf.local
         if state.now >= self._ask_at and not self._storing and state.peers and self.missing_index is not None:
             self._source = self._next_source()
-            self._start_copy()
+            self._ask()
         if state.now >= self._scrub_at and local and not self._chores:
             self._scrub_at = state.now + state.settings.scrub_s
             self._scrub_turn += _SCRUB_STRIDE
@@ -86,17 +86,15 @@ class Upkeep:
             self._chores.append(partial(self._read_piece, want, held))
 
     def on_piece(self, piece: Piece) -> None:
+        """Every member has the same bytes, so a late piece from an earlier source is as good as any."""
         state = self._state
-        if self._storing or (piece.sender, piece.index, piece.offset) != (
-            self._source,
-            self._wanted,
-            len(self._copy),
-        ):
+        if self._storing or (piece.index, piece.offset) != (self._wanted, len(self._copy)):
             return
         offered = Segment.named(piece.name or "")
         if offered is None or offered.first_index != self._wanted or not (piece.data or offered.archived):
-            self._ask_at = state.now + state.settings.resend_s
+            self._ask_at = min(self._ask_at, state.now + state.settings.resend_s)
             return
+        self._source = piece.sender
         self._copy += piece.data
         if len(self._copy) < piece.size:
             self._ask()
@@ -111,17 +109,14 @@ class Upkeep:
         peers = sorted(state.peers, key=lambda name: name == state.leader)
         return peers[(peers.index(self._source) + 1) % len(peers) if self._source in peers else 0]
 
-    def _start_copy(self) -> None:
-        index = self.missing_index
-        if index is not None:
-            self._wanted, self._copy = index, bytearray()
-            self._ask()
-
     def _ask(self) -> None:
-        state = self._state
-        if self._source is not None:
-            self._ask_at = state.now + state.settings.copy_timeout_s
-            state.send(self._source, WantPiece(state.name, state.term, self._wanted, len(self._copy)))
+        state, index = self._state, self.missing_index
+        if index is None or self._source is None:
+            return
+        if index != self._wanted:
+            self._wanted, self._copy = index, bytearray()
+        self._ask_at = state.now + state.settings.copy_timeout_s
+        state.send(self._source, WantPiece(state.name, state.term, index, len(self._copy)))
 
     def _give(self, want: WantPiece, name: str | None, size: int, data: bytes) -> None:
         state = self._state
@@ -134,7 +129,7 @@ class Upkeep:
         else:
             self._state.store.shelf.add(copied)
             self._wanted = 0
-            self._start_copy()
+            self._ask()
 
     # The rest are chores.
 
@@ -147,7 +142,7 @@ class Upkeep:
         return partial(self._give, want, held.name, size, data)
 
     def _store_copy(self, offered: Segment, copy: bytearray) -> Outcome:
-        data = bytes(copy)
+        data = b"" if offered.archived else bytes(copy)
         try:
             if not offered.archived:
                 segment.verify_is(offered, data)
