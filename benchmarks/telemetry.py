@@ -24,7 +24,7 @@ from opentelemetry.proto.metrics.v1.metrics_pb2 import MetricsData
 
 from galewatch.bench.local import LocalCluster, statuses
 from galewatch.bench.usage import measure
-from galewatch.check.access import Access
+from galewatch.client.access import Access
 from galewatch.evidence.event import parse_lines
 from galewatch.fleet.inventory import Fleet
 from galewatch.ingest.otlp import decode_metrics

@@ -13,7 +13,6 @@ from galewatch.actuators.open import open_actuator
 from tests.kubernetes import control_plane
 from tests.programs import eventually
 
-pytestmark = pytest.mark.xdist_group("kubernetes")
 fences = itertools.count(1)
 
 

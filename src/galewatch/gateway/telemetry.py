@@ -11,7 +11,7 @@ from functools import partial
 
 import msgspec
 from aiohttp import web
-from google.rpc.status_pb2 import Status
+from google.rpc.status_pb2 import Status  # type: ignore[import-untyped]
 
 from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors, authorize, declared_bytes, read_body
 from galewatch.ingest.alertmanager import decode_alerts

@@ -1,0 +1,100 @@
+"""`send`: events from a file."""
+
+import asyncio
+import shutil
+import sys
+import tempfile
+from collections.abc import Iterable
+from pathlib import Path
+from typing import IO, Annotated, Literal
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
+
+import msgspec
+import typer
+from rich.console import Console
+from rich.progress import Progress
+from typer import Argument, Option
+
+from galewatch.cli.connection import HERE, ClusterOption, TokenOption, connect
+from galewatch.client import Client, Producer
+from galewatch.client.producer import BATCH_BYTES
+from galewatch.errors import InvalidInput, Unavailable
+from galewatch.evidence.event import Event
+from galewatch.ingest.cells import Spelling
+from galewatch.ingest.files import read_events
+
+PATIENCE_S = 60.0
+
+_Missing = Annotated[str | None, Option(help="For CSV rows that name none.")]
+
+
+def send(
+    file: Annotated[
+        Path, Argument(exists=True, dir_okay=False, allow_dash=True, help="- is standard input.")
+    ],
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+    signal: _Missing = None,
+    service: _Missing = None,
+    host: _Missing = None,
+    tenant: _Missing = None,
+    timezone: Annotated[str | None, Option(help="Of CSV times that have no offset, such as UTC.")] = None,
+    day_first: Annotated[
+        bool | None, Option("--day-first/--month-first", help="In dates like 01/02/2027.")
+    ] = None,
+    decimal: Annotated[Literal[".", ","] | None, Option(help="The mark in numbers like 1,234.")] = None,
+    encoding: str = "utf-8-sig",
+    dry_run: Annotated[bool, Option("--dry-run", help="Print the events, and send nothing.")] = False,
+) -> None:
+    """Store the events in a JSON Lines or CSV file. The whole file is checked first."""
+    try:
+        spelling = Spelling(decimal, day_first, ZoneInfo(timezone) if timezone else None)
+    except (ZoneInfoNotFoundError, ValueError):
+        raise InvalidInput(f"--timezone: {timezone!r} is not a name such as UTC or Europe/Oslo") from None
+    given = {"signal": signal, "service": service, "host": host, "tenant": tenant}
+    defaults = {name: value for name, value in given.items() if value}
+    client = None if dry_run else connect(cluster, token, PATIENCE_S)
+
+    with tempfile.TemporaryFile() as checked:
+        console = Console(stderr=True)
+        with Progress(console=console, transient=True, disable=not console.is_terminal) as progress:
+            try:
+                with open(0 if str(file) == "-" else file, encoding=encoding, newline="") as lines:
+                    events = progress.track(read_events(lines, spelling, defaults), description="Checking")
+                    total = _spool(events, checked)
+            except (UnicodeError, LookupError) as error:
+                raise InvalidInput(f"{file}: {error}: pass --encoding, such as utf-16 or cp1252") from None
+            except InvalidInput as error:
+                raise InvalidInput(f"{file}: {error}") from None
+            if client:
+                asyncio.run(_deliver(checked, total, client, progress))
+        if client:
+            typer.echo(f"Stored {total:,} event{'' if total == 1 else 's'}.")
+        else:
+            shutil.copyfileobj(checked, sys.stdout.buffer)
+
+
+def _spool(events: Iterable[Event], checked: IO[bytes]) -> int:
+    """Writes the events as JSON Lines, rewinds, and returns how many there are."""
+    encoder, count = msgspec.json.Encoder(), 0
+    for count, event in enumerate(events, 1):
+        if checked.write(encoder.encode(event) + b"\n") > BATCH_BYTES:
+            raise InvalidInput(f"event {count:,} is over the limit of {BATCH_BYTES >> 20} MiB")
+    if not count:
+        raise InvalidInput("the file holds no event")
+    checked.seek(0)
+    return count
+
+
+async def _deliver(checked: IO[bytes], total: int, client: Client, progress: Progress) -> None:
+    task, stored = progress.add_task("Sending", total=total), 0
+    async with client:
+        producer = Producer(client)
+        while lines := checked.readlines(BATCH_BYTES):
+            try:
+                await producer.send_lines(b"".join(lines))
+            except Unavailable as error:
+                done = f"The first {stored:,} of {total:,} events are stored"
+                raise Unavailable(f"{error}. {done}, and the next {len(lines):,} may be") from None
+            stored += len(lines)
+            progress.update(task, completed=stored)

@@ -1,0 +1,201 @@
+"""Real senders against one real five-machine cluster. Each test has its own hosts."""
+
+import gzip
+import json
+import subprocess
+import sys
+import threading
+import time
+from contextlib import ExitStack, contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import cramjam
+import pytest
+from google.rpc.status_pb2 import Status
+from opentelemetry.exporter.otlp.proto.http import Compression
+from opentelemetry.exporter.otlp.proto.http.log_exporter import OTLPLogExporter
+from opentelemetry.exporter.otlp.proto.http.metric_exporter import OTLPMetricExporter
+from opentelemetry.sdk.logs import LoggerProvider
+from opentelemetry.sdk.logs.export import SimpleLogRecordProcessor
+from opentelemetry.sdk.metrics import MeterProvider
+from opentelemetry.sdk.metrics.export import PeriodicExportingMetricReader
+from opentelemetry.sdk.resources import Resource
+
+from galewatch.ingest.limits import JSON_BYTES_MAX, PROTOBUF_BYTES_MAX
+from galewatch.ingest.remote_write import WriteRequest
+from tests.cluster import running_cluster, samples, small_inventory
+from tests.monitoring import prometheus
+from tests.programs import eventually
+
+PROTOBUF, JSON = {"Content-Type": "application/x-protobuf"}, {"Content-Type": "application/json"}
+SNAPPY, GZIP = {"Content-Encoding": "snappy"}, {"Content-Encoding": "gzip"}
+VERSION_2 = {"Content-Type": "application/x-protobuf;proto=io.prometheus.write.v2.Request"}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with running_cluster(tmp_path_factory.mktemp("senders"), inventory=small_inventory(100)) as cluster:
+        yield cluster
+
+
+def stored(cluster, **fields):
+    entries = cluster.lines("/v1/log?limit=100000")
+    return [
+        entry for entry in entries if entry["type"] == "event" and fields.items() <= entry["event"].items()
+    ]
+
+
+@contextmanager
+def pages():
+    """An exporter whose pages the test writes. Yields them, and its address."""
+    texts = {}
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(texts.get(self.path, "").encode())
+
+        def log_message(self, *_):
+            pass
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield texts, f"127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def test_prometheus_twins_and_their_copies_do_not_add_up_to_three_in_a_row(cluster, tmp_path):
+    def config(twin):
+        write = {
+            "authorization": {"credentials": cluster.access["token"]},
+            "queue_config": {"batch_send_deadline": "50ms"},
+        }
+        scrape = {"job_name": "hosts", "metrics_path": f"/{twin}", "static_configs": [{"targets": [address]}]}
+        return {
+            "global": {"scrape_interval": "1s", "external_labels": {"prometheus_replica": twin}},
+            "scrape_configs": [scrape],
+            "remote_write": [
+                {"url": f"{cluster.access['urls'][name]}/api/v1/write", **write} for name in ("n1", "n2")
+            ],
+        }
+
+    def show(twin, value):
+        """A sample with its own time is taken once, however often it is scraped."""
+        texts[f"/{twin}"] = f'hw_errors{{host="h1"}} {value} {round(time.time() * 1000)}\n'
+        eventually(lambda: len(stored(cluster, host="h1", value=value)) >= 2, "both copies")
+
+    with pages() as (texts, address), ExitStack() as stack:
+        for twin in "ab":
+            stack.enter_context(prometheus(tmp_path / twin, config(twin)))
+        for value, twin in enumerate("ababa", 21):
+            show(twin, value)
+
+    third = stored(cluster, host="h1", value=25)[0]
+    assert set(third["event"]) == {"ts", "signal", "host", "value"}
+    assert cluster.decided("drain_host", "h1")["opened"] >= third["time"]
+    assert stored(cluster, signal="up")[0]["event"]["labels"]["job"] == "hosts"
+
+
+def test_the_opentelemetry_sdk_reports_a_deploy_and_the_errors_that_roll_it_back(cluster):
+    url = cluster.access["urls"]["n3"]
+    options = {"headers": {"Authorization": f"Bearer {cluster.access['token']}"}, "timeout": 60}
+    resource = Resource({"service.name": "s20"})
+
+    logs = LoggerProvider(resource=resource)
+    logs.add_log_record_processor(SimpleLogRecordProcessor(OTLPLogExporter(f"{url}/v1/logs", **options)))
+    logs.get_logger("deployer").emit(event_name="deploy", body="v2")
+    logs.shutdown()
+
+    exporter = OTLPMetricExporter(f"{url}/v1/metrics", compression=Compression.Gzip, **options)
+    provider = MeterProvider([PeriodicExportingMetricReader(exporter, float("inf"))], resource)
+    errors = provider.get_meter("shop").create_gauge("error_rate")
+    provider.get_meter("shop").create_histogram("wait").record(0.25)
+    for _ in range(3):
+        for host in ("h20", "h21"):
+            errors.set(0.4, {"host.name": host})
+        provider.force_flush(60_000)
+    provider.shutdown()
+
+    assert cluster.decided("rollback_deploy", "s20")["action"]["params"] == {"from": "v2", "to": "v1"}
+    assert stored(cluster, signal="wait_sum", service="s20", value=0.25)
+
+
+def snappy(data):
+    return bytes(cramjam.snappy.compress_raw(data))
+
+
+def good_then_nameless():
+    good = {"labels": [{"name": "__name__", "value": "refused"}], "samples": [{"value": 1, "timestamp": 1}]}
+    return snappy(WriteRequest(timeseries=[good, {"samples": good["samples"]}]).SerializeToString())
+
+
+@pytest.mark.parametrize(
+    ("path", "body", "headers", "status", "cause"),
+    [
+        ("/api/v1/write", good_then_nameless, PROTOBUF | SNAPPY, 400, "series 2"),
+        ("/api/v1/write", lambda: snappy(b""), VERSION_2 | SNAPPY, 415, "remote write 1.0"),
+        ("/api/v1/write", lambda: snappy(bytes(PROTOBUF_BYTES_MAX + 1)), PROTOBUF | SNAPPY, 413, "8 MiB"),
+        ("/v1/metrics", lambda: gzip.compress(bytes(PROTOBUF_BYTES_MAX + 1)), PROTOBUF | GZIP, 413, "limit"),
+        ("/v1/metrics", lambda: b"\xff", PROTOBUF, 400, "not OTLP"),
+        ("/v1/metrics", lambda: b"{}", {"Content-Type": "text/plain"}, 415, "application/json"),
+        ("/v1/logs", lambda: gzip.compress(bytes(JSON_BYTES_MAX + 1)), JSON | GZIP, 413, "limit"),
+        ("/v1/logs", lambda: b"{", JSON, 400, "not OTLP"),
+        ("/v1/alerts", lambda: gzip.compress(bytes(JSON_BYTES_MAX + 1)), JSON | GZIP, 413, "limit"),
+        ("/v1/alerts", lambda: b'{"version": "3", "alerts": []}', JSON, 400, "version"),
+    ],
+)
+def test_a_bad_request_is_refused_whole_in_its_senders_language(cluster, path, body, headers, status, cause):
+    answered, text = cluster.ask("POST", path, body(), headers=headers)
+    in_protobuf = path == "/v1/metrics" and PROTOBUF.items() <= headers.items()
+
+    assert answered == status
+    assert cause in (Status.FromString(text).message if in_protobuf else json.loads(text)["message"])
+    assert not stored(cluster, signal="refused")
+
+
+@pytest.mark.parametrize("path", ["/api/v1/write", "/v1/metrics", "/v1/logs", "/v1/alerts"])
+def test_every_route_needs_a_token(cluster, path):
+    assert cluster.ask("POST", path, b"", headers=PROTOBUF, token="wrong")[0] == 401
+
+
+def test_otlp_json_is_answered_in_json_and_a_large_body_is_stored_whole(cluster):
+    points = [{"timeUnixNano": str(time.time_ns()), "asInt": str(n)} for n in range(6000)]
+    metrics = [{"name": "large", "gauge": {"dataPoints": points}}]
+    body = {"resourceMetrics": [{"scopeMetrics": [{"metrics": metrics}]}]}
+
+    assert cluster.json("POST", "/v1/metrics", body, headers=JSON) == {}
+    assert {entry["event"]["value"] for entry in stored(cluster, signal="large")} == set(range(6000))
+
+
+def send(cluster, path, *options):
+    command = [sys.executable, "-m", "galewatch", "send", path, "--cluster", cluster.folder, *options]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+def test_send_takes_a_spreadsheet(cluster, tmp_path):
+    rows = "".join(f"{time.strftime('%Y-%m-%d %H:%M:%S', time.gmtime())};1{n},5\r\n" for n in range(3))
+    (tmp_path / "disk.csv").write_text(f"Disk report\r\nTime;Value\r\n{rows}", encoding="utf-16")
+    options = ["--signal", "hw_errors", "--host", "h40", "--timezone", "UTC"]
+
+    assert "--encoding" in send(cluster, tmp_path / "disk.csv", *options).stderr
+    result = send(cluster, tmp_path / "disk.csv", *options, "--encoding", "utf-16")
+
+    assert "Stored 3 events" in result.stdout, result.stderr
+    assert [entry["event"]["value"] for entry in stored(cluster, host="h40")] == [10.5, 11.5, 12.5]
+    cluster.decided("drain_host", "h40")
+
+
+def test_send_stores_a_long_file_in_order_and_nothing_of_one_with_a_bad_last_line(cluster, tmp_path):
+    events = [sample | {"text": f"{n:01000}"} for n, sample in enumerate(samples("note", 0, 2500))]
+    lines = "".join(json.dumps(event) + "\n" for event in events)
+    (tmp_path / "bad.jsonl").write_text(lines + "{")
+    (tmp_path / "good.jsonl").write_text(lines)
+
+    assert "line 2501" in send(cluster, tmp_path / "bad.jsonl").stderr
+    assert send(cluster, tmp_path / "good.jsonl", "--dry-run").stdout.count("\n") == 2500
+    assert not stored(cluster, signal="note")
+    assert send(cluster, tmp_path / "good.jsonl").returncode == 0
+    assert [entry["event"] for entry in stored(cluster, signal="note")] == events
