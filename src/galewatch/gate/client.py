@@ -1,64 +1,119 @@
-"""The way to the gates, one on each log member."""
+"""The way to the gates, one on each log member.
 
+A machine uses its own zone's gate. Every gate holds the same state, so a machine that has none of its own
+borrows another zone's while that one is down, and goes back when it has caught up. Losing a log member then
+costs its zone no votes.
+"""
+
+import asyncio
 import contextlib
 import time
 
+import xxhash
+
 from galewatch.cluster.config import Machine, Port, Site
 from galewatch.errors import Unavailable
-from galewatch.gate import records
-from galewatch.gate.api import WAIT_S
+from galewatch.gate import api, records
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Appended, Kind
 from galewatch.wire.methods import Rep, Req
 from galewatch.wire.rpc import Link, Method, NotSent
 
-_MEMBERS_FRESH_S = 5.0
+SILENT_AFTER_S = 1.5
+"""A gate that takes this long to say that it is alive is left. A busy one takes a tenth of that."""
+_PROBE_AFTER_S = 0.25
+_REVIEW_EVERY_S = 3.0
 
 
 class GateClient:
     def __init__(self, site: Site, log: LogClient) -> None:
         self._site, self._log = site, log
         self._links: dict[Machine, Link] = {}
-        self._members = site.cluster.log_machines
-        self._members_checked = time.monotonic()
+        self._members = self._nearest_first(site.cluster.log_machines)
+        self._current = self._members[0]
+        self._review: asyncio.Task[None] | None = None
+        self._reviewed_at = time.monotonic()
 
     async def append(self, record: records.Record, *, resend: bool = True) -> Appended:
         return await self._log.append(Kind.RECORD, records.pack_record(record), resend=resend)
 
-    async def ask(self, method: Method[Req, Rep], request: Req, timeout_s: float = WAIT_S + 1) -> Rep:
-        """Asks this zone's gate."""
+    async def ask(self, method: Method[Req, Rep], request: Req, timeout_s: float = api.WAIT_S + 1) -> Rep:
+        """Asks this machine's gate, which stays the same for as long as it answers."""
+        gate = self._current
+        if self._site.machine.holds_log:
+            return await self._link(gate).call(method, request, timeout_s)
+        if gate != self._members[0]:
+            self._start_review()
+        call = asyncio.create_task(self._link(gate).call(method, request, timeout_s))
         try:
-            return await self._link(self._nearest_first()[0]).call(method, request, timeout_s)
+            while not (await asyncio.wait([call], timeout=_PROBE_AFTER_S))[0]:
+                await self._probe(gate, call)
+            return call.result()
         except NotSent:
-            await self._check_members()
+            self._leave(gate)
             raise
+        finally:
+            _abandon(call)
 
-    async def ask_any(self, method: Method[Req, Rep], request: Req, timeout_s: float = WAIT_S + 1) -> Rep:
-        """Asks this zone's gate or, if that is down, another."""
+    async def ask_any(self, method: Method[Req, Rep], request: Req, timeout_s: float = api.WAIT_S + 1) -> Rep:
+        """Asks this machine's gate or, if that is down, another."""
+        others = [gate for gate in self._members if gate != self._current]
         with contextlib.suppress(NotSent):
             return await self.ask(method, request, timeout_s)
-        for link in self.peers():
+        for gate in others:
             with contextlib.suppress(NotSent):
-                return await link.call(method, request, timeout_s)
+                return await self._link(gate).call(method, request, timeout_s)
         raise Unavailable("no gate can be reached")
 
     def peers(self) -> list[Link]:
-        return [self._link(machine) for machine in self._nearest_first()[1:]]
+        self._start_review()
+        return [self._link(gate) for gate in self._members if gate.name != self._site.machine.name]
 
-    def _nearest_first(self) -> list[Machine]:
+    async def _probe(self, gate: Machine, call: "asyncio.Task[Rep]") -> None:
+        """A long poll and a machine without power look alike, so a waiting call is doubled by a short one."""
+        probe = asyncio.create_task(self._link(gate).call(api.STATUS, None, SILENT_AFTER_S))
+        try:
+            await asyncio.wait([call, probe], return_when=asyncio.FIRST_COMPLETED)
+            if not call.done() and (silence := probe.exception()):
+                self._leave(gate)
+                raise silence
+        finally:
+            _abandon(probe)
+
+    def _leave(self, gate: Machine) -> None:
+        if gate == self._current:
+            later = self._members[self._members.index(gate) + 1 :] if gate in self._members else []
+            self._current = (later or self._members)[0]
+        self._start_review()
+
+    def _start_review(self) -> None:
+        if time.monotonic() - self._reviewed_at > _REVIEW_EVERY_S and (not self._review or self._review.done()):
+            self._reviewed_at = time.monotonic()
+            self._review = asyncio.create_task(self._review_members())
+
+    async def _review_members(self) -> None:
+        """Learns of replaced members, and goes back to this zone's gate once that has reached the head."""
+        with contextlib.suppress(Unavailable):
+            self._members = self._nearest_first(await self._log.members())
+            if self._current != (home := self._members[0]) and not self._site.machine.holds_log:
+                await self._link(home).call(api.REACH, (await self._log.barrier()).index, SILENT_AFTER_S)
+                self._current = home
+
+    def _nearest_first(self, members: list[Machine]) -> list[Machine]:
+        """Each machine has its own order of the other zones, which spreads a dead gate's load."""
         here = self._site.machine
-        return sorted(
-            self._members, key=lambda m: (m.name != here.name, (m.zone - here.zone) % len(self._members))
-        )
 
-    def _link(self, machine: Machine) -> Link:
-        if machine not in self._links:
-            self._links[machine] = Link(self._site, machine, Port.GATE)
-        return self._links[machine]
+        def distance(gate: Machine) -> tuple[bool, bool, int]:
+            return gate.name != here.name, gate.zone != here.zone, xxhash.xxh32_intdigest((here.name + gate.name).encode())
 
-    async def _check_members(self) -> None:
-        """A gate that cannot be reached may have been replaced."""
-        if time.monotonic() - self._members_checked > _MEMBERS_FRESH_S:
-            self._members_checked = time.monotonic()
-            with contextlib.suppress(Unavailable):
-                self._members = [self._site.locate(machine) for machine in await self._log.members()]
+        return sorted(map(self._site.locate, members), key=distance)
+
+    def _link(self, gate: Machine) -> Link:
+        if gate not in self._links:
+            self._links[gate] = Link(self._site, gate, Port.GATE)
+        return self._links[gate]
+
+
+def _abandon(call: "asyncio.Task[Rep]") -> None:
+    if not call.cancel() and not call.cancelled():
+        call.exception()

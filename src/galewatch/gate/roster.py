@@ -1,8 +1,13 @@
 """Who reasons for whom: the machines, their workers' sessions, and the groups placed on each.
 
-Invariant: in each zone a group is placed on one worker, and only that worker's current session votes for
-it. Any change to a worker's groups ends its session, so a replaced replica cannot vote beside its successor.
+Invariants:
+- In each zone a group is placed on at most one worker, and only that worker's current session votes for it.
+- Any change to a worker's groups ends its session, so a replaced replica cannot vote beside its successor.
+- A move silences its workers while they load beliefs. So zones take turns, and a group loses one voice at a
+  time however many machines come or go at once.
 """
+
+import math
 
 import msgspec
 
@@ -14,6 +19,8 @@ SILENT_AFTER_S = 1.5
 """A worker this quiet is not waited for."""
 GONE_AFTER_S = 20.0
 """A worker this quiet loses its groups, if its zone has another."""
+TURN_S_MAX = 60.0
+"""The longest that a zone's move waits for the workers of the last move to vote again."""
 IMBALANCE_MAX = 1.5
 """Groups move for balance only when a worker carries this many times its fair share."""
 
@@ -30,6 +37,9 @@ class Worker(msgspec.Struct):
     def is_heard(self, clock: Clock) -> bool:
         return clock.steady - self.heard_steady < SILENT_AFTER_S
 
+    def is_gone(self, clock: Clock) -> bool:
+        return clock.steady - self.heard_steady >= GONE_AFTER_S
+
     def is_voting(self, clock: Clock) -> bool:
         """A worker that is still catching up reports prefix 0."""
         return bool(self.session and self.prefix) and self.is_heard(clock)
@@ -38,13 +48,17 @@ class Worker(msgspec.Struct):
 class Roster(msgspec.Struct):
     workers: dict[str, Worker] = {}
     loads: dict[str, int] = {}
+    """Each group's events a second, as last reported."""
+    moved_steady: float = -math.inf
 
     def enlist(self, enlist: Enlist, clock: Clock) -> None:
+        # Founders are expected at once. A later machine gets no group until it has been heard.
+        heard_steady = -math.inf if self.workers else clock.steady
         for name in enlist.without:
             self.workers.pop(name, None)
         for machine in enlist.machines:
             if machine.name not in self.workers or self.workers[machine.name].machine != machine:
-                self.workers[machine.name] = Worker(machine, heard_steady=clock.steady)
+                self.workers[machine.name] = Worker(machine, heard_steady=heard_steady)
 
     def join(self, join: Join, clock: Clock) -> None:
         worker = self.workers.get(join.worker)
@@ -70,32 +84,51 @@ class Roster(msgspec.Struct):
     def place(self, groups: list[str], clock: Clock) -> None:
         """Gives each group a replica in each zone, and moves as few as it can."""
         self.loads = {group: self.loads.get(group, 0) for group in groups}
+        # Half by traffic and half by head count, since incidents strike quiet groups too.
+        usual = sum(self.loads.values()) // len(groups) + 1
+        weights = {group: load + usual for group, load in self.loads.items()}
         for zone in range(ZONES):
             workers = [worker for worker in self.workers.values() if worker.machine.zone == zone]
-            up = [worker for worker in workers if clock.steady - worker.heard_steady < GONE_AFTER_S]
-            # A log member has the whole fleet's events to fold, so it reasons only if nobody else can.
-            able = [worker for worker in up if not worker.machine.holds_log] or up or workers[:1]
-            placed = self._balanced(able) if able else {}
-            for worker in workers:
-                assigned = placed.get(worker.machine.name, {})
-                if assigned.keys() != worker.groups.keys():
-                    worker.groups, worker.session = assigned, None
+            placed = _balance(_able(workers, clock), weights) if workers else {}
+            moves = [(worker, placed.get(worker.machine.name, {})) for worker in workers]
+            moves = [(worker, new) for worker, new in moves if new.keys() != worker.groups.keys()]
+            if any(worker.groups and worker.is_voting(clock) for worker, _ in moves):
+                if self._is_settling(clock):
+                    continue
+                self.moved_steady = clock.steady
+            for worker, new in moves:
+                worker.groups, worker.session = new, None
 
-    def _balanced(self, workers: list[Worker]) -> dict[str, dict[str, None]]:
-        weights = {group: load + 1 for group, load in self.loads.items()}
-        placed = {w.machine.name: {group: None for group in w.groups if group in weights} for w in workers}
-        carried = {name: sum(map(weights.__getitem__, groups)) for name, groups in placed.items()}
-        fair = sum(weights.values()) / len(workers)
-        heaviest = max(weights.values())
-        if max(carried.values()) > max(fair * IMBALANCE_MAX, fair + heaviest) or not all(carried.values()):
-            for name, groups in placed.items():
-                for group in sorted(groups, key=weights.__getitem__):
-                    if carried[name] - weights[group] >= fair:
-                        carried[name] -= weights[group]
-                        del groups[group]
-        homeless = weights.keys() - {group for groups in placed.values() for group in groups}
-        for group in sorted(homeless, key=lambda group: (-weights[group], group)):
-            name = min(carried, key=carried.__getitem__)
-            placed[name][group] = None
-            carried[name] += weights[group]
-        return placed
+    def _is_settling(self, clock: Clock) -> bool:
+        return clock.steady - self.moved_steady < TURN_S_MAX and any(
+            worker.groups and not worker.is_voting(clock) and not worker.is_gone(clock)
+            for worker in self.workers.values()
+        )
+
+
+def _able(workers: list[Worker], clock: Clock) -> list[Worker]:
+    """A log member has the whole fleet's events to fold, so it reasons only if nobody else can.
+
+    A zone that is gone altogether keeps its placement, for which its workers hold the beliefs.
+    """
+    up = [worker for worker in workers if not worker.is_gone(clock)]
+    up = up or [worker for worker in workers if worker.groups] or workers
+    return [worker for worker in up if not worker.machine.holds_log] or up
+
+
+def _balance(workers: list[Worker], weights: dict[str, int]) -> dict[str, dict[str, None]]:
+    placed = {w.machine.name: {group: None for group in w.groups if group in weights} for w in workers}
+    carried = {name: sum(map(weights.__getitem__, groups)) for name, groups in placed.items()}
+    fair, heaviest = sum(weights.values()) / len(workers), max(weights.values())
+    if max(carried.values()) > max(fair * IMBALANCE_MAX, fair + heaviest) or not all(carried.values()):
+        for name, groups in placed.items():
+            for group in sorted(groups, key=weights.__getitem__, reverse=True):
+                if carried[name] - weights[group] >= fair:
+                    carried[name] -= weights[group]
+                    del groups[group]
+    homeless = weights.keys() - {group for groups in placed.values() for group in groups}
+    for group in sorted(homeless, key=lambda group: (-weights[group], group)):
+        name = min(carried, key=carried.__getitem__)
+        placed[name][group] = None
+        carried[name] += weights[group]
+    return placed
