@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 import typer
 
-from galewatch.cli import bench, chaos, check, demo, machines, send
+from galewatch.cli import bench, chaos, check, demo, grow, machines, send
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.node.supervisor import ProcessFailed
 
@@ -20,6 +20,7 @@ command: Callable[..., None]
 for command in machines.init, machines.up, machines.node, demo.demo:
     app.command(rich_help_panel="Run")(command)
 app.command(rich_help_panel="Use")(send.send)
+app.add_typer(grow.app, name="machine", rich_help_panel="Run")
 for command in bench.bench, bench.bench_inventory, bench.bench_report, chaos.chaos, check.check:
     app.command(rich_help_panel="Test")(command)
 

@@ -87,7 +87,9 @@ class GateClient:
         self._start_review()
 
     def _start_review(self) -> None:
-        if time.monotonic() - self._reviewed_at > _REVIEW_EVERY_S and (not self._review or self._review.done()):
+        if time.monotonic() - self._reviewed_at > _REVIEW_EVERY_S and (
+            not self._review or self._review.done()
+        ):
             self._reviewed_at = time.monotonic()
             self._review = asyncio.create_task(self._review_members())
 
@@ -104,7 +106,11 @@ class GateClient:
         here = self._site.machine
 
         def distance(gate: Machine) -> tuple[bool, bool, int]:
-            return gate.name != here.name, gate.zone != here.zone, xxhash.xxh32_intdigest((here.name + gate.name).encode())
+            return (
+                gate.name != here.name,
+                gate.zone != here.zone,
+                xxhash.xxh32_intdigest((here.name + gate.name).encode()),
+            )
 
         return sorted(map(self._site.locate, members), key=distance)
 

@@ -123,7 +123,7 @@ def _balance(workers: list[Worker], weights: dict[str, int]) -> dict[str, dict[s
     if max(carried.values()) > max(fair * IMBALANCE_MAX, fair + heaviest) or not all(carried.values()):
         for name, groups in placed.items():
             for group in sorted(groups, key=weights.__getitem__, reverse=True):
-                if carried[name] - weights[group] >= fair:
+                if carried[name] - weights[group] / 2 > fair:
                     carried[name] -= weights[group]
                     del groups[group]
     homeless = weights.keys() - {group for groups in placed.values() for group in groups}

@@ -6,7 +6,7 @@ import ssl
 from aiohttp import web
 
 from galewatch.cluster.config import Port, Site
-from galewatch.gateway import decisions, events, status, telemetry, why
+from galewatch.gateway import decisions, events, machines, status, telemetry, why
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors
 from galewatch.gateway.intake import Intake
@@ -14,6 +14,7 @@ from galewatch.gateway.intake import Intake
 ROUTES = [
     decisions.routes,
     events.routes,
+    machines.routes,
     status.routes,
     telemetry.routes,
     why.routes,

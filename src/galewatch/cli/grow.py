@@ -1,0 +1,155 @@
+"""`galewatch machine`: list, add, remove and replace the machines of a running cluster.
+
+Each command changes the cluster, and then rewrites DIR to match. One that was interrupted can be run again.
+"""
+
+import asyncio
+from collections import Counter
+from pathlib import Path
+from typing import Annotated, Any
+from urllib.parse import quote
+
+import msgspec
+import typer
+from rich.console import Console
+from rich.table import Table
+from typer import Argument, Option
+
+from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
+from galewatch.client import Client
+from galewatch.cluster.config import ZONES, Machine, load_cluster
+from galewatch.cluster.folder import parse_machine, write_cluster
+from galewatch.errors import InvalidInput
+from galewatch.gateway.machines import Listed
+
+POLL_S = 0.5
+
+Address = Annotated[str, Argument(metavar="NAME=HOST:PORT", help="The new machine.")]
+
+app = typer.Typer(help="List, add, remove and replace machines while the cluster runs.", no_args_is_help=True)
+
+
+@app.command("list")
+def list_machines(cluster: ClusterOption = HERE, token: TokenOption = None, json: JsonOption = False) -> None:
+    """Show each machine, and how many groups it reasons for."""
+
+    async def run() -> list[Listed]:
+        async with connect(cluster, token) as client:
+            return await _listed(client)
+
+    listed = asyncio.run(run())
+    if json:
+        return typer.echo(msgspec.json.encode(listed))
+    table = Table("machine", "address", "zone", "log", "groups", "replicas", box=None)
+    for one in listed:
+        m, state = one.machine, "voting" if one.voting else "silent"
+        table.add_row(m.name, f"{m.host}:{m.port}", str(m.zone), "yes" * m.holds_log, str(one.groups), state)
+    return Console(markup=False).print(table)
+
+
+@app.command()
+def add(
+    address: Address,
+    zone: Annotated[
+        int | None, Option(min=0, max=ZONES - 1, help="By default, the one with the fewest machines.")
+    ] = None,
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+) -> None:
+    """Add a machine for a gateway, replicas and an executor. It takes its share once it is started."""
+    folder, name = _signing_folder(cluster), parse_machine(address, 0, holds_log=False).name
+
+    async def run() -> None:
+        async with connect(cluster, token) as client:
+            machines = await _machines(client)
+            sizes = Counter(machine.zone for machine in machines.values())
+            usual = machines[name].zone if name in machines else min(range(ZONES), key=sizes.__getitem__)
+            await _post(client, "", {"machine": address, "zone": usual if zone is None else zone})
+            _rewrite(folder, await _machines(client))
+
+    asyncio.run(run())
+    typer.echo(f"Added {name}. {_how_to_start(folder, name)}")
+
+
+@app.command()
+def remove(name: str, cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
+    """Remove a machine that holds no log, running or not. Its groups move within its zone."""
+    folder = _folder(cluster)
+    listed_here = any(machine.name == name for machine in load_cluster(folder).machines)
+
+    async def run() -> None:
+        async with connect(cluster, token) as client:
+            if not listed_here and name not in await _machines(client):
+                raise InvalidInput(f"no machine is named {name!r}")
+            await client.call("DELETE", f"/v1/machines/{quote(name, safe='')}", repeatable=True)
+            _rewrite(folder, await _machines(client))
+
+    asyncio.run(run())
+    typer.echo(f"Removed {name}. Its votes no longer count, and it can be stopped.")
+
+
+@app.command()
+def replace(
+    old: Annotated[str, Argument(help="A log member, running or not.")],
+    address: Address,
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+) -> None:
+    """Replace a log member. The new one copies the whole log as a learner before it votes."""
+    folder, name = _signing_folder(cluster), parse_machine(address, 0, holds_log=True).name
+
+    async def run() -> None:
+        async with connect(cluster, token) as client:
+
+            async def replaced() -> bool:
+                answer = await _post(client, f"/{quote(old, safe='')}/successor", {"machine": address})
+                return bool(answer["replaced"])
+
+            if not await replaced():
+                machines = await _machines(client)
+                if old in machines:
+                    machines[name] = parse_machine(address, machines.pop(old).zone, holds_log=True)
+                _rewrite(folder, machines)
+                typer.echo(f"{_how_to_start(folder, name)} Waiting for it to copy the log.")
+                while not await replaced():
+                    await asyncio.sleep(POLL_S)
+            _rewrite(folder, await _machines(client))
+
+    asyncio.run(run())
+    typer.echo(f"{name} has replaced {old}, which can be stopped. Copy {folder} to the other machines.")
+
+
+async def _post(client: Client, path: str, body: dict[str, object]) -> Any:
+    return await client.call("POST", f"/v1/machines{path}", body, repeatable=True, expect_s=2)
+
+
+async def _listed(client: Client) -> list[Listed]:
+    return msgspec.convert(await client.call("GET", "/v1/machines", expect_s=2), list[Listed])
+
+
+async def _machines(client: Client) -> dict[str, Machine]:
+    return {one.machine.name: one.machine for one in await _listed(client)}
+
+
+def _folder(cluster: Path) -> Path:
+    return cluster if cluster.is_dir() else cluster.parent
+
+
+def _signing_folder(cluster: Path) -> Path:
+    folder = _folder(cluster)
+    if load_cluster(folder).tls and not (folder / "ca.key").exists():
+        raise InvalidInput("a new machine needs a certificate: run this in the folder that holds ca.key")
+    return folder
+
+
+def _rewrite(folder: Path, machines: dict[str, Machine]) -> None:
+    cluster = load_cluster(folder)
+    for known in cluster.machines:
+        if known.name not in machines or known.host != machines[known.name].host:
+            (folder / "machines" / f"{known.name}.pem").unlink(missing_ok=True)
+    ordered = sorted(machines.values(), key=lambda machine: not machine.holds_log)
+    write_cluster(folder, msgspec.structs.replace(cluster, machines=ordered))
+
+
+def _how_to_start(folder: Path, name: str) -> str:
+    return f"Copy {folder} to {name}, and there run `galewatch node DIR {name}`."

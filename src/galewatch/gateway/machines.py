@@ -1,0 +1,106 @@
+"""Listing, adding, removing and replacing machines. Every request here is safe to send again."""
+
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+
+from galewatch.cluster.config import ZONES, Machine
+from galewatch.cluster.folder import check_machines, parse_machine
+from galewatch.errors import InvalidInput, Unavailable
+from galewatch.gate import api, records
+from galewatch.gate.desk import Refusal
+from galewatch.gateway.backend import Backend
+from galewatch.gateway.http import BACKEND, authorize, json_response, read_json
+
+MACHINES_MAX = 500
+
+routes = web.RouteTableDef()
+
+
+class Listed(msgspec.Struct):
+    machine: Machine
+    groups: int
+    voting: bool
+
+
+class Addition(msgspec.Struct, forbid_unknown_fields=True):
+    machine: str
+    """NAME=HOST:PORT."""
+    zone: Annotated[int, msgspec.Meta(ge=0, lt=ZONES)]
+
+
+class Successor(msgspec.Struct, forbid_unknown_fields=True):
+    machine: str
+
+
+@routes.get("/v1/machines")
+async def get_machines(request: web.Request) -> web.Response:
+    authorize(request, "read")
+    backend = request.app[BACKEND]
+    machines = await _enlisted(backend)
+    workers = (await backend.gates.ask_any(api.OVERVIEW, await backend.head_index())).workers
+    return json_response(
+        [Listed(machines[w.name], w.groups, w.voting) for w in workers if w.name in machines]
+    )
+
+
+@routes.post("/v1/machines")
+async def add_machine(request: web.Request) -> web.Response:
+    author, backend = authorize(request, "operate"), request.app[BACKEND]
+    addition = await read_json(request, Addition)
+    new, machines = parse_machine(addition.machine, addition.zone, holds_log=False), await _enlisted(backend)
+    if machines.get(new.name) != new:
+        _check_newcomer(backend, new, list(machines.values()))
+        await backend.order(records.Enlist([new], author=author), resend=True)
+    return json_response(new)
+
+
+@routes.delete("/v1/machines/{name}")
+async def remove_machine(request: web.Request) -> web.Response:
+    author, backend, name = authorize(request, "operate"), request.app[BACKEND], request.match_info["name"]
+    if machine := (await _enlisted(backend)).get(name):
+        if machine.holds_log:
+            raise Refusal("conflict", f"{name} holds the log, so it can be replaced but not removed")
+        await backend.order(records.Enlist(without=[name], author=author), resend=True)
+    return json_response({"removed": name})
+
+
+@routes.post("/v1/machines/{name}/successor")
+async def replace_machine(request: web.Request) -> web.Response:
+    """Takes the replacement of a log member a step further. Send it until `replaced` is true."""
+    author, backend, name = authorize(request, "operate"), request.app[BACKEND], request.match_info["name"]
+    address, machines = (await read_json(request, Successor)).machine, await _enlisted(backend)
+    old = machines.pop(name, None)
+    new = parse_machine(address, old.zone if old else 0, holds_log=True)
+    if old is None:
+        if new.name in machines and machines[new.name].holds_log:
+            return json_response({"replaced": True})
+        raise web.HTTPNotFound(text=f"no machine is named {name!r}")
+    if not old.holds_log:
+        raise Refusal("conflict", f"{name} holds no log: add the new machine, and remove this one")
+    _check_newcomer(backend, new, [*machines.values(), old])
+    try:
+        await backend.log.replace_member(name, new, timeout_s=0)
+    except Unavailable:
+        return json_response({"replaced": False})
+    await backend.order(records.Enlist([new], [name], author=author), resend=True)
+    return json_response({"replaced": True})
+
+
+async def _enlisted(backend: Backend) -> dict[str, Machine]:
+    """As of the head, which this gateway's own copy of the settings may not have reached."""
+    index = await backend.head_index()
+    await backend.gates.ask_any(api.REACH, index)
+    settings = await backend.gates.ask_any(api.SETTINGS, api.Known(0, backend.settings.version))
+    if settings is None or settings.index < index:
+        raise Unavailable("the gate is catching up with the log")
+    return {machine.name: machine for machine in settings.machines}
+
+
+def _check_newcomer(backend: Backend, new: Machine, others: list[Machine]) -> None:
+    if len(others) >= MACHINES_MAX:
+        raise InvalidInput(f"a cluster may have at most {MACHINES_MAX} machines")
+    if not backend.site.cluster.tls and not new.on_loopback:
+        raise InvalidInput(f"{new.name}: this cluster was made on loopback, without TLS, and must stay there")
+    check_machines([*others, new])

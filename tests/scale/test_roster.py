@@ -1,0 +1,115 @@
+"""Placement, healing and fencing, on the roster alone."""
+
+from galewatch.cluster.config import ZONES, Machine
+from galewatch.gate.clock import Clock
+from galewatch.gate.records import Enlist, Join, Report
+from galewatch.gate.roster import GONE_AFTER_S, TURN_S_MAX, Roster
+
+GROUPS = [f"g{number:03}" for number in range(120)]
+
+
+def machine(number):
+    return Machine(f"n{number}", "127.0.0.1", 7100 + 20 * number, number % ZONES, number < ZONES)
+
+
+class Scene:
+    """Workers that rejoin and vote only when told to."""
+
+    def __init__(self, machines):
+        self.roster, self.clock, self.sessions = Roster(), Clock(steady=100), 0
+        self.roster.enlist(Enlist([machine(number) for number in range(machines)]), self.clock)
+        self.down = set()
+        self.settle()
+
+    def report(self, name, prefix=1, loads=None):
+        worker = self.roster.workers[name]
+        if worker.session is None:
+            self.sessions += 1
+            self.roster.join(Join(name, str(self.sessions)), self.clock)
+        self.roster.hear(Report(name, worker.session, worker.seq + 1, prefix, loads=loads or {}), self.clock)
+
+    def step(self, seconds=5, loading=()):
+        self.clock.steady += seconds
+        for name in self.roster.workers.keys() - self.down:
+            self.report(name, prefix=0 if name in loading else 1)
+        self.roster.place(GROUPS, self.clock)
+        for zone in range(ZONES):
+            assert sorted(group for groups in self.zone(zone).values() for group in groups) == GROUPS
+
+    def settle(self):
+        for _ in range(12):
+            self.step()
+
+    def zone(self, zone):
+        return {name: set(w.groups) for name, w in self.roster.workers.items() if w.machine.zone == zone}
+
+    def sizes(self, zone):
+        return {name: len(groups) for name, groups in self.zone(zone).items()}
+
+    def fewest_votes(self):
+        return min(self.roster.replicas_voting(group, self.clock) for group in GROUPS)
+
+
+def test_log_members_reason_only_where_nobody_else_can():
+    scene = Scene(12)
+    assert scene.sizes(0) == {"n0": 0, "n5": 60, "n10": 60}
+    assert scene.sizes(2) == {"n2": 0, "n7": 120}
+    scene.down = {"n7"}
+    scene.settle()
+    assert scene.sizes(2) == {"n2": 120, "n7": 0}
+
+
+def test_hot_groups_that_share_a_worker_are_spread():
+    scene = Scene(20)
+    hot = sorted(scene.zone(0)["n5"])[:6]
+    scene.report("n5", loads=dict.fromkeys(GROUPS, 10) | dict.fromkeys(hot, 5000))
+    scene.settle()
+    assert [len(groups & set(hot)) for groups in scene.zone(0).values()] == [0, 2, 2, 2]
+
+
+def test_a_worker_that_stays_down_loses_its_groups_and_its_vote():
+    scene = Scene(15)
+    session, kept = scene.roster.workers["n5"].session, scene.zone(0)
+    scene.down = {"n5"}
+    scene.step(GONE_AFTER_S - 1)
+    assert scene.zone(0) == kept
+    scene.step()
+    assert scene.sizes(0) == {"n0": 0, "n5": 0, "n10": 120}
+    assert scene.roster.hear(Report("n5", session, 10**6, prefix=9), scene.clock) is None
+
+
+def test_a_zone_that_is_cut_off_keeps_its_placement():
+    scene = Scene(15)
+    kept, scene.down = scene.zone(0), {"n0", "n5", "n10"}
+    scene.settle()
+    assert scene.zone(0) == kept
+
+
+def test_a_new_machine_gets_nothing_until_it_is_heard():
+    scene = Scene(10)
+    scene.roster.enlist(Enlist([machine(10)]), scene.clock)
+    scene.down = {"n10"}
+    scene.step(0)
+    assert scene.sizes(0)["n10"] == 0
+    scene.down = set()
+    scene.step()
+    assert scene.sizes(0) == {"n0": 0, "n5": 60, "n10": 60}
+
+
+def test_growing_every_zone_at_once_costs_a_group_one_vote_at_a_time():
+    scene = Scene(10)
+    scene.roster.enlist(Enlist([machine(number) for number in range(10, 15)]), scene.clock)
+    for _ in range(ZONES):
+        scene.step()
+        assert scene.fewest_votes() == 4
+    assert all(sorted(scene.sizes(zone).values()) == [0, 60, 60] for zone in range(ZONES))
+
+
+def test_a_worker_that_never_finishes_loading_delays_other_zones_for_a_bounded_time():
+    scene = Scene(10)
+    scene.roster.enlist(Enlist([machine(10), machine(11)]), scene.clock)
+    scene.step()
+    scene.step(TURN_S_MAX - 1, loading={"n10"})
+    assert scene.sizes(1)["n11"] == 0
+    scene.step(loading={"n10"})
+    assert scene.sizes(1)["n11"] == 60
