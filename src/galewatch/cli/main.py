@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 import typer
 
-from galewatch.cli import bench, chaos, check, demo, grow, machines, send
+from galewatch.cli import bench, chaos, check, configure, demo, grow, machines, orders, send, watch
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.node.supervisor import ProcessFailed
 
@@ -21,6 +21,14 @@ for command in machines.init, machines.up, machines.node, demo.demo:
     app.command(rich_help_panel="Run")(command)
 app.command(rich_help_panel="Use")(send.send)
 app.add_typer(grow.app, name="machine", rich_help_panel="Run")
+for command in watch.status, watch.decisions:
+    app.command(rich_help_panel="See")(command)
+for command in orders.stop, orders.resume, orders.hold, orders.release, orders.mode:
+    app.command(rich_help_panel="Operate")(command)
+for command in orders.approve, orders.cancel, orders.resolve, orders.act:
+    app.command(rich_help_panel="Operate")(command)
+for name, group in ("policy", configure.policy), ("inventory", configure.inventory), ("token", orders.tokens):
+    app.add_typer(group, name=name, rich_help_panel="Configure")
 for command in bench.bench, bench.bench_inventory, bench.bench_report, chaos.chaos, check.check:
     app.command(rich_help_panel="Test")(command)
 

@@ -6,15 +6,30 @@ import ssl
 from aiohttp import web
 
 from galewatch.cluster.config import Port, Site
-from galewatch.gateway import decisions, events, machines, status, telemetry, why
+from galewatch.gateway import (
+    configuration,
+    controls,
+    decisions,
+    events,
+    machines,
+    metrics,
+    overview,
+    status,
+    telemetry,
+    why,
+)
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors
 from galewatch.gateway.intake import Intake
 
 ROUTES = [
+    configuration.routes,
+    controls.routes,
     decisions.routes,
     events.routes,
     machines.routes,
+    metrics.routes,
+    overview.routes,
     status.routes,
     telemetry.routes,
     why.routes,
@@ -22,9 +37,10 @@ ROUTES = [
 
 
 async def serve(site: Site) -> None:
-    app = web.Application(middlewares=[as_json_errors])
+    app = web.Application(middlewares=[metrics.measured, as_json_errors])
     backend = app[BACKEND] = Backend(site)
     intake = app[INTAKE] = Intake(backend)
+    app[metrics.METERS], app[configuration.ONE_INVENTORY] = metrics.Meters(), asyncio.Lock()
     for routes in ROUTES:
         app.add_routes(routes)
     tls = None

@@ -1,0 +1,217 @@
+"""`policy` and `inventory`: check a file, compare it with what is in force, try it, and apply it."""
+
+import asyncio
+from collections.abc import Callable
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+from rich.console import Console
+from rich.progress import Progress
+from typer import Argument, Option
+
+from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
+from galewatch.cli.output import plain, say, say_json, say_table
+from galewatch.policy.difference import Change, inventory_changes, policy_changes
+from galewatch.policy.inventory import parse_inventory
+from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch.policy.world import World
+from galewatch.replay.trial import Findings, Trial, last_seconds, read_entries, read_world
+
+PATIENCE_S = 90.0
+ROWS_SHOWN = 50
+
+File = Annotated[Path, Argument(exists=True, dir_okay=False)]
+Yes = Annotated[bool, Option("--yes", "-y", help="Apply without asking.")]
+
+policy = typer.Typer(help="Check, compare, test and apply a policy.", no_args_is_help=True)
+inventory = typer.Typer(help="Check, compare and apply an inventory.", no_args_is_help=True)
+
+
+@policy.command("show")
+def show_policy(
+    default: Annotated[bool, Option("--default", help="The built-in one. This needs no cluster.")] = False,
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+) -> None:
+    """Print the policy in force, as it was written."""
+    text = (
+        default_policy_text().decode()
+        if default
+        else msgspec.json.decode(_get(cluster, token, "/v1/policy"))["text"]
+    )
+    typer.echo(text, nl=False)
+
+
+@policy.command("check")
+def check_policy(file: File) -> None:
+    """Validate a file. This needs no cluster."""
+    found = parse_policy(file.read_bytes())
+    counts = [
+        f"{name}: {len(getattr(found, name))}" for name in ("signals", "conditions", "actions", "rules")
+    ]
+    say(f"{file} is valid ({', '.join(counts)}).")
+
+
+@policy.command("diff")
+def diff_policy(
+    file: File, cluster: ClusterOption = HERE, token: TokenOption = None, json: JsonOption = False
+) -> None:
+    """Show what a file would change."""
+    new = parse_policy(file.read_bytes())
+    (say_json if json else _say_changes)(policy_changes(_world(cluster, token).policy, new))
+
+
+@policy.command("apply")
+def apply_policy(
+    file: File, yes: Yes = False, cluster: ClusterOption = HERE, token: TokenOption = None
+) -> None:
+    """Show what a file changes, ask, and apply it to the running cluster."""
+    new = parse_policy(text := file.read_bytes())
+    _apply("policy", text, lambda world: policy_changes(world.policy, new), yes, cluster, token)
+
+
+@policy.command("test")
+def test_policy(
+    file: File,
+    last: Annotated[float, Option(min=1, metavar="SECONDS", help="How much of the log to replay.")] = 3600,
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Replay stored evidence under a file, and show what it would have done. The cluster is only read."""
+    candidate = parse_policy(file.read_bytes())
+
+    async def run() -> Findings:
+        async with connect(cluster, token) as client:
+            window = await last_seconds(client, last)
+            trial, errors = Trial(await read_world(client), candidate, window), Console(stderr=True)
+            with Progress(console=errors, transient=True, disable=not errors.is_terminal) as progress:
+                task = progress.add_task("Replaying", total=window.last - window.first + 1)
+                async for entry in read_entries(client, window):
+                    trial.replay(entry)
+                    progress.advance(task, entry.count)
+            return trial.findings()
+
+    (say_json if json else _say_findings)(asyncio.run(run()))
+
+
+@inventory.command("show")
+def show_inventory(cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
+    """Print the inventory in force."""
+    typer.echo(_get(cluster, token, "/v1/inventory").decode())
+
+
+@inventory.command("check")
+def check_inventory(file: File) -> None:
+    """Validate a file. This needs no cluster."""
+    found = parse_inventory(file.read_bytes())
+    counts = [f"{name}: {len(getattr(found, name)):,}" for name in ("hosts", "tenants", "services")]
+    say(f"{file} is valid ({', '.join(counts)}).")
+
+
+@inventory.command("diff")
+def diff_inventory(
+    file: File, cluster: ClusterOption = HERE, token: TokenOption = None, json: JsonOption = False
+) -> None:
+    """Show what a file would change."""
+    new = parse_inventory(file.read_bytes())
+    (say_json if json else _say_changes)(inventory_changes(_world(cluster, token).inventory, new))
+
+
+@inventory.command("apply")
+def apply_inventory(
+    file: File, yes: Yes = False, cluster: ClusterOption = HERE, token: TokenOption = None
+) -> None:
+    """Show what a file changes, ask, and apply it to the running cluster."""
+    new = parse_inventory(text := file.read_bytes())
+    _apply("inventory", text, lambda world: inventory_changes(world.inventory, new), yes, cluster, token)
+
+
+def _get(cluster: Path, token: str | None, path: str) -> bytes:
+    async def get() -> bytes:
+        async with connect(cluster, token) as client:
+            return await client.request("GET", path, expect_s=10)
+
+    return asyncio.run(get())
+
+
+def _world(cluster: Path, token: str | None) -> World:
+    async def read() -> World:
+        async with connect(cluster, token) as client:
+            return await read_world(client)
+
+    return asyncio.run(read())
+
+
+def _apply(
+    what: str,
+    text: bytes,
+    compare: Callable[[World], list[Change]],
+    yes: bool,
+    cluster: Path,
+    token: str | None,
+) -> None:
+    world = _world(cluster, token)
+    _say_changes(changes := compare(world))
+    if changes and not yes:
+        typer.confirm(f"Apply this {what}?", abort=True)
+
+    async def put() -> bytes:
+        async with connect(cluster, token, PATIENCE_S) as client:
+            query = {"replaces": world.catalog.version}
+            return await client.request(
+                "PUT", f"/v1/{what}", query=query, body=text, repeatable=True, expect_s=30
+            )
+
+    say(f"The {what} is in force, as version {msgspec.json.decode(asyncio.run(put()))['version']}.")
+
+
+def _say_changes(changes: list[Change]) -> None:
+    def show(value: object) -> str:
+        return msgspec.json.format(msgspec.json.encode(value), indent=0).decode()
+
+    # Removals come first, since they are what a long list must not hide.
+    for change in sorted(changes, key=lambda change: change.new is not None)[:ROWS_SHOWN]:
+        path = ".".join(change.path)
+        if change.old is None:
+            say(f"+ {path}: {show(change.new)}", style="green")
+        elif change.new is None:
+            say(f"- {path}: {show(change.old)}", style="red")
+        else:
+            say(f"~ {path}: {show(change.old)} -> {show(change.new)}", style="yellow")
+    added, removed = sum(c.old is None for c in changes), sum(c.new is None for c in changes)
+    summary = f"{added:,} added, {removed:,} removed, {len(changes) - added - removed:,} changed."
+    say(
+        summary if changes else "No difference.",
+        " `diff --json` lists them all." * (len(changes) > ROWS_SHOWN),
+    )
+
+
+def _say_findings(found: Findings) -> None:
+    first, last = found.window.first, found.window.last
+    say(f"Replayed {found.events:,} events over {found.seconds:,.0f} s (positions {first:,} to {last:,}).")
+    if first > 1:
+        say("Facts, deploys and actions from before that are unknown to both sides.")
+    say_table(
+        "Decisions",
+        ["action", "outcome", "in force", "candidate"],
+        (
+            [t.kind, t.outcome, t.current, plain(t.candidate, "bold" * (t.candidate != t.current))]
+            for t in found.tallies
+        ),
+    )
+    say_table(
+        f"Targets treated differently: {len(found.differences):,}",
+        ["action", "target", "in force", "candidate"],
+        (msgspec.structs.astuple(difference) for difference in found.differences[:ROWS_SHOWN]),
+    )
+    say_table(
+        f"Pages under the candidate: {len(found.pages):,}",
+        ["summary"],
+        ([p] for p in found.pages[:ROWS_SHOWN]),
+    )
+    if not found.differences:
+        say()
+        say("Both policies take the same actions.")

@@ -1,0 +1,194 @@
+"""The commands with which people stay in charge."""
+
+import asyncio
+import enum
+from pathlib import Path
+from typing import Annotated, Any
+from urllib.parse import quote
+
+import typer
+from typer import Argument, Option
+
+from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
+from galewatch.cli.output import say, say_json, say_table
+from galewatch.cli.watch import describe_state, say_decision
+from galewatch.errors import InvalidInput
+
+Of = enum.StrEnum("Of", ["host", "tenant", "service"])
+Mode = enum.StrEnum("Mode", ["live", "approve", "shadow"])
+Ending = enum.StrEnum("Ending", ["done", "failed"])
+Role = enum.StrEnum("Role", ["send", "read", "operate"])
+
+Reason = Annotated[str, Option("--reason", "-m", help="Goes into the log with your token's name.")]
+Kind = Annotated[str, Argument(help="A kind of action, such as drain_host.")]
+TargetId = Annotated[str, Argument(help="The id of a host, tenant or service.")]
+OfOption = Annotated[Of | None, Option(help="Which, if several share the id.")]
+ActionId = Annotated[str, Argument(help="The action's id, from `status` or `decisions`.")]
+
+tokens = typer.Typer(help="Create, list and revoke bearer tokens.", no_args_is_help=True)
+
+
+def _call(
+    cluster: Path, token: str | None, method: str, path: str, json: object = None, **options: bool
+) -> Any:
+    async def call() -> Any:
+        async with connect(cluster, token) as client:
+            return await client.call(method, path, json, **options)
+
+    return asyncio.run(call())
+
+
+# An order that makes the agent do less is sent to machine after machine until one answers. One that lets it
+# do more is sent once: a late copy could undo someone else's stop or hold.
+
+
+def stop(reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
+    """Stop all actions, fleet-wide. Those that no executor has claimed are cancelled."""
+    _call(cluster, token, "POST", "/v1/stop", {"reason": reason}, repeatable=True)
+    say("Stopped. Actions that are already running will finish; `galewatch status` lists them.")
+
+
+def resume(reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
+    """Lift the stop."""
+    _call(cluster, token, "POST", "/v1/resume", {"reason": reason})
+    say("Resumed. Whatever still needs an action is decided again.")
+
+
+def hold(
+    target: TargetId,
+    of: OfOption = None,
+    reason: Reason = "",
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+) -> None:
+    """Keep every action off one target."""
+    held = _call(
+        cluster, token, "POST", "/v1/hold", {"target": target, "of": of, "reason": reason}, repeatable=True
+    )
+    say(f"The {held['of']} {target} is on hold.")
+
+
+def release(
+    target: TargetId,
+    of: OfOption = None,
+    reason: Reason = "",
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+) -> None:
+    """Lift a hold."""
+    held = _call(cluster, token, "POST", "/v1/release", {"target": target, "of": of, "reason": reason})
+    say(f"The {held['of']} {target} is released.")
+
+
+def mode(
+    kind: Kind,
+    mode: Annotated[Mode, Argument(help="Execute at once, only after approval, or never.")],
+    expires: Annotated[float, Option(metavar="SECONDS", help="How long an action waits for approval.")] = 900,
+    reason: Reason = "",
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+) -> None:
+    """Set how one kind of action is carried out."""
+    order = {"kind": kind, "mode": mode, "expires_s": expires, "reason": reason}
+    in_force = _call(cluster, token, "POST", "/v1/mode", order)["mode"]
+    say(
+        f"{kind} is in {in_force} mode",
+        "." if in_force == mode else f", and in {mode} mode once there is an actuator.",
+    )
+
+
+def approve(
+    action: ActionId, reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None
+) -> None:
+    """Let a pending action run. Its premises are checked again first."""
+    _order_action(cluster, token, action, "approve", {"reason": reason})
+
+
+def cancel(
+    action: ActionId, reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None
+) -> None:
+    """Cancel a pending action. The agent takes it again only on a new symptom."""
+    _order_action(cluster, token, action, "cancel", {"reason": reason})
+
+
+def resolve(
+    action: ActionId,
+    state: Annotated[Ending, Argument(help="What you found at the target.")],
+    reason: Reason = "",
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+) -> None:
+    """Say what became of an action whose outcome is unknown."""
+    _order_action(cluster, token, action, "resolve", {"state": state, "reason": reason})
+
+
+def _order_action(cluster: Path, token: str | None, action: str, verb: str, body: dict[str, str]) -> None:
+    found = _call(cluster, token, "POST", f"/v1/actions/{quote(action, safe='')}/{verb}", body)
+    say(f"{found['kind']} {found['target']}: {describe_state(found)}")
+
+
+def act(
+    kind: Kind,
+    target: TargetId,
+    param: Annotated[list[str] | None, Option(metavar="NAME=VALUE", help="Such as to=v41.")] = None,
+    override_hold_down: Annotated[
+        bool, Option("--override-hold-down", help="Skip the hold-down, and no other rule. Needs --reason.")
+    ] = False,
+    key: Annotated[
+        str | None, Option(help="Running it again with this key repeats the answer, not the action.")
+    ] = None,
+    reason: Reason = "",
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Take an action yourself, under the policy's rules. Exits with 1 if a rule blocks it."""
+    if override_hold_down and not reason:
+        raise InvalidInput("--override-hold-down needs a --reason")
+    if odd := [text for text in param or () if "=" not in text]:
+        raise InvalidInput(f"--param: {odd[0]!r} is not NAME=VALUE")
+    params = dict(text.split("=", 1) for text in param or ())
+
+    async def run() -> dict[str, Any]:
+        async with connect(cluster, token) as client:
+            return await client.act(
+                kind, target, key=key, params=params, override_hold_down=override_hold_down, reason=reason
+            )
+
+    decision = asyncio.run(run())
+    (say_json if json else say_decision)(decision)
+    raise typer.Exit(1 if decision["outcome"] == "blocked" else 0)
+
+
+@tokens.command("create")
+def create_token(
+    name: Annotated[str, Argument(help="The author of whatever is ordered with it.")],
+    role: Annotated[list[Role], Option(help="Once for each. One that may operate may also read.")],
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+) -> None:
+    """Print a new token. It cannot be shown again."""
+    say(_call(cluster, token, "POST", "/v1/tokens", {"name": name, "roles": role})["token"])
+
+
+@tokens.command("list")
+def list_tokens(cluster: ClusterOption = HERE, token: TokenOption = None, json: JsonOption = False) -> None:
+    """List the tokens' names and roles."""
+    found = _call(cluster, token, "GET", "/v1/tokens")
+    if json:
+        say_json(found)
+    else:
+        say_table(
+            "Tokens",
+            ["name", "roles", "made by"],
+            ([t["name"], ", ".join(t["roles"]), t["author"]] for t in found),
+        )
+
+
+@tokens.command("revoke")
+def revoke_token(
+    name: str, reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None
+) -> None:
+    """Revoke a token on every machine. The one in client.json is named admin."""
+    _call(cluster, token, "POST", "/v1/tokens/revoke", {"name": name, "reason": reason})
+    say(f"The token {name} is revoked.")

@@ -1,0 +1,163 @@
+"""`status` and `decisions`."""
+
+import asyncio
+from typing import Annotated
+
+import typer
+from typer import Option
+
+from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
+from galewatch.cli.output import OUTCOME_STYLES, clock, plain, say, say_json, say_table
+from galewatch.client.client import Client, Json
+from galewatch.errors import Unavailable
+
+STATUS_PATIENCE_S = 4.0
+ROWS_SHOWN = 10
+ROWS_MAX = 100_000
+
+
+def status(cluster: ClusterOption = HERE, token: TokenOption = None, json: JsonOption = False) -> None:
+    """Show each machine, and whatever waits for a person. Exits with 1 if the cluster cannot decide."""
+
+    async def read() -> tuple[list[Json], Json | None]:
+        async with connect(cluster, token, STATUS_PATIENCE_S) as client:
+            machines = asyncio.gather(*(_machine(client, name) for name in client.access.urls))
+            return await asyncio.gather(machines, _overview(client, ROWS_MAX if json else ROWS_SHOWN))
+
+    machines, overview = asyncio.run(read())
+    if json:
+        say_json({"machines": machines, "overview": overview})
+    else:
+        _say_machines(machines, overview is not None)
+        if overview:
+            _say_overview(overview)
+    raise typer.Exit(0 if overview else 1)
+
+
+async def _machine(client: Client, name: str) -> Json:
+    try:
+        return await client.status(name)
+    except Unavailable as error:
+        return {"node": name, "ready": False, "error": str(error)}
+
+
+async def _overview(client: Client, limit: int) -> Json | None:
+    try:
+        overview: Json = await client.call("GET", "/v1/overview", query={"limit": limit})
+    except Unavailable:
+        return None
+    return overview
+
+
+def _say_machines(machines: list[Json], has_quorum: bool) -> None:
+    def row(machine: Json) -> list[object]:
+        if "error" in machine:
+            return [machine["node"], plain("no answer", "red"), "", "", "", ""]
+        state = (
+            plain("ready", "green")
+            if machine["ready"]
+            else plain(f"waits for {machine['waiting_for']}", "yellow")
+        )
+        counts = [f"{machine[name]:,}" for name in ("head", "decisions", "reasoner_calls")]
+        return [machine["node"], state, machine["leader"] or "none", *counts]
+
+    ready = f"{sum(machine['ready'] for machine in machines)} of {len(machines)} machines are ready"
+    say(
+        f"{ready}." if has_quorum else f"{ready}, and nothing can be decided.",
+        style="" if has_quorum else "bold red",
+    )
+    say_table(
+        "Machines", ["name", "state", "leader", "head", "decisions", "reasoner calls"], map(row, machines)
+    )
+
+
+def _say_overview(overview: Json) -> None:
+    controls, counts = overview["controls"], overview["counts"]
+    say()
+    if stop := controls["stop"]:
+        say(f"Stopped by {stop['author']}: {stop.get('reason', 'no reason given')}", style="bold red")
+    if controls["actuator"]:
+        say("Modes: ", ", ".join(f"{kind} {set_to['mode']}" for kind, set_to in controls["modes"].items()))
+    else:
+        say("Shadow mode: there is no actuator, so nothing is executed.")
+    say(
+        f"Configuration version {overview['version']}. Open slots: {counts['open_slots']:,}. "
+        f"Blocked: {counts['blocked']:,}. Silent series: {counts['silent_series']:,}."
+    )
+    say_table(
+        "Holds",
+        ["target", "by", "reason"],
+        (
+            [f"{hold['of']} {hold['target']}", hold["author"], hold.get("reason", "")]
+            for hold in controls["holds"]
+        ),
+    )
+    say_table(
+        f"Unfinished actions: {counts['unfinished']:,}",
+        ["id", "action", "target", "state"],
+        ([act["id"], act["kind"], act["target"], describe_state(act)] for act in overview["unfinished"]),
+    )
+    say_table(
+        f"In force: {counts['in_force']:,}",
+        ["id", "action", "target", "by"],
+        (
+            [f["action"], f["kind"] + " (shadow)" * f["shadow"], f["target"], f["by"]]
+            for f in overview["in_force"]
+        ),
+    )
+    say_table(
+        "Fullest budgets",
+        ["rule", "scope", "used"],
+        ([use["rule"], use["scope"], f"{use['used']} of {use['limit']}"] for use in overview["budgets"]),
+    )
+    say_table("Latest pages", ["summary"], ([page["summary"]] for page in overview["pages"]))
+
+
+def describe_state(action: Json) -> str:
+    if action["approve_by"] is not None:
+        return f"awaits approval until {clock(action['approve_by'])}"
+    return f"{action['state']} ({action['note']})" if action["note"] else str(action["state"])
+
+
+def decisions(
+    after: Annotated[
+        int | None, Option(min=0, help="Start after this number. By default, show the latest.")
+    ] = None,
+    limit: Annotated[int, Option("--limit", "-n", min=1, max=ROWS_MAX)] = 20,
+    follow: Annotated[bool, Option("--follow", "-f", help="Go on printing new ones.")] = False,
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+    json: JsonOption = False,
+) -> None:
+    """List decisions in commit order, one a line."""
+    show = say_json if json else say_decision
+
+    async def run() -> None:
+        async with connect(cluster, token) as client:
+            start = after
+            if start is None:
+                start = max(
+                    0, (await client.call("GET", "/v1/overview", query={"limit": 1}))["decisions"] - limit
+                )
+            found = await client.decisions(start, limit)
+            for decision in found:
+                show(decision)
+            if follow:
+                async for decision in client.follow(start + len(found)):
+                    show(decision)
+            elif not (found or json):
+                say(f"There is no decision after number {start}." if start else "There is no decision yet.")
+
+    asyncio.run(run())
+
+
+def say_decision(decision: Json) -> None:
+    outcome, action = decision["outcome"], decision["action"]
+    params = "".join(f" {name}={value}" for name, value in action["params"].items()) if action else ""
+    say(
+        plain(f"{decision['number']:>6}  {clock(decision['time'])}  ", "dim"),
+        plain(f"{outcome:<9}", OUTCOME_STYLES.get(outcome, "")),
+        plain(f"  {decision['kind']} {decision['subject']}{params}", "bold"),
+        f"  {decision['by']}: {decision['reason']}",
+        plain(f"  [{action['id']}]" if action else "", "dim"),
+    )

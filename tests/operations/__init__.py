@@ -1,0 +1,1 @@
+"""What operators see and do, against one real cluster."""

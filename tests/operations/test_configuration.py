@@ -1,0 +1,120 @@
+"""Changing the policy and the inventory of a running cluster."""
+
+import json
+
+import pytest
+
+from galewatch.policy.parse import default_policy_text
+from tests.cluster import samples, small_inventory
+from tests.operations.stage import faulty, galewatch, ok
+
+DEFAULT = default_policy_text().decode()
+WITH_FANS = (
+    DEFAULT.replace("signals:\n", "signals:\n  fan_rpm: {of: host}\n")
+    .replace(
+        "conditions:\n",
+        "conditions:\n  stalled: {signal: fan_rpm, fires: {below: 100}, clears: {above: 900}}\n",
+    )
+    .replace(
+        "actions:\n", "actions:\n  replace_fan: {target: host, when: [{condition: stalled, is: firing}]}\n"
+    )
+)
+
+
+@pytest.fixture
+def file(tmp_path):
+    def write(text):
+        (tmp_path / "file").write_text(text if isinstance(text, str) else json.dumps(text))
+        return tmp_path / "file"
+
+    return write
+
+
+def version(cluster):
+    return cluster.json("GET", "/v1/policy")["version"]
+
+
+def test_a_file_is_checked_without_a_cluster(file):
+    assert "is valid" in ok(None, "policy", "check", file(ok(None, "policy", "show", "--default")))
+    wrong = galewatch(None, "policy", "check", file(DEFAULT.replace("signal: hw_errors", "signal: hw")))
+    assert (wrong.code, "conditions.host_faulty.signal" in wrong.err) == (2, True)
+    assert (
+        "'t9' is not listed"
+        in galewatch(
+            None,
+            "inventory",
+            "check",
+            file(json.dumps(small_inventory()).replace('"tenant": "t3"', '"tenant": "t9"')),
+        ).err
+    )
+
+
+def test_a_difference_is_by_meaning(cluster, file):
+    assert ok(cluster, "policy", "diff", file("# A comment.\n" + DEFAULT)) == "No difference.\n"
+    edited = DEFAULT.replace("above: 10}", "above: 20}").replace("  last_host:", "  # last_host:")
+    assert ok(cluster, "policy", "diff", file(edited)).splitlines() == [
+        '- rules.last_host: {"type": "keep", "action": "drain_host", "hosts": 1}',
+        "~ conditions.host_faulty.fires.above: 10.0 -> 20.0",
+        "0 added, 1 removed, 1 changed.",
+    ]
+
+
+def test_a_policy_is_tried_on_stored_evidence_and_then_applied(cluster, target, file):
+    cluster.send(samples("fan_rpm", 0, host="h100") + samples("hw_errors", 15, host="h105") + faulty("h110"))
+    before, candidate = version(cluster), file(WITH_FANS.replace("above: 10}", "above: 20}"))
+    found = json.loads(ok(cluster, "policy", "test", candidate, "--json"))
+    assert found["differences"] == [
+        {"kind": "drain_host", "target": "h105", "current": 1, "candidate": 0},
+        {"kind": "replace_fan", "target": "h100", "current": 0, "candidate": 1},
+    ]
+    assert ("h110", "act") in [(decision["subject"], decision["outcome"]) for decision in found["decisions"]]
+    assert "Targets treated differently: 2" in ok(cluster, "policy", "test", candidate)
+    assert galewatch(cluster, "policy", "apply", file(WITH_FANS), typed="n\n").code == 1
+    assert (version(cluster), target.kinds("h100")) == (before, [])
+
+    assert f"version {before + 1}" in ok(cluster, "policy", "apply", file(WITH_FANS), typed="y\n")
+    try:
+        assert ok(cluster, "policy", "show") == WITH_FANS
+        cluster.send(samples("fan_rpm", 0, host="h101"))
+        assert cluster.ended(cluster.decided("replace_fan", "h101")) == "done"
+        assert "h110" in [force["target"] for force in cluster.json("GET", "/v1/overview")["in_force"]]
+    finally:
+        ok(cluster, "policy", "apply", file(DEFAULT), "--yes")
+
+
+def test_a_replay_can_start_late_in_the_log(cluster, file):
+    stored = cluster.send(faulty("h120"))
+    found = json.loads(ok(cluster, "policy", "test", file(DEFAULT), "--last", 1, "--json"))
+    times = [cluster.lines(f"/v1/log?from={at}&limit=1")[0]["time"] for at in found["window"].values()]
+    before = cluster.lines(f"/v1/log?from={found['window']['first'] - 1}&limit=1")[0]["time"]
+    assert before < times[1] - 1 <= times[0]
+    assert (found["window"]["last"] >= stored["first"], found["differences"]) == (True, [])
+
+
+def test_an_inventory_grows_while_running(cluster, file):
+    grown = small_inventory(300)
+    grown["hosts"] += [{"id": "new", "rack": "r-new"}, {"id": "t1", "rack": "r-new"}]
+    assert '+ hosts.new: {"rack": "r-new"}' in ok(cluster, "inventory", "apply", file(grown), "--yes")
+    assert json.loads(ok(cluster, "inventory", "show")) == grown
+    cluster.send(faulty("new"))
+    assert cluster.ended(cluster.decided("drain_host", "new")) == "done"
+    assert "names a host and a tenant" in galewatch(cluster, "hold", "t1").err
+    assert "The tenant t1" in ok(cluster, "hold", "t1", "--of", "tenant")
+    ok(cluster, "release", "t1", "--of", "tenant")
+    now = version(cluster)
+    assert cluster.json("PUT", f"/v1/inventory?replaces={now - 1}", grown) == {
+        "version": now,
+        "changed": False,
+    }
+
+
+def test_a_wrong_or_outdated_replacement_changes_nothing(cluster):
+    now = version(cluster)
+    for query, text, status, cause in (
+        (f"?replaces={now}", "format: 1\nsignals: [", 400, "line 2"),
+        (f"?replaces={now + 1}", WITH_FANS, 409, f"now at version {now}"),
+        ("", WITH_FANS, 400, "replaces"),
+    ):
+        answer = cluster.ask("PUT", f"/v1/policy{query}", text.encode())
+        assert (answer[0], cause in answer[1].decode()) == (status, True), answer
+    assert version(cluster) == now

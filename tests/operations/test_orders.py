@@ -1,0 +1,171 @@
+"""People stay in charge."""
+
+import json
+
+import pytest
+
+from tests.cluster import samples
+from tests.operations.stage import faulty, galewatch, ok
+from tests.programs import eventually
+
+
+def records_since(cluster, position, type_):
+    return [line for line in cluster.lines(f"/v1/log?from={position}&limit=100000") if line["type"] == type_]
+
+
+def state_of(cluster, decision):
+    return cluster.json("GET", f"/v1/actions/{decision['action']['id']}")
+
+
+@pytest.fixture
+def needs_approval(cluster):
+    ok(cluster, "mode", "drain_host", "approve")
+    yield
+    ok(cluster, "mode", "drain_host", "live")
+
+
+def test_the_stop_switch_cancels_what_is_unclaimed_and_blocks_everyone(cluster, target):
+    start = cluster.status()["head"]
+    with cluster.paused("executor", *cluster.running):
+        cluster.send(faulty("h0"))
+        unclaimed = cluster.decided("drain_host", "h0")
+        ok(cluster, "stop", "-m", "[red]network\x1b[2J work")
+    assert cluster.ended(unclaimed) == "cancelled"
+    assert cluster.decided("drain_host", "h0", "blocked")["rule"] == "stop"
+    assert galewatch(cluster, "act", "drain_host", "h5").code == 1
+    assert r"Stopped by admin: [red]network\x1b[2J work" in ok(cluster, "status")
+    assert target.kinds("h0") == []
+
+    ok(cluster, "resume")
+    assert eventually(lambda: target.kinds("h0"), "the drain") == ["drain_host"]
+    orders = [(line["author"], line["stopped"]) for line in records_since(cluster, start, "stop")]
+    assert orders == [("admin", True), ("admin", False)]
+
+
+def test_a_hold_keeps_actions_off_one_target(cluster, target):
+    assert "host h10" in ok(cluster, "hold", "h10", "-m", "forensics")
+    cluster.send(faulty("h10") + faulty("h15"))
+    assert cluster.decided("drain_host", "h10", "blocked")["rule"] == "hold"
+    assert cluster.ended(cluster.decided("drain_host", "h15")) == "done"
+    (hold,) = cluster.json("GET", "/v1/controls", on="n5")["holds"]
+    assert (hold["target"], hold["author"], hold["reason"], target.kinds("h10")) == (
+        "h10",
+        "admin",
+        "forensics",
+        [],
+    )
+    ok(cluster, "release", "h10")
+    assert cluster.ended(cluster.decided("drain_host", "h10")) == "done"
+
+
+def test_an_action_waits_for_approval(cluster, target, needs_approval):
+    cluster.send(faulty("h20") + faulty("h25"))
+    wanted, unwanted = cluster.decided("drain_host", "h20"), cluster.decided("drain_host", "h25")
+    assert ok(cluster, "status").count("awaits approval") == 2
+    assert "cancelled by admin" in ok(cluster, "cancel", unwanted["action"]["id"])
+    assert cluster.decided("drain_host", "h25", "blocked")["rule"] == "operator"
+    assert target.kinds("h20") == []
+    ok(cluster, "approve", wanted["action"]["id"])
+    assert cluster.ended(wanted) == "done"
+    assert (target.kinds("h20"), target.kinds("h25")) == (["drain_host"], [])
+    assert "is not pending" in galewatch(cluster, "approve", unwanted["action"]["id"]).err
+
+
+def test_an_approval_expires(cluster, target, needs_approval):
+    ok(cluster, "mode", "drain_host", "approve", "--expires", 1)
+    cluster.send(faulty("h30"))
+    decision = cluster.decided("drain_host", "h30")
+    assert cluster.ended(decision) == "cancelled"
+    assert (state_of(cluster, decision)["note"], target.kinds("h30")) == ("nobody approved it in time", [])
+
+
+def test_one_kind_can_be_a_shadow_and_then_go_live(cluster, target):
+    ok(cluster, "mode", "throttle_tenant", "shadow")
+    cluster.send(samples("quota_used", 2, tenant="t0") + faulty("h40"))
+    assert cluster.ended(cluster.decided("throttle_tenant", "t0")) == "shadow"
+    assert cluster.ended(cluster.decided("drain_host", "h40")) == "done"
+    assert target.kinds("t0") == []
+    assert "is in live mode" in ok(cluster, "mode", "throttle_tenant", "live")
+    assert "t0" not in [force["target"] for force in cluster.json("GET", "/v1/overview")["in_force"]]
+
+
+def test_an_unknown_outcome_blocks_until_a_person_resolves_it(cluster, target):
+    target.loses.add("h50")
+    decision = json.loads(ok(cluster, "act", "drain_host", "h50", "--json"))
+    assert cluster.ended(decision) == "unknown"
+    target.loses.clear()
+    undo = "act", "undrain_host", "h50", "--override-hold-down", "-m", "repaired"
+    assert "is still unknown" in galewatch(cluster, *undo).out
+    assert "resolved by admin" in ok(cluster, "resolve", decision["action"]["id"], "done")
+    assert cluster.ended(json.loads(ok(cluster, *undo, "--json"))) == "done"
+    assert target.kinds("h50") == ["drain_host", "undrain_host"]
+
+
+def test_a_hold_down_is_overridden_only_on_request_and_on_the_record(cluster):
+    start = cluster.status()["head"]
+    assert cluster.ended(json.loads(ok(cluster, "act", "drain_host", "h60", "--json"))) == "done"
+    refused = galewatch(cluster, "act", "undrain_host", "h60", "--json")
+    assert (refused.code, json.loads(refused.out)["rule"]) == (1, "hold_down")
+    assert "needs a --reason" in galewatch(cluster, "act", "undrain_host", "h60", "--override-hold-down").err
+    assert "wrong host (hold-down overridden)" in ok(
+        cluster, "act", "undrain_host", "h60", "--override-hold-down", "-m", "wrong host"
+    )
+    last = records_since(cluster, start, "request")[-1]
+    assert (last["author"], last["override_hold_down"], last["reason"]) == ("admin", True, "wrong host")
+
+
+def test_tokens_have_roles_and_can_be_revoked(cluster):
+    def statuses(token, on):
+        requests = ("POST", "/v1/events", faulty("nowhere")), ("GET", "/v1/decisions"), ("GET", "/v1/tokens")
+        return [cluster.ask(*request, token=token, on=on)[0] for request in requests]
+
+    start = cluster.status()["head"]
+    expected = {"send": [200, 403, 403], "read": [403, 200, 403], "operate": [403, 200, 200]}
+    made = {role: ok(cluster, "token", "create", f"{role}-1", "--role", role).strip() for role in expected}
+    for role, token in made.items():
+        eventually(lambda token=token: 401 not in statuses(token, "n4"), "the token to reach n4")
+        assert statuses(token, "n4") == expected[role]
+    cluster.json("POST", "/v1/hold", {"target": "h70"}, token=made["operate"], on="n4")
+    assert records_since(cluster, start, "hold")[0]["author"] == "operate-1"
+    ok(cluster, "release", "h70")
+    assert made["read"] not in json.dumps(records_since(cluster, start, "grant")) + ok(
+        cluster, "token", "list"
+    )
+
+    for role, token in made.items():
+        ok(cluster, "token", "revoke", f"{role}-1")
+        for name in cluster.running:
+            eventually(lambda token=token, name=name: statuses(token, name) == [401] * 3, "the revocation")
+    assert "the last token that can operate" in galewatch(cluster, "token", "revoke", "admin").err
+
+
+@pytest.mark.parametrize(
+    ("words", "cause"),
+    [
+        (["hold", "*"], "no host, tenant or service '*'"),
+        (["release", "h71"], "there is no hold"),
+        (["mode", "reboot", "live"], "'reboot' is not one of drain_host"),
+        (["mode", "drain_host", "approve", "--expires", "0"], "expires_s"),
+        (["approve", "no/such-1"], "there is no action 'no/such-1'"),
+        (["act", "drain_host", "h71", "--param", "force"], "is not NAME=VALUE"),
+        (["act", "drain_host", "h71", "--param", "force=1"], "has no parameter 'force'"),
+        (["token", "create", "agent", "--role", "read"], "is taken"),
+        (["token", "create", "a b", "--role", "read"], "name"),
+        (["status", "--token", "wrong"], "the token is wrong"),
+    ],
+)
+def test_a_wrong_order_is_refused_with_its_cause(cluster, words, cause):
+    ran = galewatch(cluster, *words)
+    assert ran.code == 2
+    assert cause in ran.err
+
+
+def test_status_and_decisions_as_json(cluster):
+    cluster.send(faulty("h80") + faulty("h85"))
+    numbers = sorted(cluster.decided("drain_host", host)["number"] for host in ("h80", "h85"))
+    status = json.loads(ok(cluster, "status", "--json"))
+    assert [machine["node"] for machine in status["machines"]] == cluster.names
+    assert {"rule": "rack_budget", "scope": "rack r8", "used": 2, "limit": 2} in status["overview"]["budgets"]
+    latest = [json.loads(line)["number"] for line in ok(cluster, "decisions", "-n", 2, "--json").splitlines()]
+    assert latest[0] >= numbers[0] and latest[1] == latest[0] + 1
+    assert "drain_host h8" in ok(cluster, "decisions", "--after", numbers[0] - 1, "-n", 1)
