@@ -2,6 +2,7 @@
 
 import contextlib
 
+import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -10,9 +11,14 @@ from galewatch.errors import InvalidInput, Malformed
 from galewatch.wire import frames
 from galewatch.wire.frames import Call, Failure, FrameReader, Notice, Pulse
 
+
+def raw(value):
+    return msgspec.Raw(msgspec.msgpack.encode(value))
+
+
 FRAMES = st.lists(
-    st.builds(Call, st.integers(0, 2**63), st.text(max_size=9), st.binary(max_size=200).map(frames.pack))
-    | st.builds(Notice, st.text(max_size=9), st.text(max_size=50).map(frames.pack))
+    st.builds(Call, st.integers(0, 2**63), st.text(max_size=9), st.binary(max_size=200).map(raw))
+    | st.builds(Notice, st.text(max_size=9), st.text(max_size=50).map(raw))
     | st.builds(Failure, st.integers(0, 9), st.just("invalid"), st.text(max_size=50))
     | st.just(Pulse()),
     min_size=1,
@@ -34,7 +40,7 @@ def test_a_harmed_stream_gives_frames_or_is_malformed(sent, data):
     start = data.draw(st.integers(0, len(stream)))
     stream[start : start + data.draw(st.integers(0, 3))] = data.draw(st.binary(max_size=8))
     with contextlib.suppress(Malformed):
-        assert all(isinstance(frame, frames.Frame) for frame in FrameReader().feed(bytes(stream)))
+        assert all(isinstance(frame, msgspec.Struct) for frame in FrameReader().feed(bytes(stream)))
 
 
 def test_deep_nesting_is_malformed():
@@ -50,4 +56,4 @@ def test_an_oversized_frame_is_refused_from_its_length_alone(monkeypatch):
         list(FrameReader().feed((frames.GREETING_BYTES_MAX + 1).to_bytes(4, "big")))
     monkeypatch.setattr(frames, "FRAME_BYTES_MAX", 100)
     with pytest.raises(InvalidInput, match="over the limit"):
-        frames.encode(Notice("topic", frames.pack(bytes(100))))
+        frames.encode(Notice("topic", bytes(100)))

@@ -152,13 +152,13 @@ HELLO = frames.encode(frames.Hello(frames.VERSION, "test", "secret"))
     "stream",
     [
         b"GET / HTTP/1.1\r\n\r\n",
-        frames.encode(frames.Call(1, "echo", frames.pack(b"x"))),
+        frames.encode(frames.Call(1, "echo", b"x")),
         frames.encode(frames.Hello(frames.VERSION + 1, "test", "secret")),
         HELLO + HELLO,
         HELLO + b"\x00\x00\x00\x02\xc1\xc1",
         HELLO + b"\xff\xff\xff\xff",
-        HELLO + frames.encode(frames.Call(1, "echo", frames.pack(1.5))),
-        HELLO + frames.encode(frames.Notice("gossip", frames.pack(1))),
+        HELLO + frames.encode(frames.Call(1, "echo", 1.5)),
+        HELLO + frames.encode(frames.Notice("gossip", 1)),
     ],
 )
 def test_malformed_bytes_close_one_connection_and_nothing_more(tmp_path, stream):

@@ -30,7 +30,7 @@ class Disk(Protocol):
 
     def read(self, name: str, offset: int, length: int) -> bytes: ...
 
-    def write(self, name: str, offset: int, data: bytes) -> None:
+    def write(self, name: str, offset: int, data: bytes | bytearray) -> None:
         """Creates the file if need be. May raise `DiskFull`, having written part of the data."""
 
     def truncate(self, name: str, size: int) -> None: ...
@@ -84,7 +84,7 @@ class Folder:
             file.seek(offset)
             return file.read(length)
 
-    def write(self, name: str, offset: int, data: bytes) -> None:
+    def write(self, name: str, offset: int, data: bytes | bytearray) -> None:
         with _noticing_full():
             descriptor = self._open(name)
             written = 0

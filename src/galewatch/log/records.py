@@ -28,9 +28,19 @@ class Torn(Malformed):
 
 
 def encode(value: object) -> bytes:
-    body = _encoder.encode(value)
-    fields = _FIELDS.pack(FORMAT, len(body), xxhash.xxh3_64_intdigest(body))
-    return b"".join((fields, xxhash.xxh32_digest(fields), body))
+    record = bytearray()
+    append(record, value)
+    return bytes(record)
+
+
+def append(buffer: bytearray, value: object) -> int:
+    """Adds a record to `buffer`, copying the value only once, and returns the record's size."""
+    offset, start = len(buffer), len(buffer) + _HEADER_BYTES
+    buffer += bytes(_HEADER_BYTES)
+    _encoder.encode_into(value, buffer, start)
+    fields = _FIELDS.pack(FORMAT, len(buffer) - start, xxhash.xxh3_64_intdigest(memoryview(buffer)[start:]))
+    buffer[offset:start] = fields + xxhash.xxh32_digest(fields)
+    return len(buffer) - offset
 
 
 def decode(decoder: "msgspec.msgpack.Decoder[T]", data: bytes, offset: int = 0) -> tuple[T, int]:

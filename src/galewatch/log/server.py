@@ -10,6 +10,7 @@ import random
 import signal
 import sys
 import time
+from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 from typing import NoReturn
 
@@ -89,6 +90,7 @@ class _Process:
         self._settings = settings
         self._loop = asyncio.get_running_loop()
         self._links: dict[tuple[str, str], Link] = {}
+        self._bulky: deque[tuple[str, messages.Message]] = deque()
         self._pacer = _Pacer(settings.round_gap_s)
         self._numbers = itertools.count()
         self._waiting: dict[int, asyncio.Future[Answer]] = {}
@@ -139,8 +141,10 @@ class _Process:
             if work.chore is not None:
                 self._chores.put_nowait(work.chore)
             for name, message in work.messages:
-                if link := self._link(name, _LANES.get(type(message), "control")):
-                    link.notify(api.PEER, message)
+                if type(message) in _LANES:
+                    self._bulky.append((name, message))
+                else:
+                    self._send(name, message)
             for number, answer in work.answers:
                 future = self._waiting.get(number)
                 if future is not None and not future.done():
@@ -149,6 +153,21 @@ class _Process:
                 commit_index = self._member.store.commit_index
                 self._committed.set()
                 self._committed.clear()
+            await self._send_bulky()
+
+    async def _send_bulky(self) -> None:
+        """Copying one huge entry for every follower could take longer than they wait for a heartbeat."""
+        deadline = time.monotonic() + self._settings.beat_s
+        while self._bulky:
+            if time.monotonic() > deadline:
+                self._stirred.set()
+                await asyncio.sleep(0)
+                return
+            self._send(*self._bulky.popleft())
+
+    def _send(self, name: str, message: messages.Message) -> None:
+        if link := self._link(name, _LANES.get(type(message), "control")):
+            link.notify(api.PEER, message)
 
     async def _beat(self) -> NoReturn:
         while True:

@@ -73,7 +73,7 @@ class Store:
         self._damaged = set(found.damaged)
         self._saved_promises: Promises | None = None
         self._next = Job(deque(found.repairs))
-        self._unwritten: list[bytes] = []
+        self._unwritten = bytearray()
         """Records for the end of the last open segment."""
         self._identity: str | None = None
         self._witness_due_at = 0.0
@@ -117,11 +117,10 @@ class Store:
     def append(self, entry: Entry) -> None:
         start = self.tail.segment_starts[-1]
         self.tail.append(entry)
-        record = records.encode(entry)
+        size = records.append(self._unwritten, entry)
         offsets = self._offsets.setdefault(start, [0])
-        offsets.append(offsets[-1] + len(record))
-        self._unwritten.append(record)
-        self._next.size += len(record)
+        offsets.append(offsets[-1] + size)
+        self._next.size += size
         if self.tail.segment_starts[-1] != start:
             self._queue_records()
 
@@ -187,9 +186,9 @@ class Store:
     def _queue_records(self) -> None:
         if not self._unwritten:
             return
-        start, data = max(self._offsets), b"".join(self._unwritten)
+        start, data = max(self._offsets), self._unwritten
         name, offset = open_name(start), self._offsets[start][-1] - len(data)
-        self._unwritten.clear()
+        self._unwritten = bytearray()
         self._next.steps += [partial(self._disk.write, name, offset, data), partial(self._disk.sync, name)]
         if offset == 0:
             self._next.steps.append(self._disk.sync_folder)

@@ -3,10 +3,10 @@
 import abc
 import asyncio
 import logging
-from typing import cast
+from typing import Any, cast
 
 from galewatch.errors import Malformed
-from galewatch.wire.frames import FRAME_BYTES_MAX, Frame, FrameReader, encode
+from galewatch.wire.frames import FRAME_BYTES_MAX, Frame, FrameReader, Received, encode
 
 logger = logging.getLogger(__name__)
 
@@ -29,7 +29,7 @@ class Connection(asyncio.Protocol, abc.ABC):
         self.closed = False
 
     @abc.abstractmethod
-    def on_frame(self, frame: Frame) -> None: ...
+    def on_frame(self, frame: Received) -> None: ...
 
     @abc.abstractmethod
     def on_beat(self) -> None: ...
@@ -37,10 +37,13 @@ class Connection(asyncio.Protocol, abc.ABC):
     @abc.abstractmethod
     def on_closed(self) -> None: ...
 
-    def send(self, frame: Frame) -> None:
+    def send(self, frame: Frame[Any]) -> None:
+        self.send_encoded(encode(frame))
+
+    def send_encoded(self, data: bytearray) -> None:
         if self.transport.is_closing():
             return
-        self.transport.write(encode(frame))
+        self.transport.write(data)
         if not self.writable.is_set() and self.transport.get_write_buffer_size() > _UNSENT_BYTES_MAX:
             self.transport.abort()
 

@@ -4,7 +4,7 @@ The side that dials opens with `Hello`, and says nothing more until it has read 
 """
 
 from collections.abc import Iterator
-from typing import Literal, TypeVar
+from typing import Generic, Literal, TypeVar
 
 import msgspec
 
@@ -29,15 +29,15 @@ class Welcome(msgspec.Struct, array_like=True, tag=1):
     refusal: str | None = None
 
 
-class Call(msgspec.Struct, array_like=True, tag=2):
+class Call(msgspec.Struct, Generic[T], array_like=True, tag=2):
     id: int
     method: str
-    body: msgspec.Raw
+    body: T
 
 
-class Reply(msgspec.Struct, array_like=True, tag=3):
+class Reply(msgspec.Struct, Generic[T], array_like=True, tag=3):
     id: int
-    body: msgspec.Raw
+    body: T
 
 
 class Failure(msgspec.Struct, array_like=True, tag=4):
@@ -46,25 +46,23 @@ class Failure(msgspec.Struct, array_like=True, tag=4):
     message: str
 
 
-class Notice(msgspec.Struct, array_like=True, tag=5):
+class Notice(msgspec.Struct, Generic[T], array_like=True, tag=5):
     """A message that expects no answer."""
 
     topic: str
-    body: msgspec.Raw
+    body: T
 
 
 class Pulse(msgspec.Struct, array_like=True, tag=6):
     """Says only that the sender is there."""
 
 
-Frame = Hello | Welcome | Call | Reply | Failure | Notice | Pulse
+Frame = Hello | Welcome | Call[T] | Reply[T] | Failure | Notice[T] | Pulse
+Received = Frame[msgspec.Raw]
+"""Its body is left undecoded until the method or topic, and so its type, is known."""
 
 _encoder = msgspec.msgpack.Encoder()
-_decoder: msgspec.msgpack.Decoder[Frame] = msgspec.msgpack.Decoder(Frame)
-
-
-def pack(body: object) -> msgspec.Raw:
-    return msgspec.Raw(_encoder.encode(body))
+_decoder: msgspec.msgpack.Decoder[Received] = msgspec.msgpack.Decoder(Received)
 
 
 def unpack(decoder: "msgspec.msgpack.Decoder[T]", data: bytes | bytearray | memoryview | msgspec.Raw) -> T:
@@ -74,7 +72,7 @@ def unpack(decoder: "msgspec.msgpack.Decoder[T]", data: bytes | bytearray | memo
         raise Malformed(str(error)) from None
 
 
-def encode(frame: Frame) -> bytearray:
+def encode(frame: Frame[T]) -> bytearray:
     data = bytearray(_LENGTH_BYTES)
     _encoder.encode_into(frame, data, _LENGTH_BYTES)
     length = len(data) - _LENGTH_BYTES
@@ -91,16 +89,19 @@ class FrameReader:
         self.limit = GREETING_BYTES_MAX
         self._buffer = bytearray()
 
-    def feed(self, data: bytes) -> Iterator[Frame]:
-        buffer = self._buffer
-        buffer += data
-        while len(buffer) >= _LENGTH_BYTES:
+    def feed(self, data: bytes) -> Iterator[Received]:
+        self._buffer += data
+        while len(buffer := self._buffer) >= _LENGTH_BYTES:
             length = int.from_bytes(buffer[:_LENGTH_BYTES], "big")
             if length > self.limit:
                 raise Malformed(f"a frame of {length:,} bytes is over the limit of {self.limit:,}")
             end = _LENGTH_BYTES + length
             if len(buffer) < end:
                 return
-            body = buffer[_LENGTH_BYTES:end]
-            del buffer[:end]
-            yield unpack(_decoder, body)
+            if 2 * end >= len(buffer):  # Copy whichever is smaller: the frame, or what follows it.
+                self._buffer = buffer[end:]
+                yield unpack(_decoder, memoryview(buffer)[_LENGTH_BYTES:end])
+            else:
+                body = buffer[_LENGTH_BYTES:end]
+                del buffer[:end]
+                yield unpack(_decoder, body)

@@ -11,7 +11,7 @@ from galewatch.cluster.config import Machine, Port, Site
 from galewatch.errors import InvalidInput, Malformed, Unavailable
 from galewatch.wire import frames, tls
 from galewatch.wire.connection import CALLS_IN_FLIGHT_MAX, Connection
-from galewatch.wire.frames import Call, Failure, Frame, Hello, Notice, Pulse, Reply, Welcome
+from galewatch.wire.frames import Call, Failure, Hello, Notice, Pulse, Received, Reply, Welcome
 from galewatch.wire.methods import Method, Rep, Req, Topic
 
 _DIAL_TIMEOUT_S = 1.5
@@ -47,13 +47,14 @@ class Link:
     async def call(self, method: Method[Req, Rep], request: Req, timeout_s: float) -> Rep:
         if self._in_flight >= CALLS_IN_FLIGHT_MAX:
             raise NotSent(f"overloaded: {self._in_flight:,} calls to {self._label} are in flight")
-        call = Call(next(self._ids), method.name, frames.pack(request))
+        call_id = next(self._ids)
+        call = frames.encode(Call(call_id, method.name, request))
         connection = None
         self._in_flight += 1
         try:
             async with asyncio.timeout(timeout_s):
                 connection = await self._writable_connection()
-                return frames.unpack(method.reply, await connection.ask(call))
+                return frames.unpack(method.reply, await connection.ask(call_id, call))
         except TimeoutError:
             if connection is None:
                 raise NotSent(f"could not reach {self._label} within {timeout_s:.2g} s") from None
@@ -63,7 +64,7 @@ class Link:
         finally:
             self._in_flight -= 1
             if connection is not None:
-                connection.waiting.pop(call.id, None)
+                connection.waiting.pop(call_id, None)
 
     def notify(self, topic: Topic[Req], message: Req) -> None:
         """Never waits. The message is dropped if the connection is congested, or the next dial fails."""
@@ -74,7 +75,7 @@ class Link:
             if self._dialling is not None and not self._dialling.done():
                 self._held.append((topic.name, message))
         elif connection.writable.is_set():
-            connection.send(Notice(topic.name, frames.pack(message)))
+            connection.send(Notice(topic.name, message))
 
     def close(self) -> None:
         if self._dialling is not None:
@@ -122,7 +123,7 @@ class Link:
             if refusal is None:
                 self._connection = connection
                 for topic, message in self._held:
-                    connection.send(Notice(topic, frames.pack(message)))
+                    connection.send(Notice(topic, message))
             return refusal
         except TimeoutError:
             return None
@@ -148,12 +149,12 @@ class _Dialled(Connection):
     def usable(self) -> bool:
         return not self._retired and not self.closed
 
-    def ask(self, call: Call) -> "asyncio.Future[msgspec.Raw]":
-        self.send(call)
-        self.waiting[call.id] = asyncio.get_running_loop().create_future()
-        return self.waiting[call.id]
+    def ask(self, call_id: int, call: bytearray) -> "asyncio.Future[msgspec.Raw]":
+        self.send_encoded(call)
+        self.waiting[call_id] = asyncio.get_running_loop().create_future()
+        return self.waiting[call_id]
 
-    def on_frame(self, frame: Frame) -> None:
+    def on_frame(self, frame: Received) -> None:
         match frame:
             case Reply() | Failure():
                 future = self.waiting.pop(frame.id, None)

@@ -5,11 +5,13 @@ import hmac
 from collections.abc import Awaitable, Callable
 from typing import Any, NoReturn
 
+import msgspec
+
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import InvalidInput, Malformed, Unavailable
 from galewatch.wire import frames, tls
 from galewatch.wire.connection import CALLS_IN_FLIGHT_MAX, Connection
-from galewatch.wire.frames import Call, Failure, Frame, Hello, Notice, Pulse, Reply, Welcome
+from galewatch.wire.frames import Call, Failure, Hello, Notice, Pulse, Received, Reply, Welcome
 from galewatch.wire.methods import Method, Rep, Req, Topic
 
 _GREETING_BEATS_MAX = 25
@@ -79,7 +81,7 @@ class _Accepted(Connection):
             # Bytes arrived during this beat. Say so, even if they are only part of a large frame.
             self.send(Pulse())
 
-    def on_frame(self, frame: Frame) -> None:
+    def on_frame(self, frame: Received) -> None:
         match frame:
             case Notice() if self._greeted:
                 self._deliver(frame)
@@ -108,7 +110,7 @@ class _Accepted(Connection):
         self.send(Welcome(refusal))
         self.transport.close()
 
-    def _deliver(self, notice: Notice) -> None:
+    def _deliver(self, notice: Notice[msgspec.Raw]) -> None:
         if notice.topic not in self._server.topics:
             raise Malformed(f"no topic is named {notice.topic!r}")
         topic, handler = self._server.topics[notice.topic]
@@ -118,7 +120,7 @@ class _Accepted(Connection):
         except Exception as error:
             self._server.failures.put_nowait(error)
 
-    def _start(self, call: Call) -> None:
+    def _start(self, call: Call[msgspec.Raw]) -> None:
         if call.method not in self._server.methods:
             self.send(Failure(call.id, "invalid", f"no method is named {call.method!r}"))
         elif self._in_flight >= CALLS_IN_FLIGHT_MAX or not self.writable.is_set():
@@ -133,7 +135,7 @@ class _Accepted(Connection):
 
     async def _answer(self, call_id: int, handler: Callable[[Any], Awaitable[Any]], request: Any) -> None:
         try:
-            self.send(Reply(call_id, frames.pack(await handler(request))))
+            self.send(Reply(call_id, await handler(request)))
         except Unavailable as error:
             self.send(Failure(call_id, "unavailable", str(error)))
         except InvalidInput as error:
