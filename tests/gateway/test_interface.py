@@ -123,8 +123,7 @@ def test_the_client_batches_sends_columns_and_follows_through_a_dead_machine(clu
                     await producer.send_columns([10**9], 1, 1)
                 with pytest.raises(InvalidInput, match="no series"):
                     await client.series([{"signal": "quota_used", "tenant": "t9"}])
-            async for decision in client.follow(after):
-                return stored, decision, await client.log(1, 100_000)
+            return stored, await anext(client.follow(after)), await client.log(1, 100_000)
 
     stored, decision, log = asyncio.run(use())
     assert (decision["kind"], decision["subject"]) == ("throttle_tenant", "t2")

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import time
+from itertools import pairwise
 
 import pytest
 
@@ -42,7 +43,7 @@ def test_a_drain_and_an_undrain_from_two_groups_take_turns(tmp_path, target):
         assert [d["kind"] for d in acts] == ["drain_host", "undrain_host", "drain_host"]
         assert acts[0]["slot"].split("/")[0] != acts[1]["slot"].split("/")[0]
         assert [call["id"] for call in target.executed[:3]] == [d["action"]["id"] for d in acts]
-        for earlier, later in zip(acts, acts[1:], strict=False):
+        for earlier, later in pairwise(acts):
             ended = cluster.json("GET", f"/v1/actions/{earlier['action']['id']}")
             assert later["time"] >= ended["finished"] + 3
             assert later["reasoned_at"] >= ended["finished_position"]

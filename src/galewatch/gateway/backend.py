@@ -28,6 +28,7 @@ log = logging.getLogger(__name__)
 SLOW_S = 60.0
 """For calls whose cost grows with the inventory."""
 FOUNDING_TURN_S = 1.5
+LOG_PAGES_AT_ONCE = 4
 
 
 class Backend:
@@ -36,6 +37,7 @@ class Backend:
         self.log = LogClient(site)
         self.gates = GateClient(site, self.log)
         self.replicas = Link(site, site.machine, Port.REPLICAS)
+        self.log_readers = asyncio.Semaphore(LOG_PAGES_AT_ONCE)
         self._settings: api.Settings | None = None
         self._index = SeriesIndex(Catalog())
         self._bell = Bell()

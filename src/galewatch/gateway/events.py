@@ -34,7 +34,6 @@ LOG_LIMIT_MAX = 100_000
 LOG_PAGE_BYTES_MAX = 256 << 20
 
 routes = web.RouteTableDef()
-_log_readers = asyncio.Semaphore(4)
 _lines = msgspec.json.Encoder()
 
 
@@ -113,7 +112,7 @@ async def get_log(request: web.Request) -> web.Response:
     limit = query_number(request, "limit", 1000, 1, LOG_LIMIT_MAX)
     stop = min(position + limit, (await backend.log.barrier()).position + 1)
     page = bytearray()
-    async with _log_readers:
+    async with backend.log_readers:
         while position < stop and len(page) < LOG_PAGE_BYTES_MAX:
             for entry in await backend.log.entries_at(position, stop - position):
                 end = min(stop, entry.last + 1)

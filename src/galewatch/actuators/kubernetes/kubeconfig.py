@@ -6,7 +6,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
-import yaml
+from ruamel.yaml import YAML
+from ruamel.yaml.error import YAMLError
 from yarl import URL
 
 from galewatch.actuators.http import parse_http_url
@@ -63,8 +64,10 @@ class Kubeconfig:
 
 def load_kubeconfig(path: Path) -> Kubeconfig:
     try:
-        return _resolve(msgspec.convert(yaml.safe_load(path.read_bytes()), _File), path.parent)
-    except (OSError, ValueError, yaml.YAMLError, msgspec.ValidationError, InvalidInput) as error:
+        return _resolve(
+            msgspec.convert(YAML(typ="safe", pure=True).load(path.read_bytes()), _File), path.parent
+        )
+    except (OSError, ValueError, YAMLError, msgspec.ValidationError, InvalidInput) as error:
         raise InvalidInput(f"kubeconfig {path}: {error}") from error
 
 
