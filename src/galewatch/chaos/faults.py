@@ -10,9 +10,11 @@ from pathlib import Path
 from random import Random
 
 from galewatch.chaos.network import Direction
-from galewatch.chaos.stage import Stage
+from galewatch.chaos.stage import IN_FLIGHT_S, Stage
 
 ROLES = ("log", "gate", "replicas", "executor", "gateway")
+TEMPTATION_S = 10.0
+"""Long enough for a machine to start and for an election to be held."""
 MAJORITY_ALONE_S = 20.0
 """Longer than the 15 s in which three machines must decide without the other two."""
 
@@ -35,6 +37,7 @@ class Blow:
 
 
 Injector = Callable[[Blow], Awaitable[None]]
+Tamper = Callable[[Path], object]
 
 
 # Machines and processes
@@ -80,12 +83,16 @@ async def _pause_role(blow: Blow, role: str, hold_s: float) -> None:
                 process.resume()
 
 
-async def _restart(blow: Blow, tamper: Callable[[Path], object]) -> None:
+async def _restart(blow: Blow, tamper: Tamper) -> None:
     with blow.recorded():
-        blow.stage.cluster.kill(blow.machine)
-        await asyncio.sleep(blow.hold_s / 2)
-        await asyncio.to_thread(tamper, blow.stage.data(blow.machine))
-        blow.stage.start(blow.machine)
+        await _restart_with(blow, tamper, blow.hold_s / 2)
+
+
+async def _restart_with(blow: Blow, tamper: Tamper, down_s: float = 0.0) -> None:
+    blow.stage.cluster.kill(blow.machine)
+    await asyncio.sleep(down_s)
+    await asyncio.to_thread(tamper, blow.stage.data(blow.machine))
+    blow.stage.start(blow.machine)
 
 
 # Links
@@ -163,24 +170,25 @@ async def truncate(blow: Blow) -> None:
 
 
 async def roll_back(blow: Blow) -> None:
-    """Restores the data folder from an image taken some seconds before, as a disk snapshot would be."""
-    stage = blow.stage
-    data = stage.data(blow.machine)
-    image = data.with_name("image")
+    with blow.recorded():
+        restore = await _take_image(blow)
+        await asyncio.sleep(blow.hold_s)
+        await _restart_with(blow, restore)
+
+
+async def _take_image(blow: Blow) -> Tamper:
+    """Copies the data folder at one instant, as a disk snapshot would. Returns what restores it."""
+    image = blow.stage.data(blow.machine).with_name("image")
+    blow.stage.cluster.freeze(blow.machine)
+    await asyncio.sleep(IN_FLIGHT_S)
+    await asyncio.to_thread(shutil.copytree, blow.stage.data(blow.machine), image)
+    blow.stage.cluster.resume(blow.machine)
 
     def restore(data: Path) -> None:
         shutil.rmtree(data)
         image.rename(data)
 
-    with blow.recorded():
-        stage.cluster.freeze(blow.machine)
-        await asyncio.sleep(0.1)
-        await asyncio.to_thread(shutil.copytree, data, image)
-        stage.cluster.resume(blow.machine)
-        await asyncio.sleep(blow.hold_s)
-        stage.cluster.kill(blow.machine)
-        await asyncio.to_thread(restore, data)
-        stage.start(blow.machine)
+    return restore
 
 
 def _some_files(data: Path, random: Random) -> list[Path]:
@@ -217,6 +225,26 @@ async def kill_all(blow: Blow) -> None:
             stage.start(name)
 
 
+async def forget(blow: Blow) -> None:
+    """One of the three machines that hold some entries loses them, and meets the two that never had them.
+
+    Those three are a majority. If they elect a leader, acknowledged evidence is lost.
+    """
+    stage, network = blow.stage, blow.stage.network
+    holders = blow.with_others(2)
+    behind = stage.others(holders)
+    wiped = blow.random.random() < 0.5
+    tamper = shutil.rmtree if wiped else await _take_image(blow)
+    with network.cut(_both_ways(behind, holders[1:])):
+        with network.cut(_both_ways(behind, holders[:1])), stage.fault("split", behind, cut_off=True):
+            await asyncio.sleep(blow.hold_s / 2)
+            network.reset(_both_ways(behind, holders))
+        detail = f"{blow.machine} {'wiped' if wiped else 'rolled back'}, with {' '.join(behind)}"
+        with network.cut(_both_ways(holders[:1], holders[1:])), blow.recorded(stage.cluster.names, detail):
+            await _restart_with(blow, tamper)
+            await asyncio.sleep(TEMPTATION_S)
+
+
 ONE_MACHINE: dict[str, Injector] = {
     "kill": kill,
     "pause": pause,
@@ -235,5 +263,11 @@ ONE_DISK: dict[str, Injector] = {
     "truncate": truncate,
     "roll back": roll_back,
 }
-MANY_MACHINES: dict[str, Injector] = {"split": split, "kill majority": kill_majority, "kill all": kill_all}
+MANY_MACHINES: dict[str, Injector] = {
+    "split": split,
+    "kill majority": kill_majority,
+    "kill all": kill_all,
+    "forget": forget,
+}
+LOSES_DATA = {*ONE_DISK, "forget"}
 INJECTORS = ONE_MACHINE | ONE_DISK | MANY_MACHINES

@@ -14,9 +14,10 @@ import time
 from collections.abc import Iterator, Sequence
 from random import Random
 
-from galewatch.chaos.faults import INJECTORS, MANY_MACHINES, ONE_DISK, Blow
+from galewatch.chaos.faults import INJECTORS, LOSES_DATA, MANY_MACHINES, Blow
 from galewatch.chaos.stage import Stage
 from galewatch.check.live import REJOIN_S
+from galewatch.check.observe import Observer
 from galewatch.fleet.workload import Burst
 
 HOLD_S = (1.0, 8.0)
@@ -27,8 +28,9 @@ ROUND_S = 10.0
 
 
 class Nemesis:
-    def __init__(self, stage: Stage, kinds: Sequence[str], seed: int) -> None:
+    def __init__(self, stage: Stage, observer: Observer, kinds: Sequence[str], seed: int) -> None:
         self._stage = stage
+        self._observer = observer
         self._random = Random(seed)
         self._fragile = self._random.sample(stage.cluster.names, 2)
         self._rounds = _rounds(kinds, Random(seed))
@@ -60,16 +62,18 @@ class Nemesis:
         leader = await self._stage.cluster.leader()
         struck: list[str] = []
         strikes = []
-        for kind in sorted(kinds, key=lambda kind: kind not in ONE_DISK):
+        for kind in sorted(kinds, key=lambda kind: kind not in LOSES_DATA):
             random = Random(self._random.getrandbits(64))
             delay_s, hold_s = random.uniform(0, STAGGER_S), random.uniform(*HOLD_S)
-            allowed = [m for m in self._stage.others(struck) if kind not in ONE_DISK or m in self._fragile]
+            allowed = [m for m in self._stage.others(struck) if kind not in LOSES_DATA or m in self._fragile]
             struck.append(leader if random.random() < 0.5 and leader in allowed else random.choice(allowed))
             strikes.append(_strike(Blow(self._stage, kind, struck[-1], hold_s, random), delay_s))
         async with asyncio.TaskGroup() as tasks:
             for strike in strikes:
                 tasks.create_task(strike)
         await self._recover()
+        if LOSES_DATA.intersection(kinds):
+            await asyncio.gather(*map(self._observer.reread_decisions, self._fragile))
 
     async def _recover(self) -> None:
         await self._stage.cluster.ready(REJOIN_S)

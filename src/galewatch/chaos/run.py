@@ -76,10 +76,12 @@ async def run_local(plan: Plan, kinds: Sequence[str], announce: Callable[[Fault]
                 stage.start(name)
             await cluster.ready()
 
-            async def hurt(start: float) -> None:
+            async def hurt(observer: Observer, start: float) -> None:
                 nonlocal stopped
                 try:
-                    await Nemesis(stage, kinds, plan.seed).run(start, plan.duration_s, plan.workload.bursts)
+                    await Nemesis(stage, observer, kinds, plan.seed).run(
+                        start, plan.duration_s, plan.workload.bursts
+                    )
                 except Unavailable as error:
                     stopped = str(error)
 
@@ -91,11 +93,11 @@ async def run_remote(plan: Plan, client: Path, host: str, port: int) -> None:
     """Records a new cluster that something else hurts. Its actuator must be this host and port."""
     inventory = plan.begin(list(Access.load(client).urls)[:ZONES])
     async with plan.target(host, port):
-        await _record(plan, inventory, client, lambda start: asyncio.sleep(0))
+        await _record(plan, inventory, client, lambda *_: asyncio.sleep(0))
 
 
 async def _record(
-    plan: Plan, inventory: Inventory, client: Path, hurt: Callable[[float], Awaitable[None]]
+    plan: Plan, inventory: Inventory, client: Path, hurt: Callable[[Observer, float], Awaitable[None]]
 ) -> None:
     async with (
         Load(plan.workload, client, plan.record, processes=2) as load,
@@ -103,5 +105,5 @@ async def _record(
     ):
         start = time.time() + 1
         operator = Operator(observer, inventory, plan.seed)
-        await asyncio.gather(load.run(start), operator.run(start + plan.duration_s), hurt(start))
+        await asyncio.gather(load.run(start), operator.run(start + plan.duration_s), hurt(observer, start))
         await observer.collect()

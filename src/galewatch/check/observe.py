@@ -79,6 +79,11 @@ class Observer:
         await asyncio.gather(*(self._download(starts) for _ in range(READERS)))
         self._flush()
 
+    async def reread_decisions(self, machine: str) -> None:
+        """Reads every decision from one machine, in case its disk has changed one."""
+        for after in range(0, len(self.decisions), DECISIONS_PER_READ):
+            await self.client.decisions(machine, after, DECISIONS_PER_READ)
+
     async def insist(self, read: Callable[[str], Awaitable[Read]]) -> Read:
         """Repeats a request on one machine after another, until one gives an answer that is final."""
         deadline = time.time() + GIVE_UP_S

@@ -1,0 +1,48 @@
+"""A short run on real processes, through the public commands."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import galewatch
+
+
+def galewatch_command(*arguments):
+    return subprocess.run(
+        [sys.executable, "-m", "galewatch", *map(str, arguments)],
+        env=os.environ | {"PYTHONPATH": str(Path(galewatch.__file__).parents[1])},
+        capture_output=True,
+        text=True,
+        timeout=400,
+    )
+
+
+def test_promises_hold_through_faults_and_a_damaged_record_is_caught(tmp_path):
+    faults = [word for kind in ("wipe", "isolate") for word in ("--fault", kind)]
+    run = galewatch_command("chaos", tmp_path, "--scale", 0.02, "--duration", 25, "--json", *faults)
+    assert run.stdout, run.stderr
+    verdict = json.loads(run.stdout)
+    assert (verdict["violations"], run.returncode) == ([], 0), run.stderr
+    assert verdict["faults"].keys() == {"wipe", "isolate"}
+    assert verdict["judged"].keys() >= {
+        "BATCH_KEPT",
+        "RUNS_ONCE",
+        "ADMISSIBLE",
+        "MINORITY_REFUSES",
+        "REJOINS",
+    }
+
+    target = tmp_path / "seen" / "target.jsonl"
+    target.write_text(target.read_text() * 2)
+    check = galewatch_command("check", tmp_path, "--workers", 1)
+    assert check.returncode == 1
+    assert "Broken: P2." in check.stdout
+
+
+def test_an_unknown_fault_is_refused_before_anything_starts(tmp_path):
+    run = galewatch_command("chaos", tmp_path / "record", "--fault", "flood")
+    assert run.returncode != 0
+    assert "no fault is called 'flood'" in run.stderr
+    assert not (tmp_path / "record").exists()
