@@ -6,9 +6,6 @@ import subprocess
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from cryptography.hazmat.primitives import serialization
-from cryptography.hazmat.primitives.asymmetric import ec
-
 from tests.programs import conda, eventually, free_port, running
 
 RBAC = Path(__file__).parent.parent / "examples/kubernetes/rbac.yaml"
@@ -24,7 +21,7 @@ AUDIT_POLICY = {
 class ControlPlane:
     def __init__(self, folder):
         self.folder = folder
-        self.bin = conda("kubernetes-1.34", "kubernetes-server=1.34", "kubernetes-client=1.34", "etcd")
+        self.bin = conda("kubernetes", "kubernetes-server=1.34", "kubernetes-client=1.34", "etcd", "openssl")
         self.port = free_port()
         self.admin_config = folder / "admin.kubeconfig"
         self.agent_config = folder / "agent.kubeconfig"
@@ -69,14 +66,14 @@ class ControlPlane:
             if record["objectRef"].get("name") == name and record["responseStatus"]["code"] < 300
         ]
 
-    def write_config(self, path, token):
+    def write_config(self, path, user):
         server = {"server": f"https://127.0.0.1:{self.port}", "certificate-authority": "certs/apiserver.crt"}
         config = {
             "apiVersion": "v1",
             "kind": "Config",
             "current-context": "test",
             "clusters": [{"name": "test", "cluster": server}],
-            "users": [{"name": "test", "user": {"token": token}}],
+            "users": [{"name": "test", "user": user}],
             "contexts": [{"name": "test", "context": {"cluster": "test", "user": "test"}}],
         }
         path.write_text(json.dumps(config))
@@ -86,16 +83,13 @@ class ControlPlane:
 def control_plane(folder):
     plane = ControlPlane(folder)
     token = secrets.token_hex()
-    plane.write_config(plane.admin_config, token)
+    plane.write_config(plane.admin_config, {"token": token})
     (folder / "tokens.csv").write_text(f"{token},admin,1,system:masters\n")
     (folder / "audit.json").write_text(json.dumps(AUDIT_POLICY))
-    (folder / "accounts.key").write_bytes(
-        ec.generate_private_key(ec.SECP256R1()).private_bytes(
-            serialization.Encoding.PEM,
-            serialization.PrivateFormat.TraditionalOpenSSL,
-            serialization.NoEncryption(),
-        )
-    )
+    # One key signs service account tokens, and a client certificate that is its own authority.
+    request = """req -x509 -newkey rsa:2048 -nodes -keyout accounts.key -out client.crt -days 1
+        -subj /O=system:masters/CN=certified"""
+    subprocess.run([plane.bin / "openssl", *request.split()], cwd=folder, check=True, capture_output=True)
     clients, peers = f"http://127.0.0.1:{free_port()}", f"http://127.0.0.1:{free_port()}"
     etcd = f"""--data-dir=etcd --listen-client-urls={clients} --advertise-client-urls={clients}
         --listen-peer-urls={peers} --initial-advertise-peer-urls={peers} --initial-cluster=default={peers}"""
@@ -105,7 +99,7 @@ def control_plane(folder):
         --service-account-key-file=accounts.key --service-account-signing-key-file=accounts.key
         --service-account-issuer=https://127.0.0.1:{plane.port}
         --service-cluster-ip-range=10.0.0.0/24 --disable-admission-plugins=ServiceAccount
-        --audit-policy-file=audit.json --audit-log-path=audit.log"""
+        --audit-policy-file=audit.json --audit-log-path=audit.log --client-ca-file=client.crt"""
     controllers = """--kubeconfig=admin.kubeconfig --secure-port=0 --bind-address=127.0.0.1
         --leader-elect=false --controllers=deployment,replicaset,disruption,resourcequota"""
 
@@ -124,7 +118,8 @@ def control_plane(folder):
         )
         start("kube-controller-manager", controllers)
         plane.kubectl("create", "--filename", RBAC)
-        plane.write_config(plane.agent_config, plane.kubectl("create", "token", "galewatch").strip())
+        (folder / "agent.token").write_text(plane.kubectl("create", "token", "galewatch"))
+        plane.write_config(plane.agent_config, {"tokenFile": "agent.token"})
         may_act = ("auth", "can-i", "update", "nodes", "--as", AGENT)
         eventually(lambda: plane.try_kubectl(*may_act).returncode == 0, "the agent's rights")
         yield plane

@@ -1,13 +1,16 @@
 """The Kubernetes actuator against a real API server, with kubectl playing the people."""
 
 import asyncio
+import base64
 import itertools
 import json
 from dataclasses import replace
+from datetime import timedelta
 
 import pytest
 
 from galewatch.actuators.base import Attempt, Outcome
+from galewatch.actuators.kubernetes import api, changes
 from galewatch.actuators.kubernetes.api import Api
 from galewatch.actuators.open import open_actuator
 from tests.kubernetes import control_plane
@@ -136,6 +139,28 @@ def test_a_drain_waits_for_a_disruption_budget(plane, name):
     plane.kubectl("delete", "pdb/db", "-n", name)
     eventually(lambda: settle(plane, drain) == Outcome.DONE, "the drain")
     assert not pods(plane, name)
+
+
+def test_a_drain_does_not_wait_for_ever_on_a_dead_kubelet(plane, name, monkeypatch):
+    monkeypatch.setattr(changes, "DELETION_PATIENCE", timedelta(seconds=1))
+    monkeypatch.setattr(api, "PAGE_SIZE", 1)
+    plane.create(*[pod(name, f"web-{number}", grace_s=1) for number in range(3)])
+    drain = action("drain_host", name)
+    execute(plane, drain)
+
+    eventually(lambda: settle(plane, drain) == Outcome.DONE, "the drain")
+    assert ["deletionTimestamp" in metadata for metadata in pods(plane, name).values()] == [True] * 3
+
+
+def test_a_kubeconfig_may_hold_a_client_certificate(plane, name, monkeypatch):
+    key = base64.b64encode((plane.folder / "accounts.key").read_bytes()).decode()
+    plane.write_config(
+        plane.folder / "certified", {"client-certificate": "client.crt", "client-key-data": key}
+    )
+    monkeypatch.setattr(plane, "actuator_url", f"kubernetes://{plane.folder}/certified")
+
+    drained(plane, name)
+    assert plane.is_cordoned(name)
 
 
 def test_a_drain_stops_when_a_person_uncordons(plane, name):
