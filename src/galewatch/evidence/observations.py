@@ -51,6 +51,8 @@ class Cell(msgspec.Struct, array_like=True, gc=False):
     toward: State = State.FIRING
     runs: dict[str, list[int]] = {}
     """For each source, the positions of its samples in a row that lead `toward` another state."""
+    interval_s: float = 0
+    """Between the newest sample of the run and the one before it, or 0 if there was none."""
 
     @property
     def run(self) -> int:
@@ -110,6 +112,10 @@ class Observations:
     def changed_at(self, series: int) -> int:
         """The position at which a series' fact, or the state of one of its conditions, last changed."""
         return int(self._scalars[series * 4 + _CHANGED])
+
+    def newest(self, series: int) -> float:
+        """The greatest `ts` of a series, or NaN if it has never reported."""
+        return self._scalars[series * 4 + _NEWEST]
 
     def state(self, series: int, condition: str, time: float) -> tuple[State, int]:
         """A condition's state, and a position since which it has been so without a break."""
@@ -202,6 +208,7 @@ class Observations:
                     cell.toward, cell.runs = leads, {}
                 run = cell.runs.setdefault(source, [])
                 run.append(position)
+                cell.interval_s = interval_s if interval_s > 0 else 0
                 if len(run) >= condition.samples:
                     cell.state, cell.since, cell.proof, cell.runs = leads, position, run, {}
             if cell.state is not was or cell.runs or was_running:

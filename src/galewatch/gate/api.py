@@ -9,6 +9,8 @@ from galewatch.gate.actions import Act
 from galewatch.gate.controls import Controls
 from galewatch.gate.decisions import Page
 from galewatch.gate.gate import Answer
+from galewatch.gate.slots import Case
+from galewatch.gate.support import Mood
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import Need
@@ -29,11 +31,16 @@ class Assignment(msgspec.Struct, frozen=True):
 
 
 class Question(msgspec.Struct, frozen=True, array_like=True):
-    """What replicas hear of a case: whether its slot is open, and which round of answers it wants."""
+    """What replicas hear of a case: whether its slot is open, and what answers it still wants."""
 
     need: Need
-    open: bool
-    round: int
+    open: bool = False
+    round: int = 0
+    mood: Mood = "waiting"
+
+    @classmethod
+    def about(cls, need: Need, case: Case | None) -> "Question":
+        return cls(need, case.slot is not None, case.round, case.mood) if case else cls(need)
 
 
 class Update(msgspec.Struct, frozen=True):

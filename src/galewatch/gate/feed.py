@@ -47,9 +47,7 @@ class Feed:
         gate, clock = self._gate, self._gate.clock
         standings = {key: gate.actions.standing(key) for key in sorted(self._targets) if self._concerns(key)}
         cases = [(need, gate.slots.cases.get(need)) for need in sorted(self._needs) if self._owns(need)]
-        questions = [
-            Question(need, bool(case and case.slot), case.round if case else 0) for need, case in cases
-        ]
+        questions = [Question.about(need, case) for need, case in cases]
         update = Update(clock.index, clock.position, clock.time, self._samples, standings, questions)
         self._samples, self._queued, self._targets, self._needs = [], 0, set(), set()
         self.sent_index = clock.index

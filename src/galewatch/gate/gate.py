@@ -63,6 +63,7 @@ class Memory(msgspec.Struct):
     answers: dict[int, Answer] = {}
     chores_steady: float = 0
     silent_series: int = 0
+    voting: list[str] = []
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
@@ -284,6 +285,12 @@ class Gate:
         self.memory.chores_steady = now
         if before // REVIEW_EVERY_S != now // REVIEW_EVERY_S:
             self._desk.review_pending()
+            voting = [
+                name for name, worker in self.memory.roster.workers.items() if worker.is_voting(self.clock)
+            ]
+            if voting != self.memory.voting:
+                self.memory.voting = voting
+                self.slots.due.update(self.slots.cases)
         if before // PLACE_EVERY_S != now // PLACE_EVERY_S:
             self._place()
         if before // SWEEP_EVERY_S != now // SWEEP_EVERY_S:

@@ -24,8 +24,9 @@ from galewatch.wire.rpc import Server
 
 log = logging.getLogger(__name__)
 
-LINGER_S = 0.005
-"""A pause between reads of the log's tail, so that each pass over the columns has more to do."""
+LINGER_S = 0.025
+"""A pause between reads of the log's tail, unless a request is waiting. Each pass over the columns costs
+about the same for 100 events as for 2,000."""
 READ_BYTES_MAX = 1 << 20
 ACT_CHANGES_KEPT = 10_000
 
@@ -46,7 +47,7 @@ async def serve(site: Site) -> NoReturn:
 class GateServer:
     def __init__(self, site: Site, log_client: LogClient, keeper: Keeper) -> None:
         self._site, self._log, self._keeper, self._gate = site, log_client, keeper, keeper.gate
-        self._bell = Bell()
+        self._bell, self._demand, self._demanded = Bell(), Bell(), 0
         self._feeds: dict[str, Feed] = {}
         self._act_changes: deque[tuple[int, Act]] = deque()
         self._act_changes_from = self._paged_index = self._ordered_index = self._gate.clock.index
@@ -83,7 +84,7 @@ class GateServer:
                 continue
             self._publish(self._gate.apply(entries))
             at_tail = sum(len(entry.payload) for entry in entries) < READ_BYTES_MAX / 2
-            await asyncio.sleep(LINGER_S if at_tail else 0)
+            await self._demand.wait(lambda: not at_tail or self._demanded > self._gate.clock.index, LINGER_S)
 
     def _publish(self, output: Output) -> None:
         index = self._gate.clock.index
@@ -101,6 +102,8 @@ class GateServer:
         self._bell.ring()
 
     async def _reach(self, index: int) -> None:
+        self._demanded = max(self._demanded, index)
+        self._demand.ring()
         if not await self._bell.wait(lambda: self._gate.clock.index >= index, api.WAIT_S):
             raise Unavailable(f"{self._site.machine.name}'s gate is catching up with the log")
 

@@ -27,13 +27,15 @@ from galewatch.gate.decisions import Ordered, Outcome, Outlet, Slot, Voter
 from galewatch.gate.records import Proposal, Report
 from galewatch.gate.roster import Roster, Worker
 from galewatch.gate.rules import Block, Rules
-from galewatch.gate.support import Ballot, Tally, still_dismissed
+from galewatch.gate.support import PATIENCE_S, Ballot, Mood, Tally, still_dismissed
 from galewatch.policy.schema import Params
 from galewatch.policy.world import Need
 
 ESCALATE_AFTER_S = 13.0
 """Leaves time for a failover within the 15 s that are promised."""
 POLL_S = 0.5
+PREFIX_PATIENCE_S = 0.25
+"""Votes that have not been confirmed by then may be a dead machine's, so the other replicas are called on."""
 REVIEW_FIRST_S = {"no_action": 60.0, "escalated": 10.0}
 REVIEW_LAST_S = 3600.0
 
@@ -47,6 +49,10 @@ class Case(msgspec.Struct):
     slot: Slot | None = None
     rests: Literal["blocked", "no_action", "escalated"] | None = None
     round: int = 0
+    """Replicas whose answer is from an earlier round reason again."""
+    review_round: int = 0
+    """Objections from before this round have already been heard, and cannot close the slot again."""
+    mood: Mood = "waiting"
     reviews: int = 0
     review_at: float = 0
     wake_at: float | None = None
@@ -145,10 +151,12 @@ class Slots:
                 if case.slot:
                     self._close(case, "no_action", "its premises no longer hold")
                 case.rests, case.reviews = None, 0
+                self._canvass(case)
             return
         case = case or self.cases.setdefault(need, Case(need))
         if block := self._vetoed(need, found) or self._rules.at_commit(need, found.params):
             self._block(case, block, found)
+            self._canvass(case)
         else:
             self._count(case, found)
 
@@ -175,42 +183,68 @@ class Slots:
 
     def _count(self, case: Case, found: Grounds) -> None:
         time, ballots = self._clock.time, list(case.ballots.values())
-        standing = self._standing_ballots(case)
-        ayes = [b for b in standing if b.latest and b.latest.act and self._equivalent(b.latest, found.params)]
-        noes = [b for b in standing if b.latest and not b.latest.act and b.latest.round >= case.round]
-        support = Tally.of(True, [b for b in ayes if self._is_current(b, found)], ballots)
-        if support.carries_action():
+        open_s = time - case.slot.opened if case.slot else 0.0
+        ayes, noes = self._sides(case, found.params)
+        support = Tally.of(True, [ballot for ballot in ayes if self._is_current(ballot, found)], ballots)
+        if support.carries_action(open_s):
             return self._act(case, support, found)
 
-        if case.rests in ("no_action", "escalated"):
-            undisturbed = case.rests == "escalated" or still_dismissed(ballots)
-            if time < case.review_at and undisturbed:
-                self._await_prefixes(case, Tally.of(True, ayes, ballots).carries_action())
+        if case.rests == "escalated" or (case.rests == "no_action" and still_dismissed(ballots)):
+            if time < case.review_at:
+                self._await_prefixes(case, Tally.of(True, ayes, ballots).carries_action(open_s))
                 return self._wake_in(case, case.review_at - time)
-            if undisturbed:
-                case.round, noes = case.round + 1, []
+            case.review_round = case.round = case.round + 1
+            noes = []
         slot = self._open(case)
 
-        objection = Tally.of(False, [b for b in noes if self._is_current(b, found)], ballots)
+        objection = Tally.of(False, [ballot for ballot in noes if self._is_current(ballot, found)], ballots)
         if objection.carries_dismissal() and still_dismissed(ballots):
             reason = f"the replicas are against it, {objection.votes_for} to {objection.votes_against}"
             return self._rest(case, "no_action", reason, found, objection.backers)
-        if time - slot.opened >= ESCALATE_AFTER_S:
-            kind, target = case.need
-            self._outlet.page(
-                f"escalated {kind} {target}", f"Decide whether {target} needs {kind}", slot=slot.name
-            )
+        if open_s >= ESCALATE_AFTER_S:
+            summary = f"Decide whether {case.need.target} needs {case.need.kind}"
+            self._outlet.page(f"escalated {' '.join(case.need)}", summary, slot=slot.name)
             return self._rest(case, "escalated", "the replicas did not agree in time", found, [])
 
-        nearly = (
-            Tally.of(True, ayes, ballots).carries_action()
-            or Tally.of(False, noes, ballots).carries_dismissal()
+        self._await_prefixes(case, self._canvass(case, found.params))
+        marks = PREFIX_PATIENCE_S, PATIENCE_S, ESCALATE_AFTER_S
+        return self._wake_in(case, min(POLL_S, *(mark - open_s for mark in marks if mark > open_s)))
+
+    def _canvass(self, case: Case, params: Params | None = None) -> bool:
+        """Tells the replicas whether more answers are needed. Returns whether only fresh prefixes are."""
+        ballots, open_s = (
+            list(case.ballots.values()),
+            self._clock.time - case.slot.opened if case.slot else 0.0,
         )
-        self._await_prefixes(case, nearly)
-        if not nearly and self._all_have_answered(case, standing):
-            case.round += 1
+        ayes, noes = self._sides(case, params)
+        enough = Tally.of(True, ayes, ballots).carries_action(open_s) or (
+            Tally.of(False, noes, ballots).carries_dismissal() and still_dismissed(ballots)
+        )
+        answered = sum(b.latest is not None and b.latest.round >= case.round for b in ayes + noes)
+        mood: Mood = "split" if ayes and noes and not enough else "waiting"
+        if enough and open_s < PREFIX_PATIENCE_S:
+            mood = "settled"
+        # In an open slot, a split sends each replica back to work as soon as it has answered.
+        again = (
+            not enough
+            and answered > 0
+            and ((mood == "split" and bool(case.slot)) or self._all(case, answered))
+        )
+        if again or mood != case.mood:
+            case.mood, case.round = mood, case.round + again
             self.changed.add(case.need)
-        return self._wake_in(case, min(POLL_S, slot.opened + ESCALATE_AFTER_S - time))
+        return enough
+
+    def _sides(self, case: Case, params: Params | None) -> tuple[list[Ballot], list[Ballot]]:
+        """The standing ballots for the action, with equivalent parameters if they are known, and against it."""
+        ayes, noes = [], []
+        for ballot in self._standing_ballots(case) if self._world.knows(case.need) else ():
+            assert ballot.latest
+            if ballot.latest.act and (params is None or self._equivalent(ballot.latest, params)):
+                ayes.append(ballot)
+            elif not ballot.latest.act and ballot.latest.round >= case.review_round:
+                noes.append(ballot)
+        return ayes, noes
 
     def _standing_ballots(self, case: Case) -> list[Ballot]:
         """Those that a worker still stands behind, reasoned after the target's last outcome."""
@@ -242,9 +276,8 @@ class Slots:
 
         return proposal.params.keys() == params.keys() and all(map(close, params))
 
-    def _all_have_answered(self, case: Case, standing: list[Ballot]) -> bool:
-        voting = self._roster.replicas_voting(self._world.owner(case.need), self._clock)
-        return 2 <= voting <= sum(b.latest is not None and b.latest.round >= case.round for b in standing)
+    def _all(self, case: Case, answered: int) -> bool:
+        return 2 <= self._roster.replicas_voting(self._world.owner(case.need), self._clock) <= answered
 
     # Transitions
 

@@ -6,14 +6,21 @@ rules that were compared.
 """
 
 from dataclasses import dataclass
+from typing import Literal
 
 import msgspec
 
 from galewatch.gate.records import Proposal
 
 LEAD_TO_ACT = 2
+PATIENCE_S = 3.3
+"""A slot that has been open this long takes any majority of two or more. By then a look-alike has nearly
+always collected its objections, so this costs few wrong actions, and it cuts off the slowest calls."""
 LEAD_TO_DISMISS = 3
 """More than to act: a dismissal waits a minute for its review, so a wrong one costs a missed action."""
+
+Mood = Literal["waiting", "split", "settled"]
+"""What replicas are told of the votes so far: whether more are needed, never which way they lean."""
 
 
 class Ballot(msgspec.Struct, gc=False):
@@ -50,10 +57,9 @@ class Tally:
     def lead(self) -> int:
         return self.votes_for - self.votes_against
 
-    def carries_action(self) -> bool:
-        return len(self.backers) >= 2 and (
-            self.lead >= LEAD_TO_ACT or (self.lead > 0 and self.votes_for >= 3)
-        )
+    def carries_action(self, open_s: float) -> bool:
+        enough = self.lead >= LEAD_TO_ACT or self.votes_for >= 3 or open_s >= PATIENCE_S
+        return len(self.backers) >= 2 and self.lead > 0 and enough
 
     def carries_dismissal(self) -> bool:
         return len(self.backers) >= 2 and self.lead >= LEAD_TO_DISMISS

@@ -4,18 +4,25 @@ Invariants:
 - A replica has at most one call in flight for a need, and every proposal is one finished call.
 - A report's prefix is never ahead of the recheck: before it names a position, every proposal whose beliefs
   changed up to that position has been withdrawn, in that report or an earlier one.
+
+Replicas reason ahead of the slot when they can (`foresight.py`). With time in hand, only three of a group's
+five do, and the other two join if the votes split or time runs short.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TypeVar
 
+import xxhash
+
+from galewatch.cluster.config import ZONES
 from galewatch.evidence.premises import Standing, possible_params, symptoms_since
 from galewatch.evidence.samples import Samples
 from galewatch.gate import api
 from galewatch.gate.records import Proposal, Report, Withdrawal
 from galewatch.policy.schema import Params
 from galewatch.policy.world import Need, split_key
-from galewatch.replica.beliefs import Beliefs
+from galewatch.replica.beliefs import Belief, Beliefs
+from galewatch.replica.foresight import LEAD_S, symptoms_due_in
 from galewatch.replica.load import LoadMeter
 from galewatch.replica.reasoner import Conclusion, Question
 
@@ -25,6 +32,9 @@ REPORT_IDLE_S = 0.5
 PROPOSALS_PER_REPORT_MAX = 2000
 FORGET_AFTER_S = 900.0
 """A conclusion is kept this long after its symptom, so a flapping series is not reasoned about anew."""
+FIRST_LINE = 3
+SUPPOSING = "Supposing that the look-alike has ended, as it since has"
+ALARM_GRAIN_S = 0.25
 
 _UNTOUCHED = Standing()
 K = TypeVar("K")
@@ -33,14 +43,19 @@ V = TypeVar("V")
 
 @dataclass
 class Stance:
-    """One replica's position on one need."""
+    """One replica's position on one need, for as long as the beliefs behind it stay the same."""
 
     basis: int
     params: Params
+    settled_at: int
     wanted_at: float
     asking: Question | None = None
     proposal: Proposal | None = None
     asked: int = 0
+    supposed: Question | None = None
+    """While a look-alike holds it back: the same question, supposing that the look-alike has ended."""
+    plan: Conclusion | None = None
+    """The answer to that, which becomes a proposal only if the supposition comes true."""
 
 
 class Stances:
@@ -49,11 +64,12 @@ class Stances:
         self._load = LoadMeter(self._world, groups)
         self._stances: dict[Need, Stance] = {}
         self._standings: dict[str, Standing] = {}
-        self._rounds: dict[Need, int] = {}
+        self._asked_by_gate: dict[Need, api.Question] = {}
         self._open: set[Need] = set()
+        self._alarms: dict[Need, float] = {}
         self._proposals: dict[Need, Proposal] = {}
         self._withdrawals: dict[Need, Withdrawal] = {}
-        self.prefix, self._time, self._swept_time = 0, 0.0, 0.0
+        self.prefix, self._time, self._swept_time, self._next_alarm = 0, 0.0, 0.0, 0.0
         self.urgent = False
         """Whether the gate is waiting for something that the next report will say."""
         self.calls: dict[Need, Question | None] = {}
@@ -66,7 +82,7 @@ class Stances:
     def resume(self, opening: api.Update) -> None:
         """Starts a session. The beliefs must have been brought up to the opening's position."""
         self._beliefs.stirred.update(self._stances)
-        self._standings, self._rounds, self._open = {}, {}, set()
+        self._standings, self._asked_by_gate, self._open = {}, {}, set()
         self._proposals = {need: stance.proposal for need, stance in self._stances.items() if stance.proposal}
         self.absorb(opening)
         self.urgent = True
@@ -81,80 +97,138 @@ class Stances:
             _assign(self._standings, key, standing, _UNTOUCHED)
             stirred.update(self._world.needs_on(*split_key(key)))
         for question in update.questions:
-            _assign(self._rounds, question.need, question.round, 0)
+            _assign(self._asked_by_gate, question.need, question, api.Question(question.need))
             (self._open.add if question.open else self._open.discard)(question.need)
             stirred.add(question.need)
         self.prefix, self._time = update.position, update.time
         if self._time - self._swept_time > FORGET_AFTER_S / 10:
             self._swept_time = self._time
             stirred.update(self._stances)
+        if self._time >= self._next_alarm:
+            self._next_alarm = self._time + ALARM_GRAIN_S
+            stirred.update(need for need, time in self._alarms.items() if time <= self._next_alarm)
         for need in sorted(stirred):
             if self._world.owner(need) in self._groups:
                 self._recheck(need)
         stirred.clear()
 
     def _recheck(self, need: Need) -> None:
-        seen, stance = self._beliefs.seen, self._stances.get(need)
+        seen, time = self._beliefs.seen, self._time
         standing = self._standings.get(self._world.key_of(need), _UNTOUCHED)
-        params = possible_params(need, seen, standing, self._time)
-        admissible = need in self._open or (
-            params is not None and symptoms_since(need, seen, self._time) is not None
-        )
-        if stance is None and not admissible:
+        params = possible_params(need, seen, standing, time)
+        due_s = None
+        if params is not None and standing.unfinished is None:
+            due_s = 0.0 if need in self._open else symptoms_due_in(need, seen, time)
+        self._alarms.pop(need, None)
+        if due_s is None and need not in self._stances:
             return
         basis = max(self._beliefs.basis(need), standing.settled_at)
-        if stance is not None:
-            if admissible:
-                stance.wanted_at = self._time
-            if (basis, params) != (
-                stance.basis,
-                stance.params,
-            ) or self._time - stance.wanted_at > FORGET_AFTER_S:
-                self._drop(need, stance, basis)
-                stance = None
-        if params is None or not admissible:
+        stance = self._revised(need, basis, params, standing, wanted=due_s is not None)
+        if params is None or due_s is None:
             return
-        stance = stance or self._stances.setdefault(need, Stance(basis, params, self._time))
-        if stance.proposal is not None:
-            self.urgent = True
-        if stance.asking is None and (
-            stance.proposal is None or stance.proposal.round < self._rounds.get(need, 0)
-        ):
-            self._ask(need, stance)
+        if stance is None:
+            if not self._is_called_on(need, max(due_s, standing.free_at - time)):
+                return
+            stance = self._stances[need] = Stance(basis, params, standing.settled_at, time)
+        admissible = need in self._open or symptoms_since(need, seen, time) is not None
+        self.urgent |= admissible and stance.proposal is not None
+        if stance.proposal is None or stance.proposal.round < self._from_gate(need).round:
+            if stance.asking is None or (stance.proposal and stance.asking is stance.supposed):
+                stance.supposed = stance.supposed if stance.plan else None
+                self._ask(need, stance, self._beliefs.about(need), stance.basis)
+        elif admissible and not (need in self._open or stance.asking or stance.supposed):
+            self._suppose(need, stance)
 
-    def _ask(self, need: Need, stance: Stance) -> None:
-        replica, action = (
-            f"{self._world.owner(need)}/r{self._zone + 1}",
-            self._world.policy.actions[need.kind],
-        )
-        beliefs = self._beliefs.about(need)
-        stance.asking = self.calls[need] = Question(
-            replica, need, action, stance.params, beliefs, stance.basis, self.prefix, stance.asked
-        )
-        stance.asked += 1
+    def _from_gate(self, need: Need) -> api.Question:
+        return self._asked_by_gate.get(need) or api.Question(need)
 
-    def _drop(self, need: Need, stance: Stance, basis: int) -> None:
+    def _is_called_on(self, need: Need, due_s: float) -> bool:
+        turn = (xxhash.xxh32_intdigest(" ".join(need).encode()) + self._zone) % ZONES
+        mood = self._from_gate(need).mood
+        if turn < FIRST_LINE or mood == "split" or (mood == "waiting" and due_s <= LEAD_S):
+            return True
+        if mood == "waiting":
+            self._alarms[need] = self._time + due_s - LEAD_S
+        return False
+
+    def _revised(
+        self, need: Need, basis: int, params: Params | None, standing: Standing, wanted: bool
+    ) -> Stance | None:
+        """The stance, after withdrawing whatever rested on beliefs that have changed."""
+        old = self._stances.get(need)
+        if old is None:
+            return None
+        if wanted:
+            old.wanted_at = self._time
+        if (basis, params) == (old.basis, old.params) and self._time - old.wanted_at <= FORGET_AFTER_S:
+            return old
         del self._stances[need]
-        if stance.asking:
-            self.calls[need] = None
-        if stance.proposal:
+        if old.proposal:
             self._proposals.pop(need, None)
             self._withdrawals[need] = Withdrawal(need, basis)
+        comes_true = (params, standing.settled_at) == (old.params, old.settled_at) and basis != old.basis
+        if old.supposed and comes_true and self._has_come_true(old.supposed):
+            new = self._stances[need] = Stance(
+                basis, old.params, old.settled_at, old.wanted_at, asked=old.asked
+            )
+            if old.plan is None:
+                new.asking = old.supposed
+                return new
+            self._propose(new, old.supposed, old.plan)
+        if old.asking:
+            self.calls[need] = None
+        return self._stances.get(need)
+
+    def _look_alikes(self, need: Need) -> list[Belief]:
+        """The beliefs that hold an action back, and that a later event may end."""
+        cautions = {(c.fact, c.equals) for c in self._world.policy.actions[need.kind].unless if c.fact}
+        return [b for b in self._beliefs.about(need) if b.about == "fact" and (b.name, b.value) in cautions]
+
+    def _has_come_true(self, supposed: Question) -> bool:
+        """No look-alike is left, and nothing else but symptoms has changed since the question was asked."""
+        facts = {caution.fact for caution in supposed.action.unless}
+
+        def others(beliefs: list[Belief]) -> list[str]:
+            return [b.claim for b in beliefs if b.about != "condition" and b.name not in facts]
+
+        now = self._beliefs.about(supposed.need)
+        return not self._look_alikes(supposed.need) and others(now) == others(supposed.beliefs)
+
+    def _suppose(self, need: Need, stance: Stance) -> None:
+        if look_alikes := self._look_alikes(need):
+            beliefs = [belief for belief in self._beliefs.about(need) if belief not in look_alikes]
+            stance.supposed = self._ask(need, stance, beliefs, stance.basis + 1)
+
+    def _ask(self, need: Need, stance: Stance, beliefs: list[Belief], basis: int) -> Question:
+        replica = f"{self._world.owner(need)}/r{self._zone + 1}"
+        action = self._world.policy.actions[need.kind]
+        question = Question(replica, need, action, stance.params, beliefs, basis, self.prefix, stance.asked)
+        stance.asking = self.calls[need] = question
+        stance.asked += 1
+        return question
 
     def conclude(self, question: Question, conclusion: Conclusion) -> None:
         """A call has finished. It counts only if every recheck since it began has left it standing."""
-        need, stance = question.need, self._stances.get(question.need)
+        stance = self._stances.get(question.need)
         if stance is None or stance.asking is not question:
             return
         stance.asking = None
+        if question is stance.supposed:
+            stance.plan = replace(conclusion, trace=[SUPPOSING, *conclusion.trace])
+        else:
+            self._propose(stance, question, conclusion)
+        self._beliefs.stirred.add(question.need)
+
+    def _propose(self, stance: Stance, question: Question, conclusion: Conclusion) -> None:
+        need = question.need
         stance.proposal = self._proposals[need] = Proposal(
             need=need,
             call=f"{question.reasoned_at}.{question.asked_before}",
             act=conclusion.act,
             params=conclusion.params,
-            basis=question.basis,
+            basis=stance.basis,
             reasoned_at=question.reasoned_at,
-            round=self._rounds.get(need, 0),
+            round=self._from_gate(need).round,
             watches=[caution.fact for caution in question.action.unless if caution.fact],
             summary=conclusion.summary,
             trace=conclusion.trace,
