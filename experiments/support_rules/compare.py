@@ -24,7 +24,7 @@ class Rule:
     patience_s: float = math.inf
     """After this long, any majority of two or more carries."""
     eager: bool = False
-    """Replicas that have answered go again as soon as the votes are split, not only when all have answered."""
+    """Replicas go again as soon as the votes are split, not only when all have answered."""
 
     def carries(self, backers: int, ayes: int, noes: int, now: float) -> bool:
         enough = ayes - noes >= self.lead or ayes >= self.alike or now >= self.patience_s
@@ -52,7 +52,7 @@ def slot(rule: Rule, alive: int, right: bool, correlation: float, rng: random.Ra
         noes, all_ayes = (sum(counts[side] for counts in votes) for side in (0, 1))
         if now < DEADLINE_S and rule.carries(len(backers), sum(votes[b][1] for b in backers), noes, now):
             return now, calls
-        if noes - all_ayes >= 3:
+        if noes - all_ayes >= 4:
             break
     return math.inf, calls
 
@@ -83,9 +83,7 @@ def row(rule: Rule, slots: int) -> str:
 
 
 if __name__ == "__main__":
-    print(
-        "| rule | p99 s, 5 / 4 / 3 alive | calls | wrong, 5 alive | 4 alive | 3 alive | 5 alive, 20% correlated |"
-    )
+    print("| rule | p99 s, 5 / 4 / 3 alive | calls | wrong, 5 alive | 4 | 3 | 5, 20% correlated |")
     print("|---" * 7 + "|")
     for each in RULES:
         print(row(each, int(sys.argv[1]) if sys.argv[1:] else 200_000))

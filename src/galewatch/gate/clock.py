@@ -1,5 +1,8 @@
 """Where the gate stands in the log, and which prefixes are fresh from there."""
 
+from bisect import bisect_right
+from operator import itemgetter
+
 import msgspec
 
 from galewatch.log.entries import Entry
@@ -28,8 +31,11 @@ class Clock(msgspec.Struct):
         while self.recent and self.time - self.recent[0][1] > LAG_S_MAX:
             del self.recent[0]
 
-    def is_fresh(self, prefix: int) -> bool:
+    def is_fresh(self, prefix: int, lag_s_max: float = LAG_S_MAX) -> bool:
         """Whether a decision at the current position may rely on this prefix."""
         if prefix >= self.position:
             return False
-        return self.position - 1 - prefix <= LAG_ENTRIES_MAX or prefix + 1 >= self.recent[0][0]
+        if self.position - 1 - prefix <= LAG_ENTRIES_MAX:
+            return True
+        following = bisect_right(self.recent, prefix + 1, key=itemgetter(0)) - 1
+        return following >= 0 and self.time - self.recent[following][1] <= lag_s_max

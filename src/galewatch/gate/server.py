@@ -83,8 +83,8 @@ class GateServer:
                 await asyncio.sleep(0.1)
                 continue
             self._publish(self._gate.apply(entries))
-            at_tail = sum(len(entry.payload) for entry in entries) < READ_BYTES_MAX / 2
-            await self._demand.wait(lambda: not at_tail or self._demanded > self._gate.clock.index, LINGER_S)
+            if sum(len(entry.payload) for entry in entries) < READ_BYTES_MAX / 2:
+                await self._demand.wait(lambda: self._demanded > self._gate.clock.index, LINGER_S)
 
     def _publish(self, output: Output) -> None:
         index = self._gate.clock.index

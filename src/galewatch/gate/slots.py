@@ -22,7 +22,7 @@ import msgspec
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import AGENT, Grounds, grounds, last_change
 from galewatch.gate.actions import Actions
-from galewatch.gate.clock import Clock
+from galewatch.gate.clock import LAG_S_MAX, Clock
 from galewatch.gate.decisions import Ordered, Outcome, Outlet, Slot, Voter
 from galewatch.gate.records import Proposal, Report
 from galewatch.gate.roster import Roster, Worker
@@ -34,6 +34,7 @@ from galewatch.policy.world import Need
 ESCALATE_AFTER_S = 13.0
 """Leaves time for a failover within the 15 s that are promised."""
 POLL_S = 0.5
+PREFIX_PREFERRED_S = 0.2
 PREFIX_PATIENCE_S = 0.25
 """Votes that have not been confirmed by then may be a dead machine's, so the other replicas are called on."""
 REVIEW_FIRST_S = {"no_action": 60.0, "escalated": 10.0}
@@ -185,19 +186,19 @@ class Slots:
         time, ballots = self._clock.time, list(case.ballots.values())
         open_s = time - case.slot.opened if case.slot else 0.0
         ayes, noes = self._sides(case, found.params)
-        support = Tally.of(True, [ballot for ballot in ayes if self._is_current(ballot, found)], ballots)
+        support = Tally.of(True, self._current(ayes, found, open_s), ballots)
         if support.carries_action(open_s):
             return self._act(case, support, found)
 
         if case.rests == "escalated" or (case.rests == "no_action" and still_dismissed(ballots)):
-            if time < case.review_at:
-                self._await_prefixes(case, Tally.of(True, ayes, ballots).carries_action(open_s))
+            if time >= case.review_at:
+                case.review_round = case.round = case.round + 1
+                noes = []
+            elif not Tally.of(True, ayes, ballots).carries_action(open_s):
                 return self._wake_in(case, case.review_at - time)
-            case.review_round = case.round = case.round + 1
-            noes = []
         slot = self._open(case)
 
-        objection = Tally.of(False, [ballot for ballot in noes if self._is_current(ballot, found)], ballots)
+        objection = Tally.of(False, self._current(noes, found, open_s), ballots)
         if objection.carries_dismissal() and still_dismissed(ballots):
             reason = f"the replicas are against it, {objection.votes_for} to {objection.votes_against}"
             return self._rest(case, "no_action", reason, found, objection.backers)
@@ -236,7 +237,7 @@ class Slots:
         return enough
 
     def _sides(self, case: Case, params: Params | None) -> tuple[list[Ballot], list[Ballot]]:
-        """The standing ballots for the action, with equivalent parameters if they are known, and against it."""
+        """The standing ballots for and against. Parameters are compared once they are known."""
         ayes, noes = [], []
         for ballot in self._standing_ballots(case) if self._world.knows(case.need) else ():
             assert ballot.latest
@@ -259,11 +260,18 @@ class Slots:
             and worker.is_voting(clock)
         ]
 
-    def _is_current(self, ballot: Ballot, found: Grounds) -> bool:
-        assert ballot.latest
-        prefix = self._roster.workers[ballot.worker].prefix
-        changed_at = last_change(ballot.latest.need, ballot.latest.watches, self._seen)
-        return self._clock.is_fresh(prefix) and prefix >= max(found.since, changed_at)
+    def _current(self, ballots: list[Ballot], found: Grounds, open_s: float) -> list[Ballot]:
+        """Those whose prefix is fresh, and includes the last change to everything that they rely on."""
+        # An open slot makes every worker report at once, so at first only a recent prefix is taken.
+        lag_s_max = PREFIX_PREFERRED_S if open_s < PREFIX_PATIENCE_S else LAG_S_MAX
+        current = []
+        for ballot in ballots:
+            assert ballot.latest
+            prefix = self._roster.workers[ballot.worker].prefix
+            changed_at = max(found.since, last_change(ballot.latest.need, ballot.latest.watches, self._seen))
+            if prefix >= changed_at and self._clock.is_fresh(prefix, lag_s_max):
+                current.append(ballot)
+        return current
 
     def _equivalent(self, proposal: Proposal, params: Params) -> bool:
         declared = self._world.policy.actions[proposal.need.kind].params

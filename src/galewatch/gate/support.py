@@ -16,7 +16,7 @@ LEAD_TO_ACT = 2
 PATIENCE_S = 3.3
 """A slot that has been open this long takes any majority of two or more. By then a look-alike has nearly
 always collected its objections, so this costs few wrong actions, and it cuts off the slowest calls."""
-LEAD_TO_DISMISS = 3
+LEAD_TO_DISMISS = 4
 """More than to act: a dismissal waits a minute for its review, so a wrong one costs a missed action."""
 
 Mood = Literal["waiting", "split", "settled"]

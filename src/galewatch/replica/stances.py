@@ -22,7 +22,7 @@ from galewatch.gate.records import Proposal, Report, Withdrawal
 from galewatch.policy.schema import Params
 from galewatch.policy.world import Need, split_key
 from galewatch.replica.beliefs import Belief, Beliefs
-from galewatch.replica.foresight import LEAD_S, symptoms_due_in
+from galewatch.replica.foresight import LEAD_S, Outlook, outlook
 from galewatch.replica.load import LoadMeter
 from galewatch.replica.reasoner import Conclusion, Question
 
@@ -116,18 +116,18 @@ class Stances:
         seen, time = self._beliefs.seen, self._time
         standing = self._standings.get(self._world.key_of(need), _UNTOUCHED)
         params = possible_params(need, seen, standing, time)
-        due_s = None
+        ahead = None
         if params is not None and standing.unfinished is None:
-            due_s = 0.0 if need in self._open else symptoms_due_in(need, seen, time)
+            ahead = Outlook(0.0, True) if need in self._open else outlook(need, seen, time)
         self._alarms.pop(need, None)
-        if due_s is None and need not in self._stances:
+        if ahead is None and need not in self._stances:
             return
         basis = max(self._beliefs.basis(need), standing.settled_at)
-        stance = self._revised(need, basis, params, standing, wanted=due_s is not None)
-        if params is None or due_s is None:
+        stance = self._revised(need, basis, params, standing, wanted=ahead is not None)
+        if params is None or ahead is None:
             return
         if stance is None:
-            if not self._is_called_on(need, max(due_s, standing.free_at - time)):
+            if not self._is_called_on(need, max(ahead.due_s, standing.free_at - time), ahead.firm):
                 return
             stance = self._stances[need] = Stance(basis, params, standing.settled_at, time)
         admissible = need in self._open or symptoms_since(need, seen, time) is not None
@@ -142,14 +142,17 @@ class Stances:
     def _from_gate(self, need: Need) -> api.Question:
         return self._asked_by_gate.get(need) or api.Question(need)
 
-    def _is_called_on(self, need: Need, due_s: float) -> bool:
+    def _is_called_on(self, need: Need, due_s: float, firm: bool) -> bool:
         turn = (xxhash.xxh32_intdigest(" ".join(need).encode()) + self._zone) % ZONES
         mood = self._from_gate(need).mood
-        if turn < FIRST_LINE or mood == "split" or (mood == "waiting" and due_s <= LEAD_S):
+        if turn < FIRST_LINE:
             return True
-        if mood == "waiting":
+        if mood == "settled" or not firm:
+            return False
+        if mood == "waiting" and due_s > LEAD_S:
             self._alarms[need] = self._time + due_s - LEAD_S
-        return False
+            return False
+        return True
 
     def _revised(
         self, need: Need, basis: int, params: Params | None, standing: Standing, wanted: bool
