@@ -97,6 +97,19 @@ def test_a_new_leader_commits_within_half_a_second(seconds_into_the_beat):
     assert stage.now - lost_at <= 0.5
 
 
+def test_events_reach_two_followers_at_once_and_the_others_as_soon_as_they_are_needed():
+    stage = Stage.running()
+    stage.write()
+    index = stage.answers[stage.submit(batches=[Batch(1)])].index
+    holders = [name for name in stage.cast[1:] if stage.members[name].store.durable_index == index]
+    assert len(holders) == 2
+    stage.frozen = set(holders)
+    request = stage.submit(batches=[Batch(1)])
+    stage.run(stage.settings.beat_s)
+    assert request in stage.answers
+    assert stage.submit(batches=[Batch(1)]) in stage.answers
+
+
 def test_a_minority_commits_nothing_and_knows_it():
     stage = Stage.running()
     a, b, *others = stage.cast

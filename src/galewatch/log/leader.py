@@ -17,7 +17,7 @@ import msgspec
 
 from galewatch.cluster.config import Machine
 from galewatch.errors import InvalidInput
-from galewatch.log.entries import Batch, Head, Kind
+from galewatch.log.entries import Batch, Entry, Head, Kind, Refused, Stored
 from galewatch.log.ledger import Members
 from galewatch.log.messages import Accepted, Heartbeat, HeartbeatReply, Rejected, TakeOver
 from galewatch.log.replication import Stream
@@ -30,7 +30,12 @@ class Leader:
     def __init__(self, state: State) -> None:
         self._state = state
         self._sequencer = Sequencer(state)
-        self._streams = {name: Stream(state, name) for name in state.peers}
+        self._streams: dict[str, Stream] = {}
+        self._by_speed: list[Stream] = []
+        self._open_streams(state.members)
+        self._hurry = False
+        self._waiting_since = state.now
+        """Since when the uncommitted entries have seen no commit."""
         self._reads: deque[tuple[int, int]] = deque()
         """Each request, after the round that must be answered for it."""
         self._round = 0
@@ -40,7 +45,7 @@ class Leader:
         self._heir_asked_at = -math.inf
         self._marked_at = state.now
         """When the last entry that is not events was appended."""
-        self._opening_index = self._append_own(Kind.TICK, b"")
+        self._opening_index = self._append(Kind.TICK, b"")[0].index
         if state.store.ledger.members is None and state.store.tail.latest_change is None:
             self._change_members(state.members)
 
@@ -49,9 +54,7 @@ class Leader:
         if declined := self._obstacle():
             state.requests.answer(request, declined)
             return
-        state.requests.answer_on_commit(request, *self._sequencer.append(kind, payload, batches))
-        if kind != Kind.EVENTS:
-            self._marked_at = state.now
+        state.requests.answer_on_commit(request, *self._append(kind, payload, batches))
 
     def read(self, request: int) -> None:
         self._reads.append((self._round + 1, request))
@@ -102,8 +105,8 @@ class Leader:
 
     def on_restart(self, name: str) -> None:
         """What it acknowledged before may be gone."""
-        if name in self._streams:
-            self._streams[name] = Stream(self._state, name)
+        self._streams.pop(name, None)
+        self._open_streams(self._state.members)
 
     def excuse(self, stall_s: float) -> None:
         for stream in self._streams.values():
@@ -123,7 +126,7 @@ class Leader:
         busy = store.tail.last.kind == Kind.EVENTS
         due = state.now - self._marked_at >= (settings.busy_tick_s if busy else settings.idle_tick_s)
         if due and not self._obstacle():
-            self._append_own(Kind.TICK, b"")
+            self._append(Kind.TICK, b"")
         if state.members.leaving is not None and self._may_change_members():
             self._continue_replacement()
 
@@ -134,11 +137,12 @@ class Leader:
         if index >= self._opening_index:
             committed = state.commit(index, index)
             self._sequencer.committed(committed)
+            if committed:
+                self._waiting_since = state.now
             # Readers act on records and ticks. News of mere events can ride on the next append, unless a
             # barrier is about to send somebody looking for them.
             self._has_news |= any(entry.kind != Kind.EVENTS or bool(self._reads) for entry in committed)
-        for stream in self._streams.values():
-            stream.pump()
+        self._replicate()
         self._send_heartbeats()
         if self._reads and store.commit_index >= self._opening_index:
             confirmed = self._reached(self._round, lambda stream: stream.round)
@@ -148,6 +152,24 @@ class Leader:
                 )
         if state.now < self._handing_over_until:
             self._ask_heir()
+
+    def _replicate(self) -> None:
+        """Events go at once only to the quickest followers that make a majority, and to the rest in larger
+        batches, which saves them most of their syncs. Anything that somebody is waiting for goes to all."""
+        state, tail = self._state, self._state.store.tail
+        late = state.now - self._waiting_since > state.settings.hedge_s
+        everyone = self._hurry or bool(self._reads) or (late and state.store.commit_index < tail.last.index)
+        self._hurry = False
+        self._by_speed.sort(key=lambda stream: -stream.durable)
+        quickest = self._by_speed[: state.members.majority - 1]
+        for stream in self._streams.values():
+            stream.pump(urgent=everyone or stream in quickest)
+
+    def _open_streams(self, members: Members) -> None:
+        state = self._state
+        names = [machine.name for machine in members.machines if machine.name != state.name]
+        self._streams = {name: self._streams.get(name) or Stream(state, name) for name in names}
+        self._by_speed = [stream for name, stream in self._streams.items() if members.votes(name)]
 
     def _reached(self, own: float, measure: Callable[[Stream], float]) -> float:
         """The highest value that a majority of voters have reached."""
@@ -166,9 +188,15 @@ class Leader:
             return Declined("overloaded: the log's disks or links are not keeping up", overloaded=True)
         return None
 
-    def _append_own(self, kind: Kind, payload: bytes) -> int:
-        self._marked_at = self._state.now
-        return self._sequencer.append(kind, payload, ())[0].index
+    def _append(
+        self, kind: Kind, payload: bytes, batches: Sequence[Batch] = ()
+    ) -> tuple[Entry, list[Stored | Refused]]:
+        state = self._state
+        if state.store.commit_index == state.store.tail.last.index:
+            self._waiting_since = state.now
+        if kind != Kind.EVENTS:
+            self._marked_at, self._hurry = state.now, True
+        return self._sequencer.append(kind, payload, batches)
 
     def _send_heartbeats(self) -> None:
         """A new round asks for replies. Repeating the last one only spreads the news of a commit."""
@@ -229,7 +257,5 @@ class Leader:
             )
 
     def _change_members(self, members: Members) -> None:
-        state = self._state
-        names = [machine.name for machine in members.machines if machine.name != state.name]
-        self._streams = {name: self._streams.get(name) or Stream(state, name) for name in names}
-        self._append_own(Kind.MEMBERS, msgspec.msgpack.encode(members))
+        self._open_streams(members)
+        self._append(Kind.MEMBERS, msgspec.msgpack.encode(members))

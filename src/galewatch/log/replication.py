@@ -25,10 +25,12 @@ class Stream:
         self._sent_at = -math.inf
         self._snapshot_sent_at = -math.inf
 
-    def pump(self) -> None:
+    def pump(self, urgent: bool) -> None:
         state, tail, settings = self._state, self._state.store.tail, self._state.settings
         if self._sent < tail.base_index:
             self._sent, self._probing = tail.base_index, True
+        if not urgent and state.now - self._sent_at < settings.unhurried_s:
+            return
         while (
             not self._probing
             and self._sent < tail.last.index

@@ -11,6 +11,10 @@ class Settings:
     """How often the driver calls `Member.tick`."""
     round_gap_s: float = 0.004
     """The server lets writes in at most this often. One that finds the log idle does not wait."""
+    unhurried_s: float = 0.04
+    """How long events may be held back from followers that the next commit does not need."""
+    hedge_s: float = 0.006
+    """If nothing commits for this long, they are needed after all."""
     heartbeat_s: float = 0.05
     leader_silence_s: float = 0.25
     """A member that has heard its leader this recently helps nobody to replace it."""
