@@ -178,12 +178,20 @@ def test_a_new_leader_serves_no_read_before_it_has_committed_in_its_own_term():
     assert isinstance(stage.answers[read], Head) and stage.answers[read].index > stage.answers[write].index
 
 
-@pytest.mark.parametrize("both_ways", [True, False])
-def test_one_broken_link_changes_no_leader_and_starves_nobody(both_ways):
+def test_a_member_that_hears_but_is_not_heard_is_not_ready():
+    stage = Stage.running()
+    mute = stage.cast[1]
+    stage.cut = {(mute, name) for name in stage.names}
+    stage.run(2)
+    assert not stage.members[mute].ready
+
+
+@pytest.mark.parametrize("direction", ["from the leader", "to the leader", "both"])
+def test_one_broken_link_changes_no_leader_and_starves_nobody(direction):
     stage = Stage.running()
     a, b, *_ = stage.cast
     term = stage.members[a].state.term
-    stage.cut = {(a, b), (b, a)} if both_ways else {(a, b)}
+    stage.cut = {"from the leader": {(a, b)}, "to the leader": {(b, a)}, "both": {(a, b), (b, a)}}[direction]
     stage.run(5)
     answer = stage.write()
     assert stage.members[b].store.commit_index == answer.index and stage.members[b].ready

@@ -27,6 +27,9 @@ class Follower:
     def on_heartbeat(self, heartbeat: Heartbeat) -> bool:
         """Returns whether it asks for a reply."""
         self._learn(heartbeat.commit)
+        self._state.heard_by_leader = heartbeat.heard
+        if heartbeat.heard:
+            self._state.answered_at = self._state.now
         new = heartbeat.round > self._round
         self._round = max(self._round, heartbeat.round)
         return new
@@ -94,12 +97,17 @@ class Relay:
 
     def tick(self) -> None:
         state = self._state
-        if not state.hears_leader and state.peers and state.now - self._asked_at >= state.settings.election_s:
+        if (
+            not state.talks_with_leader
+            and state.peers
+            and state.now - self._asked_at >= state.settings.election_s
+        ):
             others = [name for name in state.peers if name not in (self._source, state.leader)]
             self._ask(state.rng.choice(others or state.peers))
 
     def on_relayed(self, sender: str, advanced: bool) -> None:
-        if advanced and sender == self._source and not self._state.hears_leader:
+        self._state.answered_at = self._state.now
+        if advanced and sender == self._source and not self._state.talks_with_leader:
             self._ask(sender)
 
     def on_follow(self, follow: Follow) -> None:

@@ -138,7 +138,7 @@ class Leader:
             committed = state.commit(index, index)
             self._sequencer.committed(committed)
             if committed:
-                self._waiting_since = state.now
+                self._waiting_since = state.answered_at = state.now
             # Readers act on records and ticks. News of mere events can ride on the next append, unless a
             # barrier is about to send somebody looking for them.
             self._has_news |= any(entry.kind != Kind.EVENTS or bool(self._reads) for entry in committed)
@@ -208,19 +208,15 @@ class Leader:
         elif not self._has_news:
             return
         self._has_news = False
-        heartbeat = Heartbeat(state.name, state.term, commit, self._round)
-        for name in self._streams:
-            state.send(name, heartbeat)
+        for name, stream in self._streams.items():
+            state.send(name, Heartbeat(state.name, state.term, commit, self._round, stream.answers))
 
     def _heirs(self) -> list[str]:
         state = self._state
         return [
             name
             for name, stream in self._streams.items()
-            if stream.fit
-            and state.now - stream.heard_at < state.settings.leader_silence_s
-            and state.members.votes(name)
-            and name != state.members.leaving
+            if stream.fit and stream.answers and state.members.votes(name) and name != state.members.leaving
         ]
 
     def _ask_heir(self) -> None:
@@ -247,7 +243,7 @@ class Leader:
         state, members = self._state, self._state.members
         if members.joining is not None:
             learner = self._streams[members.joining.name]
-            if learner.whole and state.now - learner.heard_at < state.settings.leader_silence_s:
+            if learner.whole and learner.answers:
                 self._change_members(Members(members.machines, None, members.leaving))
         elif members.leaving == state.name:
             self.hand_over()

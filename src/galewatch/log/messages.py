@@ -42,6 +42,8 @@ class TakeOver(_Message, frozen=True):
 class Heartbeat(_Message, frozen=True):
     commit: int
     round: int
+    heard: bool
+    """The leader has lately heard from the receiver too."""
 
 
 class HeartbeatReply(_Message, frozen=True):

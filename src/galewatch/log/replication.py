@@ -25,6 +25,10 @@ class Stream:
         self._sent_at = -math.inf
         self._snapshot_sent_at = -math.inf
 
+    @property
+    def answers(self) -> bool:
+        return self._state.now - self.heard_at < self._state.settings.leader_silence_s
+
     def pump(self, urgent: bool) -> None:
         state, tail, settings = self._state, self._state.store.tail, self._state.settings
         if self._sent < tail.base_index:

@@ -50,6 +50,9 @@ class State:
         self.now = clock.monotonic()
         self.leader: str | None = None
         self.leader_heard_at = -math.inf
+        self.heard_by_leader = False
+        self.answered_at = -math.inf
+        """When there was last a sign that what this member sends arrives."""
         self.kept_up_at = -math.inf
         """When this member last learned of a commit, and was then close to the newest that it knew of."""
         self.appended_at = self.now
@@ -77,8 +80,12 @@ class State:
         return self.leader == self.name or (self.leader is not None and recently)
 
     @property
+    def talks_with_leader(self) -> bool:
+        return self.hears_leader and self.heard_by_leader
+
+    @property
     def keeping_up(self) -> bool:
-        return self.now - self.kept_up_at < self.settings.ready_s
+        return self.now - min(self.kept_up_at, self.answered_at) < self.settings.ready_s
 
     def is_majority(self, names: set[str]) -> bool:
         members = self.members
