@@ -23,7 +23,10 @@ def decided_scene(executions):
     decision = Decision(1, 9, now, "g/1", now, "act", 8, 8, action)
     executes = [Execute(now, "a", 1, 1, action.kind, action.target, {}, 200, now)] * executions
     statuses = {"n1": None, "n2": Status(True, "n2"), "n3": Status(True, "n2"), "n4": Status(False)}
-    votes = [Vote(name, name != "n3", f"[red]view[/] of {name}", [f"step of {name}"]) for name in MACHINES]
+    votes = [
+        Vote(name, name != "n3", f"[red]view[/] of {name}", ["question", f"step of {name}"])
+        for name in MACHINES
+    ]
     return Scene(
         script, START, MACHINES, executes, statuses, [decision], Why(decision, votes), killed="n1"
     ), now

@@ -25,6 +25,7 @@ from galewatch.bench.sender import Share
 from galewatch.check.judge import judge
 from galewatch.check.record import Record
 from galewatch.check.report import render
+from galewatch.check.verdict import Verdict
 from galewatch.cli.check import WORKERS
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.errors import InvalidInput
@@ -115,10 +116,7 @@ def bench_report(
     record: Annotated[Path, Argument(help="A benchmark's record folder.")], json: Json = None
 ) -> None:
     """Check a benchmark's record and print its figures. Exits with 1 if the run failed."""
-    timing, loaded = Timing.load(record), Record.load(record)
-    _say("Checking every answer.")
-    verdict = judge(loaded, WORKERS)
-    result = figures.compute(timing, loaded, verdict)
+    verdict, result = check_run(record)
     console = Console(highlight=False)
     console.print(render(verdict), "", report.table(result), "")
     print(report.summary_line(result))
@@ -131,6 +129,13 @@ def bench_report(
 def bench_inventory(seed: Seed = 1, scale: Scale = 1.0) -> None:
     """Print the simulated fleet's inventory, for `galewatch init`."""
     typer.echo(msgspec.json.encode(Fleet(scale, seed).inventory()))
+
+
+def check_run(record: Path) -> tuple[Verdict, figures.Figures]:
+    timing, loaded = Timing.load(record), Record.load(record)
+    _say("Checking every answer.")
+    verdict = judge(loaded, WORKERS)
+    return verdict, figures.compute(timing, loaded, verdict)
 
 
 @contextmanager

@@ -4,10 +4,11 @@ from pathlib import Path
 from typing import Annotated
 
 from rich.console import Console
-from typer import Option
+from typer import Exit, Option
 
-from galewatch.cli.bench import CORES, Seed, bench_report, run_until_signalled, workspace
+from galewatch.cli.bench import CORES, Seed, check_run, run_until_signalled, workspace
 from galewatch.demo.show import demo_workload, run_demo
+from galewatch.demo.summary import summary
 
 
 def demo(
@@ -19,7 +20,10 @@ def demo(
     keep: Annotated[Path | None, Option(help="Work in this new folder, and keep it.")] = None,
 ) -> None:
     """Watch five machines handle a simulated fleet while their leader is killed, then check the run."""
+    console = Console(highlight=False)
     with workspace(keep, parent=None) as folder:
-        workload = demo_workload(CORES, seed, scale, duration)
-        run_until_signalled(run_demo(workload, folder, Console(highlight=False)))
-        bench_report(folder / "record")
+        run_until_signalled(run_demo(demo_workload(CORES, seed, scale, duration), folder, console))
+        verdict, figures = check_run(folder / "record")
+        console.print("", summary(verdict, figures))
+        if not figures.passed:
+            raise Exit(1)

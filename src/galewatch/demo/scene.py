@@ -1,7 +1,6 @@
 """What the demo has seen so far. The show fills it in and the view draws it."""
 
 from dataclasses import dataclass
-from typing import Any
 
 import msgspec
 
@@ -11,16 +10,20 @@ from galewatch.fleet.script import Incident, Script
 
 
 class Vote(msgspec.Struct):
-    replica: str | int
+    replica: str
     act: bool
     summary: str
     trace: list[str]
-    params: dict[str, Any] | None = None
 
 
 class Why(msgspec.Struct):
     decision: Decision
     votes: list[Vote]
+
+    @property
+    def last_votes(self) -> list[Vote]:
+        """Each replica's latest."""
+        return sorted({vote.replica: vote for vote in self.votes}.values(), key=lambda vote: vote.replica)
 
 
 @dataclass

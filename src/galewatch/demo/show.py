@@ -26,15 +26,15 @@ from galewatch.fleet.target import MockTarget
 from galewatch.fleet.workload import Workload
 
 INCIDENTS_PER_S = 1.0
-SPOTLIGHT_S = 8.0
-DOWN_S = 12.0
+SPOTLIGHT_S = 6.0
+DOWN_S = 10.0
 REFRESH_S = 0.25
 
 
 def demo_workload(cores: int, seed: int, scale: float | None, duration_s: float) -> Workload:
     """Five machines share this host, so the fleet grows with the cores that are left after two."""
     scale = scale or min(1.0, max(0.025, (cores - 2) / 20))
-    return Workload(seed, scale, duration_s, incidents_per_s=INCIDENTS_PER_S, sudden_s=duration_s / 2)
+    return Workload(seed, scale, duration_s, incidents_per_s=INCIDENTS_PER_S, showcase=True)
 
 
 async def run_demo(workload: Workload, folder: Path, console: Console) -> None:
@@ -60,6 +60,10 @@ async def run_demo(workload: Workload, folder: Path, console: Console) -> None:
     Timing(1, Plan(Scenario.LEADER_KILLED, workload, reasoner), start, None).save(record)
 
 
+def _fullness(why: Why) -> tuple[int, int]:
+    return len(why.last_votes), why.decision.number
+
+
 class _Show:
     """On a terminal it redraws the whole scene. Anywhere else it prints what changed, line by line."""
 
@@ -69,13 +73,14 @@ class _Show:
         self._record = record
         self._console = console
         self._access = Access.load(cluster.client)
-        self._featured: int | None = None
-        self._featured_until = 0.0
+        self._whys: dict[int, Why] = {}
+        self._shown: set[int] = set()
+        self._shown_until = 0.0
         self._failover: Why | None = None
 
     async def play(self, load: Load) -> None:
         async with self._access.session(timeout_s=2) as session:
-            story = asyncio.gather(load.run(self._scene.start), self._kill_the_leader(session))
+            story = asyncio.gather(load.run(self._scene.start), self._kill_the_leader())
             display = asyncio.gather(self._move_spotlight(session), self._draw())  # Ends only by failing.
             try:
                 done, _ = await asyncio.wait([story, display], return_when=asyncio.FIRST_COMPLETED)
@@ -84,21 +89,27 @@ class _Show:
                 story.cancel()
                 display.cancel()
                 await asyncio.gather(story, display, return_exceptions=True)
-        if self._failover is not None:
-            self._console.print("The decision that the leader's death interrupted:")
-            self._console.print(view.spotlight(self._scene, self._failover, lines_each=3))
+        fullest = max(self._whys.values(), key=_fullness, default=None)
+        for title, why in {
+            "The decision that the leader's death interrupted:": self._failover,
+            "The decision on which the most replicas had voted:": fullest,
+        }.items():
+            if why is not None:
+                self._console.print(title, view.spotlight(self._scene, why, lines_each=3), sep="\n")
 
     async def _move_spotlight(self, session: aiohttp.ClientSession) -> None:
-        scene = self._scene
+        """Every few seconds, to the action with the most votes that has not had its turn."""
         while True:
-            acts = [decision.number for decision in scene.decisions if decision.outcome == "act"]
-            if acts and time.time() > self._featured_until:
-                self._feature(acts[-1], SPOTLIGHT_S)
-            if self._featured is not None:  # Asked again each time, since votes can follow the decision.
-                scene.spotlight = await self._why(session, self._featured) or scene.spotlight
+            for decision in list(self._scene.decisions):
+                wanted = decision.outcome == "act" and decision.number not in self._whys
+                if wanted and (why := await self._why(session, decision.number)):
+                    self._whys[decision.number] = why
+            unseen = [why for number, why in self._whys.items() if number not in self._shown]
+            if unseen and time.time() > self._shown_until:
+                self._feature(max(unseen, key=_fullness))
             await asyncio.sleep(REFRESH_S)
 
-    async def _kill_the_leader(self, session: aiohttp.ClientSession) -> None:
+    async def _kill_the_leader(self) -> None:
         scene, cluster = self._scene, self._cluster
         incident = scene.script.incidents[0]  # The sudden one: the replicas have only just begun to reason.
         await asyncio.sleep(scene.start + incident.due_s + 0.1 - time.time())
@@ -108,20 +119,21 @@ class _Show:
         scene.killed = leader
         self._announce(f"Killed the leader, {leader}, during the {incident.story} of {scene.name(incident)}.")
 
-        decision = None
         while time.time() < killed_at + DOWN_S:
             await asyncio.sleep(REFRESH_S)
-            if decision is None and (found := scene.decision_on(incident)) and found.outcome == "act":
-                decision = found
-                self._feature(decision.number, DOWN_S)
-                after_s = decision.time - killed_at
+            decision = scene.decision_on(incident)
+            if (
+                self._failover is None
+                and decision
+                and decision.time > killed_at
+                and decision.number in self._whys
+            ):
+                self._failover = self._whys[decision.number]
+                self._feature(self._failover)
                 self._announce(
-                    f"Killed the leader, {leader}. {scene.name(incident)} was decided "
-                    f"{abs(after_s):.1f} s {'later' if after_s > 0 else 'before that'}; "
-                    f"{await cluster.leader()} leads now."
+                    f"Killed the leader, {leader}. {await cluster.leader()} took over, and "
+                    f"{scene.name(incident)} was decided {decision.time - killed_at:.1f} s later."
                 )
-        if decision is not None and decision.time > killed_at:
-            self._failover = await self._why(session, decision.number)
 
         cluster.start(leader)
         scene.killed = None
@@ -150,8 +162,10 @@ class _Show:
                     console.print(Text("  ").join(view.incident_cells(scene, incident, time.time())))
             await asyncio.sleep(REFRESH_S)
 
-    def _feature(self, number: int, for_s: float) -> None:
-        self._featured, self._featured_until = number, time.time() + for_s
+    def _feature(self, why: Why) -> None:
+        self._scene.spotlight = why
+        self._shown.add(why.decision.number)
+        self._shown_until = time.time() + SPOTLIGHT_S
 
     def _announce(self, text: str) -> None:
         self._scene.caption = text

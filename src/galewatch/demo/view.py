@@ -10,7 +10,7 @@ from galewatch.demo.scene import Scene, Why
 from galewatch.fleet.script import Incident
 
 _SHOULD = {
-    "act": "needs action",
+    "act": "real",
     "hold": "look-alike",
     "hold_then_act": "look-alike",
     "either": "borderline",
@@ -45,7 +45,7 @@ def incident_cells(scene: Scene, incident: Incident, now: float) -> list[Text]:
     else:
         outcome = Text(decision.outcome.replace("_", " "), "cyan")
     return [
-        Text(f"{incident.start_s:3.0f} s", "dim"),
+        Text(f"{incident.due_s:3.0f} s", "dim"),
         Text(scene.name(incident)),
         Text(incident.story),
         Text(_SHOULD[incident.answer], "dim"),
@@ -62,14 +62,18 @@ def spotlight(scene: Scene, why: Why | None, lines_each: int) -> Panel:
     votes.add_column(no_wrap=True)
     votes.add_column(no_wrap=True)
     votes.add_column(no_wrap=True, overflow="ellipsis", ratio=1)
-    latest = {str(vote.replica): vote for vote in why.votes}
-    for replica, vote in sorted(latest.items()):
-        lines = [Text(vote.summary), *(Text(f"  {step}", "dim") for step in vote.trace)][:lines_each]
+    for vote in why.last_votes:
+        lines = [
+            Text(vote.summary),
+            *(Text(f"  {step}", "dim") for step in _abridge(vote.trace, lines_each - 1)),
+        ]
         votes.add_row(
-            Text(replica, "bold"), Text("act", "green") if vote.act else Text("hold", "cyan"), lines[0]
+            Text(vote.replica, "bold"), Text("act", "green") if vote.act else Text("hold", "cyan"), lines[0]
         )
         for line in lines[1:]:
             votes.add_row("", "", line)
+    if silent := len(scene.machines) - len(why.last_votes):
+        votes.add_row("", "", Text(f"The decision did not wait for the other {silent}.", "dim italic"))
     what = " ".join([action.kind, action.target, *(f"{key} {value}" for key, value in action.params.items())])
     times = scene.executions(decision)
     ending = Text.assemble(
@@ -80,6 +84,11 @@ def spotlight(scene: Scene, why: Why | None, lines_each: int) -> Panel:
         f"the target has received it {'once' if times == 1 else f'{times} times'}",
     )
     return Panel(Group(votes, ending), title="Five replicas, one decision", title_align="left")
+
+
+def _abridge(trace: list[str], steps: int) -> list[str]:
+    """The opening goes first: it only restates the question."""
+    return trace[len(trace) > steps :][:steps]
 
 
 def _header(scene: Scene, now: float) -> RenderableType:

@@ -65,9 +65,8 @@ class Script:
         self._deploys: dict[int, list[float]] = defaultdict(list)
         self._traffic = np.concatenate([[0], self.series.subject_rate.cumsum()])
 
-        if workload.sudden_s is not None:  # First in `incidents`, and its service is in no earlier story.
-            busiest = fleet.services[self.series.subject_rate[fleet.services.start :].argmax()]
-            self._bad_deploy(busiest, workload.sudden_s)
+        if workload.showcase:
+            self._showcase()
 
         # The weights of the stories that make an action admissible add up to about 1.
         stories: list[tuple[float, Story, range]] = [
@@ -144,10 +143,23 @@ class Script:
 
     # The stories.
 
-    def _fault(self, subject: int, start_s: float) -> None:
+    def _showcase(self) -> None:
+        """The first two incidents, whatever the seed. Nothing else strikes their subjects before they end.
+
+        Half-way through, a bad deploy of the busiest service fires with next to no warning. At the start, a
+        tenant surges briefly, so that its unthrottling has most of a hold-down to be reasoned about.
+        """
+        service, tenant = (
+            subjects[self.series.subject_rate[subjects.start : subjects.stop].argmax()]
+            for subjects in (self.fleet.services, self.fleet.tenants)
+        )
+        self._bad_deploy(service, self.workload.duration_s / 2)
+        self._fault(tenant, 0.0, lasts_s=10.0)
+
+    def _fault(self, subject: int, start_s: float, lasts_s: float | None = None) -> None:
         series = self.series.of(subject)
         due_s = self._fires_at(series, start_s)
-        self._spoil(subject, series, start_s, due_s + self._lasts())
+        self._spoil(subject, series, start_s, due_s + (lasts_s or self._lasts()))
         story = "host fault" if subject in self.fleet.hosts else "tenant surge"
         self.incidents.append(Incident(story, subject, start_s, due_s, "act"))
 

@@ -37,8 +37,8 @@ class Workload(msgspec.Struct, frozen=True):
     events_per_s: float | None = None
     incidents_per_s: float | None = None
     bursts: tuple[Burst, ...] = ()
-    sudden_s: float | None = None
-    """When the busiest service gets a bad deploy, which fires with next to no warning."""
+    showcase: bool = False
+    """Adds the two incidents of `Script._showcase`."""
 
     def __post_init__(self) -> None:
         free_from = 0.0

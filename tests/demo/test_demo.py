@@ -1,0 +1,12 @@
+import subprocess
+import sys
+
+
+def test_the_demo_tells_its_story_without_a_terminal():
+    command = [sys.executable, "-m", "galewatch", "demo", "--scale", "0.025", "--duration", "10"]
+    run = subprocess.run(command, capture_output=True, text=True)
+    assert run.returncode == 0, run.stdout + run.stderr
+    for line in ("Killed the leader", "has caught up", "ran once", "Five replicas, one decision"):
+        assert line in run.stdout
+    assert run.stdout.count("\nkept ") == 6
+    assert "\x1b" not in run.stdout
