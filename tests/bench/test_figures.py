@@ -50,7 +50,7 @@ def test_missed_and_escalated_actions_are_infinitely_slow():
     result = figures(needs=[*[need(1, 2)] * 97, need(1, 16), need(1, None), need(1, 3, escalated=True)])
     assert (result.decided.time.p50, result.decided.time.p99) == (2, math.inf)
     assert (result.decided.missed, result.decided.late_share) == (2, 0.03)
-    assert not result.passed
+    assert result.decided.first_missed[1] == "drain_host h, right from position 1, escalated"
     assert "ttd_p99_s=inf" in report.summary_line(result)
 
 

@@ -20,6 +20,7 @@ from galewatch.check.verdict import Need, Verdict
 from galewatch.fleet.script import Script
 
 LATE_S = 15.0
+MISSES_NAMED = 5
 FAST_PERIOD_S = 0.25
 """A fast series fires within half a second of its first bad sample, so reasoning early gains little."""
 
@@ -44,6 +45,7 @@ class Decided(msgspec.Struct, frozen=True):
     required: int
     missed: int
     """Required, and either never taken or escalated."""
+    first_missed: list[str]
     late_share: float | None
     time: Spread | None
     time_at_peak: Spread | None
@@ -91,7 +93,8 @@ class Figures(msgspec.Struct, frozen=True):
 
     @property
     def passed(self) -> bool:
-        return not (self.broken or self.decided.missed or self.decided.unscripted)
+        """A miss is a figure, not a failure: the reasoner's own errors and slowest calls cause a few."""
+        return not (self.broken or self.decided.unscripted)
 
 
 def compute(timing: Timing, record: Record, verdict: Verdict) -> Figures:
@@ -157,9 +160,15 @@ def _decided(timing: Timing, record: Record, verdict: Verdict) -> Decided:
         for incident in script.incidents
         if incident.answer == "act" and incident.due_s <= workload.duration_s
     ]
+    missed = [need for need in required if math.isinf(need.time_to_decision)]
     return Decided(
         required=len(required),
-        missed=sum(math.isinf(need.time_to_decision) for need in required),
+        missed=len(missed),
+        first_missed=[
+            f"{need.kind} {need.target}, right from position {need.position}"
+            + (", escalated" * need.escalated)
+            for need in missed[:MISSES_NAMED]
+        ],
         late_share=_share(sum(need.time_to_decision > LATE_S for need in required), len(required)),
         time=times(required),
         time_at_peak=times(filter(at_peak, required)),

@@ -17,6 +17,7 @@ def table(figures: Figures) -> Table:
             f"{decided.required:,}: {decided.missed:,} missed or escalated, "
             f"{_number(decided.late_share, '.2%')} later than 15 s",
         ),
+        *(("  missed", miss) for miss in decided.first_missed),
         (
             "Wrong actions",
             f"{_number(decided.wrong_share, '.2%')}: {decided.wrong} of {decided.look_alikes} look-alikes",

@@ -23,7 +23,7 @@ from galewatch.fleet.script import Script
 from galewatch.fleet.target import MockTarget
 
 LEAD_IN_S = 1.0
-DRAIN_S = 30.0
+DRAIN_S = 10.0
 CLOCK_ERROR_S = 0.05
 """How far apart the clocks of several load machines are taken to be."""
 
@@ -37,6 +37,7 @@ class Timing(msgspec.Struct, frozen=True):
     plan: Plan
     start: float
     usage: Usage | None
+    shards: int = 1
 
     def save(self, record: Path) -> None:
         (record / "bench.json").write_bytes(msgspec.json.encode(self))
@@ -44,9 +45,13 @@ class Timing(msgspec.Struct, frozen=True):
     @classmethod
     def load(cls, record: Path) -> "Timing":
         try:
-            return msgspec.json.decode((record / "bench.json").read_bytes(), type=cls)
+            timing = msgspec.json.decode((record / "bench.json").read_bytes(), type=cls)
         except (OSError, msgspec.DecodeError) as error:
             raise InvalidInput(f"{record} is not a benchmark's record: {error}") from None
+        for index in range(1, timing.shards):
+            if not _shard_receipt(record, index).exists():
+                raise InvalidInput(f"copy the files in shard {index + 1}'s record/seen to {record / 'seen'}")
+        return timing
 
 
 class TargetMode(msgspec.Struct, frozen=True):
@@ -119,6 +124,7 @@ async def run_remote(
         say(f"Running {plan.scenario} for {workload.end_s:g} s, from Unix time {start:.1f}.")
         if shard.index > 0:
             await load.run(start)
+            _shard_receipt(record, shard.index).touch()
             return
         if mode is not None:
             await stack.enter_async_context(MockTarget(record, **msgspec.structs.asdict(mode)))
@@ -128,7 +134,12 @@ async def run_remote(
             await asyncio.sleep(start + workload.end_s + DRAIN_S - time.time())
         say("Reading the log back.")
         await observer.collect()
-    Timing(1, plan, start, None).save(record)
+    Timing(1, plan, start, None, shard.count).save(record)
+
+
+def _shard_receipt(record: Path, index: int) -> Path:
+    """Travels with a shard's files. Without them, its events in the log would look like a broken promise."""
+    return record / "seen" / f"shard-{index + 1}.done"
 
 
 async def _require_fresh(client: Path, names: list[str]) -> None:

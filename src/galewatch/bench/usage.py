@@ -10,11 +10,13 @@ import psutil
 from galewatch.bench.local import LocalCluster
 
 SAMPLE_S = 0.5
+ROLES = ("log", "gate", "replicas", "executor", "gateway")
+"""Each of a machine's processes has one of these words on its command line."""
 
 
 class Usage(msgspec.Struct):
     cpu_s: dict[str, float] = {}
-    """User and system time over all machines, by the last word of a process's command line."""
+    """User and system time over all machines, by role."""
     peak_rss_bytes: int = 0
     """The most that one machine's processes held at once."""
     disk_bytes: int = 0
@@ -60,5 +62,4 @@ def disk_bytes(cluster: LocalCluster) -> int:
 
 
 def _role(process: psutil.Process) -> str:
-    words = {part for word in process.cmdline() for part in word.split(".")}
-    return min(words & {"log", "gate", "replicas", "replica", "executor", "gateway"}, default="other")
+    return next((word for word in process.cmdline() if word in ROLES), "other")
