@@ -1,0 +1,73 @@
+# A benchmark that cannot flatter
+
+Every later speed claim is a ratio of two runs of `galewatch bench`, so a bias in it would be in all of them.
+Its load generator also shares a host with the cluster, and has to offer millions of events a second from
+Python. These are the choices, and what the first runs showed. Only the options with numbers were built.
+
+## Rendering
+
+Even a microsecond of Python for each event would be three cores at 3 million events/s, before any HTTP.
+So a line is a fixed-width numpy record: timestamp, the series's constant text, and a value from a table.
+
+Padding with spaces would have been the least work, but makes the cluster parse bytes that no real sender
+would send. Grouping lines by shape avoids padding, but hands the cluster batches already sorted by signal.
+Padding with NUL and dropping it with `bytes.translate` gives compact lines in time order: 90 bytes an event,
+at 6.8 million events per CPU-second in batches of 7,500. With HTTP, 2.95 million events/s took 1.2 cores.
+
+The checker's digest of a batch decodes every event, at about 1 µs each, or several times the cost of
+rendering. The feed is deterministic, so a producer keeps only where it cut each batch, and renders them all
+again after the run to digest them. If the two renderings ever differed, the checker would report a lost batch.
+That pass took 6 s for 30 million events on four processes.
+
+The flood's ceiling was first set at 3 million events/s, as more than the cluster could take. It was raised to
+6 million once the generator proved so cheap. That was lucky: the first real run reached 2.93 million.
+
+## Who gets the incidents
+
+Four series in five report every 10 s, so with victims drawn by head count nearly every bad deploy gives 20 s
+of warning, and an agent that reasons on the first bad sample would look instant. Drawing half of them by traffic
+gives these periods among the incidents that need an action:
+
+| percentile | 1 | 10 | 25 | 50 | 75 |
+|---|---|---|---|---|---|
+| seconds between samples | 0.07 | 0.29 | 0.55 | 1.6 | 10 |
+
+About 8% of the required actions in an ordinary run are on series fast enough to be reported apart.
+
+## Stalls
+
+A producer must wait for each answer to keep its series in order, so during a failover it falls behind, and it
+then sends the backlog as one batch. Counting that batch once would hide the stall: in the unit test, 2 s of
+silence in 20 s is 2 batches of 361, and outside the p99. Each tick in a backlog is therefore counted, which
+gives a p99 of 1.82 s. For time to decision, an event in a backlog is timed from its own timestamp, not from
+the oldest tick's, which would have overcharged the cluster.
+
+A frozen machine neither answers nor refuses. A short timeout would also abandon slow requests in a storm and
+add to the load, so a producer leaves the silent request running and tries another machine after 0.2 s. The
+longest gap in acknowledgements was 0.37 s with the leader frozen and 0.33 s with it killed.
+
+## Two opinions on the right answer
+
+The figures use the checker's answers, recomputed from the log, because only the log shows which of two drains
+took a rack's last place. The fleet's script is kept as a cross-check: in the first ordinary run the checker
+found 749 of 765 scripted actions right, and no action fell on a subject that the script had left alone.
+
+The script is itself tested by folding its events one at a time, naively. A test of the storm's shape caught a
+mistake: 22 of 1,200 incidents fired after the burst had ended, since a bad deploy's errors begin up to a second
+after it. Storm incidents now start in the first 6 s, not 7.
+
+## A miss is a figure
+
+At first one missed action made the command fail. Three of the first six full runs then failed, with 1, 4 and 2
+misses in 2,743, 2,748 and 1,110 required actions, and no broken promise. The five that were traced were a
+`no_action` from reasoner errors and four slots escalated after 13 s. A reasoner that errs 5% of the time will
+always cause a few, so the exit status now reflects only promises and causeless actions. A miss still counts as
+infinitely slow, and the first five are named.
+
+## The demo's five traces
+
+The plan was to show five traces for the decision that the leader's death interrupts. On a real cluster it
+showed two: a slot closes on a lead of two, and the other calls are cancelled. The demo says so, and finds its
+five traces in a reversal, which every replica has time to reason about during the hold-down. Leaving the
+interrupted incident to the seed failed too. On the smallest fleet the most sudden one had a period of 1.4 s,
+so the script now places one on the busiest service.
