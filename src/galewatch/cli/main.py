@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 import typer
 
-from galewatch.cli import bench, chaos, check, configure, demo, grow, machines, orders, send, watch
+from galewatch.cli import bench, chaos, check, configure, demo, grow, machines, orders, send, simulate, watch
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.node.supervisor import ProcessFailed
 
@@ -31,6 +31,7 @@ for name, group in ("policy", configure.policy), ("inventory", configure.invento
     app.add_typer(group, name=name, rich_help_panel="Configure")
 for command in bench.bench, bench.bench_inventory, bench.bench_report, chaos.chaos, check.check:
     app.command(rich_help_panel="Test")(command)
+app.command(rich_help_panel="Test")(simulate.simulate)
 
 
 def main() -> None:

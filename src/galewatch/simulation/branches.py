@@ -1,0 +1,47 @@
+"""Counts the rare branches that a run reaches, by wrapping the functions that only they call."""
+
+import contextlib
+from collections.abc import Callable, Iterator
+from typing import Any
+from unittest import mock
+
+from galewatch.log.follower import Relay
+from galewatch.log.leader import Leader
+from galewatch.log.rejoin import Rejoin
+from galewatch.log.store import Store
+from galewatch.log.survey import Findings
+from galewatch.log.upkeep import Upkeep
+from galewatch.simulation.timeline import Timeline
+
+Condition = Callable[..., object]
+
+_BRANCHES: list[tuple[type, str, str, Condition | None]] = [
+    (Store, "drop_after", "log: uncommitted entries were overwritten", None),
+    (Store, "install", "log: a snapshot was installed", None),
+    (Store, "suspect", "log: a peer exposed a rollback", None),
+    (Findings, "suspect", "log: a disk was found in doubt", lambda _, doubt: "empty" not in doubt),
+    (Rejoin, "_start_over", "log: a rejoin started over", None),
+    (Rejoin, "_admit", "log: members in doubt voted", lambda rejoin, *_: rejoin._votes_in_doubt),
+    (Relay, "on_relayed", "log: entries came through a peer", lambda _, sender, advanced: advanced),
+    (Leader, "resign", "log: a leader stepped down", None),
+    (Upkeep, "discard", "log: a sealed segment was found damaged", None),
+    (Upkeep, "_copied", "log: a segment was copied from a peer", lambda _, copied: copied),
+]
+
+
+@contextlib.contextmanager
+def counting_branches(timeline: Timeline) -> Iterator[None]:
+    def counted(function: Callable[..., Any], branch: str, condition: Condition | None) -> Callable[..., Any]:
+        def wrapper(*arguments: object) -> Any:
+            if condition is None or condition(*arguments):
+                timeline.marks[branch] += 1
+            return function(*arguments)
+
+        return wrapper
+
+    with contextlib.ExitStack() as stack:
+        for owner, name, branch, condition in _BRANCHES:
+            stack.enter_context(
+                mock.patch.object(owner, name, counted(getattr(owner, name), branch, condition))
+            )
+        yield

@@ -1,0 +1,49 @@
+"""The gate's invariant: its state depends on the log alone, and not on chunking, restarts or the machine."""
+
+import contextlib
+from collections.abc import Iterator
+from unittest import mock
+
+import msgspec
+
+from galewatch.gate.gate import Gate, Memory, Output
+from galewatch.log.entries import Entry
+from galewatch.simulation.process import current
+from galewatch.simulation.timeline import Broken, Timeline
+
+_SAMPLED_SHARE = 0.05
+
+
+class GateAudit:
+    def __init__(self, timeline: Timeline) -> None:
+        self._timeline = timeline
+        self._samples: dict[int, list[tuple[str, bytes]]] = {}
+        self._apply = Gate.apply
+
+    @contextlib.contextmanager
+    def watching(self) -> Iterator[None]:
+        def apply(gate: Gate, entries: list[Entry]) -> Output:
+            output = self._apply(gate, entries)
+            if output.decisions or self._timeline.chance(_SAMPLED_SHARE):
+                sample = current().host.name, msgspec.msgpack.encode(gate.memory)
+                self._samples.setdefault(gate.clock.index, []).append(sample)
+            return output
+
+        with mock.patch.object(Gate, "apply", apply):
+            yield
+
+    def check(self, entries: list[Entry]) -> Gate:
+        """Folds the log again, in other chunks and through checkpoints. Returns the gate at its end."""
+        gate, rng = Gate(), self._timeline.rng
+        for index in [*sorted(self._samples), entries[-1].index]:
+            while (done := gate.clock.index) < index:
+                self._apply(gate, entries[done + 1 : min(index, done + rng.choice([1, 1000])) + 1])
+            for name, memory in self._samples.get(index, ()):
+                self._timeline.marks["gate: states were compared"] += 1
+                if msgspec.msgpack.decode(memory, type=Memory) != gate.memory:
+                    raise Broken(
+                        f"gates differ: {name}'s state at entry {index} does not follow from the log"
+                    )
+            if self._timeline.chance(_SAMPLED_SHARE):
+                gate = Gate(gate.checkpoint())
+        return gate

@@ -1,0 +1,104 @@
+"""A simulated machine: its power, clocks, disks and processes."""
+
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+from galewatch.cluster.config import Machine
+from galewatch.log.member import Member
+from galewatch.log.survey import DAMAGED
+from galewatch.simulation.disk import Drive, SimulatedDisk
+from galewatch.simulation.network import Network
+from galewatch.simulation.process import Process
+from galewatch.simulation.streams import Listener
+from galewatch.simulation.timeline import EPOCH
+
+Program = Callable[[Process], object]
+
+
+class Host:
+    """It is also the `Clock` of its log member."""
+
+    def __init__(self, name: str, network: Network, address: str = "") -> None:
+        self.name, self.network, self.timeline = name, network, network.timeline
+        network.hosts[name] = network.addresses[address or name] = self
+        self.configured: list[Machine] = []
+        """The machines in its copy of the cluster's folder."""
+        self.drive = Drive(self.timeline)
+        self.disk, self.witness = SimulatedDisk(self.drive), SimulatedDisk(self.drive)
+        self.checkpoints: Path | None = None
+        """The rest of its data folder, which is made of real files."""
+        self.programs: dict[str, Program] = {}
+        self.processes: dict[str, Process] = {}
+        self.listeners: dict[int, Listener] = {}
+        self.member: Member | None = None
+        self.powered = False
+        self.boots = 0
+        self.booted_at = 0.0
+        self.clock_error_s = 0.0
+        self.stays_down = False
+        self.hurt = True
+        """Its disk may lack something that it acknowledged, or has yet to be filled."""
+
+    def __str__(self) -> str:
+        return self.name
+
+    def monotonic(self) -> float:
+        return self.timeline.now - self.booted_at
+
+    def time(self) -> float:
+        return EPOCH + self.timeline.now + self.clock_error_s
+
+    @property
+    def whole(self) -> bool:
+        """Its member has caught up, holds every segment, and has replaced every damaged file."""
+        member = self.member
+        return (
+            member is not None
+            and member.ready
+            and member.store.promises_saved
+            and member.status().waiting_for is None
+            and not any(file.rot and not name.endswith(DAMAGED) for name, file in self.disk.files.items())
+        )
+
+    def start(self) -> None:
+        """Starts whatever is not running."""
+        if self.stays_down:
+            return
+        if not self.powered:
+            self.powered, self.boots = True, self.boots + 1
+            self.booted_at = self.timeline.now - self.timeline.between(10, 100_000)
+        for role, program in self.programs.items():
+            if role not in self.processes:
+                process = self.processes[role] = Process(self, role)
+                process.call_soon(program, process)
+
+    def kill(self, *roles: str) -> None:
+        for role in roles or list(self.processes):
+            if role in self.processes:
+                self.processes.pop(role).kill()
+            if role == "log":
+                self.member = None
+
+    def lose_power(self) -> None:
+        self.powered = False
+        self.kill()
+        self.disk.lose_power()
+        self.witness.lose_power()
+
+    def crash(self, process: Process) -> None:
+        """Ends one process, which its supervisor starts again."""
+        if process.alive:
+            self.kill(process.role)
+            self.timeline.after(self.timeline.between(0.01, 1.0), self.start)
+
+    def interrupt(self, process: Process) -> None:
+        self.timeline.mark("disk: crashed between two steps", self.name)
+        self.crash(process)
+        if self.timeline.chance(0.7):
+            self.lose_power()
+
+    def wipe(self) -> None:
+        self.disk.restore({})
+        if self.checkpoints is not None:
+            shutil.rmtree(self.checkpoints, ignore_errors=True)

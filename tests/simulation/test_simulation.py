@@ -1,0 +1,57 @@
+import os
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+import galewatch
+from galewatch.simulation.run import Scope, simulate
+
+RARE_IN_THE_LOG = [
+    "disk: a sync failed",
+    "disk: a write found no space",
+    "disk: an unsynced write was torn",
+    "disk: crashed between two steps",
+    "end: only a majority was healed",
+    "fault: whole machine rolled back",
+    "log: a peer exposed a rollback",
+    "log: a rejoin started over",
+    "log: a replacement finished",
+    "log: a sealed segment was found damaged",
+    "log: a snapshot was installed",
+    "log: entries came through a peer",
+    "log: uncommitted entries were overwritten",
+    "network: duplicated",
+]
+
+
+def test_the_log_keeps_its_promises_and_the_rare_branches_run():
+    outcomes = [simulate(Scope.LOG, seed) for seed in range(200)]
+    assert {outcome.seed: outcome.failure for outcome in outcomes if outcome.failure} == {}
+    marks = sum((Counter(outcome.marks) for outcome in outcomes), Counter())
+    assert [branch for branch in RARE_IN_THE_LOG if not marks[branch]] == []
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_the_system_keeps_its_promises(seed):
+    outcome = simulate(Scope.SYSTEM, seed)
+    assert outcome.failure is None
+    assert outcome.marks["decision: act"] and outcome.marks["gate: states were compared"]
+
+
+@pytest.mark.parametrize("scope", Scope)
+def test_a_seed_replays_exactly_in_another_process_with_other_hashes(scope):
+    simulate(Scope.LOG, 1)  # An earlier run must leave nothing behind.
+    story = []
+    outcome = simulate(scope, 0, story.append)
+    program = f"from galewatch.simulation.run import *; print(simulate(Scope('{scope}'), 0).fingerprint)"
+    environment = os.environ | {"PYTHONHASHSEED": "7", "PYTHONPATH": str(Path(galewatch.__file__).parents[1])}
+    replayed = subprocess.check_output([sys.executable, "-c", program], env=environment, text=True)
+    assert replayed.strip() == outcome.fingerprint
+    assert any("fault: " in line for line in story)
+
+
+def test_seeds_differ():
+    assert simulate(Scope.LOG, 1).fingerprint != simulate(Scope.LOG, 2).fingerprint
