@@ -5,7 +5,21 @@ from collections.abc import Callable
 
 import typer
 
-from galewatch.cli import bench, chaos, check, configure, demo, grow, machines, orders, send, simulate, watch
+from galewatch.cli import (
+    bench,
+    chaos,
+    check,
+    configure,
+    demo,
+    grow,
+    machines,
+    orders,
+    retract,
+    send,
+    simulate,
+    watch,
+    why,
+)
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.node.supervisor import ProcessFailed
 
@@ -19,7 +33,8 @@ app = typer.Typer(
 command: Callable[..., None]
 for command in machines.init, machines.up, machines.node, demo.demo:
     app.command(rich_help_panel="Run")(command)
-app.command(rich_help_panel="Use")(send.send)
+for command in send.send, why.why, retract.retract:
+    app.command(rich_help_panel="Use")(command)
 app.add_typer(grow.app, name="machine", rich_help_panel="Run")
 for command in watch.status, watch.decisions:
     app.command(rich_help_panel="See")(command)

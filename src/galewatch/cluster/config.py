@@ -60,6 +60,8 @@ class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     actuator: str | None = None
     pager: str | None = None
     archive: str | None = None
+    divergence_max: int = 16
+    """A worker whose lasting beliefs are wrong about more series than this is silent until it is repaired."""
 
     @property
     def log_machines(self) -> list[Machine]:

@@ -193,7 +193,7 @@ class Observations:
         lapsed = too_old or self._is_stale(newest_before, time)
         for name, condition in self._conditions[signal].items():
             cell = self.cells.get((series, name))
-            leads = _leads_to(condition, value) if not too_old else None
+            leads = leads_to(condition, value) if not too_old else None
             if cell is None:
                 if not lapsed and leads is not State.FIRING:
                     continue
@@ -243,6 +243,10 @@ class Observations:
             self._scalars[cell.series * 4 + _CHANGED] = position
         self._requiet(cell.series)
         self._watcher.condition_moved(cell, was, position, interval_s)
+
+    def revise(self, series: int, position: int) -> None:
+        """Records that a fact or deploy changed at this position by other means than an event."""
+        self._scalars[series * 4 + _CHANGED] = position
 
     def _reset_by(self, deploy_series: int) -> Iterable[tuple[int, str]]:
         service = self.world.subject_name(deploy_series, "service")
@@ -305,7 +309,7 @@ class Observations:
             self._requiet(cell.series)
 
 
-def _leads_to(condition: Condition, value: float) -> State | None:
+def leads_to(condition: Condition, value: float) -> State | None:
     if condition.fires.met_by(value):
         return State.FIRING
     return State.CLEAR if condition.clears.met_by(value) else None

@@ -8,11 +8,11 @@ from galewatch.evidence.samples import PackedSamples
 from galewatch.gate.actions import Act
 from galewatch.gate.controls import Controls
 from galewatch.gate.decisions import Page
-from galewatch.gate.gate import Answer
+from galewatch.gate.gate import Answer, Retracted
 from galewatch.gate.slots import Case
 from galewatch.gate.support import Mood
 from galewatch.policy.catalog import Catalog
-from galewatch.policy.schema import Policy
+from galewatch.policy.schema import Policy, Target
 from galewatch.policy.world import Need
 from galewatch.wire.rpc import Method
 
@@ -121,6 +121,13 @@ class Lookup(msgspec.Struct, frozen=True):
     """A decision's number, or an operator's record's position."""
 
 
+class About(msgspec.Struct, frozen=True):
+    """The series of a signal that are about all of these targets."""
+
+    signal: str
+    subject: dict[Target, str]
+
+
 class WorkerView(msgspec.Struct, frozen=True):
     name: str
     zone: int
@@ -172,6 +179,8 @@ ACTION: Method[Lookup, bytes | None] = Method("action", Lookup, bytes | None)
 ANSWER: Method[Lookup, Answer | None] = Method("answer", Lookup, Answer | None)
 OVERVIEW: Method[int, Overview] = Method("overview", int, Overview)
 WORLD: Method[int, bytes] = Method("world", int, bytes)
+SERIES: Method[About, list[int]] = Method("series", About, list[int])
+RETRACTIONS: Method[int, list[Retracted]] = Method("retractions", int, list[Retracted])
 REACH: Method[int, None] = Method("reach", int, None)
 STATUS: Method[None, GateStatus] = Method("status", None, GateStatus)
 

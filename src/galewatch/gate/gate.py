@@ -17,6 +17,7 @@ import zstandard
 
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.evidence.observations import Cell, Deploy, Observations, Observed, State
+from galewatch.evidence.retraction import Retraction, retract
 from galewatch.evidence.samples import Samples
 from galewatch.gate import records
 from galewatch.gate.actions import Act, Actions, Dossier
@@ -34,6 +35,7 @@ from galewatch.policy.schema import Policy
 from galewatch.policy.world import Need, World, split_key
 
 ANSWERS_MAX = 1024
+RETRACTIONS_MAX = 256
 REVIEW_EVERY_S = 1.0
 PLACE_EVERY_S = 5.0
 SWEEP_EVERY_S = 60.0
@@ -47,6 +49,12 @@ class Answer(msgspec.Struct, frozen=True):
     decision: int | None = None
     error: str | None = None
     message: str = ""
+    position: int = 0
+
+
+class Retracted(msgspec.Struct, frozen=True):
+    position: int
+    retraction: Retraction
 
 
 class Memory(msgspec.Struct):
@@ -61,6 +69,7 @@ class Memory(msgspec.Struct):
     dossiers: dict[str, Dossier] = {}
     requests: dict[str, tuple[int, int]] = {}
     answers: dict[int, Answer] = {}
+    retractions: list[Retracted] = []
     chores_steady: float = 0
     silent_series: int = 0
     voting: list[str] = []
@@ -207,7 +216,7 @@ class Gate:
 
     def _answer(self, order: records.Order) -> None:
         try:
-            answer = Answer(self._obey(order))
+            answer = Answer(self._obey(order), position=self.clock.position)
         except InvalidInput as error:
             answer = Answer(None, error.code if isinstance(error, Refusal) else "invalid", str(error))
         answers = self.memory.answers
@@ -240,6 +249,8 @@ class Gate:
                 self._desk.approve(order)
             case records.Resolve():
                 self._desk.resolve(order)
+            case records.Retract():
+                self._retract(order.retraction)
             case records.Grant():
                 controls.grant(order)
             case records.Revoke():
@@ -247,6 +258,15 @@ class Gate:
         self._output.ordered = True
         self._controls_changed()
         return None
+
+    def _retract(self, retraction: Retraction) -> None:
+        retract(self.seen, retraction, self.clock.position)
+        recent = self.memory.retractions
+        recent.append(Retracted(self.clock.position, msgspec.structs.replace(retraction, sequels={})))
+        del recent[:-RETRACTIONS_MAX]
+        # No vote counts again until its worker has read this record from the log, and rechecked.
+        for worker in self.memory.roster.workers.values():
+            worker.session = None
 
     def _controls_changed(self) -> None:
         for kind in self.world.policy.actions:

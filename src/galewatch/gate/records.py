@@ -6,6 +6,7 @@ import msgspec
 
 from galewatch.cluster.config import Machine
 from galewatch.errors import Malformed
+from galewatch.evidence.retraction import Retraction
 from galewatch.policy.schema import Params, Policy, Target
 from galewatch.policy.world import Need
 
@@ -31,6 +32,18 @@ class Join(Tagged, frozen=True):
     session: str
 
 
+class Reason(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One belief behind a proposal, and the range of evidence that justifies it."""
+
+    claim: str
+    confidence: float
+    signal: str
+    first: int
+    last: int
+    rests_on: list[int]
+    """Earlier reasons of the same proposal."""
+
+
 class Proposal(msgspec.Struct, frozen=True, gc=False):
     """One finished reasoner call, for or against one action. It may come before the action's slot opens."""
 
@@ -46,6 +59,7 @@ class Proposal(msgspec.Struct, frozen=True, gc=False):
     """Premises beyond the policy's: signals of the target that must not have changed since the prefix."""
     summary: str
     trace: list[str]
+    lineage: list[Reason] = []
 
 
 class Withdrawal(msgspec.Struct, frozen=True, gc=False):
@@ -159,6 +173,12 @@ class Resolve(Order, frozen=True):
     state: Literal["done", "failed"]
 
 
+class Retract(Order, frozen=True):
+    signal: str
+    subject: dict[Target, str]
+    retraction: Retraction
+
+
 class Grant(Order, frozen=True):
     name: str
     digest: str
@@ -169,7 +189,7 @@ class Revoke(Order, frozen=True):
     name: str
 
 
-Control = Enlist | Stop | Hold | SetMode | Approve | Resolve | Grant | Revoke
+Control = Retract | Enlist | Stop | Hold | SetMode | Approve | Resolve | Grant | Revoke
 Record = Join | Report | Claim | Result | Paged | Connect | Configure | Request | Control
 
 _decoder: msgspec.msgpack.Decoder[Record] = msgspec.msgpack.Decoder(Record)

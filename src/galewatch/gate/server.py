@@ -16,7 +16,7 @@ from galewatch.gate import api
 from galewatch.gate.actions import Act
 from galewatch.gate.client import GateClient
 from galewatch.gate.feed import Feed
-from galewatch.gate.gate import Answer, Output
+from galewatch.gate.gate import Answer, Output, Retracted
 from galewatch.gate.keeper import Diverged, Keeper
 from galewatch.gate.overview import overview
 from galewatch.log.client import LogClient
@@ -64,6 +64,8 @@ class GateServer:
         server.on(api.ANSWER, self._answer)
         server.on(api.OVERVIEW, self._overview)
         server.on(api.WORLD, self._world)
+        server.on(api.SERIES, self._series)
+        server.on(api.RETRACTIONS, self._retractions)
         server.on(api.REACH, self._reach)
         server.on(api.STATUS, self._status)
         server.on(api.CHECKPOINT, lambda _: asyncio.to_thread(keeper.sealed_checkpoint))
@@ -206,6 +208,19 @@ class GateServer:
     async def _world(self, index: int) -> bytes:
         await self._reach(index)
         return self._gate.world.packed
+
+    async def _series(self, about: api.About) -> list[int]:
+        world = self._gate.world
+        if about.signal not in world.policy.signals:
+            raise Unavailable(
+                f"{self._site.machine.name}'s gate does not know the signal {about.signal!r} yet"
+            )
+        each = [set(world.series_about(about.signal, of, name)) for of, name in about.subject.items()]
+        return sorted(set.intersection(*each))
+
+    async def _retractions(self, index: int) -> list[Retracted]:
+        await self._reach(index)
+        return self._gate.memory.retractions
 
     async def _status(self, _: None) -> api.GateStatus:
         clock, totals = self._gate.clock, self._gate.memory.totals

@@ -101,7 +101,7 @@ class Slots:
                     ballot.ayes += proposal.act
                     ballot.noes += not proposal.act
                 ballot.call, ballot.position = proposal.call, self._clock.position
-                ballot.latest = msgspec.structs.replace(proposal, trace=[])
+                ballot.latest = msgspec.structs.replace(proposal, trace=[], lineage=[])
         self.due |= self._awaiting_prefixes
 
     def _ballot(self, need: Need, basis: int, worker: Worker) -> Ballot | None:

@@ -1,36 +1,168 @@
-"""Why a decision was made, from the log alone."""
+"""Why a decision was made, from the log alone: no replica has to be alive to answer."""
+
+from collections import Counter
+from contextlib import aclosing
 
 import msgspec
+import numpy as np
 from aiohttp import web
 
+from galewatch.evidence.observations import leads_to
+from galewatch.gate import api
+from galewatch.gate.clock import LAG_ENTRIES_MAX, LAG_S_MAX
 from galewatch.gate.decisions import Decision, Voter
-from galewatch.gate.records import Report, unpack_record
+from galewatch.gate.records import Proposal, Report, unpack_record
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.decisions import read_decision
-from galewatch.gateway.http import BACKEND, authorize, json_response
+from galewatch.gateway.http import BACKEND, authorize, json_response, query_number
+from galewatch.gateway.scan import Found, scan
+from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Policy, Rule
+
+SERIES_SHOWN_MAX = 8
+SAMPLES_BEFORE, SAMPLES_AFTER = 24, 16
+CONTEXT_S = 60.0
+"""How far from a premise's position its samples are looked for."""
+
+Premise = dict[str, str | int]
 
 routes = web.RouteTableDef()
+
+
+class Check(msgspec.Struct):
+    name: str
+    passed: bool
+    detail: str
 
 
 @routes.get(r"/v1/decisions/{number:[1-9]\d{0,17}}/why")
 async def get_why(request: web.Request) -> web.Response:
     authorize(request, "read")
-    backend = request.app[BACKEND]
-    decision = msgspec.json.decode(
-        await read_decision(backend, int(request.match_info["number"])), type=Decision
-    )
+    backend, with_evidence = request.app[BACKEND], query_number(request, "evidence", 1, 0, 1)
+    line = await read_decision(backend, int(request.match_info["number"]))
+    decision = msgspec.json.decode(line, type=Decision)
     voters = sorted(decision.supporters + decision.others, key=lambda voter: voter.replica)
-    return json_response({"decision": decision, "votes": [await _vote(backend, decision, v) for v in voters]})
+    premises = decision.premises if with_evidence else []
+    return json_response(
+        {
+            "decision": decision,
+            "votes": [await _vote(backend, decision, voter) for voter in voters],
+            "checks": _checks(decision, backend.settings.policy),
+            "evidence": [await _evidence(backend, decision, premise) for premise in premises],
+        }
+    )
 
 
-async def _vote(backend: Backend, decision: Decision, voter: Voter) -> dict[str, object]:
+async def read_proposal(backend: Backend, decision: Decision, voter: Voter) -> Proposal:
     (entry,) = [entry for entry in await backend.log.entries_at(voter.position, 1) if entry.count]
     report = unpack_record(entry.payload)
     assert isinstance(report, Report)
-    proposal = next(p for p in report.proposals if p.need == (decision.kind, decision.subject))
+    return next(p for p in report.proposals if p.need == (decision.kind, decision.subject))
+
+
+async def _vote(backend: Backend, decision: Decision, voter: Voter) -> dict[str, object]:
+    proposal = await read_proposal(backend, decision, voter)
     return {
         "replica": voter.replica,
         "position": voter.position,
         "counted": voter in decision.supporters,
         **msgspec.structs.asdict(proposal),
+        "lineage": [msgspec.structs.asdict(reason) for reason in proposal.lineage],
     }
+
+
+def _checks(decision: Decision, policy: Policy) -> list[Check]:
+    """What the gate recorded when it closed the slot, in words. Nothing is evaluated again."""
+    behind = decision.position - 1 - decision.prefix
+    bound = f"within {LAG_ENTRIES_MAX} entries" if behind <= LAG_ENTRIES_MAX else f"under {LAG_S_MAX:g} s"
+    checks = [Check("fresh", True, f"its prefix was {behind:,} entries behind, and so {bound}")]
+    if decision.premises:
+        checks.append(Check("still true", True, "its premises held at the position where it was decided"))
+    if decision.supporters or decision.outcome == "escalated":
+        checks.append(Check("supported", decision.outcome == "act", decision.reason))
+    for name in decision.rules_passed:
+        rule = policy.rules.get(name)
+        checks.append(Check(name, True, _describe(rule) if rule else "a rule of an earlier policy"))
+    if decision.rule:
+        checks.append(Check(decision.rule, False, decision.reason))
+    return checks
+
+
+def _describe(rule: Rule) -> str:
+    if isinstance(rule, HoldDown):
+        return f"{rule.seconds:g} s between actions on one target"
+    if isinstance(rule, Exclusive):
+        return f"no {rule.actions[0]} beside a related {rule.actions[1]}"
+    if isinstance(rule, Budget):
+        return f"{rule.action} on at most {rule.share:.0%} of the {rule.per}"
+    if isinstance(rule, Keep):
+        return f"{rule.action} leaves each service at least {rule.hosts} of its hosts"
+    return f"the same action at most {rule.times} times in {rule.per_s:g} s"
+
+
+async def _evidence(backend: Backend, decision: Decision, premise: Premise) -> dict[str, object]:
+    policy, since = backend.settings.policy, int(premise["since"])
+    condition, action = (
+        policy.conditions.get(str(premise.get("condition"))),
+        policy.actions.get(decision.kind),
+    )
+    signal = condition.signal if condition else None
+    if "deploy" in premise:
+        signal = next((name for name, s in policy.signals.items() if s.role == "deploy"), None)
+    series: list[int] = []
+    if signal and action and since:
+        series = await backend.gates.ask_any(api.SERIES, api.About(signal, {action.target: decision.subject}))
+    samples: dict[int, list[Found]] = {one: [] for one in series}
+    if series:
+        await _collect(backend, samples, since, 1 if condition else since, SAMPLES_BEFORE)
+        for found in samples.values():
+            found.reverse()
+    if series and condition:
+        await _collect(backend, samples, since + 1, decision.position, SAMPLES_AFTER)
+
+    def leads(found: Found) -> str | None:
+        return leads_to(condition, found.value) if condition else None
+
+    def agreeing(one: int) -> int:
+        return sum(leads(found) == premise.get("state") for found in samples[one])
+
+    shown = sorted(series, key=agreeing, reverse=True)[:SERIES_SHOWN_MAX]
+    keys = (await backend.catalog(backend.settings.version)).keys_of(np.array(shown, np.int64))
+    retracted = await backend.gates.ask_any(api.RETRACTIONS, await backend.head_index())
+    return {
+        "premise": premise,
+        "signal": signal,
+        "fires": condition.fires if condition else None,
+        "clears": condition.clears if condition else None,
+        "series_total": len(series),
+        "series": [
+            {
+                **dict(zip(("service", "host", "tenant"), key[1:] if key else (), strict=False)),
+                "samples": [
+                    {
+                        "position": found.position,
+                        "ts": found.ts,
+                        "value": found.value,
+                        "text": found.text,
+                        "leads": leads(found),
+                        "retracted": any(r.retraction.takes(one, found.position) for r in retracted),
+                    }
+                    for found in samples[one]
+                ],
+            }
+            for one, key in zip(shown, keys, strict=True)
+        ],
+    }
+
+
+async def _collect(
+    backend: Backend, samples: dict[int, list[Found]], start: int, end: int, most: int
+) -> None:
+    counts: Counter[int] = Counter()
+    async with aclosing(scan(backend.log, list(samples), start, end, CONTEXT_S)) as steps:
+        async for step in steps:
+            for found in step:
+                if counts[found.series] < most:
+                    counts[found.series] += 1
+                    samples[found.series].append(found)
+            if counts.total() == most * len(samples):
+                return

@@ -1,32 +1,28 @@
 """What one worker's replicas believe, from their own reading of their groups' events.
 
 Perception is one vectorised fold for all of the worker's groups. A `Belief` is made only for what is
-notable, and names the evidence that justifies it.
+notable. Beliefs about symptoms are made when they are asked for. *Lasting* beliefs, about facts and deploys,
+are kept: their evidence is not sent again, so a replica that loses one stays wrong until it is repaired.
+
+Invariant: memory grows with the inventory, never with the log.
 """
 
+import heapq
 import math
-from typing import Literal
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
-import xxhash
 from numpy.typing import NDArray
 
 from galewatch.evidence.observations import Cell, Deploy, Observations, Observed, State
 from galewatch.evidence.premises import holds_since, series_of
+from galewatch.evidence.retraction import Retraction, retract
+from galewatch.policy.schema import Premise
 from galewatch.policy.world import Need, World
+from galewatch.replica.lineage import Belief, Outlook
 
-CITED_SERIES_MAX = 4
-
-
-class Belief(msgspec.Struct, frozen=True, gc=False):
-    about: Literal["condition", "fact", "deploy", "failing_before_deploy"]
-    name: str
-    value: float
-    claim: str
-    confidence: float
-    evidence: tuple[int, int]
-    """The first and last position that justify it."""
+COMPACTED_PER_STEP_MAX = 500
 
 
 class Remembered(msgspec.Struct, frozen=True):
@@ -36,60 +32,92 @@ class Remembered(msgspec.Struct, frozen=True):
 
 class Beliefs:
     def __init__(self, world: World, zone: int) -> None:
-        self.world, self._zone = world, zone
+        self.world, self.outlook = world, Outlook(zone)
         self.seen = Observations(world, self)
-        self._kept: dict[int, list[Belief]] = {}
-        """By series: what must be remembered for as long as it is true, however long ago it was said."""
+        self.kept: dict[int, list[Belief]] = {}
+        """By series: a fact's eras, or what was already failing when a service's latest deploy came."""
         self.stirred: set[Need] = set()
         """Needs whose beliefs have changed, until the stances have been rechecked."""
-
-    def about(self, need: Need) -> list[Belief]:
-        kept = self.kept_about(need)
-        symptoms = []
-        for premise in self.world.policy.actions[need.kind].when:
-            series, _ = series_of(need, premise, self.seen)
-            cells = [cell for one in series if (cell := self.seen.cells.get((one, premise.condition)))]
-            symptoms += [self._symptom(cell, need) for cell in cells[:CITED_SERIES_MAX]]
-            if not cells:
-                since = max(map(self.seen.changed_at, series), default=0)
-                claim = f"{premise.condition} is clear on {need.target}"
-                symptoms.append(self._belief("condition", premise.condition, 0, claim, since, since))
-        return kept + symptoms
-
-    def kept_about(self, need: Need) -> list[Belief]:
-        of = self.world.policy.actions[need.kind].target
-        signals = [
-            s for s in self.world.signals_of(need.kind) if self.world.policy.signals[s].role != "sample"
-        ]
-        series = [one for signal in signals for one in self.world.series_about(signal, of, need.target)]
-        return [belief for one in series for belief in self._kept.get(one, ())]
-
-    def basis(self, need: Need) -> int:
-        """The position of the newest belief about a need that is not a symptom."""
-        return max((belief.evidence[1] for belief in self.kept_about(need)), default=0)
-
-    def _symptom(self, cell: Cell, need: Need) -> Belief:
-        positions = sorted(cell.proof + [position for run in cell.runs.values() for position in run]) or [
-            cell.since
-        ]
-        turning = f", with {cell.run} in a row towards {cell.toward}" if cell.runs else ""
-        claim = f"{cell.condition} is {cell.state} on {need.target}{turning}"
-        return self._belief(
-            "condition", cell.condition, cell.state is State.FIRING, claim, positions[0], positions[-1]
+        self.revised: set[int] = set()
+        """Series whose lasting beliefs have changed, until their fingerprints have been taken."""
+        self._expiries: list[tuple[float, int]] = []
+        self._deploys_matter_s = max(
+            (action.reverts_deploy_within_s or 0 for action in world.policy.actions.values()), default=0
         )
 
-    def _belief(
-        self,
-        about: Literal["condition", "fact", "deploy", "failing_before_deploy"],
-        name: str,
-        value: float,
-        claim: str,
-        first: int,
-        last: int,
+    # Questions
+
+    def about(self, need: Need) -> list[Belief]:
+        beliefs = []
+        for series in self._lasting_series(need):
+            if series in self.seen.deploys:
+                beliefs += [self._deployed(series, self.seen.deploys[series][0]), *self.kept.get(series, ())]
+            else:
+                beliefs += self.kept.get(series, ())[-1:]
+        return beliefs + [
+            self._premise(need, premise) for premise in self.world.policy.actions[need.kind].when
+        ]
+
+    def basis(self, need: Need) -> int:
+        """The position at which a lasting belief about a need last changed."""
+        return max(map(self.seen.changed_at, self._lasting_series(need)), default=0)
+
+    def _lasting_series(self, need: Need) -> list[int]:
+        world, of = self.world, self.world.policy.actions[need.kind].target
+        signals = [s for s in world.signals_of(need.kind) if world.policy.signals[s].role != "sample"]
+        return [series for signal in signals for series in world.series_about(signal, of, need.target)]
+
+    def _premise(self, need: Need, premise: Premise) -> Belief:
+        series, _ = series_of(need, premise, self.seen)
+        name, signal = premise.condition, self.world.policy.conditions[premise.condition].signal
+        cells = [cell for one in series if (cell := self.seen.cells.get((one, name)))]
+        if not cells:
+            since = max(map(self.seen.changed_at, series), default=0)
+            claim = f"{name} is clear on {need.target}"
+            return self.outlook.observed(
+                "condition", name, 0, claim, signal, series[0] if series else 0, [since]
+            )
+        if len(series) == 1:
+            return self._symptom(cells[0])
+        firing = sum(cell.state is State.FIRING for cell in cells)
+        claim = f"{name} is firing on {firing} of {need.target}'s {len(series)} instances"
+        return self.outlook.derived("premise", name, claim, signal, [self._symptom(cell) for cell in cells])
+
+    def _symptom(self, cell: Cell) -> Belief:
+        signal = self.world.policy.conditions[cell.condition].signal
+        of = self.world.policy.signals[signal].of
+        subject = self.world.subject_name(cell.series, "host" if of == "instance" else of)
+        turning = f", with {cell.run} in a row towards {cell.toward}" if cell.runs else ""
+        claim = f"{cell.condition} is {cell.state} on {subject}{turning}"
+        cited = sorted(cell.proof + [position for run in cell.runs.values() for position in run])
+        firing = cell.state is State.FIRING
+        return self.outlook.observed(
+            "condition", cell.condition, firing, claim, signal, cell.series, cited or [cell.since]
+        )
+
+    def _deployed(self, series: int, deploy: Deploy) -> Belief:
+        signal, claim = self.world.deploy_signal or "", f"{deploy.version} was deployed"
+        return self.outlook.observed("deploy", signal, 0, claim, signal, series, [deploy.position])
+
+    def failing_before(
+        self, series: int, deploy: Deploy, condition: str, proofs: dict[int, Sequence[int]]
     ) -> Belief:
-        # Each replica weighs the same evidence in its own way.
-        weight = xxhash.xxh32_intdigest(f"{claim} {first}".encode(), self._zone) / 2**32
-        return Belief(about, name, float(value), claim, round(0.75 + weight / 4, 3), (first, last))
+        """`proofs` holds, for each series that was firing, the run that fired it."""
+        symptoms = [
+            self._symptom(Cell(one, condition, State.FIRING, proof[-1], list(proof)))
+            for one, proof in proofs.items()
+        ]
+        claim = f"{condition} was already firing when {deploy.version} came"
+        grounds = [self._deployed(series, deploy), *symptoms]
+        return self.outlook.derived("failing_before_deploy", condition, claim, symptoms[0].signal, grounds)
+
+    def instances(self, series: int, condition: str) -> tuple[list[int], int]:
+        """The series of a condition that a deploy series' rollback is about, and how many must fire."""
+        for need in self.world.needs_reading(series):
+            for premise in self.world.policy.actions[need.kind].when:
+                if premise.condition == condition:
+                    return series_of(need, premise, self.seen)
+        return [], 1
 
     # What perception reports
 
@@ -97,37 +125,88 @@ class Beliefs:
         self.stirred.update(self.world.needs_reading(cell.series))
 
     def fact_seen(self, series: int, position: int, value: float) -> None:
-        if series not in self._kept or self._kept[series][0].value != value:
-            signal = self.world.signal_of(series) or ""
-            self._kept[series] = [
-                self._belief("fact", signal, value, f"{signal} is {value:g}", position, position)
-            ]
-            self.stirred.update(self.world.needs_reading(series))
+        signal, eras = self.world.signal_of(series) or "", self.kept.get(series, [])
+        self.keep(series, self.outlook.stated(eras, signal, series, position, value))
 
     def deploy_seen(self, series: int, deploy: Deploy, time: float) -> None:
-        at = deploy.position
-        kept = self._kept[series] = [
-            self._belief("deploy", "deploy", 0, f"{deploy.version} was deployed", at, at)
-        ]
+        failing = []
         for need in self.world.needs_reading(series):
-            self.stirred.add(need)
             action = self.world.policy.actions[need.kind]
-            if deploy.ts - self.seen.releases(need.target)[0].ts <= (
-                action.reverts_deploy_within_s or math.inf
-            ):
-                continue
-            for premise in action.when:
-                if (since := holds_since(need, premise, self.seen, time)) is not None:
-                    claim = f"{premise.condition} was already {premise.state} when {deploy.version} came"
-                    kept.append(self._belief("failing_before_deploy", premise.condition, 1, claim, since, at))
+            quiet_s = deploy.ts - self.seen.releases(need.target)[0].ts
+            for premise in action.when if quiet_s > (action.reverts_deploy_within_s or math.inf) else ():
+                if premise.state == "firing" and holds_since(need, premise, self.seen, time) is not None:
+                    proofs: dict[int, Sequence[int]] = {
+                        one: self.seen.cells[one, premise.condition].proof
+                        for one in series_of(need, premise, self.seen)[0]
+                        if self.seen.state(one, premise.condition, time)[0] is State.FIRING
+                    }
+                    failing.append(self.failing_before(series, deploy, premise.condition, proofs))
+        self.keep(series, failing, deploy)
+
+    def keep(self, series: int, beliefs: list[Belief], deploy: Deploy | None = None) -> None:
+        """Replaces a series' kept beliefs. Those about a deploy are kept while it can be rolled back."""
+        if beliefs:
+            self.kept[series] = beliefs
+            if deploy:
+                heapq.heappush(self._expiries, (deploy.ts + self._deploys_matter_s, series))
+        else:
+            self.kept.pop(series, None)
+        self.revised.add(series)
+        self.stirred.update(self.world.needs_reading(series))
+
+    # Forgetting
+
+    def retract(self, retraction: Retraction, position: int) -> None:
+        """Drops the beliefs that have no support without the retracted evidence, and keeps the rest."""
+        retract(self.seen, retraction, position)
+        for series in retraction.series:
+            if series in self.kept and not self.world.is_deploy[series]:
+                self.keep(series, self.outlook.without(self.kept[series], retraction))
+            self.stirred.update(self.world.needs_reading(series))
+        for series in self.kept.keys() & self.seen.deploys.keys():
+            before = self.kept[series]
+            after = [left for belief in before if (left := self._failing_without(series, belief, retraction))]
+            if after != before:
+                self.keep(series, after)
+            if len(after) < len(before):
+                self.seen.revise(series, position)
+
+    def _failing_without(self, series: int, belief: Belief, retraction: Retraction) -> Belief | None:
+        deploy, condition = self.seen.deploys[series][0], self.world.policy.conditions.get(belief.name)
+        symptoms = belief.rests_on[1:]
+        if condition is None or not any(symptom.series in retraction.series for symptom in symptoms):
+            return belief
+        proofs: dict[int, Sequence[int]] = {}
+        for symptom in symptoms:
+            proof: Sequence[int] = symptom.cited
+            if symptom.series in retraction.series:
+                proof = retraction.proof_left(symptom.series, proof, condition, State.FIRING)
+            if proof and proof[-1] < deploy.position:
+                proofs[symptom.series] = proof
+        _, enough = self.instances(series, belief.name)
+        return self.failing_before(series, deploy, belief.name, proofs) if len(proofs) >= enough else None
+
+    def compact(self, time: float) -> None:
+        """One small step: forgets what was failing before deploys that are too old to roll back."""
+        for _ in range(COMPACTED_PER_STEP_MAX):
+            if not self._expiries or self._expiries[0][0] >= time:
+                return
+            _, series = heapq.heappop(self._expiries)
+            deploys = self.seen.deploys.get(series)
+            if deploys is None or deploys[0].ts + self._deploys_matter_s < time:
+                self.keep(series, [])
 
     # Checkpoints
 
     def save(self, series: NDArray[np.bool_]) -> Remembered:
-        return Remembered(self.seen.save(series), self._kept)
+        return Remembered(self.seen.save(series), self.kept)
 
     def restore(self, saved: Remembered, series: NDArray[np.bool_]) -> None:
         self.seen.restore(saved.observed, only=series)
-        self._kept.update({one: beliefs for one, beliefs in saved.kept.items() if series[one]})
+        for one, beliefs in saved.kept.items():
+            if series[one]:
+                deploys = self.seen.deploys.get(one)
+                self.keep(one, beliefs, deploys[0] if deploys else None)
+        self.revised.update(self.seen.deploys)
         for one, _ in self.seen.cells:
             self.stirred.update(self.world.needs_reading(one))

@@ -5,21 +5,25 @@ position by a worker with other groups. A series that no checkpoint covers is re
 """
 
 from collections.abc import Sequence
+from itertools import groupby
 from typing import Literal
 
 import msgspec
 import numpy as np
 
 from galewatch.evidence.samples import Samples
+from galewatch.gate.records import Retract, unpack_record
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy.world import World
 from galewatch.replica.beliefs import Beliefs, Remembered
+from galewatch.replica.divergence import Comparison, Fingerprints, View
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
     format: Literal[1]
     index: int
     position: int
+    time: float
     catalog_size: int
     remembered: Remembered
 
@@ -31,9 +35,10 @@ class Memory:
         self._wanted = world.series_read_by(groups)
         self.missing = self._wanted.copy()
         """Series that no checkpoint has supplied yet."""
-        self._pieces: list[tuple[int, int]] = []
+        self._pieces: list[tuple[int, int, float]] = []
         self._known_to = np.where(self._wanted, 0, np.iinfo(np.int64).max)
-        self.index = self.position = 0
+        self.index, self.position, self.time = 0, 0, 0.0
+        self._fingerprints = Fingerprints(self.beliefs, self._wanted)
 
     def adopt(self, checkpoint: Checkpoint) -> None:
         """Takes whichever missing series the checkpoint has."""
@@ -49,23 +54,55 @@ class Memory:
             self.beliefs.restore(checkpoint.remembered, taken)
             self._known_to[taken] = checkpoint.position
             self.missing &= ~taken
-            self._pieces.append((checkpoint.index, checkpoint.position))
-            self.index, self.position = (0, 0) if self.missing.any() else min(self._pieces)
+            self._pieces.append((checkpoint.index, checkpoint.position, checkpoint.time))
+            if not self.missing.any():
+                self.index, self.position, self.time = min(self._pieces)
 
     @property
     def whole_from(self) -> int:
         """The index from which every series stands at the same place."""
-        return max((index for index, _ in self._pieces), default=0)
+        return max((index for index, _, _ in self._pieces), default=0)
 
     def replay(self, entries: Sequence[Entry]) -> None:
         if entries[0].index != self.index + 1:
             raise AssertionError(f"entry {entries[0].index} would leave a gap after {self.index}")
-        frames = [entry for entry in entries if entry.kind is Kind.EVENTS and entry.count]
-        if frames:
-            samples = Samples.read(frames, self.world)
-            self.beliefs.seen.fold(samples.select(samples.positions > self._known_to[samples.series]))
-        self.index, self.position = entries[-1].index, entries[-1].last
+        telling = [
+            entry for entry in entries if entry.count and (entry.kind is Kind.EVENTS or _retracts(entry))
+        ]
+        for kind, run in groupby(telling, lambda entry: entry.kind):
+            if kind is Kind.EVENTS:
+                samples = Samples.read(list(run), self.world)
+                self.beliefs.seen.fold(samples.select(samples.positions > self._known_to[samples.series]))
+            else:
+                for entry in run:
+                    self._retract(entry)
+        self.index, self.position, self.time = entries[-1].index, entries[-1].last, entries[-1].time
+
+    def _retract(self, entry: Entry) -> None:
+        record, known_to = _retracts(entry), self._known_to
+        assert record
+        series = [
+            one for one in record.retraction.series if one < len(known_to) and known_to[one] < entry.first
+        ]
+        self.beliefs.retract(msgspec.structs.replace(record.retraction, series=series), entry.first)
+
+    def view(self) -> View:
+        self.beliefs.compact(self.time)
+        return self._fingerprints.view(self.position)
+
+    def compare(self, view: View) -> Comparison | None:
+        if not self.index or self.index < self.whole_from:
+            return None
+        self.beliefs.compact(self.time)
+        return self._fingerprints.compare(view, self.position)
 
     def checkpoint(self) -> bytes:
         remembered = self.beliefs.save(self._wanted)
-        return msgspec.msgpack.encode(Checkpoint(1, self.index, self.position, len(self._wanted), remembered))
+        return msgspec.msgpack.encode(
+            Checkpoint(1, self.index, self.position, self.time, len(self._wanted), remembered)
+        )
+
+
+def _retracts(entry: Entry) -> Retract | None:
+    record = unpack_record(entry.payload) if entry.kind is Kind.RECORD else None
+    return record if isinstance(record, Retract) else None

@@ -10,7 +10,7 @@ from typing import Protocol
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.policy.schema import Action, Caution, Params
 from galewatch.policy.world import Need
-from galewatch.replica.beliefs import Belief
+from galewatch.replica.lineage import Belief
 
 
 @dataclass(frozen=True)
@@ -78,6 +78,8 @@ class SeededReasoner:
 
 
 def _bears_out(belief: Belief, caution: Caution) -> bool:
+    if (belief.about, belief.name) == ("doubt", caution.fact):
+        return True
     if caution.fact is not None:
         return (belief.about, belief.name, belief.value) == ("fact", caution.fact, caution.equals)
     return (belief.about, belief.name) == ("failing_before_deploy", caution.failing_before_deploy)
@@ -108,7 +110,8 @@ def _narrate(
 ) -> tuple[str, list[str]]:
     """A summary and a trace. Each call walks its own sample of the beliefs, in its own order and words."""
     names = {"kind": question.need.kind, "target": question.need.target}
-    walked = rng.sample(question.beliefs, min(len(question.beliefs), rng.randint(2, 4)))
+    known = list(dict.fromkeys(b for belief in question.beliefs for b in (belief, *belief.rests_on)))
+    walked = rng.sample(known, min(len(known), rng.randint(2, 4)))
     trace = [rng.choice(_OPENINGS).format(**names)]
     trace += [
         f"{rng.choice(_NOTING)} {belief.claim} (confidence {belief.confidence:.2f})" for belief in walked

@@ -235,6 +235,7 @@ class Stances:
             watches=[caution.fact for caution in question.action.unless if caution.fact],
             summary=conclusion.summary,
             trace=conclusion.trace,
+            lineage=self._beliefs.outlook.reasons(question.beliefs),
         )
         self.urgent |= need in self._open
 

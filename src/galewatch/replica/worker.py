@@ -5,38 +5,37 @@ the feed ends the session, and the next one closes the gap from the log before i
 """
 
 import asyncio
-import contextlib
 import itertools
 import logging
 import secrets
 from typing import NoReturn
 
 import msgspec
-import numpy as np
 
 from galewatch import checkpoints
 from galewatch.bell import Bell
-from galewatch.cluster.config import Machine, Port, Site
-from galewatch.errors import Malformed, Unavailable
+from galewatch.cluster.config import Port, Site
+from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate.client import GateClient
 from galewatch.gate.records import Join, Report
 from galewatch.log.client import LogClient
 from galewatch.policy.world import Need, World
 from galewatch.replica import api
+from galewatch.replica.deltas import Outcome
+from galewatch.replica.divergence import Comparison, View
 from galewatch.replica.memory import Checkpoint, Memory
+from galewatch.replica.peers import TRANSFER_S, Peers, open_checkpoint
 from galewatch.replica.reasoner import Question, Reasoner, SeededReasoner
 from galewatch.replica.stances import REPORT_IDLE_S, Stances
-from galewatch.wire.rpc import Link, Server
+from galewatch.wire.rpc import Server
 
 log = logging.getLogger(__name__)
 
 CHECKPOINT_EVERY_S = 10.0
-REPLAY_POSITIONS_MAX = 3_000_000
-"""Further behind than this, a peer's checkpoint is quicker than our own."""
+COMPARE_EVERY_S = 5.0
 REPLAY_BYTES_MAX = 1 << 20
 REPORT_GAP_S = 0.01
-TRANSFER_S = 30.0
 
 
 async def serve(site: Site) -> None:
@@ -48,6 +47,7 @@ class Worker:
         self._site, self._reasoner, self._name = site, reasoner, site.machine.name
         self._log = LogClient(site)
         self._gates = GateClient(site, self._log)
+        self._peers = Peers(site, self._log, self._gates)
         self._path = site.data / "replicas" / "checkpoint"
         self._path.parent.mkdir(parents=True, exist_ok=True)
         self._tasks = asyncio.TaskGroup()
@@ -61,6 +61,7 @@ class Worker:
     async def run(self) -> None:
         server = Server(self._site)
         server.on(api.STATUS, self._status)
+        server.on(api.COMPARE, self._compare)
         server.on(api.CHECKPOINT, lambda wanted: asyncio.to_thread(self._share, wanted))
         async with self._tasks:
             for job in server.serve(Port.REPLICAS), self._keep_in_session(), self._keep_saving():
@@ -74,6 +75,7 @@ class Worker:
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(self._keep_reporting(session))
                     tasks.create_task(self._follow(session))
+                    tasks.create_task(self._keep_comparing())
             except* Unavailable as errors:
                 cause = f"a session with the gate ({errors.exceptions[0]})"
                 if cause != self._waiting_for:
@@ -84,10 +86,11 @@ class Worker:
     # Catching up
 
     async def _follow(self, session: gate_api.Session) -> NoReturn:
-        memory, stances = await self._take_assignment(session)
+        memory = await self._take_assignment(session)
         self._waiting_for = "its replicas to read the log"
         while (head := await self._gates.ask(gate_api.STATUS, None)).position - memory.position > 100_000:
             await self._replay(memory, head.index)
+        stances = self._stances = self._stances or await self._first_stances(memory, head.index)
         index = max(session.index, memory.index, memory.whole_from)
         update = await self._gates.ask(
             gate_api.OPEN_FEED, msgspec.structs.replace(session, index=index), TRANSFER_S
@@ -96,49 +99,44 @@ class Worker:
         stances.resume(update)
         self._waiting_for = None
         while True:
-            memory.index, memory.position = update.index, update.position
+            memory.index, memory.position, memory.time = update.index, update.position, update.time
             self._start_calls(stances)
             self._bell.ring()
             pull = msgspec.structs.replace(session, index=update.index)
             update = await self._gates.ask(gate_api.PULL_FEED, pull, TRANSFER_S)
             stances.absorb(update)
 
-    async def _take_assignment(self, session: gate_api.Session) -> tuple[Memory, Stances]:
+    async def _take_assignment(self, session: gate_api.Session) -> Memory:
         old, zone = self._memory, self._site.machine.zone
         asking = msgspec.structs.replace(session, version=old.world.catalog.version if old else -1)
         assignment = await self._gates.ask(gate_api.ASSIGNMENT, asking, TRANSFER_S)
-        if old and self._stances and not assignment.world and assignment.groups == old.groups:
-            return old, self._stances
+        self._peers.meet(assignment.machines)
+        if old and not assignment.world and assignment.groups == old.groups:
+            return old
         self._waiting_for = "its replicas to load their beliefs"
         world = old.world if old and not assignment.world else World.unpack(assignment.world)
         memory = Memory(world, zone, assignment.groups)
         if old and old.index >= old.whole_from:
             memory.adopt(msgspec.msgpack.decode(old.checkpoint(), type=Checkpoint))
-        await self._gather(memory, assignment.machines)
+        if memory.missing.any():
+            await self._peers.gather(memory, open_checkpoint(checkpoints.read_sealed(self._path), self._name))
+        self._memory = memory
+        self._abandon_stances()
+        return memory
+
+    async def _first_stances(self, memory: Memory, head_index: int) -> Stances:
+        """Beliefs that are new, or were found wrong, are compared with every peer's before they are used."""
+        await self._replay(memory, max(head_index, memory.whole_from))
+        self._waiting_for = "its replicas' beliefs to be checked against their peers'"
+        if memory.groups:
+            await self._peers.repair(memory)
+        return Stances(self._site.machine.zone, memory.groups, memory.beliefs)
+
+    def _abandon_stances(self) -> None:
         for call in self._calls.values():
             call.cancel()
         self._calls.clear()
-        self._memory, self._stances = memory, Stances(zone, assignment.groups, memory.beliefs)
-        return memory, self._stances
-
-    async def _gather(self, memory: Memory, machines: list[Machine]) -> None:
-        """Pieces the beliefs together from this machine's checkpoint and its peers'."""
-        head = await self._gates.ask(gate_api.STATUS, None)
-        own = _open(checkpoints.read_sealed(self._path), self._name)
-        if own and head.position - own.position <= REPLAY_POSITIONS_MAX:
-            memory.adopt(own)
-        for machine in machines if head.position > REPLAY_POSITIONS_MAX else ():
-            if machine.name != self._name and memory.missing.any():
-                link = Link(self._site, self._site.locate(machine), Port.REPLICAS)
-                with contextlib.closing(link), contextlib.suppress(Unavailable):
-                    await link.call(api.STATUS, 0, 0.5)
-                    sealed = await link.call(
-                        api.CHECKPOINT, np.packbits(memory.missing).tobytes(), TRANSFER_S
-                    )
-                    if theirs := _open(sealed, machine.name):
-                        memory.adopt(theirs)
-        if own:
-            memory.adopt(own)
+        self._stances = None
 
     async def _replay(self, memory: Memory, to_index: int) -> None:
         if not memory.groups:
@@ -187,6 +185,24 @@ class Worker:
                     await asyncio.sleep(REPORT_GAP_S)
             await asyncio.sleep(REPORT_GAP_S)
 
+    # Comparing
+
+    async def _keep_comparing(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(COMPARE_EVERY_S)
+            memory = self._memory if self._waiting_for is None else None
+            if memory and memory.groups and await self._peers.compare_with_next(memory):
+                # Any conclusion may rest on what was wrong. Ending the session takes back every vote.
+                self._abandon_stances()
+                raise Unavailable("their beliefs needed repair")
+
+    async def _compare(self, view: View) -> Comparison | None:
+        await self._bell.wait(lambda: self._waiting_for or self._has_reached(view.prefix), 0.3)
+        return self._memory.compare(view) if self._memory else None
+
+    def _has_reached(self, position: int) -> bool:
+        return self._memory is not None and self._memory.position >= position
+
     # Checkpoints
 
     async def _keep_saving(self) -> NoReturn:
@@ -197,22 +213,22 @@ class Worker:
 
     def _share(self, wanted: bytes) -> bytes:
         sealed = checkpoints.read_sealed(self._path)
-        own = _open(sealed, self._name)
+        own = open_checkpoint(sealed, self._name)
         held = own.remembered.observed.series if own else b""
         return sealed if int.from_bytes(held, "little") & int.from_bytes(wanted, "little") else b""
 
     async def _status(self, position: int) -> api.WorkerStatus:
-        await self._bell.wait(
-            lambda: self._waiting_for or (self._memory and self._memory.position >= position), 0.8
-        )
+        await self._bell.wait(lambda: self._waiting_for or self._has_reached(position), 0.8)
         memory = self._memory
         position, groups = (memory.position, len(memory.groups)) if memory else (0, 0)
-        return api.WorkerStatus(self._waiting_for, position, groups, self._calls_made)
-
-
-def _open(sealed: bytes, whose: str) -> Checkpoint | None:
-    try:
-        return msgspec.msgpack.decode(checkpoints.unseal(sealed), type=Checkpoint) if sealed else None
-    except (Malformed, msgspec.DecodeError) as error:
-        log.warning("ignoring %s's checkpoint of beliefs: %s", whose, error)
-        return None
+        outcomes = self._peers.outcomes
+        return api.WorkerStatus(
+            self._waiting_for,
+            position,
+            groups,
+            self._calls_made,
+            self._peers.distance,
+            self._site.cluster.divergence_max,
+            outcomes[Outcome.GRAFTED],
+            outcomes[Outcome.REJECTED],
+        )

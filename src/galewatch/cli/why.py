@@ -1,0 +1,108 @@
+"""`galewatch why`: one decision, from its evidence to each replica's reasons."""
+
+import asyncio
+from datetime import UTC, datetime
+from typing import Annotated
+
+import msgspec
+import typer
+from rich.console import Console
+from rich.text import Text
+from rich.tree import Tree
+
+from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
+from galewatch.client.client import Json
+
+VALUES_SHOWN = 12
+
+
+def why(
+    decision: Annotated[int, typer.Argument(min=1, help="The decision's number.")],
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Show a decision's evidence, its rule checks, and each replica's reasons, dissenters' too."""
+
+    async def ask() -> Json:
+        async with connect(cluster, token) as client:
+            found: Json = await client.call("GET", f"/v1/decisions/{decision}/why", expect_s=5)
+            return found
+
+    found = asyncio.run(ask())
+    if json:
+        typer.echo(msgspec.json.encode(found))
+    else:
+        Console().print(_explain(found))
+
+
+def headline(decision: Json) -> Text:
+    when = datetime.fromtimestamp(decision["time"], UTC).strftime("%Y-%m-%d %H:%M:%S UTC")
+    what = f"{decision['number']}: {decision['outcome']}, {decision['kind']} {decision['subject']}"
+    return _text(f"Decision {what}", "bold") + _text(f" at position {decision['position']}, {when}")
+
+
+def _text(words: str, style: str = "") -> Text:
+    """Names and summaries come from outside, so they get no markup and no control characters."""
+    return Text("".join(c if c.isprintable() else "\N{REPLACEMENT CHARACTER}" for c in words), style)
+
+
+def _explain(found: Json) -> Tree:
+    decision = found["decision"]
+    tree = Tree(headline(decision))
+    tree.add(_text(f"By {decision['by']}: {decision['reason']}"))
+    for evidence in found["evidence"]:
+        _add_evidence(tree, evidence)
+    checks = tree.add(_text("Checks", "bold"))
+    for check in found["checks"]:
+        verdict = _text("passed ", "green") if check["passed"] else _text("failed ", "red")
+        checks.add(verdict + _text(f"{check['name']}: {check['detail']}"))
+    for vote in found["votes"]:
+        _add_vote(tree, vote)
+    return tree
+
+
+def _add_evidence(tree: Tree, evidence: Json) -> None:
+    premise, shown = evidence["premise"], evidence["series"]
+    if "deploy" in premise:
+        tree.add(_text(f"Premise: {premise['deploy']} was deployed at position {premise['since']}", "bold"))
+        return
+    branch = tree.add(
+        _text(
+            f"Premise: {premise['condition']} is {premise['state']} since position {premise['since']}", "bold"
+        )
+    )
+    for series in shown:
+        before = [sample for sample in series["samples"] if sample["position"] <= premise["since"]]
+        samples = before[-VALUES_SHOWN:]
+        line = _text(f"{evidence['signal']} on {series['host'] or series['tenant'] or series['service']}:")
+        for sample in samples:
+            value = "none" if sample["value"] is None else f"{sample['value']:g}"
+            mark = " (retracted)" if sample["retracted"] else ""
+            line += _text(f" {value}{mark}", "red" if sample["leads"] == "firing" else "")
+        span = (
+            f"positions {samples[0]['position']} to {samples[-1]['position']}" if samples else "none nearby"
+        )
+        branch.add(line + _text(f"  ({span})", "dim"))
+    if evidence["series_total"] > len(shown):
+        branch.add(_text(f"and {evidence['series_total'] - len(shown)} more series", "dim"))
+
+
+def _add_vote(tree: Tree, vote: Json) -> None:
+    stance = ("for" if vote["act"] else "against") + ("" if vote["counted"] else ", not counted")
+    branch = tree.add(_text(f"{vote['replica']} ({stance}): ", "bold") + _text(vote["summary"]))
+    trace = branch.add(_text("Trace"))
+    for step in vote["trace"]:
+        trace.add(_text(step))
+    lineage = vote["lineage"]
+
+    def add_belief(parent: Tree, belief: Json) -> None:
+        span = f"confidence {belief['confidence']:.2f}, positions {belief['first']} to {belief['last']}"
+        node = parent.add(_text(belief["claim"]) + _text(f"  ({span})", "dim"))
+        for ground in belief["rests_on"]:
+            add_belief(node, lineage[ground])
+
+    beliefs, grounds = branch.add(_text("Beliefs")), {at for belief in lineage for at in belief["rests_on"]}
+    for at, belief in enumerate(lineage):
+        if at not in grounds:
+            add_belief(beliefs, belief)

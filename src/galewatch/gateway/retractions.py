@@ -1,0 +1,230 @@
+"""Retracting evidence, and listing the decisions that relied on it."""
+
+import math
+from collections.abc import AsyncIterator
+from contextlib import aclosing
+from typing import Annotated
+
+import msgspec
+import numpy as np
+from aiohttp import web
+
+from galewatch.errors import InvalidInput
+from galewatch.evidence.retraction import Reading, Retraction
+from galewatch.gate import api
+from galewatch.gate.decisions import Decision
+from galewatch.gate.records import Retract, unpack_record
+from galewatch.gateway.backend import Backend
+from galewatch.gateway.decisions import read_decision
+from galewatch.gateway.http import BACKEND, authorize, json_response, read_json
+from galewatch.gateway.scan import Found, scan
+from galewatch.gateway.why import read_proposal
+from galewatch.log.entries import Kind
+from galewatch.policy.schema import Policy, Target
+
+SERIES_MAX = 2000
+SEQUEL_RUNS = 4
+"""A sequel is this many times as long as the run that a condition needs."""
+DECISIONS_SEARCHED_MAX = 200_000
+DECISIONS_PER_READ = 1000
+
+Position = Annotated[int, msgspec.Meta(ge=1, le=2**63 - 1)]
+
+routes = web.RouteTableDef()
+
+
+class Wanted(msgspec.Struct, forbid_unknown_fields=True):
+    signal: str
+    first: Position
+    last: Position | None = None
+    """The head of the log, if it is left out."""
+    service: str | None = None
+    host: str | None = None
+    tenant: str | None = None
+    reason: str = ""
+
+
+@routes.post("/v1/retractions")
+async def post_retraction(request: web.Request) -> web.Response:
+    author, backend = authorize(request, "operate"), request.app[BACKEND]
+    wanted, head = await read_json(request, Wanted), await backend.log.barrier()
+    last = wanted.last or head.position
+    if not wanted.first <= last <= head.position:
+        raise InvalidInput(
+            f"{wanted.first} to {last} is not a range of the log, which ends at {head.position}"
+        )
+    subject = _subject(wanted, backend.settings.policy)
+    series = await backend.gates.ask_any(api.SERIES, api.About(wanted.signal, subject))
+    if not series:
+        names = " on ".join(f"{of} {name!r}" for of, name in subject.items())
+        raise InvalidInput(f"the inventory has no series of {wanted.signal} for {names}")
+    if len(series) > SERIES_MAX:
+        raise InvalidInput(f"that is {len(series)} series, and one retraction takes at most {SERIES_MAX}")
+    retraction = Retraction(series, wanted.first, last, await _sequels(backend, wanted.signal, series, last))
+    record = Retract(wanted.signal, subject, retraction, author=author, reason=wanted.reason)
+    position = (await backend.order(record, resend=True)).position
+    return json_response(await _account(backend, position, record))
+
+
+@routes.get("/v1/retractions")
+async def get_retractions(request: web.Request) -> web.Response:
+    authorize(request, "read")
+    backend = request.app[BACKEND]
+    recent = await backend.gates.ask_any(api.RETRACTIONS, await backend.head_index())
+    return json_response([_describe(one.position, await _read(backend, one.position)) for one in recent])
+
+
+@routes.get(r"/v1/retractions/{position:[1-9]\d{0,17}}")
+async def get_retraction(request: web.Request) -> web.Response:
+    authorize(request, "read")
+    backend, position = request.app[BACKEND], int(request.match_info["position"])
+    if position > (await backend.log.barrier()).position:
+        raise web.HTTPNotFound(text=f"the log has not reached position {position}")
+    return json_response(await _account(backend, position, await _read(backend, position)))
+
+
+def _subject(wanted: Wanted, policy: Policy) -> dict[Target, str]:
+    signal = policy.signals.get(wanted.signal)
+    if signal is None:
+        raise InvalidInput(
+            f"{wanted.signal!r} is not one of the policy's signals: {', '.join(policy.signals)}"
+        )
+    if signal.role == "deploy":
+        raise InvalidInput(
+            "a deploy cannot be retracted: send a deploy event with the version that is running"
+        )
+    given: dict[Target, str | None] = {
+        "service": wanted.service,
+        "host": wanted.host,
+        "tenant": wanted.tenant,
+    }
+    subject = {of: name for of, name in given.items() if name is not None}
+    allowed = {"service", "host"} if signal.of == "instance" else {signal.of}
+    if not subject or not subject.keys() <= allowed:
+        raise InvalidInput(f"{wanted.signal} needs a {' or a '.join(sorted(allowed))}, and no other subject")
+    return subject
+
+
+async def _sequels(backend: Backend, signal: str, series: list[int], last: int) -> dict[int, list[Reading]]:
+    policy, head = backend.settings.policy, await backend.log.barrier()
+    length = SEQUEL_RUNS * max(
+        (c.samples for c in policy.conditions.values() if c.signal == signal), default=0
+    )
+    if not length or last == head.position:
+        return {}
+    earlier = [one.retraction for one in await backend.gates.ask_any(api.RETRACTIONS, head.index)]
+    sequels: dict[int, list[Found]] = {one: [] for one in series}
+    async with aclosing(scan(backend.log, series, last + 1, head.position, policy.unknown_after_s)) as steps:
+        async for step in steps:
+            for found in step:
+                sequel = sequels[found.series]
+                taken = any(retraction.takes(found.series, found.position) for retraction in earlier)
+                if len(sequel) < length and not taken and (not sequel or _continues(sequel[-1], found)):
+                    sequel.append(found)
+            if all(len(sequel) == length for sequel in sequels.values()):
+                break
+    return {one: [(found.position, found.value) for found in sequel] for one, sequel in sequels.items()}
+
+
+def _continues(before: Found, found: Found) -> bool:
+    """A sender's twin, or its repeat of a sample, adds nothing to its run."""
+    return found.source == before.source and (found.source is None or found.ts > before.ts)
+
+
+async def _read(backend: Backend, position: int) -> Retract:
+    (entry,) = [entry for entry in await backend.log.entries_at(position, 1) if entry.count]
+    record = unpack_record(entry.payload) if entry.kind is Kind.RECORD else None
+    if not isinstance(record, Retract):
+        raise web.HTTPNotFound(text=f"position {position} holds no retraction")
+    return record
+
+
+def _describe(position: int, record: Retract) -> dict[str, object]:
+    return {
+        "position": position,
+        "signal": record.signal,
+        **{str(of): name for of, name in record.subject.items()},
+        "first": record.retraction.first,
+        "last": record.retraction.last,
+        "series": len(record.retraction.series),
+        "author": record.author,
+        "reason": record.reason,
+    }
+
+
+# The decisions that relied on it
+
+
+async def _account(backend: Backend, position: int, record: Retract) -> dict[str, object]:
+    policy, catalog = backend.settings.policy, await backend.catalog(backend.settings.version)
+    keys = [key for key in catalog.keys_of(np.array(record.retraction.series)) if key]
+    names = {of: {key[at] for key in keys} for at, of in enumerate(("service", "host", "tenant"), 1)}
+    relied, searched, complete = [], 0, True
+    async for line in _decisions_from(backend, record.retraction.first):
+        heading = _headings.decode(line)
+        if heading.position > position:
+            break
+        if (searched := searched + 1) > DECISIONS_SEARCHED_MAX:
+            complete = False
+            break
+        action = policy.actions.get(heading.kind)
+        if action and heading.subject in names[action.target]:
+            decision = msgspec.json.decode(line, type=Decision)
+            if _premise_relied(decision, record, policy) or await _voter_relied(backend, decision, record):
+                relied.append(decision)
+    return {**_describe(position, record), "decisions": relied, "complete": complete}
+
+
+class _Heading(msgspec.Struct):
+    position: int
+    kind: str
+    subject: str
+
+
+_headings = msgspec.json.Decoder(_Heading)
+
+
+async def _decisions_from(backend: Backend, position: int) -> AsyncIterator[bytes]:
+    index = await backend.head_index()
+    after, high = 0, (await backend.gates.ask_any(api.DECISIONS, api.Read(index, 0, 1))).total
+    while after < high:
+        middle = (after + high) // 2
+        if _headings.decode(await read_decision(backend, middle + 1)).position < position:
+            after = middle + 1
+        else:
+            high = middle
+    while lines := (
+        await backend.gates.ask_any(api.DECISIONS, api.Read(index, after, DECISIONS_PER_READ))
+    ).lines:
+        after += len(lines)
+        for line in lines:
+            yield line
+
+
+def _premise_relied(decision: Decision, record: Retract, policy: Policy) -> bool:
+    """Whether the run that made a premise true can have reached into the range."""
+    retraction = record.retraction
+    deployed = max((int(premise["since"]) for premise in decision.premises if "deploy" in premise), default=0)
+    for premise in decision.premises:
+        condition, since = policy.conditions.get(str(premise.get("condition"))), int(premise["since"])
+        if condition is None or condition.signal != record.signal or since < retraction.first:
+            continue
+        if policy.signals[record.signal].of == "instance":
+            # A decision records when enough instances agreed, and not which. Any of them may have counted.
+            began = deployed if condition.reset_by_deploy else -math.inf
+            if began < retraction.last:
+                return True
+        else:
+            sequel = [at for sequel in retraction.sequels.values() for at, _ in sequel if at <= since]
+            if since <= retraction.last or (since in sequel and len(sequel) < condition.samples):
+                return True
+    return False
+
+
+async def _voter_relied(backend: Backend, decision: Decision, record: Retract) -> bool:
+    for voter in decision.supporters:
+        for reason in (await read_proposal(backend, decision, voter)).lineage:
+            overlaps = reason.first <= record.retraction.last and record.retraction.first <= reason.last
+            if reason.signal == record.signal and overlaps:
+                return True
+    return False

@@ -1,0 +1,180 @@
+"""Epistemic deltas: one series' lasting beliefs, sent to a peer, checked against the log, and grafted.
+
+Invariants:
+- A delta says what the evidence is, never what to do about it. Each vote is still one replica's own call.
+- Nothing is grafted unless the log bears out every event that it cites, and none has been retracted.
+- Later evidence wins, however many peers lack it. Ignorance proves nothing, so forgetting cannot spread.
+- A graft only moves a series to a higher `rank`, so repeats and their order make no difference.
+"""
+
+import enum
+import math
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from itertools import pairwise
+from typing import NamedTuple
+
+import msgspec
+
+from galewatch.evidence.observations import FUTURE_S_MAX, Deploy
+from galewatch.evidence.retraction import Retraction
+from galewatch.evidence.samples import Samples
+from galewatch.log.entries import Entry, Kind
+from galewatch.policy.world import World
+from galewatch.replica.beliefs import Beliefs
+from galewatch.replica.lineage import Belief
+
+
+class Delta(msgspec.Struct, frozen=True):
+    series: int
+    changed_at: int
+    deploys: tuple[Deploy, Deploy] | None
+    beliefs: list[Belief]
+
+    @classmethod
+    def of(cls, beliefs: Beliefs, series: int) -> "Delta":
+        seen = beliefs.seen
+        return cls(series, seen.changed_at(series), seen.deploys.get(series), beliefs.kept.get(series, []))
+
+    @property
+    def cited(self) -> set[int]:
+        grounds = [ground for belief in self.beliefs for ground in (belief, *belief.rests_on)]
+        deploys = {deploy.position for deploy in self.deploys or () if deploy.position}
+        return deploys | {position for ground in grounds for position in ground.cited}
+
+    @property
+    def rank(self) -> tuple[int, ...]:
+        if self.deploys:
+            return self.deploys[0].position, self.deploys[1].position, len(self.beliefs)
+        return (max(self.beliefs[-1].cited, default=self.beliefs[-1].evidence[1]),) if self.beliefs else ()
+
+
+class Logged(NamedTuple):
+    series: int
+    ts: float
+    value: float
+    version: str | None
+
+
+_NO_EVENT = Logged(-1, math.nan, math.nan, None)
+
+
+@dataclass
+class Excerpt:
+    """The events at some positions, as the log has them up to `prefix`, and what has been retracted."""
+
+    world: World
+    prefix: int
+    retractions: Sequence[Retraction]
+    events: dict[int, Logged] = field(default_factory=dict)
+
+    def lacks(self, positions: Iterable[int]) -> list[int]:
+        return sorted(at for at in positions if 0 < at <= self.prefix and at not in self.events)
+
+    def add(self, entry: Entry, positions: Iterable[int]) -> None:
+        """Notes those of the positions that the entry holds."""
+        held = [position for position in positions if entry.first <= position <= entry.last]
+        if entry.kind is not Kind.EVENTS or not held:
+            self.events.update(dict.fromkeys(held, _NO_EVENT))
+            return
+        samples = Samples.read([entry], self.world).with_ts_capped(FUTURE_S_MAX)
+        for position in held:
+            series, ts, value = (
+                c[position - entry.first] for c in (samples.series, samples.ts, samples.value)
+            )
+            self.events[position] = Logged(
+                int(series), float(ts), float(value), samples.versions.get(position)
+            )
+
+    def event(self, series: int, position: int) -> Logged:
+        """One that matches nothing, unless the position holds an event of this series that still stands."""
+        event = self.events.get(position, _NO_EVENT)
+        taken = any(retraction.takes(series, position) for retraction in self.retractions)
+        return event if event.series == series and not taken else _NO_EVENT
+
+
+def is_borne_out(delta: Delta, excerpt: Excerpt, beliefs: Beliefs) -> bool:
+    series = delta.series
+    if delta.deploys is None:
+        eras = [era for era in delta.beliefs if era.about != "doubt"]
+        return all(
+            (era.about, era.series, era.signal) == ("fact", series, beliefs.world.signal_of(series))
+            and era.cited
+            and all(excerpt.event(series, position).value == era.value for position in era.cited)
+            for era in eras
+        ) and all(a.evidence[1] < b.evidence[0] for a, b in pairwise(eras))
+    latest, before = delta.deploys
+    for deploy in delta.deploys if before.position else [latest]:
+        event = excerpt.event(series, deploy.position)
+        if (event.ts, event.version) != (deploy.ts, deploy.version):
+            return False
+    return before.position < latest.position and all(
+        _was_failing(belief, delta.series, latest, excerpt, beliefs) for belief in delta.beliefs
+    )
+
+
+def _was_failing(belief: Belief, series: int, deploy: Deploy, excerpt: Excerpt, beliefs: Beliefs) -> bool:
+    condition = beliefs.world.policy.conditions.get(belief.name)
+    instances, enough = beliefs.instances(series, belief.name)
+    symptoms = belief.rests_on[1:]
+    return (
+        condition is not None
+        and len({symptom.series for symptom in symptoms}) >= enough
+        and all(
+            symptom.series in instances
+            and len(set(symptom.cited)) >= condition.samples
+            and max(symptom.cited) < deploy.position
+            and all(condition.fires.met_by(excerpt.event(symptom.series, at).value) for at in symptom.cited)
+            for symptom in symptoms
+        )
+    )
+
+
+class Outcome(enum.Enum):
+    UNCHECKED = enum.auto()
+    """The log could not be read in time, or the series has changed meanwhile."""
+    KEPT = enum.auto()
+    REJECTED = enum.auto()
+    GRAFTED = enum.auto()
+    DROPPED = enum.auto()
+    """The log refutes ours, and the peer has nothing better."""
+
+
+def graft(beliefs: Beliefs, theirs: Delta, excerpt: Excerpt, position: int) -> Outcome:
+    """Settles one disagreement, for beliefs that have reached `position`. Our side is checked as well."""
+    ours = Delta.of(beliefs, theirs.series)
+    if excerpt.lacks(ours.cited | theirs.cited) or max(theirs.changed_at, ours.changed_at) > position:
+        return Outcome.UNCHECKED
+    if max(ours.cited, default=0) > excerpt.prefix:
+        return Outcome.UNCHECKED
+    in_doubt = bool(theirs.beliefs) and theirs.beliefs[-1].about == "doubt"
+    sound = not in_doubt and is_borne_out(theirs, excerpt, beliefs)
+    ours_sound = is_borne_out(ours, excerpt, beliefs)
+    if sound and theirs.rank > (ours.rank if ours_sound else ()):
+        _install(beliefs, theirs)
+        return Outcome.GRAFTED
+    if not ours_sound:
+        _install(beliefs, Delta(ours.series, 0, None, []))
+        return Outcome.DROPPED
+    return Outcome.KEPT if sound else Outcome.REJECTED
+
+
+def _install(beliefs: Beliefs, delta: Delta) -> None:
+    series, seen = delta.series, beliefs.seen
+    seen.revise(series, delta.changed_at)
+    seen.deploys.pop(series, None)
+    seen.facts.pop(series, None)
+    if delta.deploys is None:
+        if delta.beliefs:
+            seen.facts[series] = delta.beliefs[-1].value
+        beliefs.keep(series, [beliefs.outlook.own(era) for era in delta.beliefs])
+        return
+    latest, before = delta.deploys
+    if not before.position:  # The log has no event for the inventory's version, so use our own.
+        before = seen.releases(beliefs.world.subject_name(series, "service"))[0]
+    seen.deploys[series] = latest, before
+    failing = [
+        beliefs.failing_before(series, latest, belief.name, {s.series: s.cited for s in belief.rests_on[1:]})
+        for belief in delta.beliefs
+    ]
+    beliefs.keep(series, failing, latest)

@@ -1,0 +1,102 @@
+"""A log in memory, written an event at a time, and replicas that read it."""
+
+from importlib.resources import files
+
+import msgspec
+
+from galewatch.evidence.event import Event
+from galewatch.evidence.frame import SeriesIndex, pack_frame
+from galewatch.evidence.retraction import Retraction
+from galewatch.gate.records import Retract, pack_record
+from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.policy.catalog import Catalog
+from galewatch.policy.inventory import parse_inventory
+from galewatch.policy.parse import parse_policy
+from galewatch.policy.world import Need, World
+from galewatch.replica.deltas import Delta, Excerpt
+from galewatch.replica.divergence import settle
+from galewatch.replica.memory import Checkpoint, Memory
+from tests.cluster import small_inventory
+
+
+class Scribe:
+    def __init__(self, hosts=40):
+        policy = parse_policy(files("galewatch.policy").joinpath("default.yaml").read_bytes())
+        inventory = parse_inventory(msgspec.json.encode(small_inventory(hosts)))
+        self.world = World(policy, inventory, Catalog().extended(policy, inventory))
+        self._index = SeriesIndex(self.world.catalog)
+        self.entries, self.retractions, self.readings, self.time = [], [], [], 1e9
+
+    @property
+    def head(self):
+        return len(self.entries)
+
+    def _append(self, kind, payload):
+        at, batches = self.head + 1, [Batch(1)] if kind is Kind.EVENTS else []
+        self.time += 0.01
+        self.entries.append(Entry(at, 1, at, 1, self.time, self.time, kind, batches, [], payload))
+        return at
+
+    def series(self, signal, service=None, host=None, tenant=None):
+        return self.world.series_named(signal, service, host, tenant)
+
+    def say(self, signal, *values, text=None, **subject):
+        """One event for each value. Returns their positions."""
+        positions = []
+        for value in values or [None]:
+            rows = self._index.rows([Event(self.time, signal, value=value, text=text, **subject)])
+            positions.append(self._append(Kind.EVENTS, pack_frame([rows])))
+            self.readings.append((self.series(signal, **subject), positions[-1], value))
+        return positions
+
+    def retract(self, signal, first, last, **subject):
+        series = self.series(signal, **subject)
+        sequel = [
+            (at, value)
+            for one, at, value in self.readings
+            if one == series and at > last and not any(r.takes(one, at) for r in self.retractions)
+        ]
+        self.retractions.append(Retraction([series], first, last, {series: sequel[:12]}))
+        return self._append(Kind.RECORD, pack_record(Retract(signal, subject, self.retractions[-1])))
+
+    def replica(self, zone=0, *, after=0):
+        """One that has read the log, but for the first `after` entries."""
+        memory = Memory(self.world, zone, self.world.groups)
+        memory.index = after
+        return self.catch_up(memory)
+
+    def catch_up(self, memory):
+        if memory.index < self.head:
+            memory.replay(self.entries[memory.index :])
+        return memory
+
+    def restarted(self, memory, zone=0):
+        fresh = Memory(self.world, zone, self.world.groups)
+        fresh.adopt(msgspec.msgpack.decode(memory.checkpoint(), type=Checkpoint))
+        return fresh
+
+    def excerpt(self, *deltas):
+        excerpt = Excerpt(self.world, self.head, self.retractions)
+        for position in excerpt.lacks({position for delta in deltas for position in delta.cited}):
+            excerpt.add(self.entries[position - 1], [position])
+        return excerpt
+
+    def round(self, memory, peer):
+        comparison = peer.compare(memory.view())
+        ours = [Delta.of(memory.beliefs, delta.series) for delta in comparison.deltas]
+        return settle(memory.beliefs, [comparison], self.excerpt(*comparison.deltas, *ours), memory.position)
+
+    def failing_deploy(self, service="s0", hosts=("h0", "h1")):
+        """Errors on these instances, then a deploy. Returns the positions of each one's errors."""
+        errors = [self.say("error_rate", 0.5, 0.5, 0.5, service=service, host=host) for host in hosts]
+        self.say("deploy", text="v2", service=service)
+        return errors
+
+
+def held(memory, about, kind="drain_host", target="h0"):
+    """The values of a replica's beliefs of one sort about a need."""
+    return [belief.value for belief in memory.beliefs.about(Need(kind, target)) if belief.about == about]
+
+
+def distance(memory, peer):
+    return peer.compare(memory.view()).distance

@@ -1,0 +1,123 @@
+"""Deltas are believed only as far as the log bears them out."""
+
+import pytest
+from msgspec.structs import replace
+
+from galewatch.policy.world import Need
+from galewatch.replica.deltas import Delta, Outcome, graft
+from galewatch.replica.divergence import DELTAS_MAX
+from tests.replica.scribe import Scribe, distance, held
+
+
+def eventful():
+    log = Scribe()
+    log.say("burn_in", 0, 1, host="h0")
+    log.say("launch", 1, tenant="t0")
+    log.failing_deploy()
+    log.say("hw_errors", 0, host="h5")
+    return log
+
+
+def amnesiac(log, zone=1):
+    return log.replica(zone, after=log.head - 1)
+
+
+def test_replicas_weigh_and_cite_differently_at_no_distance():
+    log = eventful()
+    replicas = [log.replica(zone) for zone in range(5)]
+    need = Need("rollback_deploy", "s0")
+    lineages = [r.beliefs.outlook.reasons(r.beliefs.about(need)) for r in replicas]
+    assert len({repr(lineage) for lineage in lineages}) == 5
+    assert [distance(replicas[0], peer) for peer in replicas] == [0] * 5
+    assert all(at < index for one in lineages for index, reason in enumerate(one) for at in reason.rests_on)
+
+
+def test_distance_is_taken_at_the_askers_prefix():
+    log = eventful()
+    behind = log.replica()
+    log.say("burn_in", 0, host="h0")
+    ahead = log.replica(1)
+    assert distance(behind, ahead) == 0
+    assert behind.compare(ahead.view()) is None
+
+
+def test_a_graft_repairs_forgetting_in_the_receivers_own_weights_and_only_once():
+    log = eventful()
+    whole, forgetful = log.replica(), amnesiac(log)
+    deltas = whole.compare(forgetful.view()).deltas
+    assert log.round(forgetful, whole).repaired == 3
+    assert distance(forgetful, whole) == 0
+    assert forgetful.beliefs.kept == log.replica(1).beliefs.kept != whole.beliefs.kept
+    assert forgetful.beliefs.seen.deploys == whole.beliefs.seen.deploys
+    assert {graft(forgetful.beliefs, delta, log.excerpt(delta), log.head) for delta in deltas} == {
+        Outcome.KEPT
+    }
+
+
+def test_four_that_forgot_do_not_outvote_one_that_remembers():
+    log = eventful()
+    whole, others = log.replica(), [amnesiac(log, zone) for zone in range(1, 5)]
+    for other in others:
+        outcome = log.round(whole, other)
+        assert (outcome.repaired, outcome.still_wrong) == (0, 0)
+    for other in others:
+        log.round(other, whole)
+    assert [held(memory, "fact") for memory in [whole, *others]] == [[1]] * 5
+
+
+@pytest.mark.parametrize(
+    "forged", [{"value": 0.0}, {"cited": ()}, {"cited": (3,)}, {"cited": (2, 10**9)}, {"about": "doubt"}]
+)
+def test_a_fact_with_false_or_missing_evidence_is_rejected(forged):
+    log = eventful()
+    delta, receiver = Delta.of(log.replica().beliefs, log.series("burn_in", host="h0")), amnesiac(log)
+    delta = replace(delta, beliefs=[replace(delta.beliefs[-1], **forged)])
+    assert graft(receiver.beliefs, delta, log.excerpt(delta), log.head) is Outcome.REJECTED
+    assert not receiver.beliefs.kept
+
+
+def test_a_deploy_or_a_failure_that_the_log_does_not_show_is_rejected():
+    log = eventful()
+    true, receiver = Delta.of(log.replica().beliefs, log.series("deploy", service="s0")), amnesiac(log)
+    (failing,), (latest, before) = true.beliefs, true.deploys
+    deploy, one, two = failing.rests_on
+    for delta in (
+        replace(true, deploys=(replace(latest, version="v9"), before)),
+        replace(true, beliefs=[replace(failing, rests_on=(deploy, one))]),
+        replace(true, beliefs=[replace(failing, rests_on=(deploy, one, one))]),
+        replace(true, beliefs=[replace(failing, rests_on=(deploy, one, replace(two, cited=one.cited)))]),
+    ):
+        assert graft(receiver.beliefs, delta, log.excerpt(delta), log.head) is Outcome.REJECTED
+    assert graft(receiver.beliefs, true, log.excerpt(true), log.head) is Outcome.GRAFTED
+
+
+def test_retracted_evidence_does_not_come_back_from_a_peer_that_missed_the_retraction():
+    log = eventful()
+    stale = log.replica(1)
+    stale.index = log.retract("burn_in", 2, 2, host="h0")
+    log.say("hw_errors", 0, host="h5")
+    whole = log.replica()
+    assert log.round(whole, log.catch_up(stale)).outcomes == {Outcome.REJECTED: 1}
+    log.round(stale, whole)
+    assert held(whole, "fact") == held(stale, "fact") == [0]
+
+
+def test_a_belief_that_changed_by_itself_is_found_and_replaced():
+    log = eventful()
+    whole, damaged = log.replica(), log.replica(1)
+    assert distance(damaged, whole) == 0
+    eras = damaged.beliefs.kept[log.series("burn_in", host="h0")]
+    eras[-1] = replace(eras[-1], value=0.0)
+    damaged.beliefs.kept[log.series("burn_in", host="h7")] = list(eras)
+    assert log.round(damaged, whole).outcomes == {Outcome.GRAFTED: 1, Outcome.DROPPED: 1}
+    assert (held(damaged, "fact"), held(damaged, "fact", target="h7")) == ([1], [])
+
+
+def test_only_the_replica_that_is_wrong_is_past_the_bound():
+    log = Scribe(hosts=DELTAS_MAX + 50)
+    for host in log.world.rack_of:
+        log.say("burn_in", 1, host=host)
+    log.say("hw_errors", 0, host="h5")
+    whole, forgetful = log.replica(), amnesiac(log)
+    assert log.round(whole, forgetful).still_wrong == 0
+    assert [log.round(forgetful, whole).still_wrong for _ in range(2)] == [50, 0]
