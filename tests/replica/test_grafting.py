@@ -26,7 +26,7 @@ def test_replicas_weigh_and_cite_differently_at_no_distance():
     log = eventful()
     replicas = [log.replica(zone) for zone in range(5)]
     need = Need("rollback_deploy", "s0")
-    lineages = [r.beliefs.outlook.reasons(r.beliefs.about(need)) for r in replicas]
+    lineages = [r.beliefs.weigher.reasons(r.beliefs.about(need)) for r in replicas]
     assert len({repr(lineage) for lineage in lineages}) == 5
     assert [distance(replicas[0], peer) for peer in replicas] == [0] * 5
     assert all(at < index for one in lineages for index, reason in enumerate(one) for at in reason.rests_on)

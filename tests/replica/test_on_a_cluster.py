@@ -60,9 +60,20 @@ def test_retracting_a_fact_reopens_the_decision_that_relied_on_it(cluster):
     held_back = cluster.decided("drain_host", "h10", "no_action")
     done = json.loads(galewatch(cluster, "retract", "burn_in", "--host", "h10", "--first", lie, "--json"))
     assert done["decisions"] == [held_back]
-    assert cluster.decided("drain_host", "h10")["reasoned_at"] >= done["position"]
+    assert cluster.decided("drain_host", "h10")["prefix"] >= done["position"]
     assert cluster.json("GET", f"/v1/retractions/{done['position']}") == done
     assert done["position"] in [one["position"] for one in cluster.json("GET", "/v1/retractions")]
+
+
+def test_replicas_in_doubt_about_a_fact_hold_back(cluster):
+    events = [event for value in [1, 0, 1, 0, 1, 0, 1] for event in samples("burn_in", value, 1, host="h35")]
+    first = cluster.send(events + samples("hw_errors", 50, host="h35"))["first"]
+    cluster.decided("drain_host", "h35", "no_action")
+    at = retract(cluster, "burn_in", first + 1, host="h35")["position"]
+    (again,) = eventually(
+        lambda: [d for d in cluster.decisions() if d["subject"] == "h35" and d["position"] > at], "a review"
+    )
+    assert again["outcome"] == "no_action"
 
 
 def test_retracted_samples_list_their_decision_and_support_nothing_more(cluster):

@@ -20,7 +20,7 @@ from galewatch.evidence.premises import holds_since, series_of
 from galewatch.evidence.retraction import Retraction, retract
 from galewatch.policy.schema import Premise
 from galewatch.policy.world import Need, World
-from galewatch.replica.lineage import Belief, Outlook
+from galewatch.replica.lineage import Belief, Weigher
 
 COMPACTED_PER_STEP_MAX = 500
 
@@ -32,7 +32,7 @@ class Remembered(msgspec.Struct, frozen=True):
 
 class Beliefs:
     def __init__(self, world: World, zone: int) -> None:
-        self.world, self.outlook = world, Outlook(zone)
+        self.world, self.weigher = world, Weigher(zone)
         self.seen = Observations(world, self)
         self.kept: dict[int, list[Belief]] = {}
         """By series: a fact's eras, or what was already failing when a service's latest deploy came."""
@@ -74,14 +74,14 @@ class Beliefs:
         if not cells:
             since = max(map(self.seen.changed_at, series), default=0)
             claim = f"{name} is clear on {need.target}"
-            return self.outlook.observed(
+            return self.weigher.observed(
                 "condition", name, 0, claim, signal, series[0] if series else 0, [since]
             )
         if len(series) == 1:
             return self._symptom(cells[0])
         firing = sum(cell.state is State.FIRING for cell in cells)
         claim = f"{name} is firing on {firing} of {need.target}'s {len(series)} instances"
-        return self.outlook.derived("premise", name, claim, signal, [self._symptom(cell) for cell in cells])
+        return self.weigher.derived("condition", name, claim, signal, [self._symptom(cell) for cell in cells])
 
     def _symptom(self, cell: Cell) -> Belief:
         signal = self.world.policy.conditions[cell.condition].signal
@@ -91,13 +91,13 @@ class Beliefs:
         claim = f"{cell.condition} is {cell.state} on {subject}{turning}"
         cited = sorted(cell.proof + [position for run in cell.runs.values() for position in run])
         firing = cell.state is State.FIRING
-        return self.outlook.observed(
+        return self.weigher.observed(
             "condition", cell.condition, firing, claim, signal, cell.series, cited or [cell.since]
         )
 
     def _deployed(self, series: int, deploy: Deploy) -> Belief:
         signal, claim = self.world.deploy_signal or "", f"{deploy.version} was deployed"
-        return self.outlook.observed("deploy", signal, 0, claim, signal, series, [deploy.position])
+        return self.weigher.observed("deploy", signal, 0, claim, signal, series, [deploy.position])
 
     def failing_before(
         self, series: int, deploy: Deploy, condition: str, proofs: dict[int, Sequence[int]]
@@ -109,7 +109,7 @@ class Beliefs:
         ]
         claim = f"{condition} was already firing when {deploy.version} came"
         grounds = [self._deployed(series, deploy), *symptoms]
-        return self.outlook.derived("failing_before_deploy", condition, claim, symptoms[0].signal, grounds)
+        return self.weigher.derived("failing_before_deploy", condition, claim, symptoms[0].signal, grounds)
 
     def instances(self, series: int, condition: str) -> tuple[list[int], int]:
         """The series of a condition that a deploy series' rollback is about, and how many must fire."""
@@ -126,7 +126,7 @@ class Beliefs:
 
     def fact_seen(self, series: int, position: int, value: float) -> None:
         signal, eras = self.world.signal_of(series) or "", self.kept.get(series, [])
-        self.keep(series, self.outlook.stated(eras, signal, series, position, value))
+        self.keep(series, self.weigher.stated(eras, signal, series, position, value))
 
     def deploy_seen(self, series: int, deploy: Deploy, time: float) -> None:
         failing = []
@@ -161,7 +161,7 @@ class Beliefs:
         retract(self.seen, retraction, position)
         for series in retraction.series:
             if series in self.kept and not self.world.is_deploy[series]:
-                self.keep(series, self.outlook.without(self.kept[series], retraction))
+                self.keep(series, self.weigher.without(self.kept[series], retraction))
             self.stirred.update(self.world.needs_reading(series))
         for series in self.kept.keys() & self.seen.deploys.keys():
             before = self.kept[series]

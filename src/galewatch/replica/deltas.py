@@ -167,7 +167,7 @@ def _install(beliefs: Beliefs, delta: Delta) -> None:
     if delta.deploys is None:
         if delta.beliefs:
             seen.facts[series] = delta.beliefs[-1].value
-        beliefs.keep(series, [beliefs.outlook.own(era) for era in delta.beliefs])
+        beliefs.keep(series, [beliefs.weigher.own(era) for era in delta.beliefs])
         return
     latest, before = delta.deploys
     if not before.position:  # The log has no event for the inventory's version, so use our own.

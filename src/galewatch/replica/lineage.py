@@ -21,13 +21,13 @@ from galewatch.gate.records import Reason
 ERAS_MAX = 4
 CITED_SERIES_MAX = 4
 
-About = Literal["condition", "premise", "fact", "doubt", "deploy", "failing_before_deploy"]
+About = Literal["condition", "fact", "doubt", "deploy", "failing_before_deploy"]
 
 
 class Belief(msgspec.Struct, frozen=True, array_like=True, gc=False):
     about: About
     name: str
-    """A condition's name, or a signal's."""
+    """A condition's name, or a signal's. A doubt has none."""
     value: float
     claim: str
     confidence: float
@@ -41,7 +41,7 @@ class Belief(msgspec.Struct, frozen=True, array_like=True, gc=False):
     rests_on: tuple["Belief", ...] = ()
 
 
-class Outlook:
+class Weigher:
     """How one zone's replicas weigh and sample evidence. It shapes no conclusion, only their reasons."""
 
     def __init__(self, zone: int) -> None:
@@ -141,4 +141,4 @@ class Outlook:
 
 def _doubt(era: Belief, evidence: tuple[int, int]) -> Belief:
     claim = f"{era.signal} was stated, but what it was has been compacted away"
-    return Belief("doubt", era.signal, 0.0, claim, 0.0, evidence, era.signal, era.series, uncited=True)
+    return Belief("doubt", "", 0.0, claim, 0.0, evidence, era.signal, era.series, uncited=True)

@@ -28,7 +28,7 @@ REPLAY_POSITIONS_MAX = 3_000_000
 SPOT_CHECKS = 32
 ANSWER_S = 0.7
 READING_S = 2.0
-"""For one excerpt. Old evidence may be in a slow archive. What is not read in time waits for a later round."""
+"""For one excerpt. Old evidence may be in a slow archive. What is not read in time waits a round."""
 TRANSFER_S = 30.0
 
 

@@ -78,7 +78,7 @@ class SeededReasoner:
 
 
 def _bears_out(belief: Belief, caution: Caution) -> bool:
-    if (belief.about, belief.name) == ("doubt", caution.fact):
+    if (belief.about, belief.signal) == ("doubt", caution.fact):
         return True
     if caution.fact is not None:
         return (belief.about, belief.name, belief.value) == ("fact", caution.fact, caution.equals)

@@ -21,8 +21,9 @@ from galewatch.gate import api
 from galewatch.gate.records import Proposal, Report, Withdrawal
 from galewatch.policy.schema import Params
 from galewatch.policy.world import Need, split_key
-from galewatch.replica.beliefs import Belief, Beliefs
+from galewatch.replica.beliefs import Beliefs
 from galewatch.replica.foresight import LEAD_S, Outlook, outlook
+from galewatch.replica.lineage import Belief
 from galewatch.replica.load import LoadMeter
 from galewatch.replica.reasoner import Conclusion, Question
 
@@ -235,7 +236,7 @@ class Stances:
             watches=[caution.fact for caution in question.action.unless if caution.fact],
             summary=conclusion.summary,
             trace=conclusion.trace,
-            lineage=self._beliefs.outlook.reasons(question.beliefs),
+            lineage=self._beliefs.weigher.reasons(question.beliefs),
         )
         self.urgent |= need in self._open
 
