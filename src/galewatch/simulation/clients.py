@@ -20,7 +20,7 @@ from galewatch.check.history import ENDED
 from galewatch.check.live import ACTION_END_S
 from galewatch.check.record import Answer, Batch, Call
 from galewatch.client.access import Access
-from galewatch.simulation.stage import Stage
+from galewatch.simulation.stage import PORT, Stage
 from galewatch.simulation.timeline import Broken
 
 Read = TypeVar("Read", bound=Call)
@@ -40,12 +40,13 @@ _PAGE_ENTRIES = 100_000
 
 
 class Clients:
-    def __init__(self, stage: Stage, access: Access) -> None:
+    def __init__(self, stage: Stage, token: str) -> None:
         self._stage, self._timeline, self._rng = stage, stage.timeline, stage.timeline.rng
+        access = Access({f"n{n}": f"http://127.0.0.{n}:{PORT}" for n in range(1, 255)}, token)
         self._access, self._session = access, access.session(TIMEOUT_S)
         self.recorder = RecordingClient(access, self._session)
         self.decisions: list[Decision] = []
-        self.machines = list(access.urls)
+        self.hosts = stage.hosts
         """Those that they try."""
         self.troubled = True
         self._head = 0
@@ -76,7 +77,7 @@ class Clients:
         return read.view.state if read.view else None
 
     async def insist(self, request: Callable[[str], Awaitable[Read]]) -> Read:
-        while not 0 < (call := await request(self._rng.choice(self.machines))).status < 500:
+        while not 0 < (call := await request(self._rng.choice(self.hosts).name)).status < 500:
             await asyncio.sleep(0.1)
         return call
 
@@ -160,7 +161,7 @@ class Clients:
         async with asyncio.TaskGroup() as tasks:
             while True:
                 await asyncio.sleep(rng.expovariate(2))
-                machine = rng.choice(self.machines)
+                machine = rng.choice(self.hosts).name
                 probes: list[Callable[[], Any]] = [
                     partial(recorder.status, machine),
                     partial(recorder.log, machine, max(1, self._head - 3), 40),
@@ -188,7 +189,7 @@ class Clients:
     async def order(self, method: str, path: str, body: object = None) -> Any:
         """Makes a request that is safe to repeat, until it is answered."""
         while True:
-            url = f"{self._access.urls[self._rng.choice(self.machines)]}/v1/{path}"
+            url = f"{self._access.urls[self._rng.choice(self.hosts).name]}/v1/{path}"
             with contextlib.suppress(aiohttp.ClientError, TimeoutError):
                 async with self._session.request(method, url, json=body) as response:
                     if response.status == 200:

@@ -187,9 +187,9 @@ class SimulatedDisk:
 
     def _tear(self, offset: int, data: bytes) -> bytes:
         timeline, torn = self._timeline, bytearray(data)
-        if timeline.chance(0.4):
+        if timeline.chance(0.3):
             del torn[timeline.rng.randrange(len(torn)) :]
-        if timeline.chance(0.4):
+        elif timeline.chance(0.5):
             for sector in range(-(offset % _SECTOR_BYTES), len(torn), _SECTOR_BYTES):
                 start, stop = max(0, sector), min(len(torn), sector + _SECTOR_BYTES)
                 if timeline.chance(0.5):

@@ -19,6 +19,7 @@ from galewatch.simulation.timeline import Broken, Timeline
 
 T = TypeVar("T")
 
+PORT = 7000
 PROGRESS_S = 15.0
 _LOOK_EVERY_S = 0.05
 
@@ -58,7 +59,7 @@ class Stage(abc.ABC):
     def new_machine(self, zone: int, holds_log: bool) -> Machine:
         number = len(self.machines) + 1
         machine = self.machines[f"n{number}"] = Machine(
-            f"n{number}", f"127.0.0.{number}", 7000, zone, holds_log
+            f"n{number}", f"127.0.0.{number}", PORT, zone, holds_log
         )
         return machine
 

@@ -20,9 +20,7 @@ from galewatch.actuators.base import Attempt, Outcome
 from galewatch.actuators.webhook import Webhook
 from galewatch.check.judge import judge
 from galewatch.check.record import Call, Fault, Record, Run, start_record
-from galewatch.client.access import Access
 from galewatch.cluster.config import ZONES, Cluster, Machine, ReasonerSettings, Site
-from galewatch.cluster.folder import write_cluster
 from galewatch.fleet.target import MockTarget, Quirk
 from galewatch.gate import records
 from galewatch.log import server
@@ -82,7 +80,6 @@ class SystemStage(Stage):
             reasoner,
             f"http://target:{_TARGET_PORT}",
         )
-        write_cluster(folder, self._cluster)
         (folder / "policy.yaml").write_bytes(default_policy_text())
         (folder / "inventory.json").write_bytes(msgspec.json.encode(INVENTORY))
 
@@ -119,7 +116,7 @@ class SystemStage(Stage):
         host = Host("target", self.network)
         host.programs["target"] = lambda process: process.run(target.__aenter__())
         host.start()
-        self._clients = Clients(self, Access.load(self._folder / "client.json"))
+        self._clients = Clients(self, self._cluster.token)
         self._clients.start()
 
     async def replace_member(self, old: Host, new: Machine) -> None:
@@ -198,7 +195,7 @@ class SystemStage(Stage):
     async def demand_progress(self, healed: list[Host]) -> None:
         clients, timeline = self._clients, self.timeline
         self._healed_at, self._ambush_share, clients.troubled = time.time(), 0, False
-        clients.machines = [host.name for host in healed if host.name in clients.recorder.machines]
+        clients.hosts = healed
         deadline = timeline.now + PROGRESS_S
         surge = [{"tenant": CANARY, "signal": "quota_used", "value": 2}] * 3
         await self.demand_end("an acknowledgement", clients.send(CANARY, surge), deadline)
@@ -216,7 +213,7 @@ class SystemStage(Stage):
 
     async def close(self) -> None:
         clients, whole_at = self._clients, time.time()
-        clients.machines = [host.name for host in self.hosts if host.name in clients.recorder.machines]
+        clients.hosts = self.hosts
         pages = await self.demand_end("the last reads", clients.finish(), self.timeline.now + _LAST_READS_S)
         record = Record.load(self._folder / "record")
         faults = [Fault("storm", EPOCH, whole_at, record.run.log_machines)]
