@@ -10,7 +10,8 @@ import time
 import msgspec
 import pytest
 
-from galewatch.bench.local import LocalCluster, free_ports
+from galewatch.bench.local import LocalCluster
+from galewatch.bench.ports import free_ports
 from galewatch.check.api import Inventory
 from galewatch.cluster.config import ReasonerSettings
 

@@ -12,7 +12,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from galewatch.bench.local import free_ports
+from galewatch.bench.ports import free_ports
 from galewatch.client import Client, Producer
 from tests.cluster import running_cluster, samples, small_inventory, webhook
 from tests.programs import eventually

@@ -3,9 +3,7 @@
 import asyncio
 import contextlib
 import os
-import random
 import signal
-import socket
 import subprocess
 import sys
 from collections import Counter
@@ -16,6 +14,7 @@ from typing import Self
 import aiohttp
 import msgspec
 
+from galewatch.bench.ports import free_ports
 from galewatch.check.api import Inventory, Status
 from galewatch.client.access import Access
 from galewatch.cluster.config import PORTS_PER_MACHINE, ZONES, ReasonerSettings
@@ -163,13 +162,3 @@ async def statuses(client: Path, names: Sequence[str]) -> dict[str, Status]:
 async def not_ready(client: Path, names: Sequence[str]) -> list[str]:
     views = await statuses(client, names)
     return [name for name in names if name not in views or not views[name].ready]
-
-
-def free_ports(count: int) -> int:
-    """The first of `count` consecutive free ports, below those that outgoing connections take."""
-    for first in random.SystemRandom().sample(range(10_000, 30_000 - count, count), 50):
-        with contextlib.suppress(OSError):
-            for port in range(first, first + count):
-                socket.create_server(("127.0.0.1", port)).close()
-            return first
-    raise Unavailable(f"found no {count} consecutive free ports on loopback")

@@ -14,7 +14,7 @@ from typing import Self
 
 from msgspec.structs import replace
 
-from galewatch.bench.local import free_ports
+from galewatch.bench.ports import free_ports
 from galewatch.cluster.config import Cluster, Port
 
 CHUNK_BYTES = 256 * 1024
