@@ -14,6 +14,14 @@ from galewatch.log.entries import Batch, Kind, Stored
 from tests.log.processes import Processes, Producer, eventually, free_machine
 
 
+async def replace(client, old, new):
+    async def attempt():
+        await client.replace_member(old, new)
+        return await client.members()
+
+    return await eventually(attempt)
+
+
 def test_acknowledged_batches_keep_their_positions_while_leaders_die_freeze_and_lose_their_disks(tmp_path):
     async def scene():
         async with Processes(tmp_path, segment_entries=40) as cluster:
@@ -114,6 +122,30 @@ def test_a_reader_gets_a_damaged_segments_entries_from_a_peer_and_the_file_is_re
     asyncio.run(scene())
 
 
+def test_a_member_that_slept_through_two_replacements_makes_a_majority_with_a_stranger(tmp_path):
+    async def scene():
+        async with Processes(tmp_path, size=3) as cluster:
+            await cluster.settled()
+            original, producer = cluster.cluster, Producer(cluster.client(), "p")
+            successors = {"n2": free_machine("new2", 1), "n3": free_machine("new3", 2)}
+            cluster.configure(
+                msgspec.structs.replace(original, machines=[*original.machines, *successors.values()])
+            )
+            for new in successors.values():
+                cluster.start(new.name)
+                await eventually(cluster.client(new.name).status)
+            cluster.stop("n1")
+            for old, new in successors.items():
+                await replace(producer.client, old, new)
+                cluster.stop(old)
+            cluster.stop("new2")
+            cluster.configure(original)
+            cluster.start("n1")
+            await producer.send(1)
+
+    asyncio.run(scene())
+
+
 def test_the_leader_is_replaced_by_a_machine_that_the_others_were_never_told_of(tmp_path):
     async def scene():
         async with Processes(tmp_path, size=3, segment_entries=20) as cluster:
@@ -125,11 +157,7 @@ def test_the_leader_is_replaced_by_a_machine_that_the_others_were_never_told_of(
             cluster.configure(msgspec.structs.replace(cluster.cluster, machines=[*kept, new]))
             cluster.start("new")
 
-            async def replaced():
-                await producer.client.replace_member(old, new)
-                return await producer.client.members()
-
-            members, _ = await asyncio.gather(eventually(replaced), producer.send(50))
+            members, _ = await asyncio.gather(replace(producer.client, old, new), producer.send(50))
             assert members == [*kept[:2], new]
             cluster.stop(old)
             cluster.stop(kept[0].name)

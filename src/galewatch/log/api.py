@@ -64,6 +64,8 @@ class View(msgspec.Struct, frozen=True):
 
 
 PEER: Topic[Message] = Topic("log.peer", Message)
+ADDRESS: Topic[Machine] = Topic("log.address", Machine)
+"""Lets a member that slept through a replacement answer a peer that it has never heard of."""
 LEADER: Method[ForLeader, FromLeader] = Method("log.leader", ForLeader, FromLeader)
 READ: Method[Read, list[Entry] | None] = Method("log.read", Read, list[Entry] | None)
 """None means "I have none of that, but I am out of touch, so another member might"."""

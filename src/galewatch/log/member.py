@@ -138,6 +138,7 @@ class Member:
                 if self._rejoin.starts.witness(message.incarnation) and isinstance(self._role, Leader):
                     self._role.on_restart(message.sender)
                 self._election.on_starts([message.incarnation])
+                self._rejoin.note_caller(message.sender)
                 self._rejoin.report(message)
             case messages.Report():
                 self._election.on_starts(message.starts)
@@ -148,6 +149,8 @@ class Member:
                 self._upkeep.on_piece(message)
             case _ if self._rejoin.admitted:
                 self._receive_raft(message)
+            case _:
+                self._rejoin.note_caller(message.sender)
         self._settle_role()
 
     def job_done(self) -> None:

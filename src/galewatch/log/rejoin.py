@@ -58,6 +58,7 @@ class Rejoin:
         self.admitted = False
         self.done = False
         self._reports: dict[str, Report] = {}
+        self._callers: set[str] = set()
         self._seen: dict[str, LogEnd] = {}
         self._goal = _NOTHING
         self._votes_in_doubt = False
@@ -94,6 +95,13 @@ class Rejoin:
             f"reports from {self.members.majority} intact members, one of them the leader, because {doubt} "
             f"({intact} so far{'; no word from ' + silent if silent else ''})"
         )
+
+    def note_caller(self, name: str) -> None:
+        """Every member that we knew of may have been replaced, or be down.
+
+        Whoever talks to us knows better.
+        """
+        self._callers.add(name)
 
     def note_seen(self, name: str, seen: LogEnd) -> None:
         if seen > self._seen.get(name, _NOTHING):
@@ -142,7 +150,8 @@ class Rejoin:
         self._consider()
         if not self.admitted and state.now - self._asked_at >= settings.resend_s:
             self._asked_at = state.now
-            for name in self._voting_peers():
+            callers, self._callers = self._callers, set()
+            for name in sorted(callers.union(self._voting_peers())):
                 state.send(name, Inquiry(state.name, state.term, self._incarnation))
 
     def _voting_peers(self) -> list[str]:

@@ -32,6 +32,7 @@ logger = logging.getLogger(__name__)
 
 _FULL_DISK_RETRY_S = 0.25
 _HAND_OVER_PATIENCE_S = 1.5
+_INTRODUCTION_S = 1.0
 _LANES = {messages.Append: "entries", messages.Install: "entries", messages.Piece: "copies"}
 """Bulky messages have connections of their own, so that a heartbeat never queues behind one."""
 
@@ -91,6 +92,7 @@ class _Process:
         self._loop = asyncio.get_running_loop()
         self._links: dict[tuple[str, str], Link] = {}
         self._bulky: deque[tuple[str, messages.Message]] = deque()
+        self._introduced: dict[str, Machine] = {}
         self._pacer = _Pacer(settings.round_gap_s)
         self._numbers = itertools.count()
         self._waiting: dict[int, asyncio.Future[Answer]] = {}
@@ -103,6 +105,7 @@ class _Process:
     async def run(self) -> None:
         server = Server(self._site)
         server.on_notice(api.PEER, self._on_peer)
+        server.on_notice(api.ADDRESS, self._on_address)
         server.on(api.LEADER, self._on_leader)
         server.on(api.READ, self._on_read)
         server.on(api.VIEW, self._on_view)
@@ -117,6 +120,7 @@ class _Process:
                 self._beat(),
                 self._run_jobs(),
                 self._run_chores(),
+                self._introduce(),
                 self._narrate(),
                 self._history.keep_archiving(),
             )
@@ -194,6 +198,13 @@ class _Process:
             self._member.chore_done(await self._loop.run_in_executor(thread, await self._chores.get()))
             self._stirred.set()
 
+    async def _introduce(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(_INTRODUCTION_S)
+            for machine in self._member.members.machines:
+                if machine.name != self._site.machine.name and (link := self._link(machine.name, "control")):
+                    link.notify(api.ADDRESS, self._site.machine)
+
     async def _narrate(self) -> NoReturn:
         told = None
         while True:
@@ -221,8 +232,11 @@ class _Process:
                 self._links.pop((name, lane)).close()
 
     def _machine(self, name: str) -> Machine | None:
-        known = (*self._site.cluster.machines, *self._member.members.machines)
+        known = (*self._site.cluster.machines, *self._member.members.machines, *self._introduced.values())
         return next((machine for machine in known if machine.name == name), None)
+
+    def _on_address(self, machine: Machine) -> None:
+        self._introduced[machine.name] = machine
 
     def _on_peer(self, message: messages.Message) -> None:
         self._member.receive(message)
