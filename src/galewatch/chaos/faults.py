@@ -9,10 +9,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
+from galewatch.bench.usage import ROLES
 from galewatch.chaos.network import Direction
 from galewatch.chaos.stage import IN_FLIGHT_S, Stage
 
-ROLES = ("log", "gate", "replicas", "executor", "gateway")
 TEMPTATION_S = 10.0
 """Long enough for a machine to start and for an election to be held."""
 MAJORITY_ALONE_S = 20.0
