@@ -431,8 +431,9 @@ def rolled_back_machine_was_ready(scene):
 @breaks(Check.REJOINS)
 def machine_never_came_back(scene):
     scene.seen.append(Fault("kill", scene.time, scene.time + 1, ["n4"]))
-    scene.wait(62)
-    status(scene, "n4", ready=False)
+    for _ in range(62):
+        scene.wait(1)
+        status(scene, "n4", ready=False)
 
 
 def test_the_undoctored_run_passes():

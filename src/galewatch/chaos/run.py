@@ -28,6 +28,10 @@ OVERLOAD_S = 15.0
 QUIRKS = {Quirk.SLOW: 0.01, Quirk.REFUSES: 0.01, Quirk.DROPS_REQUEST: 0.01, Quirk.DROPS_ANSWER: 0.01}
 
 
+class NoRecovery(Unavailable):
+    """The cluster did not become ready after a round of faults, so no more were injected."""
+
+
 @dataclass(frozen=True)
 class Plan:
     record: Path
@@ -63,8 +67,8 @@ class Plan:
         return inventory
 
 
-async def run_local(plan: Plan, kinds: Sequence[str], announce: Callable[[Fault], None]) -> str | None:
-    """Starts a cluster in the record's folder and hurts it. Returns why faults had to stop, if they did."""
+async def run_local(plan: Plan, kinds: Sequence[str], announce: Callable[[Fault], None]) -> None:
+    """Hurts a new cluster in the record's folder. Raises `NoRecovery` with the record complete."""
     stopped = None
     cluster = LocalCluster(plan.record / "machines" / "init")
     inventory = plan.begin(cluster.names)
@@ -86,7 +90,8 @@ async def run_local(plan: Plan, kinds: Sequence[str], announce: Callable[[Fault]
                     stopped = str(error)
 
             await _record(plan, inventory, cluster.client, hurt)
-    return stopped
+    if stopped:
+        raise NoRecovery(stopped)
 
 
 async def run_remote(plan: Plan, client: Path, host: str, port: int) -> None:
@@ -105,5 +110,11 @@ async def _record(
     ):
         start = time.time() + 1
         operator = Operator(observer, inventory, plan.seed)
-        await asyncio.gather(load.run(start), operator.run(start + plan.duration_s), hurt(observer, start))
+        work = load.run(start), operator.run(start + plan.duration_s), hurt(observer, start)
+        tasks = [asyncio.ensure_future(each) for each in work]
+        try:
+            await asyncio.gather(*tasks)
+        finally:
+            for task in tasks:  # A fault left running would start machines that nobody stops.
+                task.cancel()
         await observer.collect()

@@ -157,7 +157,7 @@ def _check_returns(record: Record, outages: Outages, findings: Findings) -> None
             left_alone = all(
                 other.end <= fault.end for other in outages.touching(machine, fault.end, deadline)
             )
-            if back or (left_alone and since and since[-1].invoked > deadline):
+            if back or (left_alone and since and since[0].invoked <= deadline < since[-1].invoked):
                 findings.expect(
                     Check.REJOINS,
                     back,

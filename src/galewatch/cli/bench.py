@@ -96,7 +96,7 @@ def bench(
         storms=storms,
     )
     processes = processes or min(CORES, plan.load_processes(share.count))
-    mode = TargetMode(*_parse_address(target or "127.0.0.1:0"), settle, accept_early)
+    mode = TargetMode(*parse_address(target or "127.0.0.1:0"), settle, accept_early)
     # Not the system's temporary folder: that may be in memory, where a sync costs nothing.
     with workspace(keep, Path.cwd()) as folder:
         if client is None:
@@ -186,7 +186,7 @@ def _parse_shard(text: str) -> Share:
     return Share(int(match[1]) - 1, int(match[2]))
 
 
-def _parse_address(text: str) -> tuple[str, int]:
+def parse_address(text: str) -> tuple[str, int]:
     if not (match := re.fullmatch(r"(.+):([0-9]{1,5})", text)) or int(match[2]) > 65_535:
         raise InvalidInput(f"--target {text!r} is not HOST:PORT")
     return match[1], int(match[2])

@@ -5,54 +5,50 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
-import uvloop
-from yarl import URL
+from typer import Argument, Option
 
 from galewatch.chaos.faults import INJECTORS
-from galewatch.chaos.run import Plan, run_local, run_remote
+from galewatch.chaos.run import NoRecovery, Plan, run_local, run_remote
 from galewatch.check.judge import judge
 from galewatch.check.record import Fault, Record
+from galewatch.cli.bench import Scale, parse_address, run_until_signalled
 from galewatch.cli.check import WORKERS, AsJson, conclude
-from galewatch.errors import InvalidInput, Unavailable
+from galewatch.errors import InvalidInput
 
 
 def chaos(
-    record: Annotated[Path, typer.Argument(help="A new folder, for the record and the machines' data.")],
-    seed: Annotated[int, typer.Option(min=0, help="Fixes the fleet, its incidents and the faults.")] = 1,
-    scale: Annotated[float, typer.Option(help="1 is 40,000 services and 60,000 events a second.")] = 1.0,
-    duration: Annotated[float, typer.Option(min=15, help="Seconds of load.")] = 300.0,
-    overload: Annotated[float, typer.Option(min=1, help="How many times the load a storm brings.")] = 3.0,
-    settles: Annotated[bool, typer.Option("--settles/--cannot-settle", help="The kind of target.")] = True,
-    fault: Annotated[
-        list[str] | None, typer.Option(help=f"Only this kind; may be repeated: {', '.join(INJECTORS)}.")
+    record: Annotated[Path, Argument(help="A new folder, for the record and the machines' data.")],
+    seed: Annotated[int, Option(min=0, help="Chooses the fleet, its incidents and the faults.")] = 1,
+    scale: Scale = 1.0,
+    duration: Annotated[float, Option(min=15, help="Seconds of load.")] = 300.0,
+    overload: Annotated[float, Option(min=1, help="How many times the usual load a storm brings.")] = 3.0,
+    settle: Annotated[bool, Option(help="Whether the mock target can settle an attempt.")] = True,
+    fault: Annotated[list[str] | None, Option(help=f"Only these kinds, of: {', '.join(INJECTORS)}.")] = None,
+    client: Annotated[
+        Path | None, Option(help="The client.json of a new cluster to record, while you inject the faults.")
     ] = None,
-    cluster: Annotated[
-        Path | None,
-        typer.Option(help="The client.json of a new cluster to record, while you inject the faults."),
-    ] = None,
-    actuator: Annotated[
-        str | None,
-        typer.Option(help="With --cluster: its actuator's URL, where the mock target will listen."),
+    target: Annotated[
+        str | None, Option(metavar="HOST:PORT", help="With --client: serve that cluster's actuator here.")
     ] = None,
     as_json: AsJson = False,
 ) -> None:
     """Run five machines under load while they fail, and judge the record."""
-    plan = Plan(record, seed, scale, duration, overload, settles)
-    if cluster or actuator:
-        url = URL(actuator or "")
-        if not (cluster and url.scheme == "http" and url.host and url.port) or fault:
-            raise InvalidInput("--cluster and --actuator http://HOST:PORT go together, and without --fault")
-        uvloop.run(run_remote(plan, cluster, url.host, url.port))
+    plan = Plan(record, seed, scale, duration, overload, settle)
+    if client or target:
+        if not (client and target) or fault or as_json:
+            raise InvalidInput("--client and --target go together, and without --fault or --json")
+        run_until_signalled(run_remote(plan, client, *parse_address(target)))
         typer.echo(f"Recorded. Judge it with: galewatch check {record} --faults FILE")
         return
     if unknown := [kind for kind in fault or [] if kind not in INJECTORS]:
         raise InvalidInput(f"no fault is called {unknown[0]!r}: there are {', '.join(INJECTORS)}")
-    stopped = uvloop.run(run_local(plan, fault or list(INJECTORS), _announce))
-    if stopped:
-        typer.echo(f"The cluster did not recover, so no more faults were injected: {stopped}", err=True)
+    try:
+        run_until_signalled(run_local(plan, fault or list(INJECTORS), _announce))
+    except NoRecovery as error:
+        typer.echo(f"The cluster did not recover, so no more faults were injected: {error}", err=True)
+        conclude(judge(Record.load(record), WORKERS), as_json)
+        raise typer.Exit(1) from None
     conclude(judge(Record.load(record), WORKERS), as_json)
-    if stopped:
-        raise Unavailable("the cluster did not recover from a fault")
 
 
 def _announce(fault: Fault) -> None:
