@@ -47,6 +47,7 @@ def test_other_columns_are_labels_and_options_fill_what_is_missing():
     [
         (" \n", "the file is empty"),
         ("[{}]", "a JSON array"),
+        ('{\n  "ts": 1\n}', "spread over lines"),
         (f"{NOON},a,1\n", "no header"),
         ("ts,time,value\n", "line 1: two columns both mean 'ts'"),
         (f"Title\nts,signal,value\n{NOON},a,0,5\n", "line 3: the row has 4 cells"),
@@ -56,7 +57,7 @@ def test_other_columns_are_labels_and_options_fill_what_is_missing():
         (f"ts;signal;value\n{NOON};a;1.234\n", "line 2: '1.234' could be 1.234 or 1234: pass --decimal"),
         ('{"ts": 1, "signal": "a"}\n' * 4500 + '{"ts": 1}\n', "line 4501: .*`signal`"),
     ],
-    ids=range(10),
+    ids=range(11),
 )
 def test_a_bad_file_is_refused_with_its_line_and_cause(text, message):
     with pytest.raises(InvalidInput, match=message):

@@ -199,3 +199,22 @@ def test_send_stores_a_long_file_in_order_and_nothing_of_one_with_a_bad_last_lin
     assert not stored(cluster, signal="note")
     assert send(cluster, tmp_path / "good.jsonl").returncode == 0
     assert [entry["event"] for entry in stored(cluster, signal="note")] == events
+
+
+def test_without_a_quorum_every_sender_gets_the_one_status_that_all_of_them_retry(cluster):
+    series = {"labels": [{"name": "__name__", "value": "late"}], "samples": [{"value": 1, "timestamp": 1}]}
+    alert = {"status": "firing", "labels": {"alertname": "late"}, "startsAt": "2027-01-01T00:00:00Z"}
+    requests = [
+        ("/api/v1/write", snappy(WriteRequest(timeseries=[series]).SerializeToString()), PROTOBUF | SNAPPY),
+        ("/v1/logs", {"resourceLogs": [{"scopeLogs": [{"logRecords": [{"eventName": "late"}]}]}]}, JSON),
+        ("/v1/alerts", {"version": "4", "alerts": [alert]}, JSON),
+    ]
+    with cluster.paused("log", "n3", "n4", "n5"):
+        assert [cluster.http("POST", path, body, headers=sent)[0] for path, body, sent in requests] == [
+            503
+        ] * 3
+    assert [cluster.ask("POST", path, body, headers=sent)[0] for path, body, sent in requests] == [
+        204,
+        200,
+        200,
+    ]

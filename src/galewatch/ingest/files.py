@@ -28,6 +28,8 @@ def read_events(lines: Iterable[str], spelling: Spelling, defaults: Mapping[str,
     start = "".join(head).lstrip()[:1]
     if start == "[":
         raise InvalidInput("this is a JSON array, not one event a line: convert it with jq -c '.[]'")
+    if head and head[0].strip() == "{":
+        raise InvalidInput("this JSON is spread over lines, not one event a line: convert it with jq -c .")
     if start == "{":
         if defaults:
             raise InvalidInput(f"--{next(iter(defaults))} is only for CSV, and this is JSON")

@@ -1,0 +1,60 @@
+# Taking other systems' telemetry
+
+## Decoding remote write at 60,000 events a second
+
+Remote write repeats every label with every sample, and the labels must be read to find the subject. So, unlike the rest
+of the path, Python runs for each event. The question was how much that costs, and whether to do something about it.
+
+`experiments/remote-write/rivals.py` times three decoders on all 240,000 series of the full fleet, with five or six
+labels each, on an idle 32-core Xeon:
+
+| Decoder | µs an event | Cores at 60,000 a second | State |
+|---|---|---|---|
+| Varints parsed in Python, with no protobuf library | 10.05 | 0.60 | None |
+| **The protobuf library, and a dictionary of labels for each series** (chosen) | 3.76 | 0.23 | None |
+| Labels left as bytes, and looked up in a table of known series | 2.28 | 0.14 | 103 MB in every gateway |
+
+The guess before measuring was that the table would take about 1.3 µs. At 2.28, and that with none of the limit checks,
+it saves 0.09 of a core across five machines. It would cost half a gigabyte, an eviction rule for label churn, and
+invalidation on every change of policy. It was not worth that at this rate. At ten times the rate it saves nearly a
+core, and needs ten times the memory.
+
+For scale, JSON Lines takes 0.19 µs to decode and OTLP protobuf 2.8 µs. Yet in a whole cluster, remote write used only
+1.40 cores against JSON's 1.20, because most of the cost at this rate is not in the gateways.
+
+OTLP's JSON goes through the protobuf library's own converter, at 29 µs. A second set of typed structures should be
+faster, but would mean walking the same tree in two ways. It was not built. JSON has a lower size limit instead.
+
+## A size limit on the body is not enough
+
+Bytes after decompression do not bound the work. One long label is shared by all of a series' samples, and is stored
+with each. An empty sample is two bytes. So there are also limits on events, on labels, and on labels times events.
+
+The worst bodies that we could make within the size limits, measured on a busy host:
+
+| Body | Result | CPU | Peak memory of the process |
+|---|---|---|---|
+| 4 million empty samples, remote write | 413 | 0.3 s | 199 MB |
+| 4 million empty log records | 413 | 0.8 s | 560 MB |
+| 4 million empty resources, OTLP protobuf | Taken, with no events | 4.5 s | 277 MB |
+| 1.4 million empty resources, OTLP JSON | Taken, with no events | 6.3 s | 214 MB |
+
+Bodies over 256 KiB are therefore decoded on a thread, one at a time. A sender with a valid token can still slow one
+gateway down this way.
+
+## What time does an alert have?
+
+| Option | Trouble |
+|---|---|
+| When the notification arrives | Repeats and HA peers count as further samples, and one peer's late "firing" can follow the other's "resolved". |
+| **The alert's own `startsAt` and `endsAt`** (chosen) | A long alert sends no new sample, so its series goes unknown unless `unknown_after_s` is long. |
+
+The second fails towards doing nothing, and lets one rule in the gate cover all three protocols. Neither was measured.
+The rule was checked the other way round: with the replica label left out of the source, the test with two real
+Prometheus servers fails.
+
+## Files
+
+The decoder was run on 161 generated variants of three sample files: other delimiters, title rows, and other spellings
+of numbers and dates. None was misread. Spellings with two readings, such as `1,200`, are refused with the option that
+settles them. Totals rows, `#DIV/0!`, bracketed negatives and millisecond times are refused with their line.
