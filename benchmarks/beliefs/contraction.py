@@ -1,0 +1,50 @@
+"""A damaged replica's distance from a whole one, by round: `python -m benchmarks.beliefs.contraction`."""
+
+from benchmarks.beliefs.stage import Stage
+from galewatch.cluster.config import ReasonerSettings
+from galewatch.fleet.workload import Workload
+from galewatch.replica.memory import Memory
+from galewatch.replica.worker import COMPARE_EVERY_S
+
+WARM_UP_S, ROUNDS, PARTITION_S = 900, 8, 60
+
+
+def main() -> None:
+    stage = Stage(Workload(scale=0.25, duration_s=1800), ReasonerSettings(), step_s=0.5)
+    whole = stage.replicas[0].memory
+    stage.run_until(WARM_UP_S - PARTITION_S)
+    cut_off = stage.log[-1].index
+    stage.run_until(WARM_UP_S)
+
+    def partitioned() -> Memory:
+        memory = Memory(stage.world, 1, stage.world.groups)
+        for index in range(0, cut_off, 1000):
+            memory.replay(stage.log[index : min(cut_off, index + 1000)])
+        return memory
+
+    def corrupted() -> Memory:
+        memory = stage.damaged(1)
+        while stage.round(memory, [whole]).repaired:
+            pass
+        series = next(one for one in memory.beliefs.kept if not stage.world.is_deploy[one])
+        memory.beliefs.fact_seen(series, memory.position - 1, 7.0)
+        return memory
+
+    damages = {"partition": partitioned, "one false fact": corrupted, "amnesia": lambda: stage.damaged(1)}
+    cases = {(name, grafting): make() for name, make in damages.items() for grafting in (True, False)}
+    distances: dict[tuple[str, bool], list[int]] = {case: [] for case in cases}
+    for _ in range(ROUNDS):
+        for (name, grafting), memory in cases.items():
+            distances[name, grafting].append(whole.compare(memory.view()).distance)
+            if grafting:
+                stage.round(memory, [whole])
+        stage.run_until(stage.now + COMPARE_EVERY_S)
+        for memory in cases.values():
+            memory.replay(stage.log[memory.index : whole.index])
+    print(f"{len(whole.beliefs.kept.keys() | whole.beliefs.seen.deploys.keys())} series have lasting beliefs")
+    for (name, grafting), row in distances.items():
+        print(f"{name}, grafting {'on' if grafting else 'off'}: {row}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,160 @@
+"""The real gate, feeds, beliefs, stances and reasoner on virtual time, with no network, disk or consensus.
+
+It runs far faster than a cluster, so it can collect thousands of incidents, or a week. Its times leave out
+the log's few milliseconds, and are rounded up to a step.
+"""
+
+import heapq
+import itertools
+from bisect import bisect_left
+from collections.abc import Callable
+from importlib.resources import files
+
+import msgspec
+import numpy as np
+import zstandard
+
+from galewatch.cluster.config import ZONES, Machine, ReasonerSettings
+from galewatch.evidence.event import parse_lines
+from galewatch.evidence.frame import SeriesIndex, pack_frame
+from galewatch.fleet.feed import Feed as Traffic
+from galewatch.fleet.script import Script
+from galewatch.fleet.workload import Workload
+from galewatch.gate import records
+from galewatch.gate.feed import Feed
+from galewatch.gate.gate import Gate
+from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.policy.parse import parse_policy
+from galewatch.replica.deltas import Delta, Excerpt
+from galewatch.replica.divergence import Round, settle
+from galewatch.replica.memory import Checkpoint, Memory
+from galewatch.replica.reasoner import SeededReasoner
+from galewatch.replica.stances import Stances
+from galewatch.replica.worker import COMPARE_EVERY_S
+
+START = 1_800_000_000.0
+ACTION_S = 2.0
+
+
+class Replica:
+    def __init__(self, stage: "Stage", zone: int, memory: Memory) -> None:
+        self.name, self.session, self.memory = f"n{zone + 1}", f"at-{stage.gate.clock.index}", memory
+        self.zone, self.seq, self.reported = zone, itertools.count(1), 0.0
+        stage.append(records.Join(self.name, self.session))
+        self.feed = Feed(stage.gate, self.name, self.session)
+        self.stances = Stances(zone, memory.groups, memory.beliefs)
+        self.stances.resume(self.feed.take())
+
+
+class Stage:
+    def __init__(
+        self,
+        workload: Workload,
+        reasoner: ReasonerSettings,
+        step_s: float,
+        zones: int = ZONES,
+        keeps_log: bool = True,
+    ) -> None:
+        self.script, self.gate, self.now, self._step_s = Script(workload), Gate(), 0.0, step_s
+        self.log: list[Entry] = []
+        self.replicas: list[Replica] = []
+        self.on_decision: Callable[..., None] = lambda decision: None
+        self.on_proposal: Callable[..., None] = lambda zone, proposal: None
+        self._keeps_log, self._reasoner, self.calls = keeps_log, SeededReasoner(reasoner), 0
+        self._agenda: list[tuple[float, int, Callable[[], None]]] = []
+        self._order, self._rounds = itertools.count(), 0
+        self._traffic = Traffic(self.script, np.ones(len(self.script.series.subject_rate), np.bool_), 0)
+        policy = parse_policy(files("galewatch.policy").joinpath("default.yaml").read_bytes())
+        inventory = zstandard.compress(msgspec.msgpack.encode(self.script.fleet.inventory()))
+        machines = [Machine(f"n{zone + 1}", "localhost", 0, zone, True) for zone in range(zones)]
+        self.append(records.Configure(0, "stage", records.RULES, policy, "", inventory, machines))
+        self.append(records.Connect())
+        world = self.world = self.gate.world
+        self._index = SeriesIndex(world.catalog)
+        for zone in range(zones):
+            self.replicas.append(Replica(self, zone, Memory(world, zone, world.groups)))
+
+    def append(self, record: records.Record) -> None:
+        self._apply(Kind.RECORD, 1, records.pack_record(record))
+
+    def _apply(self, kind: Kind, count: int, payload: bytes) -> None:
+        clock, batches = self.gate.clock, [Batch(count)] if kind is Kind.EVENTS else []
+        place = clock.index + 1, 1, clock.position + 1, count
+        entry = Entry(*place, START + self.now, self.now, kind, batches, [], payload)
+        if self._keeps_log:
+            self.log.append(entry)
+        output = self.gate.apply([entry])
+        for replica in self.replicas:
+            replica.feed.add(output)
+        for decision, _, _ in output.decisions:
+            self.on_decision(decision)
+            if action := decision.action:
+                self._later(0, self.append, records.Claim(action.id, 1, "executor", 0))
+                self._later(ACTION_S, self.append, records.Result(action.id, 1, "executor", "done"))
+
+    def _later(self, delay_s: float, job: Callable[..., None], *arguments: object) -> None:
+        heapq.heappush(self._agenda, (self.now + delay_s, next(self._order), lambda: job(*arguments)))
+
+    def run_until(self, until_s: float, grafting: bool = True) -> None:
+        while self.now < until_s:
+            self.now += self._step_s
+            rows, endings, seconds = self._traffic.take(self.now)
+            if len(rows):
+                events = parse_lines(self._traffic.render(rows, endings, START + seconds))
+                self._apply(Kind.EVENTS, len(events), pack_frame([self._index.rows(events)]))
+            while self._agenda and self._agenda[0][0] <= self.now:
+                heapq.heappop(self._agenda)[2]()
+            for replica in self.replicas:
+                self._absorb(replica)
+            for replica in self.replicas:
+                self._report(replica)
+            if self.now >= self._rounds * COMPARE_EVERY_S:
+                self._rounds += 1
+                self._compare(grafting)
+
+    def _absorb(self, replica: Replica) -> None:
+        update, stances, memory = replica.feed.take(), replica.stances, replica.memory
+        stances.absorb(update)
+        memory.index, memory.position, memory.time = update.index, update.position, update.time
+        calls, stances.calls = stances.calls, {}
+        for question in filter(None, calls.values()):
+            self.calls += 1
+            delay_s, conclusion = self._reasoner.think(question)
+            self._later(delay_s, stances.conclude, question, conclusion)
+
+    def _report(self, replica: Replica) -> None:
+        if replica.stances.urgent or self.now - replica.reported >= replica.stances.report_every_s:
+            replica.reported = self.now
+            report = replica.stances.report(replica.name, replica.session, next(replica.seq))
+            for proposal in report.proposals:
+                self.on_proposal(replica.zone, proposal)
+            self.append(report)
+
+    def _compare(self, grafting: bool) -> None:
+        for replica in self.replicas:
+            replica.memory.beliefs.compact(START + self.now)
+            peers = [peer.memory for peer in self.replicas if peer is not replica]
+            if grafting and peers and self.round(replica.memory, [peers[self._rounds % len(peers)]]).repaired:
+                self.restart(replica.zone, replica.memory)
+
+    def round(self, memory: Memory, peers: list[Memory]) -> Round:
+        view = memory.view()
+        comparisons = [comparison for peer in peers if (comparison := peer.compare(view))]
+        deltas = [delta for comparison in comparisons for delta in comparison.deltas]
+        deltas += [Delta.of(memory.beliefs, delta.series) for delta in deltas]
+        excerpt = Excerpt(self.world, self.gate.clock.position, [])
+        for position in excerpt.lacks({position for delta in deltas for position in delta.cited}):
+            excerpt.add(self.log[bisect_left(self.log, position, key=lambda entry: entry.last)], [position])
+        return settle(memory.beliefs, comparisons, excerpt, memory.position)
+
+    def damaged(self, zone: int) -> Memory:
+        """The replica's memory, through a checkpoint that has lost every fact and every earlier failure."""
+        checkpoint = msgspec.msgpack.decode(self.replicas[zone].memory.checkpoint(), type=Checkpoint)
+        checkpoint.remembered.kept.clear()
+        memory = Memory(self.world, zone, self.world.groups)
+        memory.adopt(checkpoint)
+        return memory
+
+    def restart(self, zone: int, memory: Memory) -> None:
+        """Call it between steps, when no event has come since the memory's position."""
+        self.replicas[zone] = Replica(self, zone, memory)

@@ -1,0 +1,66 @@
+"""Memory and checkpoint size over seven days of log time: `python -m benchmarks.beliefs.week`.
+
+A two-hundredth of the Today fleet, with as many incidents for each service. Each line is the mean of a
+day's hourly samples. Memory is the size of all that can be reached from the gate, or from a replica.
+"""
+
+import sys
+from collections import Counter, deque
+
+import msgspec
+import numpy as np
+import psutil
+
+from benchmarks.beliefs.stage import Stage
+from galewatch import checkpoints
+from galewatch.cluster.config import ReasonerSettings
+from galewatch.fleet.workload import Workload
+
+DAYS, DAY_S = 7, 86_400
+STEP_S = 1.4
+"""As long as it can be, since the gate takes a worker for silent after 1.5 s."""
+
+
+def reachable_bytes(*roots: object) -> int:
+    seen, total, stack = set(), 0, list(roots)
+    while stack:
+        item = stack.pop()
+        if id(item) in seen or callable(item):
+            continue
+        seen.add(id(item))
+        total += sys.getsizeof(item)
+        if isinstance(item, dict):
+            stack += [*item, *item.values()]
+        elif isinstance(item, list | tuple | set | deque):
+            stack += item
+        elif isinstance(item, msgspec.Struct):
+            stack += msgspec.structs.astuple(item)
+        elif isinstance(item, np.ndarray):
+            stack.append(item.base)
+        elif hasattr(item, "__dict__"):
+            stack.append(vars(item))
+    return total
+
+
+def main() -> None:
+    workload = Workload(scale=0.005, duration_s=DAYS * DAY_S)
+    stage = Stage(workload, ReasonerSettings(), STEP_S, keeps_log=False)
+    outcomes: Counter[str] = Counter()
+    stage.on_decision = lambda decision: outcomes.update([decision.outcome])
+    for day in range(DAYS):
+        sizes: Counter[str] = Counter()
+        for hour in range(24):
+            stage.run_until(day * DAY_S + (hour + 1) * 3600)
+            replica = stage.replicas[0]
+            sizes["gate"] += reachable_bytes(stage.gate)
+            sizes["replica"] += reachable_bytes(replica.memory, replica.stances)
+            sizes["gate_checkpoint"] += len(checkpoints.seal(stage.gate.checkpoint()))
+            sizes["replica_checkpoint"] += len(checkpoints.seal(replica.memory.checkpoint()))
+            sizes["process"] += psutil.Process().memory_info().rss
+        kilobytes = " ".join(f"{name}_kb={size / 24e3:.1f}" for name, size in sizes.items())
+        print(f"day={day + 1} position={stage.gate.clock.position} {kilobytes} {dict(outcomes)}", flush=True)
+        outcomes.clear()
+
+
+if __name__ == "__main__":
+    main()
