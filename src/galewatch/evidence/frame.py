@@ -13,7 +13,6 @@ from typing import Literal
 import msgspec
 import numpy as np
 import zstandard
-from numpy.typing import NDArray
 
 from galewatch.evidence.columns import (
     Floats,
@@ -24,10 +23,9 @@ from galewatch.evidence.columns import (
     unpack_integers,
 )
 from galewatch.evidence.event import Event
+from galewatch.evidence.table import HashTable, Integers
 from galewatch.log.entries import Entry
 from galewatch.policy.catalog import STRAY, Catalog, Key
-
-Integers = NDArray[np.int64]
 
 _EXACT_BELOW = 2.0**53
 
@@ -65,21 +63,14 @@ class SeriesIndex:
 
     def __init__(self, catalog: Catalog) -> None:
         self.catalog = catalog
-        hashes = np.fromiter(map(hash, catalog.keys()), np.int64, catalog.size - 1)
-        order = np.argsort(hashes)
-        self._hashes = np.append(hashes[order], np.iinfo(np.int64).max)
-        self._series = np.append(order + 1, STRAY)
-        if (np.diff(self._hashes) == 0).any():
-            raise RuntimeError("two series share a hash: start again, which draws a new hash key")
+        self._table = HashTable(np.fromiter(map(hash, catalog.keys()), np.int64, catalog.size - 1))
         self._subjects = {block.signal: block.of for block in catalog.blocks}
 
     def find(self, keys: Sequence[Key]) -> Integers:
         return self._find_hashes([hash(key) for key in keys])
 
     def _find_hashes(self, hashes: list[int]) -> Integers:
-        wanted = np.array(hashes, np.int64)
-        at = np.searchsorted(self._hashes, wanted)
-        return np.where(self._hashes[at] == wanted, self._series[at], STRAY)
+        return self._table.find(np.fromiter(hashes, np.int64, len(hashes)))
 
     def rows(self, events: list[Event], source: str | None = None) -> Rows:
         series = self._find_hashes([hash((e.signal, e.service, e.host, e.tenant)) for e in events])
