@@ -5,17 +5,22 @@ from collections.abc import Callable, Iterator
 from typing import Any
 from unittest import mock
 
+from galewatch.gate.keeper import Keeper
 from galewatch.log.follower import Relay
 from galewatch.log.leader import Leader
 from galewatch.log.rejoin import Rejoin
 from galewatch.log.store import Store
 from galewatch.log.survey import Findings
 from galewatch.log.upkeep import Upkeep
+from galewatch.replica import deltas
+from galewatch.replica.beliefs import Beliefs
+from galewatch.replica.memory import Memory
+from galewatch.replica.peers import Peers
 from galewatch.simulation.timeline import Timeline
 
 Condition = Callable[..., object]
 
-_BRANCHES: list[tuple[type, str, str, Condition | None]] = [
+_BRANCHES: list[tuple[object, str, str, Condition | None]] = [
     (Store, "drop_after", "log: uncommitted entries were overwritten", None),
     (Store, "install", "log: a snapshot was installed", None),
     (Store, "suspect", "log: a peer exposed a rollback", None),
@@ -26,16 +31,26 @@ _BRANCHES: list[tuple[type, str, str, Condition | None]] = [
     (Leader, "resign", "log: a leader stepped down", None),
     (Upkeep, "discard", "log: a sealed segment was found damaged", None),
     (Upkeep, "_copied", "log: a segment was copied from a peer", lambda _, copied: copied),
+    (Keeper, "_borrow_rows", "gate: decisions were asked of a peer", None),
+    (Memory, "adopt", "replicas: a checkpoint was loaded", None),
+    (
+        Peers,
+        "_adopt",
+        "replicas: a peer's checkpoint was offered",
+        lambda peers, *rest: rest[-1] != peers._site.machine.name,
+    ),
+    (deltas, "_install", "replicas: a belief was grafted or dropped", None),
+    (Beliefs, "retract", "replicas: a retraction was applied", None),
 ]
 
 
 @contextlib.contextmanager
 def counting_branches(timeline: Timeline) -> Iterator[None]:
     def counted(function: Callable[..., Any], branch: str, condition: Condition | None) -> Callable[..., Any]:
-        def wrapper(*arguments: object) -> Any:
+        def wrapper(*arguments: object, **options: object) -> Any:
             if condition is None or condition(*arguments):
                 timeline.marks[branch] += 1
-            return function(*arguments)
+            return function(*arguments, **options)
 
         return wrapper
 

@@ -49,12 +49,11 @@ class Clients:
         self.hosts = stage.hosts
         """Those that they try."""
         self.troubled = True
-        self._head = 0
+        self.head = 0
+        """The last position that was acknowledged."""
         self._seqs: dict[str, int] = {}
         self._versions = itertools.count(1)
-
-    def start(self) -> None:
-        spawn = self._stage.spawn
+        spawn = stage.spawn
         self._writers = [spawn(self._produce("a")), spawn(self._produce("b")), spawn(self._operate())]
         self._readers = [spawn(self._follow()), spawn(self._probe())]
 
@@ -124,7 +123,7 @@ class Clients:
             answer = await self.insist(partial(self._post, batch, body))
             if answer.status != 200:
                 raise Broken(f"a good batch was refused: {seq} of {producer} got {answer}")
-            self._head = max(self._head, answer.first + answer.count - 1)
+            self.head = max(self.head, answer.first + answer.count - 1)
 
     async def _post(self, batch: Batch, body: bytes, machine: str) -> Answer:
         url = f"{self._access.urls[machine]}/v1/events?producer={batch.producer}&seq={batch.seq}"
@@ -164,8 +163,8 @@ class Clients:
                 machine = rng.choice(self.hosts).name
                 probes: list[Callable[[], Any]] = [
                     partial(recorder.status, machine),
-                    partial(recorder.log, machine, max(1, self._head - 3), 40),
-                    partial(recorder.log, machine, rng.randint(1, self._head + 1), 10),
+                    partial(recorder.log, machine, max(1, self.head - 3), 40),
+                    partial(recorder.log, machine, rng.randint(1, self.head + 1), 10),
                     partial(recorder.decisions, machine, rng.randint(0, len(self.decisions)), 1000),
                     *(partial(recorder.action, machine, action) for action in self.actions[-2:]),
                 ]
@@ -212,7 +211,7 @@ class Clients:
                 key=f"k{next(self._timeline.serials)}",
                 kind=rng.choice([kind, f"un{kind}"]),
                 target=target,
-                prefix=self._head // 2 if self._timeline.chance(0.2) else self._head,
+                prefix=self.head // 2 if self._timeline.chance(0.2) else self.head,
             )
             for _ in range(rng.randint(1, 2)):
                 await self.insist(request)

@@ -9,18 +9,14 @@ They stay within what the log promises to survive:
 
 import asyncio
 import shutil
-from collections.abc import Callable, Coroutine
 from itertools import permutations, product
-from typing import Any
 
 from galewatch.cluster.config import Machine
 from galewatch.log.segment import Segment
 from galewatch.log.survey import IDENTITY
 from galewatch.simulation.host import Host
-from galewatch.simulation.stage import Stage
+from galewatch.simulation.stage import Fault, Stage
 from galewatch.simulation.streams import Stream
-
-Fault = Callable[[], Coroutine[Any, Any, None]]
 
 HURT_MAX = 2
 RECOVERY_S = 60.0

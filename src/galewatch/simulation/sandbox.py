@@ -79,6 +79,8 @@ def sandbox(timeline: Timeline, audit: Audit) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         for name, stand_in in stand_ins.items():
             stack.enter_context(mock.patch(name, stand_in))
+        stack.callback(random.setstate, random.getstate())
+        random.seed(timeline.rng.getrandbits(64))
         yield
 
 

@@ -18,6 +18,7 @@ from galewatch.simulation.network import Network
 from galewatch.simulation.timeline import Broken, Timeline
 
 T = TypeVar("T")
+Fault = Callable[[], Coroutine[Any, Any, None]]
 
 PORT = 7000
 PROGRESS_S = 15.0
@@ -139,5 +140,5 @@ class Stage(abc.ABC):
     async def close(self) -> None:
         """Stops the clients, and judges what they saw. Every machine has been healed."""
 
-    def own_faults(self) -> list[Callable[[], Coroutine[Any, Any, None]]]:
+    def own_faults(self) -> list[Fault]:
         return []

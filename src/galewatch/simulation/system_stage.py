@@ -8,107 +8,111 @@ import contextlib
 import importlib
 import tempfile
 import time
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Iterator
 from dataclasses import replace
 from pathlib import Path
-from typing import Any
 from unittest import mock
 
 import msgspec
 
-from galewatch.actuators.base import Attempt, Outcome
-from galewatch.actuators.webhook import Webhook
+from galewatch.check import record
 from galewatch.check.judge import judge
-from galewatch.check.record import Call, Fault, Record, Run, start_record
+from galewatch.check.promises import Check
 from galewatch.cluster.config import ZONES, Cluster, Machine, ReasonerSettings, Site
 from galewatch.fleet.target import MockTarget, Quirk
-from galewatch.gate import records
+from galewatch.gate import keeper, records
 from galewatch.log import server
 from galewatch.log.entries import Kind
 from galewatch.node.supervisor import MODULES
 from galewatch.policy.parse import default_policy_text
+from galewatch.replica import peers, worker
 from galewatch.simulation.clients import CANARY, INVENTORY, Clients
 from galewatch.simulation.gates import GateAudit
 from galewatch.simulation.host import Host
-from galewatch.simulation.process import Process, current
+from galewatch.simulation.process import Process
+from galewatch.simulation.replicas import ReplicaAudit
 from galewatch.simulation.sandbox import sandbox
-from galewatch.simulation.stage import PROGRESS_S, Stage
+from galewatch.simulation.stage import PORT, PROGRESS_S, Fault, Stage
+from galewatch.simulation.system_faults import SystemFaults, address
 from galewatch.simulation.timeline import EPOCH, Broken, Timeline
 
-_TARGET_PORT = 8000
 _LAST_READS_S = 120.0
 _SERVES = {role: importlib.import_module(module).serve for role, module in MODULES.items()}
+_BLIND_TO_RETRACTIONS = {Check.ADMISSIBLE.name, Check.ADMISSIBLE_AT_PREFIX.name, Check.NEED_DECIDED.name}
+"""The checker counts evidence that was retracted, so these say nothing once a premise has been."""
 
 
 @contextlib.contextmanager
 def system_stage(timeline: Timeline) -> Iterator["SystemStage"]:
-    with tempfile.TemporaryDirectory(prefix="galewatch-simulation-") as folder:
+    rng = timeline.rng
+    with contextlib.ExitStack() as stack:
+        folder = stack.enter_context(tempfile.TemporaryDirectory(prefix="galewatch-simulation-"))
         stage = SystemStage(timeline, Path(folder))
-        with sandbox(timeline, stage.audit), stage.gates.watching(), stage.ambushing():
-            yield stage
-
-
-def _address(machine: Machine) -> str:
-    return f"{machine.name}={machine.host}:{machine.port}"
+        for context in (
+            sandbox(timeline, stage.audit),
+            stage.gates.watching(),
+            stage.replicas.watching(),
+            stage.faults.ambushing(),
+        ):
+            stack.enter_context(context)
+        # A short run would otherwise seldom load a checkpoint, and never a peer's.
+        for module in keeper, worker:
+            stack.enter_context(mock.patch.object(module, "CHECKPOINT_EVERY_S", rng.choice([1.0, 3.0, 10.0])))
+        for module in keeper, peers:
+            stack.enter_context(
+                mock.patch.object(module, "REPLAY_POSITIONS_MAX", rng.choice([50, 1000, 10**6]))
+            )
+        stack.enter_context(mock.patch.object(worker, "COMPARE_EVERY_S", rng.choice([0.5, 2.0])))
+        yield stage
 
 
 class SystemStage(Stage):
+    clients: Clients
+
     def __init__(self, timeline: Timeline, folder: Path) -> None:
         super().__init__(timeline)
         rng = timeline.rng
-        self.settings = replace(self.settings, segment_entries=4 * self.settings.segment_entries)
+        self.settings = replace(self.settings, segment_entries=4 * self.settings.segment_entries, scrub_s=0.3)
         self.storm_s, self.fault_s_max = rng.choice([12, 20, 45]), timeline.between(2, 15)
         self.fault_gap_s = timeline.between(0.7, 4)
-        self.gates = GateAudit(timeline)
-        self._folder = folder
-        self._ambush_share = rng.choice([0, 0.1, 0.4])
-        self._change: asyncio.Task[object] | None = None
-        self._settles = timeline.chance(0.6)
-        median_s = timeline.between(0.05, 1)
-        reasoner = ReasonerSettings(
-            median_s, 4 * median_s, rng.choice([0, 0, 0.05, 0.2]), 0, rng.getrandbits(32)
+        self.gates, self.replicas, self.faults = (
+            GateAudit(timeline),
+            ReplicaAudit(timeline),
+            SystemFaults(self),
         )
+        self._folder, self._record = folder, folder / "record"
         for _ in range(rng.choice([0, 0, 0, 0, 1, ZONES])):
             self.configured.append(self.new_machine(len(self.configured) % ZONES, holds_log=False))
+        median_s, error = timeline.between(0.05, 1), rng.choice([0, 0, 0.05, 0.2])
+        reasoner = ReasonerSettings(median_s, 4 * median_s, error, seed=rng.getrandbits(32))
         self._cluster = Cluster(
-            1,
-            "simulated",
-            self.configured,
-            "token",
-            "secret",
-            False,
-            reasoner,
-            f"http://target:{_TARGET_PORT}",
+            1, "simulated", [], "token", "secret", False, reasoner, f"http://target:{PORT}"
         )
         (folder / "policy.yaml").write_bytes(default_policy_text())
         (folder / "inventory.json").write_bytes(msgspec.json.encode(INVENTORY))
 
-    # Machines
-
     def equip(self, host: Host, machine: Machine) -> None:
-        host.checkpoints = self._folder / "data" / host.name
-        for role in ["log", "gate"] * machine.holds_log + ["replicas", "executor", "gateway"]:
-            host.programs[role] = self._serve
+        data = host.checkpoints = self._folder / "data" / host.name
 
-    def _serve(self, process: Process) -> None:
-        name, cluster = (
-            process.host.name,
-            msgspec.structs.replace(self._cluster, machines=process.host.configured),
-        )
-        site = Site(self._folder, cluster, self.machines[name], self._folder / "data" / name)
-        site.data.mkdir(parents=True, exist_ok=True)
-        process.run(
-            server.serve(site, self.settings) if process.role == "log" else _SERVES[process.role](site)
-        )
+        def serve(process: Process) -> None:
+            cluster = msgspec.structs.replace(self._cluster, machines=host.configured)
+            site, role = Site(self._folder, cluster, machine, data), process.role
+            data.mkdir(parents=True, exist_ok=True)
+            process.run(server.serve(site, self.settings) if role == "log" else _SERVES[role](site))
+
+        for role in ["log", "gate"] * machine.holds_log + ["replicas", "executor", "gateway"]:
+            host.programs[role] = serve
 
     async def open(self) -> None:
-        timeline, record = self.timeline, self._folder / "record"
-        members = [host.name for host in self.log_hosts]
-        start_record(record, Run(1, INVENTORY, "settles" if self._settles else "cannot_settle", members))
+        timeline, members = self.timeline, [host.name for host in self.log_hosts]
+        settles = timeline.chance(0.6)
+        record.start_record(
+            self._record, record.Run(1, INVENTORY, "settles" if settles else "cannot_settle", members)
+        )
         target = MockTarget(
-            record,
-            port=_TARGET_PORT,
-            settles=self._settles,
+            self._record,
+            port=PORT,
+            settles=settles,
             accepts_early=timeline.chance(0.3),
             quirks={quirk: timeline.rng.choice([0, 0.03, 0.15]) for quirk in Quirk},
             seed=timeline.rng.getrandbits(32),
@@ -116,93 +120,25 @@ class SystemStage(Stage):
         host = Host("target", self.network)
         host.programs["target"] = lambda process: process.run(target.__aenter__())
         host.start()
-        self._clients = Clients(self, self._cluster.token)
-        self._clients.start()
+        self.clients = Clients(self, self._cluster.token)
+
+    def own_faults(self) -> list[Fault]:
+        return self.faults.all()
 
     async def replace_member(self, old: Host, new: Machine) -> None:
-        path, body = f"machines/{old}/successor", {"machine": _address(new)}
-        while not (await self._clients.order("POST", path, body))["replaced"]:
+        path, body = f"machines/{old}/successor", {"machine": address(new)}
+        while not (await self.clients.order("POST", path, body))["replaced"]:
             await asyncio.sleep(0.5)
 
-    # Faults that only the whole system can have
-
-    def own_faults(self) -> list[Callable[[], Coroutine[Any, Any, None]]]:
-        return [self._add_or_remove_machine, self._cut_off_the_target, self._damage_a_checkpoint]
-
-    async def _add_or_remove_machine(self) -> None:
-        if self._change is not None and not self._change.done():
-            return
-        if extra := [host for host in self.hosts if "log" not in host.programs]:
-            self.timeline.mark("fault: machine removed", extra[0])
-            self._change = self.spawn(self._remove(extra[0]))
-        else:
-            machine = self.new_machine(self.timeline.rng.randrange(ZONES), holds_log=False)
-            self.timeline.mark("fault: machine added", self.add_host(machine))
-            body = {"machine": _address(machine), "zone": machine.zone}
-            self._change = self.spawn(self._clients.order("POST", "machines", body))
-
-    async def _remove(self, host: Host) -> None:
-        await self._clients.order("DELETE", f"machines/{host}")
-        await self.retire(host)
-
-    async def _cut_off_the_target(self) -> None:
-        self.timeline.mark("fault: target out of reach")
-        links = [link for host in self.hosts for link in ((host.name, "target"), ("target", host.name))]
-        cut = {link for link in links if self.timeline.chance(0.6)}
-        self.network.cuts |= cut
-        await asyncio.sleep(self.timeline.between(0.5, self.fault_s_max))
-        self.network.cuts -= cut
-
-    async def _damage_a_checkpoint(self) -> None:
-        rng, host = self.timeline.rng, self.timeline.rng.choice(self.hosts)
-        if paths := sorted((self._folder / "data" / host.name).glob("*/checkpoint")):
-            path = rng.choice(paths)
-            self.timeline.mark("fault: checkpoint damaged", f"{host}'s {path.parent.name}")
-            content = bytearray(path.read_bytes())
-            content[rng.randrange(len(content))] ^= 1 << rng.randrange(8)
-            path.write_bytes(content)
-            host.kill(path.parent.name)
-            host.start()
-
-    @contextlib.contextmanager
-    def ambushing(self) -> Iterator[None]:
-        """Freezes or kills executors just before they call the target, and just after."""
-        execute = Webhook.execute
-
-        async def ambush(when: str) -> None:
-            timeline, process = self.timeline, current()
-            if timeline.chance(self._ambush_share / 2):
-                if timeline.chance(0.6):
-                    timeline.mark(f"fault: executor paused {when} its call", process)
-                    process.pause(timeline.rng.uniform(1, 15))
-                else:
-                    timeline.mark(f"fault: executor killed {when} its call", process)
-                    process.pause(float("inf"))
-                    timeline.after(0, process.host.crash, process)
-                await asyncio.sleep(0)
-
-        async def ambushed(webhook: Webhook, attempt: Attempt) -> Outcome:
-            await ambush("before")
-            outcome = await execute(webhook, attempt)
-            await ambush("after")
-            return outcome
-
-        with mock.patch.object(Webhook, "execute", ambushed):
-            yield
-
-    # The end
-
     async def demand_progress(self, healed: list[Host]) -> None:
-        clients, timeline = self._clients, self.timeline
-        self._healed_at, self._ambush_share, clients.troubled = time.time(), 0, False
-        clients.hosts = healed
+        clients, timeline = self.clients, self.timeline
+        self.faults.ambush_share, clients.troubled, clients.hosts = 0, False, healed
         deadline = timeline.now + PROGRESS_S
         surge = [{"tenant": CANARY, "signal": "quota_used", "value": 2}] * 3
         await self.demand_end("an acknowledgement", clients.send(CANARY, surge), deadline)
         if self._cluster.reasoner.error:
-            deadline = (
-                timeline.now + PROGRESS_S
-            )  # Replicas that disagree may need all the time that a slot has.
+            # Replicas that disagree may need all the time that a slot has.
+            deadline = timeline.now + PROGRESS_S
 
         async def watch() -> None:
             while not any(decision.about == CANARY for decision in clients.decisions):
@@ -212,36 +148,45 @@ class SystemStage(Stage):
         await self.demand_end("a decision", watch(), deadline)
 
     async def close(self) -> None:
-        clients, whole_at = self._clients, time.time()
+        clients, whole_at = self.clients, time.time()
         clients.hosts = self.hosts
+        if self.faults.forgot:
+            await asyncio.sleep(len(self.hosts) * (worker.COMPARE_EVERY_S + peers.ANSWER_S))
+            self.replicas.excuse_the_past()
+            await asyncio.sleep(2)
         pages = await self.demand_end("the last reads", clients.finish(), self.timeline.now + _LAST_READS_S)
-        record = Record.load(self._folder / "record")
-        faults = [Fault("storm", EPOCH, whole_at, record.run.log_machines)]
+        targets = record.Record.load(self._record)
+        outages = [record.Fault("storm", EPOCH, whole_at, targets.run.log_machines)]
         if self.timeline.marks["fault: clock jump"]:
-            faults.append(Fault("clock", EPOCH, self._healed_at, []))
-        self._judge(replace(record, seen=[*record.seen, *clients.recorder.seen, *faults], log=pages))
-        self.gates.check(self.audit.entries)
+            outages.append(record.Fault("clock", EPOCH, whole_at, []))
+        self._judge(record.Record(targets.run, [*targets.seen, *clients.recorder.seen, *outages], pages))
+        self.replicas.check(self.audit.entries, self.gates.check(self.audit.entries).world)
+        self._count_records()
 
-    def _judge(self, record: Record) -> None:
-        marks, verdict = self.timeline.marks, judge(record)
-        if verdict.violations:
-            first = verdict.violations[0]
-            raise Broken(f"{first.promise} {first.check}: {first.evidence}")
-        if verdict.wrong and not self._cluster.reasoner.error:
+    def _judge(self, seen: record.Record) -> None:
+        marks, verdict, faults = self.timeline.marks, judge(seen), self.faults
+        for violation in verdict.violations:
+            if not (faults.retracts_premises and violation.check in _BLIND_TO_RETRACTIONS):
+                raise Broken(f"{violation.promise} {violation.check}: {violation.evidence}")
+        if verdict.wrong and not (self._cluster.reasoner.error or faults.forgot or faults.retracts_premises):
             raise Broken(f"a faultless reasoner acted on a look-alike: decision {verdict.wrong[0]}")
-        for seen in record.seen:
-            calls = seen.answers if hasattr(seen, "answers") else [seen] if isinstance(seen, Call) else []
-            if any(call.status == 500 for call in calls):
-                raise Broken(f"a gateway failed: {seen}")
+        answers = [answer for batch in seen.all(record.Batch) for answer in batch.answers]
+        for call in *answers, *seen.seen:
+            if isinstance(call, record.Call) and call.status == 500:
+                raise Broken(f"a gateway failed: {call}")
         marks.update({f"decision: {outcome}": count for outcome, count in verdict.outcomes.items()})
         marks.update({f"action: {state}": count for state, count in verdict.action_states.items()})
         marks["decision: a look-alike arose"] += verdict.look_alikes
+
+    def _count_records(self) -> None:
+        marks = self.timeline.marks
         for entry in self.audit.entries:
-            if entry.kind is Kind.RECORD:
-                match records.unpack_record(entry.payload):
-                    case records.Result(outcome=outcome):
-                        marks[f"executor: reported {outcome}"] += 1
-                    case records.Claim(to_settle=True):
-                        marks["executor: took over from another"] += 1
-                    case records.Report(withdrawals=[_, *_]):
-                        marks["replicas: withdrew a proposal"] += 1
+            match entry.kind is Kind.RECORD and records.unpack_record(entry.payload):
+                case records.Result(outcome=outcome):
+                    marks[f"executor: reported {outcome}"] += 1
+                case records.Claim(to_settle=True):
+                    marks["executor: asked to settle another's attempt"] += 1
+                case records.Report(withdrawals=[_, *_]):
+                    marks["replicas: withdrew a proposal"] += 1
+                case records.Retract():
+                    marks["replicas: a retraction committed"] += 1

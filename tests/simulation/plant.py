@@ -1,0 +1,67 @@
+"""Shows that the simulation's checks can fail: `python -m tests.simulation.plant [NAME ...]`.
+
+Each bug goes into its own copy of the source. Seeds run from 0 until one fails, and that seed must pass on
+the source as it is. Prints a Markdown table, and exits with 1 if a bug got through.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from tests.simulation.planted_bugs import BUGS, Bug
+
+SOURCE = Path(__file__).parents[2] / "src"
+SEEDS_MAX = {"log": 3000, "system": 100}
+
+
+def first_failure(source: Path, scope: str, first: int, seeds: int) -> tuple[int, str] | None:
+    options = f"--first={first}", f"--seeds={seeds}", "--workers=1", "--stop", "--json"
+    command = [sys.executable, "-m", "galewatch", "simulate", scope, *options]
+    done = subprocess.run(
+        command, env=os.environ | {"PYTHONPATH": str(source)}, capture_output=True, text=True
+    )
+    if not done.stdout:
+        raise RuntimeError(f"the simulation did not run:\n{done.stderr}")
+    return next(((int(seed), why) for seed, why in json.loads(done.stdout)["failures"].items()), None)
+
+
+def hunt(bug: Bug) -> tuple[int, str] | None:
+    """The first seed that fails only with this bug, and what it says."""
+    with tempfile.TemporaryDirectory() as folder:
+        copy = Path(
+            shutil.copytree(SOURCE, Path(folder) / "src", ignore=shutil.ignore_patterns("__pycache__"))
+        )
+        path = copy / "galewatch" / bug.file
+        path.write_text(bug.planted_in(path.read_text()))
+        found = first_failure(copy, bug.scope, 0, SEEDS_MAX[bug.scope])
+    if found and first_failure(SOURCE, bug.scope, found[0], 1):
+        raise RuntimeError(f"{bug.scope} seed {found[0]} fails with no bug planted")
+    return found
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", metavar="NAME", help="By default, every bug.")
+    parser.add_argument("--workers", type=int, default=os.cpu_count())
+    arguments = parser.parse_args()
+    if unknown := set(arguments.names) - {bug.name for bug in BUGS}:
+        parser.error(f"no bug is named {min(unknown)!r}")
+    bugs = [bug for bug in BUGS if bug.name in arguments.names or not arguments.names]
+    print("| bug | file | scope | seeds needed | what failed |\n|---|---|---|---|---|")
+    missed = 0
+    with ThreadPoolExecutor(arguments.workers) as pool:
+        for bug, found in zip(bugs, pool.map(hunt, bugs), strict=True):
+            missed += found is None
+            seeds, why = (found[0] + 1, found[1].partition(":")[0]) if found else ("", "**nothing**")
+            print(f"| {bug.name} | `{bug.file}` | {bug.scope} | {seeds} | {why} |", flush=True)
+    return 1 if missed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

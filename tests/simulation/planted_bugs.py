@@ -1,0 +1,169 @@
+"""Bugs for `plant.py` to put into a copy of the source, one at a time. Each replaces text in one file."""
+
+from typing import NamedTuple
+
+
+class Bug(NamedTuple):
+    name: str
+    scope: str
+    file: str
+    edits: dict[str, str]
+
+    def planted_in(self, source: str) -> str:
+        for right, wrong in self.edits.items():
+            if source.count(right) != 1:
+                raise ValueError(f"{self.name}: {self.file} must hold this text exactly once: {right!r}")
+            source = source.replace(right, wrong)
+        return source
+
+
+BUGS = [
+    Bug(
+        "acknowledge before fsync",
+        "log",
+        "log/follower.py",
+        {"min(self._matched, state.store.durable_index)": "self._matched"},
+    ),
+    Bug(
+        "leave a new file's name unsynced",
+        "log",
+        "log/store.py",
+        {"if offset == 0:": "if False:"},
+    ),
+    Bug(
+        "commit on two of five",
+        "log",
+        "log/leader.py",
+        {"values[-members.majority]": "values[1 - members.majority]"},
+    ),
+    Bug(
+        "vote with an empty disk",
+        "log",
+        "log/rejoin.py",
+        {
+            "        if self.admitted:\n            return\n": (
+                "        if self.admitted:\n            return\n"
+                "        if not self._state.store.holds_entries and self._reports:\n"
+                "            self._state.store.trust()\n"
+                "            return self._admit(self._state.term, _NOTHING)\n"
+            )
+        },
+    ),
+    Bug(
+        "vote for a shorter log",
+        "log",
+        "log/election.py",
+        {"and canvass.end >= state.store.tail.end": ""},
+    ),
+    Bug(
+        "vote twice in a term",
+        "log",
+        "log/election.py",
+        {"granted and state.store.promises.vote in (None, canvass.sender)": "granted"},
+    ),
+    Bug(
+        "serve a read without a quorum",
+        "log",
+        "log/leader.py",
+        {"self._reads[0][0] <= confirmed": "True"},
+    ),
+    Bug(
+        "serve a read before the term's first commit",
+        "log",
+        "log/leader.py",
+        {"if self._reads and store.commit_index >= self._opening_index:": "if self._reads:"},
+    ),
+    Bug(
+        "keep a conflicting entry",
+        "log",
+        "log/follower.py",
+        {"store.tail.at(entry.index).term == entry.term": "True"},
+    ),
+    Bug(
+        "leave producers out of the snapshot",
+        "log",
+        "log/ledger.py",
+        {"OrderedDict(snapshot.producers)": "OrderedDict()"},
+    ),
+    Bug(
+        "trust the page cache after a failed sync",
+        "log",
+        "log/survey.py",
+        {" or tail.last.index > synced_index": ""},
+    ),
+    Bug(
+        "copy a segment unchecked",
+        "log",
+        "log/upkeep.py",
+        {"segment.verify_is(offered, data)": "pass"},
+    ),
+    Bug(
+        "serve decisions from the local gate alone",
+        "system",
+        "gateway/backend.py",
+        {"return (await self.log.barrier()).index": "return 0"},
+    ),
+    Bug(
+        "skip a premise (more than half must fail)",
+        "system",
+        "evidence/premises.py",
+        {"share_of(premise.on_more_than, len(series)) + 1": "1"},
+    ),
+    Bug(
+        "restamp a prefix without the recheck",
+        "system",
+        "replica/stances.py",
+        {"if (basis, params) == (old.basis, old.params) and": "if params == old.params and"},
+    ),
+    Bug(
+        "take any prefix as fresh",
+        "system",
+        "gate/clock.py",
+        {"if self.position - 1 - prefix <= LAG_ENTRIES_MAX:": "if True:"},
+    ),
+    Bug(
+        "resend an attempt",
+        "system",
+        "executor/core.py",
+        {
+            'elif call.verb == "execute":\n': 'elif call.verb == "execute":\n            job.executed = False\n'
+        },
+    ),
+    Bug(
+        "take an unknown outcome for void",
+        "system",
+        "executor/core.py",
+        {'Outcome.CANNOT_SETTLE: "unknown"': 'Outcome.CANNOT_SETTLE: "void"'},
+    ),
+    Bug(
+        "call under another executor's claim",
+        "system",
+        "executor/core.py",
+        {"ours = act.claimant == ticket": 'ours = (act.claimant or "").startswith(self._machine + "/")'},
+    ),
+    Bug(
+        "free a budget early",
+        "system",
+        "gate/actions.py",
+        {
+            "        self.holding[act.kind].add(act.target)\n        self.changed": (
+                "        self.holding[act.kind].add(act.target)\n"
+                "        self.holding[act.undoes or ''].discard(act.target)\n        self.changed"
+            )
+        },
+    ),
+    Bug(
+        "leave operators' keys out of the checkpoint",
+        "system",
+        "gate/gate.py",
+        {
+            "self.memory = saved.memory\n": "self.memory = saved.memory\n            self.memory.requests.clear()\n"
+        },
+    ),
+    Bug(
+        "skip the log after loading beliefs",
+        "system",
+        "replica/worker.py",
+        {"        await self._replay(memory, update.index)\n": ""},
+    ),
+]
