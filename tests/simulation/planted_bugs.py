@@ -125,9 +125,7 @@ BUGS = [
         "resend an attempt",
         "system",
         "executor/core.py",
-        {
-            'elif call.verb == "execute":\n': 'elif call.verb == "execute":\n            job.executed = False\n'
-        },
+        {"job.due = now + SETTLE_EVERY_S / 2": "job.executed = False"},
     ),
     Bug(
         "take an unknown outcome for void",
@@ -145,20 +143,13 @@ BUGS = [
         "free a budget early",
         "system",
         "gate/actions.py",
-        {
-            "        self.holding[act.kind].add(act.target)\n        self.changed": (
-                "        self.holding[act.kind].add(act.target)\n"
-                "        self.holding[act.undoes or ''].discard(act.target)\n        self.changed"
-            )
-        },
+        {"if act.lasts:": "self.holding[act.undoes or ''].discard(act.target)\n        if act.lasts:"},
     ),
     Bug(
         "leave operators' keys out of the checkpoint",
         "system",
         "gate/gate.py",
-        {
-            "self.memory = saved.memory\n": "self.memory = saved.memory\n            self.memory.requests.clear()\n"
-        },
+        {"self.memory = saved.memory": "self.memory = msgspec.structs.replace(saved.memory, requests={})"},
     ),
     Bug(
         "skip the log after loading beliefs",

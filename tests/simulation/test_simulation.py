@@ -1,13 +1,14 @@
+import ast
 import os
 import subprocess
 import sys
 from collections import Counter
-from pathlib import Path
 
 import pytest
 
-import galewatch
 from galewatch.simulation.run import Scope, simulate
+from tests.simulation.plant import SOURCE, hunt
+from tests.simulation.planted_bugs import BUGS
 
 RARE_IN_THE_LOG = [
     "disk: a sync failed",
@@ -47,7 +48,7 @@ def test_a_seed_replays_exactly_in_another_process_with_other_hashes(scope):
     story = []
     outcome = simulate(scope, 0, story.append)
     program = f"from galewatch.simulation.run import *; print(simulate(Scope('{scope}'), 0).fingerprint)"
-    environment = os.environ | {"PYTHONHASHSEED": "7", "PYTHONPATH": str(Path(galewatch.__file__).parents[1])}
+    environment = os.environ | {"PYTHONHASHSEED": "7", "PYTHONPATH": str(SOURCE)}
     replayed = subprocess.check_output([sys.executable, "-c", program], env=environment, text=True)
     assert replayed.strip() == outcome.fingerprint
     assert any("fault: " in line for line in story)
@@ -55,3 +56,14 @@ def test_a_seed_replays_exactly_in_another_process_with_other_hashes(scope):
 
 def test_seeds_differ():
     assert simulate(Scope.LOG, 1).fingerprint != simulate(Scope.LOG, 2).fingerprint
+
+
+@pytest.mark.parametrize("bug", BUGS, ids=lambda bug: bug.name)
+def test_each_planted_bug_still_fits_the_source(bug):
+    source = (SOURCE / "galewatch" / bug.file).read_text()
+    assert ast.dump(ast.parse(bug.planted_in(source))) != ast.dump(ast.parse(source))
+
+
+def test_a_planted_bug_is_caught():
+    seed, why = hunt(next(bug for bug in BUGS if bug.name == "acknowledge before fsync"))
+    assert seed < 20 and why.startswith("a commit is not durable")
