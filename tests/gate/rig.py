@@ -1,0 +1,121 @@
+"""A gate driven by hand: the test plays the log, the five replicas and the executors."""
+
+import msgspec
+import zstandard
+
+from galewatch.cluster.config import Machine
+from galewatch.evidence.event import Event
+from galewatch.evidence.frame import SeriesIndex, pack_frame
+from galewatch.gate import records
+from galewatch.gate.gate import Gate
+from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch.policy.world import Need
+from tests.cluster import small_inventory
+
+WORKERS = ["n1", "n2", "n3", "n4", "n5"]
+
+
+class Rig:
+    def __init__(self, policy=None, inventory=None):
+        self.gate, self.entries, self.decisions, self.acts = Gate(), [], [], {}
+        self.time, self.steady, self.term, self.calls = 1e9, 0.0, 1, 0
+        founders = [Machine(name, "localhost", 1, zone, True) for zone, name in enumerate(WORKERS)]
+        self.configure(policy or default_policy_text(), inventory or small_inventory(), founders)
+        self.record(records.Connect())
+
+    def configure(self, policy=None, inventory=None, founders=()):
+        packed = zstandard.compress(msgspec.msgpack.encode(inventory)) if inventory else b""
+        version, parsed = self.gate.world.catalog.version, policy and parse_policy(policy)
+        self.record(records.Configure(version, "c", records.RULES, parsed, "", packed, list(founders)))
+        for name in WORKERS:
+            self.record(records.Join(name, "s"))
+
+    @property
+    def head(self):
+        return self.gate.clock.position
+
+    def append(self, kind, payload=b"", count=1):
+        batches = [Batch(count)] if kind is Kind.EVENTS else []
+        place = len(self.entries) + 1, self.term, self.head + 1, count, self.time, self.steady
+        self.entries.append(Entry(*place, kind, batches, [], payload))
+        output = self.gate.apply(self.entries[-1:])
+        self.decisions += [decision for decision, _, _ in output.decisions]
+        self.acts.update(output.acts)
+
+    def record(self, record):
+        self.append(Kind.RECORD, records.pack_record(record))
+        return self.gate.memory.answers.get(self.head)
+
+    def wait(self, seconds):
+        self.time, self.steady = self.time + seconds, self.steady + seconds
+        self.append(Kind.TICK)
+
+    def send(self, signal, *values, index=None, source=None, age_s=0.0, text=None, **subject):
+        events = [Event(self.time - age_s, signal, value=value, text=text, **subject) for value in values]
+        rows = (index or SeriesIndex(self.gate.world.catalog)).rows(events, source)
+        self.append(Kind.EVENTS, pack_frame([rows]), len(events))
+
+    def fail(self, *hosts):
+        for host in hosts:
+            self.send("hw_errors", 50, 50, 50, host=host)
+
+    def heal(self, host):
+        self.send("hw_errors", 0, 0, 0, host=host)
+
+    def bad_deploy(self, service, version):
+        self.send("deploy", None, service=service, text=version)
+        for host in self.gate.world.services[service].hosts[:2]:
+            self.send("error_rate", 0.5, 0.5, 0.5, service=service, host=host)
+
+    def report(self, worker, proposals=(), prefix=None):
+        seq, prefix = self.gate.memory.roster.workers[worker].seq + 1, prefix or self.head
+        self.record(records.Report(worker, "s", seq, prefix, [], list(proposals)))
+
+    def vote(self, kind, target, votes="yy", *, params=None, prefix=None, basis=0, watches=()):
+        """One letter for each worker in turn: y, n, or . for a report with no new proposal."""
+        need = Need(kind, target)
+        for worker, letter in zip(WORKERS, votes, strict=False):
+            self.calls += 1
+            case = self.gate.slots.cases.get(need)
+            proposal = records.Proposal(
+                need=need,
+                call=str(self.calls),
+                act=letter == "y",
+                params=params or {},
+                basis=basis,
+                reasoned_at=prefix or self.head,
+                round=case.round if case else 0,
+                watches=list(watches),
+                summary="",
+                trace=[],
+            )
+            self.report(worker, [proposal] * (letter != "."), prefix)
+        return self.outcomes(kind, target)
+
+    def outcomes(self, kind, target):
+        return [d.rule or d.outcome for d in self.decisions if (d.kind, d.subject) == (kind, target)]
+
+    def last_act(self):
+        return self.acts[[d for d in self.decisions if d.action][-1].action.id]
+
+    def claim(self, act, incarnation="e", **options):
+        self.record(records.Claim(act.id, act.attempt, incarnation, act.releases, **options))
+
+    def result(self, act, outcome, incarnation="e"):
+        self.record(records.Result(act.id, act.attempt, incarnation, outcome))
+
+    def finish(self, act=None):
+        act = act or self.last_act()
+        self.claim(act)
+        self.result(act, "done")
+        assert act.state == "done"
+
+    def do(self, kind, target, **options):
+        assert self.vote(kind, target, **options)[-1] == "act"
+        self.finish()
+
+    def request(self, kind, target, **fields):
+        answer = self.record(records.Request(str(self.head), kind, target, self.head, author="ann", **fields))
+        assert answer.error is None, answer.message
+        return self.decisions[answer.decision - 1]

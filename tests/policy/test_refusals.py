@@ -1,0 +1,68 @@
+"""A wrong policy or inventory is refused with the place and the cause."""
+
+import json
+
+import pytest
+
+from galewatch.errors import InvalidInput
+from galewatch.policy.inventory import parse_inventory
+from galewatch.policy.parse import default_policy_text, parse_policy
+from tests.cluster import small_inventory
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [
+        (
+            "signal: hw_errors",
+            "signal: hw_error",
+            "conditions.host_faulty.signal: 'hw_error' is not declared",
+        ),
+        ("clears: {below: 1}", "clears: {below: 11}", "conditions.host_faulty.clears: one value could both"),
+        ("fires: {above: 10}", "fires: {abve: 10}", "conditions.host_faulty: .*unknown field `abve`"),
+        ("fires: {above: 10}", "fires: {above: .nan}", "conditions.host_faulty.fires: give exactly one"),
+        (
+            "host_faulty, is: firing",
+            "tenant_surge, is: firing",
+            r"drain_host.when\[0\]: tenant_surge is about",
+        ),
+        ("fact: launch", "fact: burn_in", r"actions.throttle_tenant.unless\[0\]"),
+        ("undoes: drain_host", "undoes: throttle_tenant", "actions.undrain_host.undoes"),
+        ("share: 0.2", "share: 20", "rules.rack_budget: .*<= 1"),
+        ("keep, action: drain_host", "keep, action: throttle_tenant", "rules.last_host.action"),
+        ("  latency_ms: {", "  error_rate: {", 'duplicate key "error_rate"'),
+        ("\nrules:", "\n\trules:", r"line \d+"),
+        ("format: 1", "format: 2", "format"),
+    ],
+)
+def test_policy(old, new, message):
+    text = default_policy_text().decode()
+    assert old in text
+    with pytest.raises(InvalidInput, match=message):
+        parse_policy(text.replace(old, new).encode())
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        ({"hosts": ["h1", "h99"]}, r"services\[3\] \(s3\): host 'h99' is not listed"),
+        ({"hosts": ["h1", "h1"]}, "lists a host twice"),
+        ({"tenant": "t9"}, "tenant 't9' is not listed"),
+        ({"id": "s2"}, "'s2' is used twice"),
+        ({"group": ""}, r"services\[3\].group"),
+    ],
+)
+def test_inventory(change, message):
+    inventory = small_inventory()
+    inventory["services"][3] |= change
+    with pytest.raises(InvalidInput, match=message):
+        parse_inventory(json.dumps(inventory).encode())
+
+
+def test_files_saved_on_windows_read_like_clean_ones():
+    def saved(text):
+        return b"\xef\xbb\xbf" + text.replace(b"\n", b"\r\n")
+
+    inventory = json.dumps(small_inventory(), indent=1).encode()
+    assert parse_inventory(saved(inventory)) == parse_inventory(inventory)
+    assert parse_policy(saved(default_policy_text())) == parse_policy(default_policy_text())
