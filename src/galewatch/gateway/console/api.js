@@ -1,0 +1,31 @@
+// Requests to the machine that served the page. The token lasts as long as the tab.
+
+const PATIENCE_MS = 10000;
+
+export const token = {
+  get: () => sessionStorage.getItem("token"),
+  set: (value) => sessionStorage.setItem("token", value),
+  forget: () => sessionStorage.removeItem("token"),
+};
+
+export class Refused extends Error {
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+async function request(path, options) {
+  const headers = { Authorization: `Bearer ${encodeURI(token.get())}`, "Content-Type": "application/json" };
+  const response = await fetch(path, { headers, signal: AbortSignal.timeout(PATIENCE_MS), ...options });
+  if (!response.ok) throw new Refused(response.status, (await response.json()).message);
+  return response;
+}
+
+export const get = async (path) => (await request(path)).json();
+export const post = (path, body) => request(path, { method: "POST", body: JSON.stringify(body) });
+
+export async function getLines(path) {
+  const text = await (await request(path)).text();
+  return text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
+}

@@ -1,0 +1,107 @@
+// Signing in, polling, the list of decisions, and sending orders.
+
+import { get, getLines, post, token } from "./api.js";
+import { showDecision } from "./decision.js";
+import { badge, byId, clock, html, quiet, show } from "./dom.js";
+import { showHealth, showOverview } from "./overview.js";
+
+const POLL_MS = 1000;
+const DECISIONS_KEPT = 500;
+const DECISIONS_SHOWN = 60;
+
+let decisions = [];
+let wake = () => {};
+
+const chosen = () => Number(/^#([1-9]\d*)$/.exec(location.hash)?.[1]) || null;
+
+function showFeed() {
+  const outcome = byId("outcome").value;
+  const listed = decisions.filter((d) => !outcome || d.outcome === outcome).slice(-DECISIONS_SHOWN).reverse();
+  const row = (d) =>
+    html("a", { href: `#${d.number}`, "aria-current": d.number === chosen() && "true" },
+      html("strong", {}, d.kind), badge(d.outcome),
+      html("span", { class: "name" }, d.subject), html("time", {}, clock(d.time)));
+  show("decisions", [listed.map((d) => d.number), chosen()], () =>
+    listed.length ? listed.map(row) : quiet(outcome ? "None of the latest has this outcome." : "None yet."));
+}
+
+async function readDecisions(total) {
+  const known = decisions.at(-1)?.number ?? 0;
+  if (total > known) {
+    const fresh = await getLines(`/v1/decisions?after=${Math.max(known, total - DECISIONS_KEPT)}&limit=${DECISIONS_KEPT}`);
+    decisions = [...decisions, ...fresh].slice(-DECISIONS_KEPT);
+  }
+  if (!chosen() && decisions.length) {
+    location.replace(`#${(decisions.findLast((d) => d.outcome === "act") ?? decisions.at(-1)).number}`);
+  }
+  showFeed();
+}
+
+// Asks for a reason, and sends one order. If that fails, the dialog stays open with the cause.
+function order(title, path, body = {}) {
+  byId("confirm-title").textContent = title;
+  byId("reason").value = byId("confirm-error").textContent = "";
+  byId("confirm-form").onsubmit = async (event) => {
+    event.preventDefault();
+    byId("confirm-send").disabled = true;
+    try {
+      await post(path, { ...body, reason: byId("reason").value });
+      byId("confirm").close();
+    } catch (error) {
+      const certain = error.status < 500;
+      byId("confirm-error").textContent = error.message + (certain ? "" : ". It may or may not have taken effect.");
+    }
+    byId("confirm-send").disabled = false;
+    wake();
+  };
+  byId("confirm").showModal();
+}
+
+async function refresh() {
+  let status = null;
+  try {
+    status = await get("/v1/status");
+    if (!token.get()) return showHealth(status, null, null);
+    const overview = await get("/v1/overview");
+    if (!token.get()) return;
+    showHealth(status, overview, null);
+    showOverview(status, overview, order);
+    showSignedIn(true);
+    await readDecisions(overview.decisions);
+    showDecision(chosen());
+  } catch (error) {
+    if (error.status === 401 || error.status === 403) signOut(error.message);
+    else showHealth(status, null, error.message);
+  }
+}
+
+function showSignedIn(signedIn) {
+  byId("sign-in").hidden = signedIn;
+  byId("sign-out").hidden = byId("switch").hidden = document.querySelector("main").hidden = !signedIn;
+}
+
+function signOut(cause) {
+  token.forget();
+  byId("sign-in-error").textContent = cause;
+  showSignedIn(false);
+}
+
+byId("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  token.set(byId("token").value.trim());
+  byId("token").value = byId("sign-in-error").textContent = "";
+  wake();
+});
+byId("sign-out").addEventListener("click", () => signOut(""));
+byId("confirm-back").addEventListener("click", () => byId("confirm").close());
+byId("outcome").addEventListener("change", showFeed);
+addEventListener("hashchange", () => {
+  showFeed();
+  if (token.get()) showDecision(chosen());
+});
+
+byId("sign-in").hidden = Boolean(token.get());
+for (;;) {
+  await refresh();
+  await new Promise((resolve) => setTimeout((wake = resolve), POLL_MS));
+}

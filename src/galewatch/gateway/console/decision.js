@@ -1,0 +1,99 @@
+// One decision: its evidence, the gate's checks, and each replica's reasoning.
+
+import { get } from "./api.js";
+import { badge, clock, html, number, quiet, show } from "./dom.js";
+import { plot } from "./plot.js";
+
+const REPLICAS = ["r1", "r2", "r3", "r4", "r5"];
+const UNFINISHED = ["pending", "claimed", "unknown"];
+
+let current = { number: null };
+
+// Called at every poll. A decision never changes, so only an unfinished action is read again.
+export async function showDecision(wanted) {
+  if (current.number !== wanted) current = { number: wanted };
+  const view = current;
+  if (wanted && !view.loading) {
+    view.loading = true;
+    try {
+      if (!view.why && !view.trouble) render(view);
+      view.why ??= await get(`/v1/decisions/${wanted}/why`);
+      const { action } = view.why.decision;
+      if (action && (!view.action || UNFINISHED.includes(view.action.state))) {
+        view.action = await get(`/v1/actions/${encodeURIComponent(action.id)}`);
+      }
+    } catch (error) {
+      view.trouble = error.message;
+    }
+    view.loading = false;
+  }
+  if (view === current) render(view);
+}
+
+function render({ number: wanted, why, action, trouble }) {
+  show("decision", [wanted, Boolean(why), action, trouble], () => {
+    if (!wanted) return quiet("A decision's evidence and reasoning will be shown here.");
+    if (!why) return quiet(trouble ?? `Reading decision ${wanted}…`);
+    return [
+      summary(why.decision, action),
+      html("div", { class: "sides" },
+        html("div", {},
+          html("h3", {}, "Evidence"),
+          why.evidence.length ? why.evidence.map((e) => evidence(e, why.decision)) : quiet("It rests on no symptom."),
+          html("h3", {}, "The gate's checks"),
+          why.checks.map(check)),
+        html("div", {},
+          html("h3", {}, "Replicas"),
+          REPLICAS.map((name) => replica(name, why.votes.find((vote) => vote.replica.endsWith(`/${name}`)))),
+          reasonedAhead(why) && quiet("Some began before the premises held, asking what to do if they did."))),
+    ];
+  });
+}
+
+function summary(decision, action) {
+  const params = Object.entries(decision.action?.params ?? {}).map(([name, value]) => ` ${name} ${value}`);
+  return [
+    html("div", { class: "heading" },
+      html("h2", { class: "name" }, `${decision.kind} ${decision.subject}`, html("span", { class: "quiet" }, params)),
+      badge(decision.outcome), action && badge(action.state)),
+    html("p", {}, `${decision.by}: ${decision.reason}`, action?.note && `; ${action.note}`),
+    quiet([
+      `Decision ${number(decision.number)}`,
+      `${clock(decision.time)} UTC`,
+      `slot ${decision.slot}, open for ${(decision.time - decision.opened).toFixed(1)} s`,
+      `position ${number(decision.position)}`,
+    ].join(" · ")),
+  ];
+}
+
+function evidence(found, decision) {
+  const { premise, series } = found;
+  const claim = premise.condition ? `${premise.condition} is ${premise.state}` : `${premise.deploy} was deployed`;
+  const share = found.series_total > series.length ? `, ${series.length} of ${number(found.series_total)} series` : "";
+  const plotted = premise.condition && series.some((one) => one.samples.some((sample) => sample.value !== null));
+  return html("figure", {},
+    html("figcaption", {}, html("strong", {}, claim), plotted && html("span", { class: "quiet" }, ` ${found.signal}${share}`)),
+    plotted ? plot(found, decision) : quiet(`Since position ${number(premise.since)}.`));
+}
+
+const reasonedAhead = ({ votes, decision }) =>
+  votes.some((vote) => decision.premises.some((premise) => vote.reasoned_at < premise.since));
+
+const check = ({ name, passed, detail }) =>
+  html("div", { class: "check" },
+    html("span", { "data-state": passed ? "done" : "failed", "aria-label": passed ? "passed" : "failed" }, passed ? "✓" : "✕"),
+    html("span", { class: "name" }, html("strong", {}, name), " ", html("span", { class: "quiet" }, detail)));
+
+function replica(name, vote) {
+  if (!vote) {
+    return html("article", { class: "replica silent" }, html("strong", {}, name), quiet("No vote before the decision."));
+  }
+  const basis = `${vote.counted ? "A supporter" : "Not a supporter"}, from position ${number(vote.reasoned_at)}`;
+  const belief = ({ claim, first, last }) => html("li", {}, `${claim} (positions ${number(first)} to ${number(last)})`);
+  return html("article", { class: "replica", "data-state": vote.act ? "act" : "blocked" },
+    html("div", { class: "heading" },
+      html("strong", {}, name), html("span", { class: "name" }, vote.summary),
+      vote.act ? badge("act", "for") : badge("blocked", "against")),
+    html("ol", {}, vote.trace.map((step) => html("li", {}, step))),
+    html("details", {}, html("summary", {}, basis), html("ol", {}, vote.lineage.map(belief))));
+}

@@ -1,0 +1,108 @@
+// Everything but the decisions: health, figures, and the panels at the side.
+
+import { badge, clock, html, number, quiet, show } from "./dom.js";
+
+const ROWS_SHOWN = 6;
+const RATE_OVER_POLLS = 6;
+
+const heads = [];
+
+export function showHealth(status, overview, trouble) {
+  const state = !status ? "down" : status.ready && !trouble ? "ready" : "not ready";
+  show("health", [state, status?.node], () => badge(state, status ? `${status.node} is ${state}` : "no answer"));
+
+  const machines = (overview?.machines ?? []).map((m) => [m.name, m.voting, m.groups, m.name === status.leader]);
+  show("machines", machines, () => machines.map(([name, voting, groups, leads]) =>
+    html("span", { class: "machine", "data-state": voting ? "ready" : "down", title: `${number(groups)} replicas` },
+      name, leads && html("small", {}, "leader"), !voting && html("small", {}, "not voting"))));
+
+  const { stop, actuator } = overview?.controls ?? { actuator: true };
+  const banner = (state, ...text) => html("p", { "data-state": state }, text);
+  show("banners", [trouble, stop, actuator], () => [
+    trouble && banner("down", `This page is out of date: ${trouble}. Trying again; any other machine serves it too.`),
+    stop && banner("down", `${stop.author} stopped all actions`, stop.reason ? `: ${stop.reason}` : "."),
+    !actuator && banner("shadow", "Shadow mode: there is no actuator, so nothing is executed."),
+  ]);
+  document.body.classList.toggle("stale", Boolean(trouble));
+}
+
+export function showOverview(status, overview, order) {
+  const { controls, counts } = overview;
+  const button = (label, style, ...asked) => html("button", { class: style, click: () => order(...asked) }, label);
+
+  show("switch", Boolean(controls.stop), (stopped) => stopped
+    ? button("Resume", "primary", "Let actions run again?", "/v1/resume")
+    : button("Stop all actions", "danger", "Stop all actions, fleet-wide?", "/v1/stop"));
+
+  const figures = [
+    ["Log entries a second", headRate(status.head)],
+    ["Decisions", overview.decisions],
+    ["Being decided", counts.open_slots],
+    ["Unfinished actions", counts.unfinished],
+    ["In force", counts.in_force],
+    ["Blocked", counts.blocked],
+    ["Silent series", counts.silent_series],
+  ];
+  show("figures", figures, () => figures.map(([name, value]) =>
+    html("div", { class: "panel" }, html("strong", {}, value === null ? "…" : number(value)), name)));
+
+  const waiting = overview.unfinished.filter((act) => act.state === "unknown" || act.approve_by !== null);
+  show("waiting", [waiting, counts.unknown + counts.awaiting_approval], ([, total]) =>
+    list(waiting, total, "Nothing.", (act) => waitingRow(act, button)));
+
+  show("budgets", overview.budgets.slice(0, ROWS_SHOWN), (fullest) => list(fullest, 0, "None is in use.", (use) => [
+    html("span", { class: "name", title: use.rule }, use.scope),
+    html("meter", { value: use.used, max: use.limit, high: use.limit * 0.99, optimum: 0, "aria-label": use.rule }),
+    html("span", { class: "quiet" }, `${number(use.used)} of ${number(use.limit)}`),
+  ]));
+
+  show("in-force", [overview.in_force, counts.in_force], ([forces, total]) => list(forces, total, "Nothing.", (f) => [
+    actionLink(f.action, f.kind, f.target),
+    f.shadow ? badge("shadow") : html("span", { class: "quiet" }, f.by),
+  ]));
+
+  show("controls", [controls.modes, controls.holds], ([modes, holds]) => [
+    Object.entries(modes).map(([kind, { mode }]) => row(html("span", { class: "name" }, kind), badge(mode))),
+    list(holds, holds.length, "", ({ of, target, author, reason }) => [
+      html("span", { class: "name" }, `Hold on ${target}`, quiet(author, reason && `: ${reason}`)),
+      button("Release", "", `Release the hold on ${target}?`, "/v1/release", { of, target }),
+    ]),
+  ]);
+
+  show("pages", overview.pages.slice(0, ROWS_SHOWN), (latest) => list(latest, 0, "None.", (page) => [
+    html("span", { class: "name" }, page.summary), !page.delivered && badge("pending", "undelivered"),
+  ]));
+}
+
+function waitingRow(act, button) {
+  const path = `/v1/actions/${encodeURIComponent(act.id)}`;
+  const what = `${act.kind} of ${act.target}`;
+  const [note, ...buttons] = act.state === "unknown"
+    ? ["Outcome unknown",
+       button("It ran", "", `Record that ${what} ran?`, `${path}/resolve`, { state: "done" }),
+       button("It did not", "", `Record that ${what} did not run?`, `${path}/resolve`, { state: "failed" })]
+    : [`Expires ${clock(act.approve_by)} UTC`,
+       button("Approve", "primary", `Approve ${what}?`, `${path}/approve`),
+       button("Cancel", "", `Cancel ${what}?`, `${path}/cancel`)];
+  return html("div", { class: "name" }, actionLink(act.id, act.kind, act.target),
+    html("div", { class: "buttons" }, html("span", { class: "quiet name" }, note), buttons));
+}
+
+const row = (...cells) => html("div", { class: "row" }, cells);
+
+// An action's id ends with its decision's number.
+const actionLink = (id, kind, target) =>
+  html("a", { class: "name", href: `#${id.split("-").at(-1)}` }, html("strong", {}, kind), ` ${target}`);
+
+function list(items, total, ifEmpty, cells) {
+  if (!items.length) return ifEmpty && quiet(ifEmpty);
+  const rest = total - ROWS_SHOWN;
+  return [items.slice(0, ROWS_SHOWN).map((item) => row(cells(item))), rest > 0 && quiet(`and ${number(rest)} more`)];
+}
+
+function headRate(head) {
+  heads.push({ head, at: performance.now() / 1000 });
+  if (heads.length > RATE_OVER_POLLS) heads.shift();
+  const [first, last] = [heads[0], heads.at(-1)];
+  return first === last ? null : Math.max(0, Math.round((last.head - first.head) / (last.at - first.at)));
+}

@@ -1,0 +1,144 @@
+"""The console, in a real headless Chromium."""
+
+import shutil
+
+import pytest
+from selenium import webdriver
+from selenium.common.exceptions import StaleElementReferenceException
+from selenium.webdriver.common.by import By
+
+from tests.cluster import samples
+from tests.operations.stage import faulty, ok
+from tests.programs import eventually
+
+MARKUP = '<img src=x onerror="document.title=1"></script>&amp;'
+
+
+class Console:
+    def __init__(self, browser):
+        self.browser = browser
+
+    def all(self, selector):
+        return self.browser.find_elements(By.CSS_SELECTOR, selector)
+
+    def shows(self, selector, text, then=lambda element: None):
+        """Waits for an element with this text. The page may rebuild it at any moment."""
+
+        def found():
+            try:
+                element = next((e for e in self.all(selector) if text in e.text), None)
+                return element and [then(element)]
+            except StaleElementReferenceException:
+                return None
+
+        eventually(found, f"{text!r} in {selector}", 60)
+
+    def click(self, selector, text):
+        self.shows(selector, text, lambda element: element.click())
+
+    def sign_in(self, token):
+        self.shows("#sign-in", "Sign in")
+        self.all("#token")[0].send_keys(token + "\n")
+
+    def confirm(self, reason=""):
+        self.all("#reason")[0].send_keys(reason + "\n")
+
+
+@pytest.fixture(scope="module")
+def browser():
+    driver = shutil.which("chromedriver") or pytest.skip("this test needs Debian's chromium-driver")
+    options = webdriver.ChromeOptions()
+    for option in (
+        "headless",
+        "no-sandbox",
+        "no-proxy-server",
+        "disable-dev-shm-usage",
+        "window-size=1440,1000",
+    ):
+        options.add_argument(f"--{option}")
+    options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
+    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
+    with webdriver.Chrome(options, webdriver.ChromeService(driver)) as running:
+        yield running
+
+
+@pytest.fixture
+def console(browser, cluster):
+    browser.get(cluster.access["urls"]["n2"])
+    yield Console(browser)
+    browser.execute_script("sessionStorage.clear()")
+    assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
+
+
+def test_a_decision_arrives_and_is_explained(console, cluster):
+    console.sign_in(cluster.access["token"])
+    console.shows("#health", "n2 is ready")
+    console.shows("#machines", "leader")
+    cluster.send(samples("hw_errors", 0, 4, host="h150") + faulty("h150"))
+    decision = cluster.decided("drain_host", "h150")
+    console.click("#decisions a", "h150")
+    console.shows("#decision h2", "drain_host h150")
+    console.shows("#decision .badge", "done")
+    console.shows("#in-force", "drain_host h150")
+    assert [len(console.all(f"circle[data-leads={leads}]")) for leads in ("clear", "firing")] == [4, 3]
+    assert len(console.all(".replica")) == 5
+    for voter in decision["supporters"]:
+        console.shows(".replica", voter["summary"])
+
+
+def test_a_person_approves_and_stops(console, cluster, target):
+    console.sign_in(cluster.access["token"])
+    ok(cluster, "mode", "drain_host", "approve")
+    try:
+        cluster.send(faulty("h160"))
+        console.shows("#waiting", "drain_host h160")
+        assert target.kinds("h160") == []
+        console.click("#waiting button", "Approve")
+        console.confirm()
+        assert cluster.ended(cluster.decided("drain_host", "h160")) == "done"
+    finally:
+        ok(cluster, "mode", "drain_host", "live")
+    console.shows("#waiting", "Nothing")
+    console.click("#switch button", "Stop all actions")
+    console.confirm("a drill")
+    console.shows("#banners", "admin stopped all actions: a drill")
+    console.click("#switch button", "Resume")
+    console.confirm()
+    console.shows("#switch", "Stop all actions")
+    assert cluster.json("GET", "/v1/controls")["stop"] is None
+
+
+def test_other_people_s_text_stays_text(console, cluster):
+    console.sign_in(cluster.access["token"])
+    ok(cluster, "hold", "h170", "-m", MARKUP)
+    cluster.send([{**samples("deploy", None, 1, service="s180")[0], "text": MARKUP}])
+    for host in "h180", "h181":
+        cluster.send(samples("error_rate", 1, service="s180", host=host))
+    console.shows("#controls", MARKUP)
+    console.click("#decisions a", "s180")
+    console.shows("#decision h2", MARKUP)
+    console.shows("#decision figcaption", MARKUP)
+    assert (console.all("img"), console.browser.title) == ([], "Galewatch")
+    console.click("#controls button", "Release")
+    console.confirm()
+    eventually(lambda: not cluster.json("GET", "/v1/controls")["holds"], "the release")
+
+
+def test_a_wrong_token_and_a_missing_role_are_explained(console, cluster):
+    console.sign_in("wrong")
+    console.shows("#sign-in-error", "the token is wrong")
+    token = ok(cluster, "token", "create", "viewer", "--role", "read").strip()
+    eventually(lambda: cluster.ask("GET", "/v1/head", token=token, on="n2")[0] == 200, "the token to arrive")
+    console.sign_in(token)
+    console.click("#switch button", "Stop all actions")
+    console.confirm()
+    console.shows("#confirm-error", "does not have the role operate")
+
+
+def test_a_lost_quorum_is_shown_and_recovered_from(console, cluster):
+    console.sign_in(cluster.access["token"])
+    console.shows("#figures", "Decisions")
+    with cluster.paused("log", "n3", "n4", "n5"):
+        console.shows("#banners", "This page is out of date")
+    console.shows("#health", "n2 is ready")
+    cluster.wait_ready()
