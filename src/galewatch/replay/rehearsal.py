@@ -99,8 +99,9 @@ class Rehearsal:
 
     def order(self, order: records.Control | records.Request | records.Configure) -> Answer:
         self._record(order)
+        position = self._position
         self._apply()
-        return self._gate.memory.answers[self._position]
+        return self._gate.memory.answers[position]
 
     def run_until(self, time: float) -> None:
         while self._step_at <= time:

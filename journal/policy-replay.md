@@ -1,0 +1,47 @@
+# Trying a policy before it is applied
+
+## The problem
+
+A threshold that is wrong by a factor of ten drains 15% of the fleet within a minute, and it passes validation. An
+operator needs to see what a file would have done. The same machinery had to run 348 days of a public fault trace in
+a reasonable time.
+
+## What runs
+
+| Option | Verdict |
+|---|---|
+| Evaluate the conditions only, and list when each would fire | Rejected on paper. Budgets, hold-downs and look-alikes decide what is really done, and they would need a second implementation. |
+| A second gate on each machine, in shadow | Rejected on paper. It doubles the gate's cost on the machines that matter most, and answers only about the future. |
+| The deterministic simulator | Rejected on paper. It runs every process's real loop, heartbeats included, so idle time is not free. |
+| **The real gate, feeds and replicas, driven directly, on the operator's machine** | Chosen. The cores do no IO, so the driver is under 200 lines. |
+
+The driver takes a step every 0.1 s while a slot is open or events are arriving, and otherwise jumps to the next
+timer. At the replicas' real idle rate, 348 days would be 300 million reports. It takes 4 to 8 CPU-seconds.
+
+The command fetches stored frames and not `/v1/log`. That keeps each batch's source, without which a Prometheus
+twin's samples would count twice, and the gateway does not have to render millions of JSON lines.
+
+## What to compare with
+
+The obvious baseline is the decisions that were really made. I measured how close a replay of the *unchanged* policy
+comes to them, on 144 s of benchmark traffic at a tenth of full scale, from the log's first entry: 131 of 132 actions
+matched by kind and target, and the replay had none extra.
+
+I expected the odd one to be a flaw in the driver. It was the cluster that was wrong: three of five replicas had erred
+on a look-alike and rolled back a deploy, 3 to 2, where the replay's unerring reasoner voted 4 to 0 against.
+
+So even in the best case, a comparison with history shows differences that the candidate did not cause. A window that
+starts late adds more, because the replay does not know about earlier burn-ins or drains. The command therefore replays
+both policies from the same blank start, with a reasoner that never errs. That costs twice the time.
+
+## What it still gets wrong
+
+Both sides are blind to facts from before the window, so both may drain a host that is under test. Starting from a
+gate's checkpoint would fix that, but only the latest is kept, and it stands at the end of the window.
+
+## The fault trace
+
+I expected the hold-down and the limit of three attempts to bind, since 51 of the faults begin within an hour of that
+host's repair. The hold-down blocked one decision and the limit none. What matters is rack size, which the trace does not
+give: of 584 faults, the rack budget cost 94 with racks of 8, one with racks of 20, and none with racks of 40. The
+published table has all three, because any one alone would have been my choice of the result.
