@@ -75,7 +75,7 @@ def apply_policy(
 @policy.command("test")
 def test_policy(
     file: File,
-    last: Annotated[float, Option(min=1, metavar="SECONDS", help="How much of the log to replay.")] = 3600,
+    last: Annotated[float, Option(min=1, metavar="SECONDS", help="How much of the log to replay.")] = 900,
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
     json: JsonOption = False,

@@ -131,6 +131,10 @@ def _of_machine(status: Status, events_stored: int) -> Iterator[Metric]:
         yield _gauge("replicas", "Replicas on this machine.", replicas.groups)
         yield _gauge("replica_lag_positions", "How far they are behind the head.", behind)
         yield _counter("reasoner_calls", "Calls that they have started.", replicas.reasoner_calls)
+        yield _gauge("divergence", "Series on which their beliefs differ from a peer's.", replicas.divergence)
+        yield _gauge("divergence_max", "The bound on that.", replicas.divergence_max)
+        yield _counter("grafts", "Beliefs taken over from a peer.", replicas.grafts)
+        yield _counter("deltas_rejected", "Beliefs offered by a peer and refused.", replicas.deltas_rejected)
 
 
 def _of_cluster(seen: api.Overview, settings: api.Settings) -> Iterator[Metric]:

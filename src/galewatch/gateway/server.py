@@ -8,11 +8,13 @@ from aiohttp import web
 from galewatch.cluster.config import Port, Site
 from galewatch.gateway import (
     configuration,
+    console,
     controls,
     decisions,
     events,
     machines,
     metrics,
+    openapi,
     overview,
     retractions,
     status,
@@ -25,11 +27,13 @@ from galewatch.gateway.intake import Intake
 
 ROUTES = [
     configuration.routes,
+    console.routes,
     controls.routes,
     decisions.routes,
     events.routes,
     machines.routes,
     metrics.routes,
+    openapi.routes,
     overview.routes,
     retractions.routes,
     status.routes,

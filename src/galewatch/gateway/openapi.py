@@ -1,0 +1,228 @@
+"""The OpenAPI description. Its schemas come from the types that the routes decode and encode.
+
+A test checks that `OPERATIONS` has every route, and that each refuses what its role and its limit say.
+"""
+
+import re
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
+from aiohttp import web
+
+from galewatch.client.producer import COLUMNS
+from galewatch.cluster.config import Machine
+from galewatch.evidence.event import Event
+from galewatch.gate.decisions import Decision
+from galewatch.gate.records import Role
+from galewatch.gateway import configuration, controls, decisions, events, machines, retractions
+from galewatch.gateway.http import JSON_BYTES_MAX, authorize, json_response
+from galewatch.gateway.intake import BODY_BYTES_MAX
+from galewatch.gateway.overview import LIST_LIMIT_MAX, OverviewView
+from galewatch.gateway.status import Status
+from galewatch.gateway.telemetry import JSON, PROTOBUF
+from galewatch.ingest import limits
+from galewatch.policy.inventory import INVENTORY_BYTES_MAX, Inventory
+from galewatch.policy.parse import POLICY_BYTES_MAX
+from galewatch.policy.schema import Policy
+
+LINES = "application/x-ndjson"
+
+routes = web.RouteTableDef()
+
+
+class Problem(msgspec.Struct):
+    """Every refusal. With 503 the outcome is unknown: send the same request again, here or elsewhere."""
+
+    error: str
+    message: str
+
+
+@dataclass(frozen=True)
+class Body:
+    shape: Any = Any
+    """Of one line, for JSON Lines."""
+    media: str = JSON
+    bytes_max: int = JSON_BYTES_MAX
+    """After decompression. It means nothing for an answer."""
+
+
+@dataclass(frozen=True)
+class Operation:
+    role: Role | None
+    summary: str
+    takes: tuple[Body, ...] = ()
+    gives: Body | None = Body(dict[str, Any])
+    query: Mapping[str, tuple[str, str]] = field(default_factory=dict)
+    """Each parameter's type and meaning."""
+
+
+def _order(summary: str, takes: Any, gives: Any = dict[str, Any]) -> Operation:
+    return Operation("operate", summary, (Body(takes),), Body(gives))
+
+
+def _read(
+    summary: str, gives: Any = dict[str, Any], media: str = JSON, **query: tuple[str, str]
+) -> Operation:
+    return Operation(
+        "read", summary, (), Body(gives, media), {name.rstrip("_"): query[name] for name in query}
+    )
+
+
+_PROTOBUF = Body(media=PROTOBUF, bytes_max=limits.PROTOBUF_BYTES_MAX)
+_TELEMETRY_JSON = Body(bytes_max=limits.JSON_BYTES_MAX)
+_FROM = "integer", "The first position. The default is 1."
+_REPLACES = {"replaces": ("integer", "The version that this was made against. It must be given.")}
+
+OPERATIONS = {
+    "POST /v1/events": Operation(
+        "send",
+        "Store a batch of events, whole or not at all",
+        (Body(Event, LINES, BODY_BYTES_MAX), Body(Any, COLUMNS, BODY_BYTES_MAX)),
+        query={
+            "producer": ("string", "With seq, makes a resend harmless."),
+            "seq": ("integer", "The producer's number for this batch, from 1."),
+        },
+    ),
+    "POST /v1/series": Operation(
+        "send",
+        "Number series, for sending columns",
+        (Body(list[events.SeriesName], JSON, BODY_BYTES_MAX),),
+        Body(list[int]),
+    ),
+    "POST /api/v1/write": Operation("send", "Prometheus remote write 1.0", (_PROTOBUF,), None),
+    "POST /v1/metrics": Operation("send", "OTLP metrics", (_PROTOBUF, _TELEMETRY_JSON)),
+    "POST /v1/logs": Operation("send", "OTLP logs", (_PROTOBUF, _TELEMETRY_JSON)),
+    "POST /v1/alerts": Operation("send", "Alertmanager's webhook", (_TELEMETRY_JSON,)),
+    "GET /v1/status": Operation(None, "This machine's own view, even without a quorum", gives=Body(Status)),
+    "GET /v1/head": _read("The last committed position"),
+    "GET /v1/log": _read(
+        "Entries, one a position",
+        media=LINES,
+        from_=_FROM,
+        limit=("integer", f"Up to {events.LOG_LIMIT_MAX}."),
+    ),
+    "GET /v1/decisions": _read(
+        "Decisions in commit order",
+        Decision,
+        LINES,
+        after=("integer", "Start after this number."),
+        limit=("integer", f"Up to {decisions.DECISIONS_LIMIT_MAX}."),
+        wait=("number", f"Hold the request until there is one, for up to {decisions.WAIT_S_MAX} seconds."),
+    ),
+    "GET /v1/decisions/{number}/why": _read(
+        "A decision's evidence, checks and votes", evidence=("integer", "0 skips the search for samples.")
+    ),
+    "GET /v1/actions/{id}": _read("An action's state", decisions.ActionState),
+    "GET /v1/overview": _read(
+        "The cluster at a glance", OverviewView, limit=("integer", f"For each list, up to {LIST_LIMIT_MAX}.")
+    ),
+    "GET /v1/controls": _read("The stop switch, holds and modes", controls.ControlsView),
+    "POST /v1/stop": _order("Stop all actions", controls.Reasoned),
+    "POST /v1/resume": _order("Lift the stop", controls.Reasoned),
+    "POST /v1/hold": _order("Keep every action off one target", controls.HoldOrder),
+    "POST /v1/release": _order("Lift a hold", controls.HoldOrder),
+    "POST /v1/mode": _order(
+        "Set one kind of action to live, approve or shadow", controls.ModeOrder, controls.KindMode
+    ),
+    "POST /v1/actions": _order("Take an action yourself", decisions.OwnAction, Decision),
+    "POST /v1/actions/{id}/approve": _order(
+        "Approve a pending action", controls.Reasoned, decisions.ActionState
+    ),
+    "POST /v1/actions/{id}/cancel": _order(
+        "Cancel a pending action", controls.Reasoned, decisions.ActionState
+    ),
+    "POST /v1/actions/{id}/resolve": _order(
+        "Resolve an unknown outcome", controls.Resolution, decisions.ActionState
+    ),
+    "POST /v1/retractions": _order("Retract evidence", retractions.Wanted),
+    "GET /v1/retractions": _read("Recent retractions", list[dict[str, Any]]),
+    "GET /v1/retractions/{position}": _read("A retraction, and the decisions that relied on its evidence"),
+    "GET /v1/tokens": Operation("operate", "Tokens' names and roles", gives=Body(list[controls.Token])),
+    "POST /v1/tokens": _order("Create a token", controls.TokenOrder, controls.Token),
+    "POST /v1/tokens/revoke": _order("Revoke a token", controls.TokenName),
+    "GET /v1/policy": _read("The policy as it was written, and the version", configuration.PolicyText),
+    "PUT /v1/policy": Operation(
+        "operate",
+        "Replace the policy",
+        (Body(Policy, "application/yaml", POLICY_BYTES_MAX),),
+        Body(configuration.Applied),
+        _REPLACES,
+    ),
+    "GET /v1/inventory": _read("The inventory", Inventory),
+    "PUT /v1/inventory": Operation(
+        "operate",
+        "Replace the inventory",
+        (Body(Inventory, JSON, INVENTORY_BYTES_MAX),),
+        Body(configuration.Applied),
+        _REPLACES,
+    ),
+    "GET /v1/replay/world": _read("The configuration in its stored form", Any, configuration.WORLD),
+    "GET /v1/replay/entries": _read("Evidence in its stored form", Any, configuration.ENTRIES, from_=_FROM),
+    "GET /v1/machines": _read("The machines", list[machines.Listed]),
+    "POST /v1/machines": _order("Add a machine", machines.Addition, Machine),
+    "DELETE /v1/machines/{name}": Operation("operate", "Remove a machine that holds no log"),
+    "POST /v1/machines/{name}/successor": _order(
+        "Replace a log machine; repeat until done", machines.Successor
+    ),
+    "GET /metrics": _read("Metrics for Prometheus", str, "text/plain"),
+    "GET /v1/openapi.json": _read("This description"),
+    "GET /": Operation(None, "The console", gives=Body(str, "text/html")),
+    "GET /console/{file}": Operation(None, "The console's styles and scripts", gives=Body(str, "text/*")),
+}
+
+
+def describe() -> dict[str, Any]:
+    bodies = [body for op in OPERATIONS.values() for body in (*op.takes, op.gives) if body]
+    shapes = list(dict.fromkeys([Problem, *(body.shape for body in bodies)]))
+    references, components = msgspec.json.schema_components(
+        shapes, ref_template="#/components/schemas/{name}"
+    )
+    schemas = dict(zip(shapes, references, strict=True))
+    paths: dict[str, dict[str, Any]] = {}
+    for route, operation in OPERATIONS.items():
+        method, path = route.split()
+        paths.setdefault(path, {})[method.lower()] = _describe(operation, path, schemas)
+    return {
+        "openapi": "3.1.0",
+        "info": {"title": "Galewatch", "version": "1", "description": "Any machine answers any request."},
+        "paths": paths,
+        "components": {
+            "schemas": components,
+            "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}},
+        },
+    }
+
+
+def _describe(operation: Operation, path: str, schemas: dict[Any, dict[str, Any]]) -> dict[str, Any]:
+    def answer(meaning: str, body: Body) -> dict[str, Any]:
+        return {"description": meaning, "content": {body.media: {"schema": schemas[body.shape]}}}
+
+    gives = operation.gives
+    described = {
+        "summary": operation.summary,
+        "security": [{"token": [operation.role]}] if operation.role else [],
+        "parameters": [
+            {"name": name, "in": "path", "required": True, "schema": {"type": "string"}}
+            for name in re.findall(r"{(\w+)}", path)
+        ]
+        + [
+            {"name": name, "in": "query", "description": meaning, "schema": {"type": type_}}
+            for name, (type_, meaning) in operation.query.items()
+        ],
+        "responses": {
+            **({"200": answer("Done.", gives)} if gives else {"204": {"description": "Done."}}),
+            "default": answer("Refused.", Body(Problem)),
+        },
+    }
+    if operation.takes:
+        content = {b.media: {"schema": schemas[b.shape], "x-bytes-max": b.bytes_max} for b in operation.takes}
+        described["requestBody"] = {"content": content}
+    return described
+
+
+@routes.get("/v1/openapi.json")
+async def get_description(request: web.Request) -> web.Response:
+    authorize(request, "read")
+    return json_response(describe())
