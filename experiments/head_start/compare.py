@@ -29,19 +29,23 @@ START, STEP_S = 1.8e9, 0.1
 
 
 def _admissible_only(need, seen, time):
-    return None if symptoms_since(need, seen, time) is None else foresight.Outlook(0.0, True)
+    return None if symptoms_since(need, seen, time) is None else 0.0
 
 
 def _undo_only_when_clear(need, seen, time):
     undoes = seen.world.policy.actions[need.kind].undoes
-    return (_admissible_only if undoes else foresight.outlook)(need, seen, time)
+    return (_admissible_only if undoes else foresight.due_in)(need, seen, time)
+
+
+def _any_deploy(need, _, seen, time):
+    return time - seen.releases(need.target)[0].ts <= foresight.DEPLOY_WATCHED_S
 
 
 ALL_FIVE = {(stances, "FIRST_LINE"): 5}
 NO_PLANS = {(stances.Stances, "_suppose"): lambda *_: None}
-NO_DEPLOYS = {(foresight, "BUSY_DEPLOY_LEAD_S"): 0}
+NO_DEPLOYS = {(foresight, "_is_busy_deploy"): lambda *_: False}
 VARIANTS = {
-    "none": ALL_FIVE | NO_PLANS | {(stances, "outlook"): _admissible_only},
+    "none": ALL_FIVE | NO_PLANS | {(stances, "due_in"): _admissible_only},
     "first-sample": ALL_FIVE | NO_PLANS | NO_DEPLOYS | {(foresight, "LEAD_S"): math.inf},
     "second-sample": ALL_FIVE | NO_PLANS | NO_DEPLOYS | {(foresight, "LEAD_S"): 0},
     "shipped": {},
@@ -49,11 +53,10 @@ VARIANTS = {
     "first-line-2": {(stances, "FIRST_LINE"): 2},
     "no-plans": NO_PLANS,
     "no-deploys": NO_DEPLOYS,
-    "every-deploy": {(foresight, "BUSY_DEPLOY_LEAD_S"): math.inf},
-    "undo-when-clear": {(stances, "outlook"): _undo_only_when_clear},
-    "lead-2": {(foresight, "LEAD_S"): 2},
-    "lead-3": {(foresight, "LEAD_S"): 3},
-    "rush-2": {(foresight, "RUSH_S"): 2},
+    "every-deploy": {(foresight, "_is_busy_deploy"): _any_deploy},
+    "undo-when-clear": {(stances, "due_in"): _undo_only_when_clear},
+    "lead-2": {(foresight, "LEAD_S"): 2, (stances, "LEAD_S"): 2},
+    "lead-6": {(foresight, "LEAD_S"): 6, (stances, "LEAD_S"): 6},
 }
 
 

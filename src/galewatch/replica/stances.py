@@ -22,7 +22,7 @@ from galewatch.gate.records import Proposal, Report, Withdrawal
 from galewatch.policy.schema import Params
 from galewatch.policy.world import Need, split_key
 from galewatch.replica.beliefs import Beliefs
-from galewatch.replica.foresight import LEAD_S, Outlook, outlook
+from galewatch.replica.foresight import LEAD_S, due_in
 from galewatch.replica.lineage import Belief
 from galewatch.replica.load import LoadMeter
 from galewatch.replica.reasoner import Conclusion, Question
@@ -117,18 +117,18 @@ class Stances:
         seen, time = self._beliefs.seen, self._time
         standing = self._standings.get(self._world.key_of(need), _UNTOUCHED)
         params = possible_params(need, seen, standing, time)
-        ahead = None
+        due_s = None
         if params is not None and standing.unfinished is None:
-            ahead = Outlook(0.0, True) if need in self._open else outlook(need, seen, time)
+            due_s = 0.0 if need in self._open else due_in(need, seen, time)
         self._alarms.pop(need, None)
-        if ahead is None and need not in self._stances:
+        if due_s is None and need not in self._stances:
             return
         basis = max(self._beliefs.basis(need), standing.settled_at)
-        stance = self._revised(need, basis, params, standing, wanted=ahead is not None)
-        if params is None or ahead is None:
+        stance = self._revised(need, basis, params, standing, wanted=due_s is not None)
+        if params is None or due_s is None:
             return
         if stance is None:
-            if not self._is_called_on(need, max(ahead.due_s, standing.free_at - time), ahead.firm):
+            if not self._is_called_on(need, max(due_s, standing.free_at - time)):
                 return
             stance = self._stances[need] = Stance(basis, params, standing.settled_at, time)
         admissible = need in self._open or symptoms_since(need, seen, time) is not None
@@ -143,12 +143,12 @@ class Stances:
     def _from_gate(self, need: Need) -> api.Question:
         return self._asked_by_gate.get(need) or api.Question(need)
 
-    def _is_called_on(self, need: Need, due_s: float, firm: bool) -> bool:
+    def _is_called_on(self, need: Need, due_s: float) -> bool:
         turn = (xxhash.xxh32_intdigest(" ".join(need).encode()) + self._zone) % ZONES
         mood = self._from_gate(need).mood
         if turn < FIRST_LINE:
             return True
-        if mood == "settled" or not firm:
+        if mood == "settled":
             return False
         if mood == "waiting" and due_s > LEAD_S:
             self._alarms[need] = self._time + due_s - LEAD_S
