@@ -182,3 +182,12 @@ def test_conditions_match_their_definition_however_the_log_is_paged(steps, page_
     log = Log(Fleet(INVENTORY), scene.record(page_entries).log, 1, Findings())
     for position, expected in enumerate(states_by_definition(scene.entries), 1):
         assert [State.CLEAR, *(c.after for c in log.changes if c.position <= position)][-1] is expected
+
+
+@pytest.mark.parametrize(("set_wrong_after_s", "broken"), [(0, {}), (60, {"LOG_TIME": 1})])
+def test_log_time_is_judged_until_a_clock_is_set_wrong(set_wrong_after_s, broken):
+    scene = Scene()
+    scene.seen.append(Fault("clock", scene.time + set_wrong_after_s, scene.time + 90, []))
+    scene.hardware("h0", 0)
+    scene.time = scene.entries[-1]["time"] = scene.time + 5
+    assert scene.judge().broken == broken

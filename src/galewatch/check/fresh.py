@@ -29,11 +29,9 @@ def check_fresh(record: Record, log: Log, history: History, outages: Outages, fi
                 f"{decision.label}: reasoned at {decision.reasoned_at}, {lag} entries and {age:.3f} s behind"
             ),
         )
-    if not outages.clocks_right:
-        return
     slack = LOG_TIME_ERROR_S + record.run.clock_error_s
     for answer, batch in history.acknowledged:
-        if batch.count and answer.first <= log.head:
+        if batch.count and answer.first <= log.head and answer.returned < outages.clocks_right_until:
             sent, stamp = min(each.invoked for each in batch.answers), log.time_at(answer.first)
             findings.expect(
                 Check.LOG_TIME,

@@ -31,10 +31,8 @@ REJOIN_S = 60.0
 def check_live(
     record: Record, log: Log, history: History, needs: list[Need], outages: Outages, findings: Findings
 ) -> None:
-    # These compare log time with the times of faults, which a wrong clock puts on different scales.
-    if outages.clocks_right:
-        _check_slots(history, outages, findings)
-        _check_needs(log, history, needs, outages, findings)
+    _check_slots(history, outages, findings)
+    _check_needs(log, history, needs, outages, findings)
     _check_writes(record, outages, findings)
     _check_actions(record, history, outages, findings)
     _check_refusals(record, outages, findings)
@@ -43,6 +41,10 @@ def check_live(
 
 def _check_slots(history: History, outages: Outages, findings: Findings) -> None:
     for decision in history.decisions:
+        # With wrong clocks a slot can be judged only if no outage since then could excuse it.
+        seen = history.first_seen[decision.number]
+        if seen > outages.clocks_right_until and not outages.majority(outages.clocks_right_until, seen):
+            continue
         findings.expect(
             Check.SLOT_CLOSES,
             decision.time <= outages.deadline(decision.opened, DECIDE_S) + ROUNDING_S,
@@ -60,7 +62,7 @@ def _check_needs(log: Log, history: History, needs: list[Need], outages: Outages
         # A hold-down counts only time known to have passed, so an outage within it prolongs it.
         began = start - HOLD_DOWN_S if need.cause == "hold_down" else start
         need.disturbed = not outages.majority(began, start + DECIDE_S)
-        if need.required and not need.disturbed:
+        if need.required and not need.disturbed and start + DECIDE_S < outages.clocks_right_until:
             findings.expect(
                 Check.NEED_DECIDED,
                 any(

@@ -8,7 +8,10 @@ from galewatch.check.record import Fault, Record
 class Outages:
     def __init__(self, record: Record) -> None:
         self.faults = record.all(Fault)
-        self.clocks_right = not any(fault.kind == "clock" for fault in self.faults)
+        self.clocks_right_until = min(
+            (f.start for f in self.faults if f.kind == "clock"), default=float("inf")
+        )
+        """After this, log time need not be Unix time, and cannot be compared with the times of faults."""
         members = set(record.run.log_machines)
         self._spans: list[tuple[float, float]] = []
         edges = sorted({time for fault in self.faults for time in (fault.start, fault.end)})
