@@ -11,7 +11,7 @@ import msgspec
 from aiohttp import web
 from msgspec import Meta
 
-from galewatch.errors import InvalidInput
+from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.controls import FIRST_TOKEN
 from galewatch.gateway.backend import SLOW_S, Backend
@@ -87,8 +87,11 @@ class ControlsView(msgspec.Struct):
 
 async def settings_at_head(backend: Backend) -> api.Settings:
     """The gateway's own copy may be a moment old. This one is linearizable."""
-    settings = await backend.gates.ask_any(api.SETTINGS, api.Known(await backend.head_index(), -1), SLOW_S)
-    assert settings is not None
+    index = await backend.head_index()
+    await backend.gates.ask_any(api.REACH, index)
+    settings = await backend.gates.ask_any(api.SETTINGS, api.Known(0, backend.settings.version), SLOW_S)
+    if settings is None or settings.index < index:
+        raise Unavailable("the gate is catching up with the log")
     return settings
 
 

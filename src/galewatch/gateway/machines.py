@@ -11,6 +11,7 @@ from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.desk import Refusal
 from galewatch.gateway.backend import Backend
+from galewatch.gateway.controls import settings_at_head
 from galewatch.gateway.http import BACKEND, authorize, json_response, read_json
 
 MACHINES_MAX = 500
@@ -89,13 +90,7 @@ async def replace_machine(request: web.Request) -> web.Response:
 
 
 async def _enlisted(backend: Backend) -> dict[str, Machine]:
-    """As of the head, which this gateway's own copy of the settings may not have reached."""
-    index = await backend.head_index()
-    await backend.gates.ask_any(api.REACH, index)
-    settings = await backend.gates.ask_any(api.SETTINGS, api.Known(0, backend.settings.version))
-    if settings is None or settings.index < index:
-        raise Unavailable("the gate is catching up with the log")
-    return {machine.name: machine for machine in settings.machines}
+    return {machine.name: machine for machine in (await settings_at_head(backend)).machines}
 
 
 def _check_newcomer(backend: Backend, new: Machine, others: list[Machine]) -> None:
