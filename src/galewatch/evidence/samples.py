@@ -61,6 +61,19 @@ class Samples:
             versions,
         )
 
+    @classmethod
+    def join(cls, runs: Sequence["Samples"]) -> "Samples":
+        if len(runs) == 1:
+            return runs[0]
+        return cls(
+            np.concatenate([run.positions for run in runs]),
+            np.concatenate([run.series for run in runs]),
+            np.concatenate([run.ts for run in runs]),
+            np.concatenate([run.value for run in runs]),
+            [span for run in runs for span in run.spans],
+            {position: version for run in runs for position, version in run.versions.items()},
+        )
+
     def span_at(self, position: int) -> Span:
         return self.spans[bisect_right(self.spans, position, key=itemgetter(0)) - 1]
 

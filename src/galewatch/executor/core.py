@@ -13,13 +13,13 @@ from typing import Literal
 import xxhash
 
 from galewatch.actuators.base import Attempt, Outcome
+from galewatch.cluster.config import ZONES, Machine
 from galewatch.gate.actions import Act
 from galewatch.gate.api import Work
 from galewatch.gate.records import Claim, Result
 
 TURN_S = 0.5
-"""Executors take turns, so that an action usually costs one claim and not one for each machine."""
-TURNS_MAX = 5
+"""Executors take turns, so that an action usually costs one claim and not one for each zone."""
 RESEND_S = 1.0
 RENEW_S = 2.0
 """A claimant says this often that it is still at work."""
@@ -53,27 +53,28 @@ class Job:
 
 
 class Executor:
-    def __init__(self, machine: str, incarnation: str) -> None:
+    def __init__(self, machine: Machine, incarnation: str) -> None:
         self._machine, self._incarnation = machine, incarnation
         self._jobs: dict[str, Job] = {}
-        self._machines: list[str] = []
+        self._zones: list[int] = []
         self._tickets = self._calling = 0
 
     @property
-    def idle(self) -> bool:
-        return not self._jobs
+    def actions(self) -> list[str]:
+        return list(self._jobs)
 
     def turn_s(self, key: str) -> float:
-        """How long this machine leaves a piece of work to the others."""
-        if self._machine not in self._machines:
-            return TURN_S * TURNS_MAX
-        turn = (self._machines.index(self._machine) + xxhash.xxh32_intdigest(key.encode())) % len(
-            self._machines
+        """How long this machine leaves a piece of work to the other zones."""
+        zone, zones = self._machine.zone, self._zones
+        turn = (
+            (zones.index(zone) + xxhash.xxh32_intdigest(key.encode())) % len(zones)
+            if zone in zones
+            else ZONES
         )
-        return TURN_S * min(turn, TURNS_MAX + turn / TURNS_MAX)
+        return TURN_S * turn
 
     def see(self, work: Work, now: float) -> None:
-        self._machines = work.machines
+        self._zones = work.zones
         if work.whole:
             listed = {act.id for act in work.acts}
             self._jobs = {action: job for action, job in self._jobs.items() if action in listed}
@@ -127,7 +128,7 @@ class Executor:
             return Claim(act.id, act.attempt, ticket, act.releases)
         if not ours and now - job.heard < ABANDONED_AFTER_S + self.turn_s(act.id):
             return None
-        if not (ours or act.settling):
+        if act.state == "claimed" and not (ours or act.settling):
             job.due = now + RESEND_S
             return Claim(act.id, act.attempt, ticket, act.releases, to_settle=True)
         job.due = now + (UNKNOWN_SETTLE_EVERY_S if act.state == "unknown" else SETTLE_EVERY_S)
@@ -148,7 +149,7 @@ class Executor:
             job.due = now + SETTLE_EVERY_S / 2
 
     def _ticket(self, job: Job) -> str:
-        return f"{self._machine}/{self._incarnation}/{job.ticket}"
+        return f"{self._machine.name}/{self._incarnation}/{job.ticket}"
 
 
 _TOLD: dict[Outcome, Literal["done", "failed", "refused", "void", "unsent", "unknown"]] = {

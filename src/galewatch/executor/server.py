@@ -17,14 +17,17 @@ from galewatch.executor.core import Call, Executor
 from galewatch.gate import api
 from galewatch.gate.client import GateClient
 from galewatch.gate.decisions import Page
-from galewatch.gate.records import Connect, Paged, Record
+from galewatch.gate.records import Claim, Connect, Paged, Record, Result, Steps
 from galewatch.log.client import LogClient
 
 log = logging.getLogger(__name__)
 
-STEP_GAP_S = 0.01
+STEP_GAP_S = 0.004
+"""For each machine, so that all executors together append at most 250 records a second."""
 STEP_EVERY_S = 0.1
 PAGE_EVERY_S = 1.0
+PAGE_TURNS, PAGE_TURNS_LAGGING = 10, 120
+"""How many of an action's turns make one of a page's."""
 
 
 async def serve(site: Site) -> None:
@@ -34,10 +37,14 @@ async def serve(site: Site) -> None:
 class ExecutorServer:
     def __init__(self, site: Site) -> None:
         self._site = site
-        self._gates = GateClient(site, LogClient(site))
-        self._core = Executor(site.machine.name, secrets.token_hex(8))
+        self._log = LogClient(site)
+        self._gates = GateClient(site, self._log)
+        self._core = Executor(site.machine, secrets.token_hex(8))
         self._tasks = asyncio.TaskGroup()
         self._bell, self._news = Bell(), False
+        self._gap_s = STEP_GAP_S
+        self._posted = Bell()
+        self._outbox: dict[str, Claim | Result] = {}
         self._pages: dict[str, tuple[Page, float]] = {}
 
     async def run(self) -> None:
@@ -45,24 +52,26 @@ class ExecutorServer:
             self._tasks.create_task(self._follow())
             self._tasks.create_task(self._keep_paging())
             if self._site.cluster.actuator:
+                self._tasks.create_task(self._keep_posting())
                 self._tasks.create_task(self._keep_stepping(open_actuator(self._site.cluster.actuator)))
 
     async def _follow(self) -> NoReturn:
         index = 0
         while True:
             try:
-                work = await self._gates.ask(api.WORK, index)
+                wanted = api.WorkWanted(self._site.machine.name, index, self._core.actions)
+                work = await self._gates.ask(api.WORK, wanted)
             except Unavailable:
                 await asyncio.sleep(0.2)
                 continue
-            index, now = work.index, time.monotonic()
+            index, now, self._gap_s = work.index, time.monotonic(), STEP_GAP_S * max(work.machines, 1)
             self._core.see(work, now)
             if work.pages is not None:
                 self._pages = {page.key: self._pages.get(page.key, (page, now)) for page in work.pages}
             if self._site.cluster.actuator and not work.connected:
                 await self._append(Connect())
             self._tell()
-            await asyncio.sleep(STEP_GAP_S)
+            await asyncio.sleep(self._gap_s)
 
     def _tell(self) -> None:
         self._news = True
@@ -70,14 +79,23 @@ class ExecutorServer:
 
     async def _keep_stepping(self, actuator: Actuator) -> NoReturn:
         while True:
-            await self._bell.wait(lambda: self._news, api.WAIT_S if self._core.idle else STEP_EVERY_S)
+            await self._bell.wait(lambda: self._news, STEP_EVERY_S if self._core.actions else api.WAIT_S)
             self._news = False
             records, calls = self._core.step(time.monotonic())
-            for record in records:
-                self._tasks.create_task(self._append(record))
+            self._outbox.update({record.action: record for record in records})
+            self._posted.ring()
             for call in calls:
                 self._tasks.create_task(self._call(actuator, call))
-            await asyncio.sleep(STEP_GAP_S)
+            await asyncio.sleep(self._gap_s)
+
+    async def _keep_posting(self) -> NoReturn:
+        """One entry at a time, and at the gate's pace: records sent again must not bury a gate that lags."""
+        while True:
+            if await self._posted.wait(lambda: self._outbox, api.WAIT_S):
+                steps, self._outbox = list(self._outbox.values()), {}
+                with contextlib.suppress(Unavailable):
+                    appended = await self._gates.append(Steps(steps) if len(steps) > 1 else steps[0])
+                    await self._gates.ask(api.REACH, appended.index)
 
     async def _append(self, record: Record) -> None:
         """The core sends a record again for as long as the gate's view shows that it is needed."""
@@ -102,15 +120,29 @@ class ExecutorServer:
     async def _keep_paging(self) -> NoReturn:
         """At least once: a page is marked as delivered only after its receiver has taken it."""
         receiver = pager.open_pager(self._site.cluster.pager) if self._site.cluster.pager else None
+        sent: set[str] = set()
         while True:
             await asyncio.sleep(PAGE_EVERY_S)
-            delivered = []
+            sent &= self._pages.keys()
+            current = bool(self._pages) and await self._gate_is_current()
             for page, first_seen in list(self._pages.values()):
-                its_turn = time.monotonic() - first_seen >= self._core.turn_s(page.key) * 10
-                if its_turn and page.key in self._pages:
+                # A gate that lags has not heard what the other zones have delivered.
+                wait_s = self._core.turn_s(page.key) * (PAGE_TURNS if current else PAGE_TURNS_LAGGING)
+                if (
+                    time.monotonic() - first_seen >= wait_s
+                    and page.key in self._pages
+                    and page.key not in sent
+                ):
                     if receiver and not await receiver.page(pager.Page(page.key, page.summary, page.details)):
                         break
                     log.warning("page: %s", page.summary)
-                    delivered.append(page.key)
-            if delivered:
-                await self._append(Paged(delivered))
+                    sent.add(page.key)
+            if sent:
+                await self._append(Paged(sorted(sent)))
+
+    async def _gate_is_current(self) -> bool:
+        try:
+            await self._gates.ask(api.REACH, (await self._log.barrier()).index)
+        except Unavailable:
+            return False
+        return True

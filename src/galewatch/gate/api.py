@@ -70,17 +70,26 @@ PULL_FEED: Method[Session, Update] = Method("pull_feed", Session, Update)
 # For executors
 
 
+class WorkWanted(msgspec.Struct, frozen=True):
+    machine: str
+    after: int
+    held: list[str]
+    """The unfinished actions that this executor already follows."""
+
+
 class Work(msgspec.Struct, frozen=True):
     index: int
     whole: bool
-    """Whether `acts` is every unfinished action, and not only the changes."""
+    """Whether `acts` is all of its unfinished actions, and not only the changes."""
     acts: list[Act]
     pages: list[Page] | None
     connected: bool
-    machines: list[str]
+    zones: list[int]
+    """Those whose executors can be expected to take their turns."""
+    machines: int
 
 
-WORK: Method[int, Work] = Method("work", int, Work)
+WORK: Method[WorkWanted, Work] = Method("work", WorkWanted, Work)
 
 # For gateways
 

@@ -187,7 +187,8 @@ class Gate:
         actions, targets = self.actions, self.actions.retitled
         for act in actions.changed:
             self._output.acts[act.id] = act
-            targets.add(act.key)
+            if act.finished is not None or act.position == self.clock.position:
+                targets.add(act.key)
             if act.finished is not None:
                 for cause in wakes(act, self.world):
                     self.slots.wake(cause)
@@ -208,6 +209,9 @@ class Gate:
                 self._desk.claim(record)
             case records.Result():
                 self._desk.result(record)
+            case records.Steps():
+                for step in record.steps:
+                    self._note(step)
             case records.Paged():
                 self._outlet.delivered(record.keys)
             case records.Connect():
@@ -310,7 +314,7 @@ class Gate:
             ]
             if voting != self.memory.voting:
                 self.memory.voting = voting
-                self.slots.due.update(self.slots.cases)
+                self.slots.recount()
         if before // PLACE_EVERY_S != now // PLACE_EVERY_S:
             self._place()
         if before // SWEEP_EVERY_S != now // SWEEP_EVERY_S:

@@ -19,6 +19,8 @@ from galewatch.gate.history import History
 log = logging.getLogger(__name__)
 
 CHECKPOINT_EVERY_S = 10.0
+CHECKPOINT_DELAY_S_MAX = 20
+BURST_POSITIONS_PER_S = 1_000_000
 REPLAY_POSITIONS_MAX = 3_000_000
 """Further behind a peer than this, taking its checkpoint is quicker than reading the log."""
 ROWS_PER_READ_MAX = 5000
@@ -108,10 +110,19 @@ class Keeper:
 
     async def keep_saving(self) -> NoReturn:
         while True:
-            await asyncio.sleep(CHECKPOINT_EVERY_S)
+            await self._await_lull()
             checkpoint = self.gate.checkpoint()
             if await self._save_history():
                 await asyncio.to_thread(checkpoints.save, self._checkpoint, checkpoint)
+
+    async def _await_lull(self) -> None:
+        """A checkpoint stops the gate, for half a second at 400,000 services. It can wait out a burst."""
+        await asyncio.sleep(CHECKPOINT_EVERY_S)
+        for _ in range(CHECKPOINT_DELAY_S_MAX):
+            before = self.gate.clock.position
+            await asyncio.sleep(1)
+            if self.gate.clock.position - before < BURST_POSITIONS_PER_S:
+                return
 
     async def _save_history(self) -> bool:
         unsaved = self._history.unsaved()

@@ -100,6 +100,12 @@ class Result(Tagged, frozen=True):
     outcome: Literal["running", "done", "failed", "refused", "void", "unsent", "unknown"]
 
 
+class Steps(Tagged, frozen=True):
+    """Several of one executor's records, which cost the log one entry."""
+
+    steps: list[Claim | Result]
+
+
 class Paged(Tagged, frozen=True):
     keys: list[str]
 
@@ -190,7 +196,7 @@ class Revoke(Order, frozen=True):
 
 
 Control = Retract | Enlist | Stop | Hold | SetMode | Approve | Resolve | Grant | Revoke
-Record = Join | Report | Claim | Result | Paged | Connect | Configure | Request | Control
+Record = Join | Report | Claim | Result | Steps | Paged | Connect | Configure | Request | Control
 
 _decoder: msgspec.msgpack.Decoder[Record] = msgspec.msgpack.Decoder(Record)
 

@@ -50,6 +50,8 @@ class Roster(msgspec.Struct):
     loads: dict[str, int] = {}
     """Each group's events a second, as last reported."""
     moved_steady: float = -math.inf
+    placements: int = 0
+    """Counts the changes to any worker's groups."""
 
     def enlist(self, enlist: Enlist, clock: Clock) -> None:
         # Founders are expected at once. A later machine gets no group until it has been heard.
@@ -98,6 +100,7 @@ class Roster(msgspec.Struct):
                 self.moved_steady = clock.steady
             for worker, new in moves:
                 worker.groups, worker.session = new, None
+                self.placements += 1
 
     def _is_settling(self, clock: Clock) -> bool:
         return clock.steady - self.moved_steady < TURN_S_MAX and any(

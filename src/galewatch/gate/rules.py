@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import islice
 
 from galewatch.evidence.premises import share_of
 from galewatch.gate.actions import Act, Actions
@@ -27,10 +28,14 @@ class Block:
 def wakes(act: Act, world: World) -> Iterator[str]:
     """What may have changed for blocked needs, now that this action has ended."""
     yield act.key
-    for kind in act.kind, act.undoes:
+    # An action that stays in force gives nothing back.
+    kept = act.lasts and act.state in ("done", "shadow")
+    for kind in filter(None, (None if kept else act.kind, act.undoes)):
         yield f"{kind} {FLEET}"
         if act.of == "host":
             yield f"{kind} rack {world.rack_of.get(act.target)}"
+            for service in world.related("host", act.target, "service"):
+                yield f"{kind} service {service}"
 
 
 class Rules:
@@ -38,26 +43,31 @@ class Rules:
         self._world, self._actions, self._controls, self._clock = world, actions, controls, clock
 
     def at_commit(self, need: Need, params: Params, *, override_hold_down: bool = False) -> Block | None:
-        dossier = self._actions.dossier(self._world.key_of(need))
-        if block := self._objection(need):
+        return self.on_target(need, params, override_hold_down) or self._on_others(need)
+
+    def at_claim(self, need: Need) -> Block | None:
+        """What can have changed since the commit: the operators' word, the policy and the inventory."""
+        return self._objection(need) or self._on_others(need)
+
+    def on_target(self, need: Need, params: Params, override_hold_down: bool = False) -> Block | None:
+        """The rules that look at this target alone."""
+        dossier, block = self._actions.dossier(self._world.key_of(need)), self._objection(need)
+        if block or not dossier.recent:
             return block
         if act := dossier.unfinished:
             return Block("unfinished", f"{act.kind} ({act.id}) is still {act.state}", waits_on=act.key)
         for name, rule in self._world.policy.rules.items():
-            if isinstance(rule, HoldDown):
-                block = None if override_hold_down else self._hold_down(name, rule, dossier.recent)
+            if isinstance(rule, HoldDown) and not override_hold_down:
+                block = self._hold_down(name, rule, dossier.recent)
             elif isinstance(rule, Rate):
                 block = self._rate(name, rule, need, params, dossier.recent)
-            else:
-                block = self._among_targets(name, rule, need)
             if block:
                 return block
         return None
 
-    def at_claim(self, need: Need) -> Block | None:
-        """What can have changed since the commit: the operators' word, the policy and the inventory."""
+    def _on_others(self, need: Need) -> Block | None:
         blocks = (self._among_targets(name, rule, need) for name, rule in self._world.policy.rules.items())
-        return self._objection(need) or next(filter(None, blocks), None)
+        return next(filter(None, blocks), None)
 
     def _objection(self, need: Need) -> Block | None:
         objection = self._controls.objection(self._world.policy.actions[need.kind].target, need.target)
@@ -132,6 +142,8 @@ class Rules:
         holding = self._actions.holding[need.kind]
         for service in self._world.related("host", need.target, "service"):
             hosts = self._world.services[service].hosts
-            if sum(host != need.target and host not in holding for host in hosts) < rule.hosts:
-                return Block(name, f"{service} would be left with too few hosts", f"{need.kind} {FLEET}")
+            left = (host for host in hosts if host != need.target and host not in holding)
+            if len(list(islice(left, rule.hosts))) < rule.hosts:
+                reason = f"{service} would be left with too few hosts"
+                return Block(name, reason, f"{need.kind} service {service}")
         return None

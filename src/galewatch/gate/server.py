@@ -4,7 +4,6 @@ import asyncio
 import logging
 import shutil
 import sqlite3
-from collections import deque
 from typing import NoReturn
 
 import msgspec
@@ -13,9 +12,9 @@ from galewatch.bell import Bell
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
 from galewatch.gate import api
-from galewatch.gate.actions import Act
 from galewatch.gate.client import GateClient
-from galewatch.gate.feed import Feed
+from galewatch.gate.errands import Errands
+from galewatch.gate.feed import Feeds
 from galewatch.gate.gate import Answer, Output, Retracted
 from galewatch.gate.keeper import Diverged, Keeper
 from galewatch.gate.overview import overview
@@ -27,8 +26,7 @@ log = logging.getLogger(__name__)
 LINGER_S = 0.025
 """A pause between reads of the log's tail, unless a request is waiting. Each pass over the columns costs
 about the same for 100 events as for 2,000."""
-READ_BYTES_MAX = 1 << 20
-ACT_CHANGES_KEPT = 10_000
+READ_BYTES_MAX = 2 << 20
 
 
 async def serve(site: Site) -> NoReturn:
@@ -48,9 +46,8 @@ class GateServer:
     def __init__(self, site: Site, log_client: LogClient, keeper: Keeper) -> None:
         self._site, self._log, self._keeper, self._gate = site, log_client, keeper, keeper.gate
         self._bell, self._demand, self._demanded = Bell(), Bell(), 0
-        self._feeds: dict[str, Feed] = {}
-        self._act_changes: deque[tuple[int, Act]] = deque()
-        self._act_changes_from = self._paged_index = self._ordered_index = self._gate.clock.index
+        self._feeds, self._errands = Feeds(self._gate), Errands(self._gate)
+        self._ordered_index = self._gate.clock.index
 
     async def run(self) -> None:
         server, keeper = Server(self._site), self._keeper
@@ -91,14 +88,8 @@ class GateServer:
     def _publish(self, output: Output) -> None:
         index = self._gate.clock.index
         self._keeper.record(output)
-        self._feeds = {name: feed for name, feed in self._feeds.items() if not feed.closed}
-        for feed in self._feeds.values():
-            feed.add(output)
-        self._act_changes.extend((index, act) for act in output.acts.values())
-        while len(self._act_changes) > ACT_CHANGES_KEPT:
-            self._act_changes_from = self._act_changes.popleft()[0]
-        if output.paged:
-            self._paged_index = index
+        self._feeds.publish(output)
+        self._errands.publish(output)
         if output.ordered:
             self._ordered_index = index
         self._bell.ring()
@@ -125,8 +116,7 @@ class GateServer:
 
     async def _open_feed(self, session: api.Session) -> api.Update:
         await self._check(session)
-        feed = self._feeds[session.worker] = Feed(self._gate, session.worker, session.session)
-        return feed.take()
+        return self._feeds.open(session.worker, session.session).take()
 
     async def _pull_feed(self, session: api.Session) -> api.Update:
         feed = self._feeds.get(session.worker)
@@ -138,32 +128,10 @@ class GateServer:
 
     # Executors
 
-    async def _work(self, after: int) -> api.Work:
-        changes, gate = self._act_changes, self._gate
-
-        def newest() -> int:
-            return max(changes[-1][0] if changes else 0, self._paged_index, self._ordered_index)
-
-        await self._reach(after)
-        await self._bell.wait(lambda: newest() > after, api.WAIT_S)
-        whole = not after or after < self._act_changes_from
-        acts = dict(gate.actions.live) if whole else {}
-        for index, act in () if whole else reversed(changes):
-            if index <= after:
-                break
-            acts[act.id] = act
-        pages = [page for page in gate.memory.totals.pages.values() if not page.delivered]
-        machines = [
-            name for name, worker in gate.memory.roster.workers.items() if worker.is_heard(gate.clock)
-        ]
-        return api.Work(
-            gate.clock.index,
-            whole,
-            list(acts.values()),
-            pages if whole or self._paged_index > after else None,
-            gate.memory.controls.connected,
-            machines,
-        )
+    async def _work(self, wanted: api.WorkWanted) -> api.Work:
+        await self._reach(wanted.after)
+        await self._bell.wait(lambda: self._errands.newest_index > wanted.after, api.WAIT_S)
+        return self._errands.work(wanted)
 
     # Gateways
 

@@ -33,7 +33,6 @@ from galewatch.policy.world import Need
 
 ESCALATE_AFTER_S = 13.0
 """Leaves time for a failover within the 15 s that are promised."""
-POLL_S = 0.5
 PREFIX_PREFERRED_S = 0.2
 PREFIX_PATIENCE_S = 0.25
 """Votes that have not been confirmed by then may be a dead machine's, so the other replicas are called on."""
@@ -58,7 +57,8 @@ class Case(msgspec.Struct):
     review_at: float = 0
     wake_at: float | None = None
     waits_on: str | None = None
-    awaits_prefixes: bool = False
+    awaits_prefix: int | None = None
+    """The votes are there, and only reports with at least this prefix are missing."""
 
 
 class Slots:
@@ -81,11 +81,14 @@ class Slots:
         self.changed: set[Need] = set()
         """Needs whose slot or round the replicas have yet to hear of."""
         self._timers = sorted((case.wake_at, case.need) for case in cases if case.wake_at is not None)
-        self._awaiting_prefixes = {case.need for case in cases if case.awaits_prefixes}
+        self._awaiting: dict[str, set[Need]] = defaultdict(set)
+        """By worker: the cases that its next report may decide."""
         self._waiting: dict[str, set[Need]] = defaultdict(set)
         for case in cases:
             if case.waits_on:
                 self._waiting[case.waits_on].add(case.need)
+            if case.awaits_prefix is not None:
+                self._await_prefix(case, case.awaits_prefix)
 
     # Inputs
 
@@ -102,7 +105,26 @@ class Slots:
                     ballot.noes += not proposal.act
                 ballot.call, ballot.position = proposal.call, self._clock.position
                 ballot.latest = msgspec.structs.replace(proposal, trace=[], lineage=[])
-        self.due |= self._awaiting_prefixes
+        if self._clock.is_fresh(worker.prefix):
+            name = worker.machine.name
+            self._awaiting[name] = {need for need in self._awaiting[name] if self._awaits(need, name)}
+            self.due.update(filter(self._has_prefixes, self._awaiting[name]))
+
+    def _awaits(self, need: Need, worker: str) -> bool:
+        case = self.cases.get(need)
+        if case is None or case.awaits_prefix is None:
+            return False
+        return any(ballot.worker == worker for ballot in case.ballots.values())
+
+    def _has_prefixes(self, need: Need) -> bool:
+        """Far cheaper than a count, and no count can succeed without it."""
+        case, workers = self.cases[need], self._roster.workers
+        prefixes = [workers[b.worker].prefix for b in case.ballots.values() if b.worker in workers]
+        return sum(prefix >= (case.awaits_prefix or 0) for prefix in prefixes) >= 2
+
+    def recount(self) -> None:
+        """After a change in who votes: the cases whose replicas may be waiting for one another."""
+        self.due.update(need for need, case in self.cases.items() if case.slot or case.mood != "waiting")
 
     def _ballot(self, need: Need, basis: int, worker: Worker) -> Ballot | None:
         if not self._world.knows(need) or self._world.owner(need) not in worker.groups:
@@ -152,12 +174,13 @@ class Slots:
                 if case.slot:
                     self._close(case, "no_action", "its premises no longer hold")
                 case.rests, case.reviews = None, 0
-                self._canvass(case)
+                self._canvass(case, *self._sides(case, None))
             return
         case = case or self.cases.setdefault(need, Case(need))
-        if block := self._vetoed(need, found) or self._rules.at_commit(need, found.params):
+        # The rules about other targets cost the most, so they are asked when a slot opens and when it acts.
+        rules = self._rules.on_target if case.slot else self._rules.at_commit
+        if block := self._vetoed(need, found) or rules(need, found.params):
             self._block(case, block, found)
-            self._canvass(case)
         else:
             self._count(case, found)
 
@@ -181,6 +204,7 @@ class Slots:
             self._waiting[block.waits_on].add(case.need)
         if block.wait_s is not None:
             self._wake_in(case, block.wait_s)
+        self._canvass(case, *self._sides(case, None))
 
     def _count(self, case: Case, found: Grounds) -> None:
         time, ballots = self._clock.time, list(case.ballots.values())
@@ -188,7 +212,8 @@ class Slots:
         ayes, noes = self._sides(case, found.params)
         support = Tally.of(True, self._current(ayes, found, open_s), ballots)
         if support.carries_action(open_s):
-            return self._act(case, support, found)
+            block = self._rules.at_commit(case.need, found.params) if case.slot else None
+            return self._block(case, block, found) if block else self._act(case, support, found)
 
         if case.rests == "escalated" or (case.rests == "no_action" and still_dismissed(ballots)):
             if time >= case.review_at:
@@ -207,17 +232,17 @@ class Slots:
             self._outlet.page(f"escalated {' '.join(case.need)}", summary, slot=slot.name)
             return self._rest(case, "escalated", "the replicas did not agree in time", found, [])
 
-        self._await_prefixes(case, self._canvass(case, found.params))
+        if self._canvass(case, ayes, noes):
+            self._await_prefix(case, found.since)
         marks = PREFIX_PATIENCE_S, PATIENCE_S, ESCALATE_AFTER_S
-        return self._wake_in(case, min(POLL_S, *(mark - open_s for mark in marks if mark > open_s)))
+        return self._wake_in(case, min(mark - open_s for mark in marks if mark > open_s))
 
-    def _canvass(self, case: Case, params: Params | None = None) -> bool:
+    def _canvass(self, case: Case, ayes: list[Ballot], noes: list[Ballot]) -> bool:
         """Tells the replicas whether more answers are needed. Returns whether only fresh prefixes are."""
         ballots, open_s = (
             list(case.ballots.values()),
             self._clock.time - case.slot.opened if case.slot else 0.0,
         )
-        ayes, noes = self._sides(case, params)
         enough = Tally.of(True, ayes, ballots).carries_action(open_s) or (
             Tally.of(False, noes, ballots).carries_dismissal() and still_dismissed(ballots)
         )
@@ -265,7 +290,7 @@ class Slots:
         # An open slot makes every worker report at once, so at first only a recent prefix is taken.
         lag_s_max = PREFIX_PREFERRED_S if open_s < PREFIX_PATIENCE_S else LAG_S_MAX
         current = []
-        for ballot in ballots:
+        for ballot in ballots if len(ballots) >= 2 else ():
             assert ballot.latest
             prefix = self._roster.workers[ballot.worker].prefix
             changed_at = max(found.since, last_change(ballot.latest.need, ballot.latest.watches, self._seen))
@@ -274,6 +299,8 @@ class Slots:
         return current
 
     def _equivalent(self, proposal: Proposal, params: Params) -> bool:
+        if proposal.params == params:
+            return True
         declared = self._world.policy.actions[proposal.need.kind].params
 
         def close(name: str) -> bool:
@@ -369,13 +396,12 @@ class Slots:
         case.wake_at = self._clock.time + max(delay_s, 0.001)
         heapq.heappush(self._timers, (case.wake_at, case.need))
 
-    def _await_prefixes(self, case: Case, awaits: bool) -> None:
-        """The votes are there, and only a report with a newer prefix is missing."""
-        case.awaits_prefixes = awaits
-        (self._awaiting_prefixes.add if awaits else self._awaiting_prefixes.discard)(case.need)
+    def _await_prefix(self, case: Case, prefix: int) -> None:
+        case.awaits_prefix = prefix
+        for ballot in case.ballots.values():
+            self._awaiting[ballot.worker].add(case.need)
 
     def _stop_waiting(self, case: Case) -> None:
         if case.waits_on in self._waiting:
             self._waiting[case.waits_on].discard(case.need)
-        case.waits_on = case.wake_at = None
-        self._await_prefixes(case, False)
+        case.waits_on = case.wake_at = case.awaits_prefix = None

@@ -5,8 +5,7 @@ makes the tally more certain, and is never a fresh throw of the dice. `journal/s
 rules that were compared.
 """
 
-from dataclasses import dataclass
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -40,8 +39,7 @@ class Ballot(msgspec.Struct, gc=False):
         return self.ayes if act else self.noes
 
 
-@dataclass(frozen=True)
-class Tally:
+class Tally(NamedTuple):
     backers: list[Ballot]
     votes_for: int
     votes_against: int
@@ -49,7 +47,9 @@ class Tally:
     @classmethod
     def of(cls, act: bool, backers: list[Ballot], ballots: list[Ballot]) -> "Tally":
         """Only backers count in favour. Dissent counts even from a replica that has since fallen silent."""
-        basis = min((ballot.basis for ballot in backers), default=0)
+        if not backers:
+            return cls(backers, 0, 0)
+        basis = min(ballot.basis for ballot in backers)
         against = sum(ballot.votes(not act) for ballot in ballots if ballot.basis >= basis)
         return cls(backers, sum(ballot.votes(act) for ballot in backers), against)
 

@@ -22,7 +22,7 @@ from galewatch.evidence.observations import Observations
 from galewatch.gate import records
 from galewatch.gate.actions import Act
 from galewatch.gate.decisions import Decision, Page
-from galewatch.gate.feed import Feed
+from galewatch.gate.feed import Feed, Feeds
 from galewatch.gate.gate import Answer, Checkpoint, Gate, Memory
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.catalog import Catalog
@@ -54,6 +54,7 @@ class Rehearsal:
         self.pages: list[Page] = []
         self._reasoner = SeededReasoner(reasoner)
         self._gate = _gate_with(World(policy, inventory, catalog or Catalog().extended(policy, inventory)))
+        self._feeds = Feeds(self._gate)
         self._replicas: dict[str, tuple[Feed, Stances]] = {}
         self._unapplied: list[Entry] = []
         self._index = self._position = self._reports = 0
@@ -75,7 +76,7 @@ class Rehearsal:
             self._record(records.Join(machine.name, NAME))
         self._apply()
         for machine in machines:
-            feed = Feed(gate, machine.name, NAME)
+            feed = self._feeds.open(machine.name, NAME)
             stances = Stances(machine.zone, gate.world.groups, Beliefs(gate.world, machine.zone))
             stances.resume(feed.take())
             self._replicas[machine.name] = feed, stances
@@ -126,8 +127,7 @@ class Rehearsal:
     def _apply(self) -> None:
         entries, self._unapplied = self._unapplied, []
         output = self._gate.apply(entries)
-        for feed, _ in self._replicas.values():
-            feed.add(output)
+        self._feeds.publish(output)
         self.decisions += [decision for decision, _, _ in output.decisions]
         self.actions.update(output.acts)
         if output.paged:

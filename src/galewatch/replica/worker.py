@@ -25,7 +25,7 @@ from galewatch.replica import api
 from galewatch.replica.deltas import Outcome
 from galewatch.replica.divergence import Comparison, View
 from galewatch.replica.memory import Checkpoint, Memory
-from galewatch.replica.peers import TRANSFER_S, Peers, open_checkpoint
+from galewatch.replica.peers import REPLAY_POSITIONS_MAX, TRANSFER_S, Peers, open_checkpoint
 from galewatch.replica.reasoner import Question, Reasoner, SeededReasoner
 from galewatch.replica.stances import REPORT_IDLE_S, Stances
 from galewatch.wire.rpc import Server
@@ -35,7 +35,9 @@ log = logging.getLogger(__name__)
 CHECKPOINT_EVERY_S = 10.0
 COMPARE_EVERY_S = 5.0
 REPLAY_BYTES_MAX = 1 << 20
-REPORT_GAP_S = 0.01
+RESEND_GAP_S = 0.01
+REPORT_GAP_S = 0.002
+"""For each machine, so that all workers together append at most 500 reports a second."""
 
 
 async def serve(site: Site) -> None:
@@ -56,6 +58,7 @@ class Worker:
         self._stances: Stances | None = None
         self._calls: dict[Need, asyncio.Task[None]] = {}
         self._calls_made = 0
+        self._report_gap_s = REPORT_GAP_S
         self._waiting_for: str | None = "its first session"
 
     async def run(self) -> None:
@@ -88,8 +91,10 @@ class Worker:
     async def _follow(self, session: gate_api.Session) -> NoReturn:
         memory = await self._take_assignment(session)
         self._waiting_for = "its replicas to read the log"
-        while (head := await self._gates.ask(gate_api.STATUS, None)).position - memory.position > 100_000:
+        head = await self._gates.ask(gate_api.STATUS, None)
+        while head.position - memory.position > REPLAY_POSITIONS_MAX:
             await self._replay(memory, head.index)
+            head = await self._gates.ask(gate_api.STATUS, None)
         stances = self._stances = self._stances or await self._first_stances(memory, head.index)
         index = max(session.index, memory.index, memory.whole_from)
         update = await self._gates.ask(
@@ -111,6 +116,7 @@ class Worker:
         asking = msgspec.structs.replace(session, version=old.world.catalog.version if old else -1)
         assignment = await self._gates.ask(gate_api.ASSIGNMENT, asking, TRANSFER_S)
         self._peers.meet(assignment.machines)
+        self._report_gap_s = REPORT_GAP_S * len(assignment.machines)
         if old and not assignment.world and assignment.groups == old.groups:
             return old
         self._waiting_for = "its replicas to load their beliefs"
@@ -182,8 +188,8 @@ class Worker:
                     await self._gates.append(report)
                     break
                 except Unavailable:
-                    await asyncio.sleep(REPORT_GAP_S)
-            await asyncio.sleep(REPORT_GAP_S)
+                    await asyncio.sleep(RESEND_GAP_S)
+            await asyncio.sleep(self._report_gap_s)
 
     # Comparing
 
