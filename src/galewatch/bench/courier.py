@@ -8,12 +8,14 @@ because every try carries the same producer and number.
 import asyncio
 import time
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import aiohttp
 import msgspec
+import numpy as np
 
 from galewatch.check.record import Answer
+from galewatch.client import Client, Producer
 from galewatch.errors import InvalidInput
 
 PATIENCE_MIN_S = 0.2
@@ -76,3 +78,22 @@ class Courier:
             answer = Answer(machine, invoked, time.time(), status, stored.first, stored.count)
             answers.append(answer)
         return answer
+
+
+class ColumnCourier:
+    """Leaves all that to the Python client, and sends columns. Its tries are recorded as one."""
+
+    def __init__(self, client: Client, producer: str, series: Sequence[int]) -> None:
+        self._client, self._producer = client, Producer(client, producer)
+        self._series = np.array(series)
+
+    async def deliver(self, seq: int, body: bytes, answers: list[Answer]) -> None:
+        """`body` is from `Feed.columns`."""
+        assert seq == self._producer.next_seq
+        rows, ts, value = np.frombuffer(body).reshape(3, -1)
+        invoked, status, first, count = time.time(), 0, 0, 0
+        try:
+            stored = await self._producer.send_columns(self._series[rows.astype(np.int64)], ts, value)
+            status, first, count = 200, stored.first, stored.count
+        finally:
+            answers.append(Answer(self._client.machine, invoked, time.time(), status, first, count))

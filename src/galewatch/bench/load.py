@@ -28,11 +28,24 @@ class Load:
         processes: int = 1,
         shard: Share = WHOLE,
         flood_per_s: float = 0.0,
+        columns: bool = False,
         drain_s: float = 30.0,
     ) -> None:
-        """`flood_per_s` adds healthy traffic. A backlog is given up `drain_s` after the workload's end."""
+        """`flood_per_s` adds healthy traffic, as JSON Lines or `columns`.
+
+        A backlog is given up `drain_s` after the workload's end.
+        """
         self._jobs = [
-            Job(workload, flood_per_s, drain_s, str(client), str(record), shard, Share(index, processes))
+            Job(
+                workload,
+                flood_per_s,
+                columns,
+                drain_s,
+                str(client),
+                str(record),
+                shard,
+                Share(index, processes),
+            )
             for index in range(processes)
         ]
         self._processes: list[Process] = []

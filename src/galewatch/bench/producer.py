@@ -14,11 +14,11 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from galewatch.bench.courier import Courier
+from galewatch.bench.courier import ColumnCourier, Courier
 from galewatch.check.api import batch_digest
 from galewatch.check.record import Batch
 from galewatch.fleet.feed import Feed
-from galewatch.fleet.workload import Pace, Workload
+from galewatch.fleet.workload import Floats, Ints, Pace, Workload
 
 TICK_S = 0.05
 BACKLOG_BATCH_EVENTS = 20_000
@@ -45,16 +45,16 @@ class Producer:
         self._make_feed = make_feed
         self._offset = offset
         self._pace = Pace(workload)
-        self._feed = make_feed()
+        self.feed = make_feed()
         self._start = 0.0
         self._cuts: list[tuple[Cut, Batch | None]] = []
 
-    async def run(self, courier: Courier, start: float) -> None:
+    async def run(self, courier: Courier | ColumnCourier, start: float) -> None:
         self._start = start
-        seq = 0
+        seq, render = 0, self.feed.render if isinstance(courier, Courier) else self.feed.columns
         for cut in self._schedule():
             await asyncio.sleep(start + cut.scheduled_s - time.time())
-            if not (body := self._render(self._feed, cut)):
+            if not (body := render(*self._take(self.feed, cut))):
                 self._cuts.append((cut, None))
                 continue
             seq += 1
@@ -66,14 +66,14 @@ class Producer:
         """Digests cost more than rendering, so they are taken after the run, from a second rendering."""
         feed = self._make_feed()
         for cut, batch in self._cuts:
-            body = self._render(feed, cut)
+            body = feed.render(*self._take(feed, cut))
             if batch is not None:
                 yield msgspec.structs.replace(batch, count=body.count(b"\n"), digest=batch_digest(body))
 
     def _schedule(self) -> Iterator[Cut]:
         times = np.arange(self._offset * TICK_S, self._workload.end_s, TICK_S)
         beats = self._pace.beats(times)
-        beats_max = BACKLOG_BATCH_EVENTS / self._feed.events_per_beat
+        beats_max = BACKLOG_BATCH_EVENTS / self.feed.events_per_beat
         first = 0
         while first < len(times):
             overdue = times.searchsorted(time.time() - self._start)
@@ -81,9 +81,9 @@ class Producer:
             yield Cut(float(times[first]), float(beats[stop - 1]))
             first = stop
 
-    def _render(self, feed: Feed, cut: Cut) -> bytes:
+    def _take(self, feed: Feed, cut: Cut) -> tuple[Ints, Ints, Floats]:
         rows, endings, beats = feed.take(cut.until_beat)
-        return feed.render(rows, endings, self._start + self._pace.seconds(beats))
+        return rows, endings, self._start + self._pace.seconds(beats)
 
 
 class Flooder(Producer):
@@ -101,7 +101,7 @@ class Flooder(Producer):
     ) -> None:
         super().__init__(number, workload, make_feed, offset)
         self._interval_s = FLOOD_BATCH_EVENTS / events_per_s
-        self._beats_per_batch = FLOOD_BATCH_EVENTS / self._feed.events_per_beat
+        self._beats_per_batch = FLOOD_BATCH_EVENTS / self.feed.events_per_beat
 
     def _schedule(self) -> Iterator[Cut]:
         scheduled_s, until_beat = self._offset * self._interval_s, 0.0
@@ -110,7 +110,7 @@ class Flooder(Producer):
             yield Cut(scheduled_s, until_beat)
             scheduled_s = max(scheduled_s + self._interval_s, time.time() - self._start)
 
-    def _render(self, feed: Feed, cut: Cut) -> bytes:
+    def _take(self, feed: Feed, cut: Cut) -> tuple[Ints, Ints, Floats]:
         rows, endings, beats = feed.take(cut.until_beat)
         age_s = (cut.until_beat - beats) / self._beats_per_batch * self._interval_s
-        return feed.render(rows, endings, self._start + cut.scheduled_s - age_s)
+        return rows, endings, self._start + cut.scheduled_s - age_s

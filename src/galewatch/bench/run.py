@@ -72,7 +72,14 @@ async def run_local(plan: Plan, folder: Path, mode: TargetMode, processes: int, 
         await cluster.init(inventory, target.url, plan.reasoner or ReasonerSettings())
         await cluster.start_all()
         async with (
-            Load(workload, cluster.client, record, processes=processes, flood_per_s=plan.flood_per_s) as load,
+            Load(
+                workload,
+                cluster.client,
+                record,
+                processes=processes,
+                flood_per_s=plan.flood_per_s,
+                columns=plan.columns,
+            ) as load,
             Observer(cluster.client, record) as observer,
         ):
             say(f"Running {plan.scenario} for {workload.end_s:g} s.")
@@ -115,6 +122,7 @@ async def run_remote(
         processes=processes,
         shard=shard,
         flood_per_s=plan.flood_per_s,
+        columns=plan.columns,
         drain_s=DRAIN_S,
     )
     async with load, contextlib.AsyncExitStack() as stack:

@@ -11,6 +11,7 @@ import msgspec
 from galewatch.bench.local import LocalCluster
 from galewatch.check.record import Fault, write_seen
 from galewatch.cluster.config import ReasonerSettings
+from galewatch.errors import InvalidInput
 from galewatch.fleet.workload import Burst, Workload
 
 FLOOD_PER_S = 6_000_000
@@ -44,6 +45,7 @@ class Plan(msgspec.Struct, frozen=True):
     reasoner: ReasonerSettings | None
     """None for a cluster that someone else set up."""
     flood_per_s: float = 0.0
+    columns: bool = False
 
     def load_processes(self, shards: int) -> int:
         """Enough for one shard of the top rate."""
@@ -61,14 +63,17 @@ def make_plan(
     duration_s: float | None = None,
     events_per_s: float | None = None,
     storms: int | None = None,
+    columns: bool = False,
 ) -> Plan:
     flooding = scenario is Scenario.THROUGHPUT
+    if columns and not flooding:
+        raise InvalidInput("--columns is for the throughput scenario")
     duration_s = duration_s or (20.0 if flooding else 120.0)
     storms = int(scenario.has_storm) if storms is None else storms
     bursts = tuple(Burst((number + 1 / 3) * duration_s / storms) for number in range(storms))
     workload = Workload(seed, scale, duration_s, None if flooding else events_per_s, bursts=bursts)
     flood_per_s = max(0, (events_per_s or FLOOD_PER_S) - workload.event_rate) if flooding else 0
-    return Plan(scenario, workload, reasoner, flood_per_s)
+    return Plan(scenario, workload, reasoner, flood_per_s, columns)
 
 
 async def inject_faults(plan: Plan, cluster: LocalCluster, record: Path, start: float) -> None:

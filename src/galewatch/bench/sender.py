@@ -14,9 +14,10 @@ import msgspec
 import numpy as np
 import uvloop
 
-from galewatch.bench.courier import Courier
+from galewatch.bench.courier import ColumnCourier, Courier
 from galewatch.bench.producer import Flooder, Producer
 from galewatch.check.record import write_seen
+from galewatch.client import Client
 from galewatch.client.access import Access
 from galewatch.errors import InvalidInput
 from galewatch.fleet.feed import Feed
@@ -43,6 +44,7 @@ class Share(msgspec.Struct, frozen=True):
 class Job(msgspec.Struct, frozen=True):
     workload: Workload
     flood_per_s: float
+    columns: bool
     drain_s: float
     client: str
     record: str
@@ -81,8 +83,17 @@ async def send(job: Job, mine: list[Producer], start: float) -> None:
             asyncio.TaskGroup() as tasks,
         ):
             for producer in mine:
-                courier = Courier(session, _preference(access.urls, producer.number), producer.name)
-                tasks.create_task(producer.run(courier, start))
+                if job.columns and isinstance(producer, Flooder):
+                    tasks.create_task(_send_columns(job, producer, start))
+                else:
+                    courier = Courier(session, _preference(access.urls, producer.number), producer.name)
+                    tasks.create_task(producer.run(courier, start))
+
+
+async def _send_columns(job: Job, flooder: Flooder, start: float) -> None:
+    async with Client(job.client) as client:
+        series = await client.series(flooder.feed.names())
+        await flooder.run(ColumnCourier(client, flooder.name, series), start)
 
 
 def _preference(urls: dict[str, str], number: int) -> dict[str, str]:

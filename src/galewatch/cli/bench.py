@@ -51,6 +51,7 @@ def bench(
     ] = None,
     storms: Annotated[int | None, Option(min=0, help="How many storms. Default: the scenario's.")] = None,
     processes: Annotated[int | None, Option(min=1, max=64, help="Load processes. Default: by rate.")] = None,
+    columns: Annotated[bool, Option("--columns", help="Flood with columns, from the Python client.")] = False,
     settle: Annotated[bool, Option(help="Whether the mock target can settle an attempt.")] = True,
     accept_early: Annotated[bool, Option("--accept-early", help="The mock target answers 202.")] = False,
     keep: Annotated[Path | None, Option(help="Work in this new folder, and keep it.")] = None,
@@ -94,6 +95,7 @@ def bench(
         duration_s=duration,
         events_per_s=rate,
         storms=storms,
+        columns=columns,
     )
     processes = processes or min(CORES, plan.load_processes(share.count))
     mode = TargetMode(*parse_address(target or "127.0.0.1:0"), settle, accept_early)

@@ -56,6 +56,11 @@ class Client:
     async def __aexit__(self, *_: object) -> None:
         await self._session.close()
 
+    @property
+    def machine(self) -> str:
+        """The machine that last answered, which is asked first."""
+        return self._machines[0]
+
     async def status(self, machine: str) -> Json:
         """One machine's own view."""
         status: Json = msgspec.json.decode(await self._try(machine, "GET", "/v1/status"))

@@ -4,6 +4,7 @@ Every line is first a fixed-width record padded with NUL bytes: a timestamp, the
 always sends, and a value from a table. Dropping the padding leaves compact JSON.
 """
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -24,6 +25,7 @@ _PALETTES = [
 ] + [["}\n"]]
 """The end of a line. Palette `2 * signal` is healthy, the next is bad, and the last is for marks."""
 _ENDINGS = np.array([ending for palette in _PALETTES for ending in palette], "S8")
+_NUMBERS = np.array([float(ending.rstrip(b"}\n") or "nan") for ending in _ENDINGS])
 _PALETTE_SIZE = np.array([len(palette) for palette in _PALETTES])
 _PALETTE_START = _PALETTE_SIZE.cumsum() - _PALETTE_SIZE
 _MILLISECONDS = np.array([f".{milliseconds:03}" for milliseconds in range(1000)], "S4")
@@ -98,6 +100,15 @@ class Feed:
         lines["ms"] = _MILLISECONDS.take(milliseconds)
         lines["end"] = _ENDINGS.take(endings)
         return lines.tobytes().translate(None, b"\0")
+
+    def columns(self, rows: Ints, endings: Ints, unix_times: Floats) -> bytes:
+        """The events that `render` gives, as rows, times and values, all doubles. Not for marks."""
+        return np.stack([rows, np.floor(unix_times * 1000) / 1000, _NUMBERS.take(endings)]).tobytes()
+
+    def names(self) -> list[dict[str, str]]:
+        """Each row's series, for a feed without marks."""
+        texts = [b"{%s}" % text[1:].removesuffix(b',"value":') for text in self._lines["text"].tolist()]
+        return msgspec.json.Decoder(dict[str, str]).decode_lines(b"\n".join(texts))
 
 
 def _series_texts(script: Script, numbers: Ints) -> list[str]:
