@@ -22,6 +22,7 @@ from galewatch.cluster.config import (
 )
 from galewatch.cluster.folder import parse_machine, write_cluster
 from galewatch.errors import InvalidInput
+from galewatch.log.archive import check_address
 from galewatch.node import supervisor
 from galewatch.node.logs import start_logging
 from galewatch.policy.inventory import parse_inventory
@@ -68,6 +69,9 @@ def init(
         check_actuator_url(actuator)
     if pager is not None:
         open_pager(pager)
+    if archive is not None:
+        archive = archive if "://" in archive else str(Path(archive).resolve())
+        check_address(archive)
     policy_text, inventory_text = (
         policy.read_bytes() if policy else default_policy_text(),
         inventory.read_bytes(),
@@ -86,7 +90,7 @@ def init(
         reasoner=ReasonerSettings(reasoner_median, p99_s, reasoner_error, reasoner_correlation, seed),
         actuator=actuator,
         pager=pager,
-        archive=archive if archive is None or "://" in archive else str(Path(archive).resolve()),
+        archive=archive,
     )
     write_cluster(folder, cluster)
     (folder / "policy.yaml").write_bytes(policy_text)
