@@ -113,11 +113,22 @@ def test_the_leader_dies_during_an_eight_second_decision(tmp_path, target):
         eventually(lambda: cluster.status(leader)["reasoner_calls"], "reasoning to start")
         assert cluster.decisions() == []
         cluster.kill(leader)
-        decision = cluster.decided("drain_host", "h5")
+        calls_before_decision = []
+
+        def is_decided():
+            calls = [cluster.status(name)["reasoner_calls"] for name in cluster.running]
+            decided = cluster.decisions()
+            calls_before_decision.extend([] if decided else [calls])
+            return decided
+
+        (decision,) = eventually(is_decided, "the decision")
         assert cluster.ended(decision) == "done"
         assert decision["prefix"] >= stored["first"] + 2
         assert [call["id"] for call in target.executed] == [decision["action"]["id"]]
-        assert [cluster.status(name)["reasoner_calls"] for name in cluster.running] == [1] * 4
+        # The failover cost no reasoning. Calls made after the decision are about the undrain.
+        assert calls_before_decision[-1] == [1] * 4
+        assert (decision["kind"], decision["subject"]) == ("drain_host", "h5")
+        assert all(voter["call"].endswith(".0") for voter in decision["supporters"])
 
 
 def test_a_minority_refuses_and_a_majority_resumes(tmp_path):
