@@ -1,6 +1,8 @@
 """Changing the policy and the inventory of a running cluster."""
 
 import json
+import re
+from pathlib import Path
 
 import pytest
 
@@ -16,7 +18,9 @@ WITH_FANS = (
         "conditions:\n  stalled: {signal: fan_rpm, fires: {below: 100}, clears: {above: 900}}\n",
     )
     .replace(
-        "actions:\n", "actions:\n  replace_fan: {target: host, when: [{condition: stalled, is: firing}]}\n"
+        "actions:\n",
+        "actions:\n  replace_fan: {target: host, when: [{condition: stalled, is: firing}],"
+        " params: {fans: {value: 1}}}\n",
     )
 )
 
@@ -49,6 +53,14 @@ def test_a_file_is_checked_without_a_cluster(file):
     )
 
 
+def test_the_manual_s_and_the_examples_files_are_valid(file):
+    root = Path(__file__).parents[2]
+    manual = (root / "docs/policy.md").read_text()
+    ok(None, "policy", "check", file(re.search(r"```yaml\n(.*?)```", manual, re.DOTALL)[1]))
+    ok(None, "inventory", "check", file(re.search(r"```json\n(.*?)```", manual, re.DOTALL)[1]))
+    ok(None, "policy", "check", root / "examples/nab/policy.yaml")
+
+
 def test_a_difference_is_by_meaning(cluster, file):
     assert ok(cluster, "policy", "diff", file("# A comment.\n" + DEFAULT)) == "No difference.\n"
     edited = DEFAULT.replace("above: 10}", "above: 20}").replace("  last_host:", "  # last_host:")
@@ -77,6 +89,9 @@ def test_a_policy_is_tried_on_stored_evidence_and_then_applied(cluster, target, 
         assert ok(cluster, "policy", "show") == WITH_FANS
         cluster.send(samples("fan_rpm", 0, host="h101"))
         assert cluster.ended(cluster.decided("replace_fan", "h101")) == "done"
+        own = json.loads(ok(cluster, "act", "replace_fan", "h102", "--param", "fans=2", "--json"))
+        assert own["action"]["params"] == {"fans": 2}
+        assert "is a number" in galewatch(cluster, "act", "replace_fan", "h103", "--param", "fans=all").err
         assert "h110" in [force["target"] for force in cluster.json("GET", "/v1/overview")["in_force"]]
     finally:
         ok(cluster, "policy", "apply", file(DEFAULT), "--yes")

@@ -6,13 +6,17 @@ from pathlib import Path
 from typing import Annotated, Any
 from urllib.parse import quote
 
+import msgspec
 import typer
 from typer import Argument, Option
 
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
 from galewatch.cli.output import say, say_json, say_table
 from galewatch.cli.watch import describe_state, say_decision
+from galewatch.client import Client
 from galewatch.errors import InvalidInput
+from galewatch.policy.parse import parse_policy
+from galewatch.policy.schema import Params
 
 Of = enum.StrEnum("Of", ["host", "tenant", "service"])
 Mode = enum.StrEnum("Mode", ["live", "approve", "shadow"])
@@ -147,10 +151,11 @@ def act(
         raise InvalidInput("--override-hold-down needs a --reason")
     if odd := [text for text in param or () if "=" not in text]:
         raise InvalidInput(f"--param: {odd[0]!r} is not NAME=VALUE")
-    params = dict(text.split("=", 1) for text in param or ())
+    given = dict(text.split("=", 1) for text in param or ())
 
     async def run() -> dict[str, Any]:
         async with connect(cluster, token) as client:
+            params = await _as_declared(client, kind, given) if given else {}
             return await client.act(
                 kind, target, key=key, params=params, override_hold_down=override_hold_down, reason=reason
             )
@@ -158,6 +163,19 @@ def act(
     decision = asyncio.run(run())
     (say_json if json else say_decision)(decision)
     raise typer.Exit(1 if decision["outcome"] == "blocked" else 0)
+
+
+async def _as_declared(client: Client, kind: str, given: dict[str, str]) -> Params:
+    """Only the policy can tell the number 1.10 from the version 1.10."""
+    action = parse_policy((await client.call("GET", "/v1/policy"))["text"].encode()).actions.get(kind)
+    params: Params = dict(given)
+    for name, declared in action.params.items() if action else ():
+        if name in given and not isinstance(declared.value, str):
+            try:
+                params[name] = msgspec.json.decode(given[name], type=float)
+            except msgspec.DecodeError:
+                raise InvalidInput(f"--param: {name} is a number, and {given[name]!r} is not") from None
+    return params
 
 
 @tokens.command("create")
