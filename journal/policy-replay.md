@@ -2,7 +2,7 @@
 
 ## The problem
 
-A threshold that is wrong by a factor of ten drains 15% of the fleet within a minute, and it passes validation. An
+A threshold that is wrong by a factor of ten passes validation, and can drain hosts up to the fleet's budget. An
 operator needs to see what a file would have done. The same machinery had to run 348 days of a public fault trace in
 a reasonable time.
 
@@ -25,14 +25,15 @@ twin's samples would count twice, and the gateway does not have to render millio
 
 The obvious baseline is the decisions that were really made. I measured how close a replay of the *unchanged* policy
 comes to them, on 144 s of benchmark traffic at a tenth of full scale, from the log's first entry: 131 of 132 actions
-matched by kind and target, and the replay had none extra.
+matched by kind and target, and the replay had none extra. (At full scale, over 62 s, all 250 matched.)
 
 I expected the odd one to be a flaw in the driver. It was the cluster that was wrong: three of five replicas had erred
 on a look-alike and rolled back a deploy, 3 to 2, where the replay's unerring reasoner voted 4 to 0 against.
 
 So even in the best case, a comparison with history shows differences that the candidate did not cause. A window that
 starts late adds more, because the replay does not know about earlier burn-ins or drains. The command therefore replays
-both policies from the same blank start, with a reasoner that never errs. That costs twice the time.
+both policies from the same blank start, with a reasoner that never errs. That costs twice the time: at full
+scale the pair runs only about four times as fast as the clock, and half of that goes to the ten replicas.
 
 ## What it still gets wrong
 
