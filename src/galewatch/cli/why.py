@@ -47,6 +47,10 @@ def _text(words: str, style: str = "") -> Text:
     return Text("".join(c if c.isprintable() else "\N{REPLACEMENT CHARACTER}" for c in words), style)
 
 
+def _positions(first: int, last: int) -> str:
+    return f"position {first}" if first == last else f"positions {first} to {last}"
+
+
 def _explain(found: Json) -> Tree:
     decision = found["decision"]
     tree = Tree(headline(decision))
@@ -80,9 +84,7 @@ def _add_evidence(tree: Tree, evidence: Json) -> None:
             value = "none" if sample["value"] is None else f"{sample['value']:g}"
             mark = " (retracted)" if sample["retracted"] else ""
             line += _text(f" {value}{mark}", "red" if sample["leads"] == "firing" else "")
-        span = (
-            f"positions {samples[0]['position']} to {samples[-1]['position']}" if samples else "none nearby"
-        )
+        span = _positions(samples[0]["position"], samples[-1]["position"]) if samples else "none nearby"
         branch.add(line + _text(f"  ({span})", "dim"))
     if evidence["series_total"] > len(shown):
         branch.add(_text(f"and {evidence['series_total'] - len(shown)} more series", "dim"))
@@ -97,7 +99,7 @@ def _add_vote(tree: Tree, vote: Json) -> None:
     lineage = vote["lineage"]
 
     def add_belief(parent: Tree, belief: Json) -> None:
-        span = f"confidence {belief['confidence']:.2f}, positions {belief['first']} to {belief['last']}"
+        span = f"confidence {belief['confidence']:.2f}, {_positions(belief['first'], belief['last'])}"
         node = parent.add(_text(belief["claim"]) + _text(f"  ({span})", "dim"))
         for ground in belief["rests_on"]:
             add_belief(node, lineage[ground])

@@ -114,7 +114,8 @@ async def _sequels(backend: Backend, signal: str, series: list[int], last: int) 
         return {}
     earlier = [one.retraction for one in await backend.gates.ask_any(api.RETRACTIONS, head.index)]
     sequels: dict[int, list[Found]] = {one: [] for one in series}
-    async with aclosing(scan(backend.log, series, last + 1, head.position, policy.unknown_after_s)) as steps:
+    steps = scan(backend.log, series, last + 1, head.position, policy.unknown_after_s)
+    async with backend.log_readers, aclosing(steps):
         async for step in steps:
             for found in step:
                 sequel = sequels[found.series]

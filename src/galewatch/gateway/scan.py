@@ -1,6 +1,5 @@
 """Finds a few series' events near a position. The log has no index by series, so every scan is bounded."""
 
-import asyncio
 from collections.abc import AsyncGenerator, Sequence
 from typing import NamedTuple
 
@@ -11,7 +10,8 @@ from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry, Kind
 
 SCAN_POSITIONS_MAX = 20_000_000
-STEP_POSITIONS = 50_000
+STEP_POSITIONS = 30_000
+"""A few milliseconds of decoding. Evidence goes on arriving between steps."""
 
 
 class Found(NamedTuple):
@@ -37,7 +37,6 @@ async def scan(
         found = []
         for entry in entries:
             if entry.kind is Kind.EVENTS:
-                await asyncio.sleep(0)  # Evidence goes on arriving meanwhile.
                 frame = Frame(entry)
                 for row in np.flatnonzero(wanted.take(frame.series, mode="clip")).tolist():
                     if min(near, far) <= entry.first + row <= max(near, far):

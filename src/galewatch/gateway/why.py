@@ -19,8 +19,8 @@ from galewatch.gateway.scan import Found, scan
 from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Policy, Rule
 
 SERIES_SHOWN_MAX = 8
-SAMPLES_BEFORE, SAMPLES_AFTER = 24, 16
-CONTEXT_S = 60.0
+SAMPLES_BEFORE, SAMPLES_AFTER = 12, 12
+CONTEXT_S = 45.0
 """How far from a premise's position its samples are looked for."""
 
 Premise = dict[str, str | int]
@@ -158,7 +158,10 @@ async def _collect(
     backend: Backend, samples: dict[int, list[Found]], start: int, end: int, most: int
 ) -> None:
     counts: Counter[int] = Counter()
-    async with aclosing(scan(backend.log, list(samples), start, end, CONTEXT_S)) as steps:
+    async with (
+        backend.log_readers,
+        aclosing(scan(backend.log, list(samples), start, end, CONTEXT_S)) as steps,
+    ):
         async for step in steps:
             for found in step:
                 if counts[found.series] < most:

@@ -80,16 +80,20 @@ class Beliefs:
         if len(series) == 1:
             return self._symptom(cells[0])
         firing = sum(cell.state is State.FIRING for cell in cells)
-        claim = f"{name} is firing on {firing} of {need.target}'s {len(series)} instances"
+        turning = sum(bool(cell.runs) for cell in cells)
+        claim = (
+            f"{name} is firing on {firing} of {need.target}'s {len(series)} instances, turning on {turning}"
+        )
         return self.weigher.derived("condition", name, claim, signal, [self._symptom(cell) for cell in cells])
 
     def _symptom(self, cell: Cell) -> Belief:
         signal = self.world.policy.conditions[cell.condition].signal
         of = self.world.policy.signals[signal].of
         subject = self.world.subject_name(cell.series, "host" if of == "instance" else of)
-        turning = f", with {cell.run} in a row towards {cell.toward}" if cell.runs else ""
-        claim = f"{cell.condition} is {cell.state} on {subject}{turning}"
-        cited = sorted(cell.proof + [position for run in cell.runs.values() for position in run])
+        claim, cited = f"{cell.condition} is {cell.state} on {subject}", cell.proof
+        if cell.runs:
+            claim = f"{cell.condition} is turning from {cell.state} to {cell.toward} on {subject}"
+            cited = max(cell.runs.values(), key=len)
         firing = cell.state is State.FIRING
         return self.weigher.observed(
             "condition", cell.condition, firing, claim, signal, cell.series, cited or [cell.since]
