@@ -1,57 +1,81 @@
-"""The list of commands, and how their errors reach the user."""
+"""The list of commands, and how their errors reach the user.
 
+Only the command that runs is imported. All of them together take a second, which `stop` should not wait for.
+"""
+
+import pkgutil
 import sys
-from collections.abc import Callable
 
 import typer
 
-from galewatch.cli import (
-    bench,
-    chaos,
-    check,
-    configure,
-    demo,
-    grow,
-    machines,
-    orders,
-    retract,
-    send,
-    simulate,
-    watch,
-    why,
-)
-from galewatch.errors import InvalidInput, Unavailable
-from galewatch.node.supervisor import ProcessFailed
+from galewatch.errors import InvalidInput, ProcessFailed, Unavailable
 
-app = typer.Typer(
-    help="A replicated on-call agent: it turns telemetry into drains, rollbacks and throttles, once.",
-    no_args_is_help=True,
-    add_completion=False,
-    pretty_exceptions_enable=False,
-)
+COMMANDS = {
+    "Run": {
+        "init": ("machines:init", "Write a new cluster's configuration and secrets."),
+        "up": ("machines:up", "Run every machine of a cluster on this one."),
+        "node": ("machines:node", "Run one machine's processes."),
+        "demo": ("demo:demo", "Watch five machines handle a fleet, and lose their leader."),
+        "machine": ("grow:app", "List, add, remove and replace machines."),
+    },
+    "Use": {
+        "send": ("send:send", "Store the events in a JSON Lines or CSV file."),
+        "why": ("why:why", "Show a decision's evidence, checks and reasons."),
+        "retract": ("retract:retract", "Retract evidence, and list the decisions that used it."),
+    },
+    "See": {
+        "status": ("watch:status", "Show each machine, and whatever waits for a person."),
+        "decisions": ("watch:decisions", "List decisions in commit order."),
+    },
+    "Operate": {
+        "stop": ("orders:stop", "Stop all actions, fleet-wide."),
+        "resume": ("orders:resume", "Lift the stop."),
+        "hold": ("orders:hold", "Keep every action off one target."),
+        "release": ("orders:release", "Lift a hold."),
+        "mode": ("orders:mode", "Set how one kind of action is carried out."),
+        "approve": ("orders:approve", "Let a pending action run."),
+        "cancel": ("orders:cancel", "Cancel a pending action."),
+        "resolve": ("orders:resolve", "Say what became of an action whose outcome is unknown."),
+        "act": ("orders:act", "Take an action yourself, under the policy's rules."),
+    },
+    "Configure": {
+        "policy": ("configure:policy", "Check, compare, test and apply a policy."),
+        "inventory": ("configure:inventory", "Check, compare and apply an inventory."),
+        "token": ("orders:tokens", "Create, list and revoke bearer tokens."),
+    },
+    "Test": {
+        "bench": ("bench:bench", "Drive a cluster with a simulated fleet, and time it."),
+        "bench-inventory": ("bench:bench_inventory", "Print the simulated fleet's inventory."),
+        "bench-report": ("bench:bench_report", "Check a benchmark's record and print its figures."),
+        "chaos": ("chaos:chaos", "Run five machines under load while they fail."),
+        "check": ("check:check", "Judge a recorded run against every promise."),
+        "simulate": ("simulate:simulate", "Run the code on a simulated network, disk and clock."),
+    },
+}
+"""By panel of the help: each command's function or group in this package, and its line in the list."""
 
-command: Callable[..., None]
-for command in machines.init, machines.up, machines.node, demo.demo:
-    app.command(rich_help_panel="Run")(command)
-for command in send.send, why.why, retract.retract:
-    app.command(rich_help_panel="Use")(command)
-app.add_typer(grow.app, name="machine", rich_help_panel="Run")
-for command in watch.status, watch.decisions:
-    app.command(rich_help_panel="See")(command)
-for command in orders.stop, orders.resume, orders.hold, orders.release, orders.mode:
-    app.command(rich_help_panel="Operate")(command)
-for command in orders.approve, orders.cancel, orders.resolve, orders.act:
-    app.command(rich_help_panel="Operate")(command)
-for name, group in ("policy", configure.policy), ("inventory", configure.inventory), ("token", orders.tokens):
-    app.add_typer(group, name=name, rich_help_panel="Configure")
-for command in bench.bench, bench.bench_inventory, bench.bench_report, chaos.chaos, check.check:
-    app.command(rich_help_panel="Test")(command)
-app.command(rich_help_panel="Test")(simulate.simulate)
+
+def application(chosen: str | None) -> typer.Typer:
+    """Every command but the chosen one is only a line in the help."""
+    app = typer.Typer(
+        help="A replicated on-call agent: it turns telemetry into drains, rollbacks and throttles, once.",
+        no_args_is_help=True,
+        add_completion=False,
+        pretty_exceptions_enable=False,
+    )
+    for panel, commands in COMMANDS.items():
+        for name, (place, summary) in commands.items():
+            command = pkgutil.resolve_name(f"galewatch.cli.{place}") if name == chosen else lambda: None
+            if isinstance(command, typer.Typer):
+                app.add_typer(command, name=name, short_help=summary, rich_help_panel=panel)
+            else:
+                app.command(name, short_help=summary, rich_help_panel=panel)(command)
+    return app
 
 
 def main() -> None:
     try:
-        app(prog_name="galewatch")
+        application(next((word for word in sys.argv[1:] if word != "--"), None))(prog_name="galewatch")
     except (InvalidInput, Unavailable, ProcessFailed, OSError) as error:
         typer.echo(f"galewatch: {error}", err=True)
         sys.exit(2 if isinstance(error, InvalidInput) else 1)

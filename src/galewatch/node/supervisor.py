@@ -12,7 +12,7 @@ from asyncio.subprocess import PIPE, Process
 from collections.abc import Coroutine, Sequence
 
 from galewatch.cluster.config import Site
-from galewatch.errors import InvalidInput
+from galewatch.errors import InvalidInput, ProcessFailed
 
 log = logging.getLogger(__name__)
 
@@ -37,10 +37,6 @@ _ENVIRONMENT = {
     "MALLOC_TRIM_THRESHOLD_": str(16 << 20),
     "MALLOC_ARENA_MAX": "2",
 }
-
-
-class ProcessFailed(Exception):
-    pass
 
 
 async def serve(site: Site) -> None:
