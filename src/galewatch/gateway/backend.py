@@ -16,6 +16,7 @@ from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
 from galewatch.gate.desk import Refusal
 from galewatch.gate.gate import Answer
+from galewatch.gateway.polls import DecisionPolls
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Stored
 from galewatch.policy.catalog import Catalog
@@ -36,6 +37,7 @@ class Backend:
         self.site = site
         self.log = LogClient(site)
         self.gates = GateClient(site, self.log)
+        self.decisions = DecisionPolls(self.gates)
         self.replicas = Link(site, site.machine, Port.REPLICAS)
         self.log_readers = asyncio.Semaphore(LOG_PAGES_AT_ONCE)
         self._settings: api.Settings | None = None

@@ -29,10 +29,10 @@ async def get_decisions(request: web.Request) -> web.Response:
     while True:
         wait_s = max(0.0, min(QUORUM_CHECK_EVERY_S, deadline - loop.time()))
         index = await backend.head_index()
-        found = await backend.gates.ask_any(api.DECISIONS, api.Read(index, after, limit, wait_s))
+        found = await backend.decisions.read(api.Read(index, after, limit, wait_s))
         if found.lines or loop.time() >= deadline or request.transport is None:
             break
-    lines = found.lines
+    lines = list(found.lines)
     while lines and len(lines) < min(limit, found.total - after):
         read = api.Read(found.index, after + len(lines), min(limit, found.total - after) - len(lines))
         lines += (await backend.gates.ask_any(api.DECISIONS, read)).lines

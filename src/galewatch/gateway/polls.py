@@ -1,0 +1,26 @@
+"""Long polls for decisions, shared by all the clients that wait at the same number."""
+
+import asyncio
+
+import msgspec
+
+from galewatch.gate import api
+from galewatch.gate.client import GateClient
+
+
+class DecisionPolls:
+    def __init__(self, gates: GateClient) -> None:
+        self._gates = gates
+        self._polls: dict[tuple[int, int, float], asyncio.Task[api.Decisions]] = {}
+
+    async def read(self, read: api.Read) -> api.Decisions:
+        """The gate's answer from `read.index` on. It may come empty before `read.wait_s` has passed."""
+        key = read.after, read.limit, read.wait_s
+        if (poll := self._polls.get(key)) is None:
+            poll = self._polls[key] = asyncio.create_task(self._gates.ask_any(api.DECISIONS, read))
+            poll.add_done_callback(lambda _: self._polls.pop(key))
+        found = await asyncio.shield(poll)
+        if found.index >= read.index:
+            return found
+        # The poll began before this read, and ended before the gate had all that this read must see.
+        return await self._gates.ask_any(api.DECISIONS, msgspec.structs.replace(read, wait_s=0))
