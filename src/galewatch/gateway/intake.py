@@ -1,19 +1,19 @@
 """From parsed requests to log entries: coalesces whatever is waiting into one frame.
 
-A few frames are in flight at once. While they are, requests queue, so frames grow with the load and the
-leader sees about as many entries at 60,000 events a second as at 6,000,000.
+An entry costs every log member and every gate about as much as a thousand events do. So small frames leave
+a few milliseconds apart, and only a few frames are in flight. Requests queue meanwhile, and frames grow with
+the load. A request that finds the gateway idle does not wait.
 """
 
 import asyncio
 import contextlib
 from collections import deque
 from collections.abc import Iterator
-from dataclasses import dataclass
 from typing import NoReturn
 
-from galewatch.bell import Bell
+import msgspec
+
 from galewatch.errors import Unavailable
-from galewatch.evidence.event import Event
 from galewatch.evidence.frame import Rows, pack_frame
 from galewatch.gate import api
 from galewatch.gate.desk import Refusal
@@ -25,6 +25,8 @@ HELD_BYTES_MAX = 96 << 20
 """Of request bodies, from their first byte to their answer. Beyond it, requests are turned away unread."""
 HELD_BYTES_EACH = 4096
 FRAMES_IN_FLIGHT = 3
+FRAME_GAP_S = 0.004
+SMALL_FRAME_EVENTS = 4000
 FRAME_EVENTS_MAX = 65_536
 FRAME_BATCHES_MAX = 1024
 FRAME_BYTES_MAX = 8 << 20
@@ -32,8 +34,7 @@ QUEUED_S_MAX = 0.4
 LAG_PROBE_EVERY_S = 0.25
 
 
-@dataclass(frozen=True)
-class _Waiting:
+class _Waiting(msgspec.Struct, frozen=True):
     rows: Rows
     batch: Batch
     size: int
@@ -46,7 +47,7 @@ class Intake:
         self._backend = backend
         # Only a frame whose batches all have producers may be sent again after a failover.
         self._lanes: dict[bool, deque[_Waiting]] = {True: deque(), False: deque()}
-        self._bell = Bell()
+        self._stirred = {resend: asyncio.Event() for resend in self._lanes}
         self._held_bytes = self._appended_index = 0
         self._gate_lags = False
         self.events_stored = 0
@@ -64,15 +65,12 @@ class Intake:
         finally:
             self._held_bytes -= size
 
-    async def store(self, events: list[Event], source: str | None = None) -> Stored:
-        """Stores a batch with no producer."""
-        return await self.store_rows(self._backend.series.rows(events, source), Batch(len(events)))
-
     async def store_rows(self, rows: Rows, batch: Batch, size: int = 0) -> Stored:
         loop = asyncio.get_running_loop()
         waiting = _Waiting(rows, batch, size, loop.time(), loop.create_future())
-        self._lanes[batch.producer is not None].append(waiting)
-        self._bell.ring()
+        resend = batch.producer is not None
+        self._lanes[resend].append(waiting)
+        self._stirred[resend].set()
         verdict = await waiting.answer
         if isinstance(verdict, Refused):
             raise Refusal(verdict.code, verdict.message)
@@ -82,31 +80,49 @@ class Intake:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._watch_lag())
-            for resend in [True, False] * FRAMES_IN_FLIGHT:
-                tasks.create_task(self._keep_sending(resend))
+            for resend in self._lanes:
+                tasks.create_task(self._keep_sending(resend, tasks))
 
-    async def _keep_sending(self, resend: bool) -> NoReturn:
-        lane = self._lanes[resend]
+    async def _keep_sending(self, resend: bool, tasks: asyncio.TaskGroup) -> NoReturn:
+        lane, stirred, flights = (
+            self._lanes[resend],
+            self._stirred[resend],
+            asyncio.Semaphore(FRAMES_IN_FLIGHT),
+        )
+        loop, not_before = asyncio.get_running_loop(), 0.0
         while True:
-            await self._bell.wait(lambda: lane, 60)
-            if not (frame := _take_frame(lane)):
-                continue
-            payload, batches = pack_frame([w.rows for w in frame]), [w.batch for w in frame]
-            try:
-                appended = await self._backend.log.append(Kind.EVENTS, payload, batches, resend=resend)
-            except Unavailable as error:
-                # Those who queued behind this frame have waited as long, and would fail the same way.
-                stale = asyncio.get_running_loop().time() - QUEUED_S_MAX
-                while lane and lane[0].since < stale:
-                    frame.append(lane.popleft())
-                for waiting in frame:
-                    if not waiting.answer.done():
-                        waiting.answer.set_exception(Unavailable(str(error)))
-                continue
+            await flights.acquire()
+            while not lane:
+                stirred.clear()
+                await stirred.wait()
+            if (early_s := not_before - loop.time()) > 0:
+                await asyncio.sleep(early_s)
+            if frame := _take_frame(lane):
+                small = sum(waiting.batch.count for waiting in frame) < SMALL_FRAME_EVENTS
+                not_before = loop.time() + FRAME_GAP_S * small
+                tasks.create_task(self._send(frame, resend, flights))
+            else:
+                flights.release()
+
+    async def _send(self, frame: list[_Waiting], resend: bool, flights: asyncio.Semaphore) -> None:
+        payload, batches = pack_frame([w.rows for w in frame]), [w.batch for w in frame]
+        try:
+            appended = await self._backend.log.append(Kind.EVENTS, payload, batches, resend=resend)
+        except Unavailable as error:
+            # Those who queued behind this frame have waited as long, and would fail the same way.
+            lane, stale = self._lanes[resend], asyncio.get_running_loop().time() - QUEUED_S_MAX
+            while lane and lane[0].since < stale:
+                frame.append(lane.popleft())
+            for waiting in frame:
+                if not waiting.answer.done():
+                    waiting.answer.set_exception(Unavailable(str(error)))
+        else:
             self._appended_index = max(self._appended_index, appended.index)
             for waiting, verdict in zip(frame, appended.verdicts, strict=True):
                 if not waiting.answer.done():
                     waiting.answer.set_result(verdict)
+        finally:
+            flights.release()
 
     async def _watch_lag(self) -> NoReturn:
         """Taking evidence faster than it is judged would only make every decision late."""
