@@ -7,7 +7,6 @@ Each case prints a line of `name=value` pairs. `cores` is the CPU that all the c
 
 import argparse
 import asyncio
-import contextlib
 import random
 import secrets
 import statistics
@@ -22,7 +21,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import uvloop
-from traffic import Traffic, check, send
+from traffic import Traffic, check, follow, send
 
 from galewatch.bench.local import LocalCluster, not_ready
 from galewatch.bench.usage import measure
@@ -48,7 +47,10 @@ CASES = ["help", "idle", *TRAFFIC, "read", "followers", "restart"]
 
 
 class Surface:
-    def __init__(self, cluster: LocalCluster, client: Client, fleet: Fleet, seconds: float) -> None:
+    def __init__(
+        self, cluster: LocalCluster, client: Client, fleet: Fleet, seconds: float, pool: ProcessPoolExecutor
+    ) -> None:
+        self._pool = pool
         self._cluster, self._client, self._fleet, self._seconds = cluster, client, fleet, seconds
 
     async def help(self) -> None:
@@ -68,13 +70,13 @@ class Surface:
         by_role = {role: spent / self._seconds for role, spent in usage.cpu_s.items() if role != "node"}
         _say("idle", cores=sum(by_role.values()), **by_role, rss_mb=usage.peak_rss_bytes >> 20)
 
-    async def load(self, name: str, pool: ProcessPoolExecutor) -> None:
+    async def load(self, name: str) -> None:
         traffic, start, loop = TRAFFIC[name], time.time() + LEAD_IN_S, asyncio.get_running_loop()
         shares = [range(n, traffic.producers, PROCESSES) for n in range(min(PROCESSES, traffic.producers))]
         job, disk_before = (self._cluster.client, self._fleet, traffic), self._log_bytes()
         usage, *sent = await asyncio.gather(
             measure(self._cluster, start, start + self._seconds),
-            *(loop.run_in_executor(pool, send, *job, mine, start, self._seconds) for mine in shares),
+            *(loop.run_in_executor(self._pool, send, *job, mine, start, self._seconds) for mine in shares),
         )
         behind = len(await not_ready(self._cluster.client, self._cluster.names))
         _, _, counts, due, acknowledged = np.concatenate([part.acks for part in sent]).T
@@ -119,20 +121,16 @@ class Surface:
             began = time.time()
             asked[(await self._client.act("undrain_host", self._fleet.names[host]))["number"]] = began
 
-        async def follow() -> list[tuple[dict, float]]:
-            async with Client(self._cluster.client) as client:
-                seen = []
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(start + self._seconds + 1 - time.time()):
-                        async for decision in client.follow(after):
-                            seen.append((decision, time.time()))
-                return seen
-
-        usage, _, *views = await asyncio.gather(
+        job, loop = (self._cluster.client, FOLLOWERS // PROCESSES, after), asyncio.get_running_loop()
+        usage, _, *parts = await asyncio.gather(
             measure(self._cluster, start, start + self._seconds),
             asyncio.gather(*(act(*each) for each in enumerate(hosts))),
-            *(follow() for _ in range(FOLLOWERS)),
+            *(
+                loop.run_in_executor(self._pool, follow, *job, start + self._seconds + 1)
+                for _ in range(PROCESSES)
+            ),
         )
+        views = [view for part in parts for view in part]
         wanted, delays = await self._client.decisions(after, max(asked) - after), []
         for view in views:
             assert [decision for decision, _ in view[: len(wanted)]] == wanted, "a follower's history differs"
@@ -173,9 +171,9 @@ async def main(options: argparse.Namespace, folder: Path, pool: ProcessPoolExecu
             "start", seed=options.seed, services=len(fleet.services), init_s=started - began, ready_s=ready_s
         )
         async with Client(cluster.client) as client:
-            surface = Surface(cluster, client, fleet, options.seconds)
+            surface = Surface(cluster, client, fleet, options.seconds, pool)
             for case in options.cases:
-                await (surface.load(case, pool) if case in TRAFFIC else getattr(surface, case)())
+                await (surface.load(case) if case in TRAFFIC else getattr(surface, case)())
 
 
 if __name__ == "__main__":

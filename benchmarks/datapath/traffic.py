@@ -1,6 +1,7 @@
-"""Producers for `surface.py`, in their own processes, and the check of what they were told."""
+"""Producers and followers for `surface.py`, in their own processes, and the check of what they were told."""
 
 import asyncio
+import contextlib
 import itertools
 import random
 import resource
@@ -84,6 +85,23 @@ def send(client: Path, fleet: Fleet, traffic: Traffic, mine: range, start: float
 
     uvloop.run(produce_all())
     return Sent(bodies, np.array(acks))
+
+
+def follow(client_json: Path, followers: int, after: int, until: float) -> list[list[tuple[dict, float]]]:
+    """Each follower's decisions, with the time at which it saw each."""
+
+    async def follow_one() -> list[tuple[dict, float]]:
+        seen = []
+        with contextlib.suppress(TimeoutError):
+            async with Client(client_json) as client, asyncio.timeout(until - time.time()):
+                async for decision in client.follow(after):
+                    seen.append((decision, time.time()))
+        return seen
+
+    async def follow_all() -> list[list[tuple[dict, float]]]:
+        return await asyncio.gather(*(follow_one() for _ in range(followers)))
+
+    return uvloop.run(follow_all())
 
 
 def _render(fleet: Fleet, traffic: Traffic, start: float) -> list[bytes]:

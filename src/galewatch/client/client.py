@@ -96,7 +96,7 @@ class Client:
         return state
 
     async def series(self, names: Sequence[Mapping[str, str]]) -> list[int]:
-        """The lasting numbers of series, each named as an event would name it, for `Producer.send_columns`."""
+        """The lasting numbers of series, named as events name them, for `Producer.send_columns`."""
         numbers: list[int] = []
         for start in range(0, len(names), 50_000):
             numbers += await self.call("POST", "/v1/series", names[start : start + 50_000], repeatable=True)
@@ -120,7 +120,7 @@ class Client:
         repeatable: bool = False,
         expect_s: float = 0,
     ) -> bytes:
-        """Any request. Unless it is a GET or `repeatable`, it moves on only from a machine that it never reached."""
+        """Unless it is a GET or `repeatable`, it moves on only from a machine that it never reached."""
         repeatable, loop = repeatable or method == "GET", asyncio.get_running_loop()
         hedge_s = expect_s + max(HEDGE_AFTER_S, 4 * self._usual_wait_s) if repeatable else None
         flying: dict[asyncio.Task[bytes], tuple[str, float]] = {}

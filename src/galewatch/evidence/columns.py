@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 Floats = NDArray[np.float64]
+Integers = NDArray[np.int64]
 
 _SCALES = (1e3, 1e4, 1e6)
 _RAW_BITS = 0.0
@@ -31,7 +32,7 @@ def pack_integers(column: NDArray[np.integer]) -> Packed:
     return Packed(base, planes.tobytes())
 
 
-def unpack_integers(packed: Packed, count: int) -> NDArray[np.int64]:
+def unpack_integers(packed: Packed, count: int) -> Integers:
     column = np.zeros(count, "<i8")
     octets = column.view(np.uint8).reshape(count, 8)
     for weight, plane in enumerate(np.frombuffer(packed.planes, np.uint8).reshape(-1, count)):

@@ -5,17 +5,18 @@ value are columns. Whatever else an event carries is a `Detail`, compressed apar
 rarely needs any, does not pay for text.
 """
 
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
 import zstandard
+from numpy.typing import NDArray
 
 from galewatch.evidence.columns import (
     Floats,
+    Integers,
     Packed,
     pack_floats,
     pack_integers,
@@ -23,11 +24,12 @@ from galewatch.evidence.columns import (
     unpack_integers,
 )
 from galewatch.evidence.event import Event
-from galewatch.evidence.table import HashTable, Integers
+from galewatch.evidence.table import HashTable
 from galewatch.log.entries import Entry
 from galewatch.policy.catalog import STRAY, Catalog, Key
 
 _EXACT_BELOW = 2.0**53
+_KEY_FIELDS = "signal", "service", "host", "tenant"
 
 
 class Detail(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
@@ -41,8 +43,7 @@ class Detail(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaul
     """The value, when a double cannot hold it."""
 
 
-@dataclass(frozen=True)
-class Rows:
+class Rows(msgspec.Struct, frozen=True):
     """One batch of events. A missing value is NaN."""
 
     series: Integers
@@ -74,14 +75,14 @@ class SeriesIndex:
 
     def rows(self, events: list[Event], source: str | None = None) -> Rows:
         series = self._find_hashes([hash((e.signal, e.service, e.host, e.tenant)) for e in events])
-        ts = np.array([event.ts for event in events], np.float64)
+        ts = np.fromiter([event.ts for event in events], np.float64, len(events))
         value = _doubles([event.value for event in events])
         details = {
             row: Detail(row, event.text, event.labels)
             for row, event in enumerate(events)
             if event.text is not None or event.labels is not None
         }
-        odd = np.flatnonzero((series == STRAY) | (np.abs(value) >= _EXACT_BELOW)).tolist()
+        odd = ((series == STRAY) | (np.abs(value) >= _EXACT_BELOW)).nonzero()[0].tolist()
         for row in odd:
             e = events[row]
             integer = str(e.value) if isinstance(e.value, int) and abs(e.value) >= _EXACT_BELOW else None
@@ -186,18 +187,42 @@ class Frame:
 
     def events(self, catalog: Catalog, start: int, stop: int) -> list[Event]:
         """Rows `start` to `stop`, as they were sent."""
-        columns = catalog.keys_of(self.series[start:stop]), self.ts[start:stop].tolist()
-        events, plain = [], Detail(0)
-        for row, (key, ts, value) in enumerate(
-            zip(*columns, self.value[start:stop].tolist(), strict=True), start
-        ):
-            detail = self.details.get(row, plain)
-            if detail.integer is not None:
-                value = int(detail.integer)
-            elif value.is_integer() and abs(value) < _EXACT_BELOW:
-                value = int(value)
-            elif value != value:
-                value = None
-            signal, service, host, tenant = detail.key or key or ("", None, None, None)
-            events.append(Event(ts, signal, service, host, tenant, value, detail.text, detail.labels))
+        names = _names(catalog, self.series[start:stop])
+        events = list(map(Event, self.ts[start:stop].tolist(), *names, _as_sent(self.value[start:stop])))
+        for row, detail in self.details.items():
+            if start <= row < stop:
+                event = events[row - start]
+                event.text, event.labels = detail.text, detail.labels
+                if detail.key is not None:
+                    event.signal, event.service, event.host, event.tenant = detail.key
+                if detail.integer is not None:
+                    event.value = int(detail.integer)
         return events
+
+
+def _names(catalog: Catalog, series: Integers) -> list[list[Any]]:
+    """`Catalog.keys_of` as four columns, with no Python step for each event."""
+    names = np.full((4, len(series)), None, object)
+    blocks = np.searchsorted(catalog.starts, series, side="right") - 1
+    for number in np.unique(blocks[series != STRAY]).tolist():
+        block, rows = catalog.blocks[number], np.flatnonzero(blocks == number)
+        subjects = (series[rows] - catalog.starts[number] + block.start).tolist()
+        names[0, rows] = block.signal
+        if block.of == "instance":
+            names[1, rows] = _pick(catalog.services, _pick(catalog.instance_services, subjects))
+            names[2, rows] = _pick(catalog.hosts, _pick(catalog.instance_hosts, subjects))
+        else:
+            names[_KEY_FIELDS.index(block.of), rows] = _pick(catalog.names(block.of), subjects)
+    return [column.tolist() for column in names]
+
+
+def _pick(items: list[Any], numbers: Iterable[int]) -> NDArray[np.object_]:
+    return np.fromiter(map(items.__getitem__, numbers), object)
+
+
+def _as_sent(value: Floats) -> list[Any]:
+    """Whole numbers as integers, and NaN as no value."""
+    objects, whole = value.astype(object), (value == np.rint(value)) & (np.abs(value) < _EXACT_BELOW)
+    objects[whole] = value[whole].astype(np.int64)
+    objects[np.isnan(value)] = None
+    return list(objects)

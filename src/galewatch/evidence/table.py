@@ -6,9 +6,8 @@ word. Its place already says what the hash's low bits are, so those bits hold th
 """
 
 import numpy as np
-from numpy.typing import NDArray
 
-Integers = NDArray[np.int64]
+from galewatch.evidence.columns import Integers
 
 _EVICTION_ROUNDS_MAX = 200
 _DOUBLINGS_MAX = 3

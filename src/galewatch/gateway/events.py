@@ -1,7 +1,7 @@
 """Evidence in, and the log out."""
 
 import asyncio
-from typing import Literal
+from itertools import repeat
 
 import msgspec
 import numpy as np
@@ -101,7 +101,7 @@ async def get_head(request: web.Request) -> web.Response:
 class _EventLine(msgspec.Struct, gc=False):
     position: int
     time: float
-    type: Literal["event"]
+    type: str
     event: Event
 
 
@@ -130,9 +130,8 @@ async def _render(backend: Backend, entry: Entry, start: int, stop: int) -> byte
     events = frame.events(
         await backend.catalog(frame.catalog_version), start - entry.first, stop - entry.first
     )
-    return _lines.encode_lines(
-        [_EventLine(at, entry.time, "event", event) for at, event in enumerate(events, start)]
-    )
+    lines = map(_EventLine, range(start, stop), repeat(entry.time), repeat("event"), events)
+    return _lines.encode_lines(lines)
 
 
 def _describe(entry: Entry) -> dict[str, object]:
