@@ -19,7 +19,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence.frame import Integers
+from galewatch.evidence.columns import Integers
 from galewatch.evidence.samples import Samples
 from galewatch.policy.catalog import STRAY
 from galewatch.policy.schema import Condition

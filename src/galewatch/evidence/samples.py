@@ -9,8 +9,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence.columns import Floats
-from galewatch.evidence.frame import Frame, Integers
+from galewatch.evidence.columns import Floats, Integers
+from galewatch.evidence.frame import Frame
 from galewatch.log.entries import Entry
 from galewatch.policy.catalog import STRAY
 from galewatch.policy.world import World

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from galewatch.evidence.frame import Integers
+from galewatch.evidence.columns import Integers
 from galewatch.evidence.samples import Samples
 from galewatch.policy.world import World
 
