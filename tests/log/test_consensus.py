@@ -231,6 +231,27 @@ def test_a_leader_whose_disk_stalls_keeps_committing_and_then_hands_over():
     stage.converge()
 
 
+@pytest.mark.parametrize("trouble", ["full", "stalled"])
+def test_a_leader_that_cannot_write_lets_go_of_the_two_followers_that_a_majority_needs(trouble):
+    stage = Stage.running()
+    a, b, c, *_ = stage.cast
+    stage.kill(b)
+    stage.cut = {(a, c), (c, a)}
+    stage.disks[a].full, stage.stalled = trouble == "full", {a} if trouble == "stalled" else set()
+    stage.until(lambda: stage.leader not in (a, None), 4)
+    stage.write()
+
+
+def test_disks_that_all_stall_together_cause_no_election():
+    stage = Stage.running()
+    leader = stage.leader
+    stage.stalled = set(stage.names)
+    stage.run(5)
+    stage.stalled = set()
+    stage.converge()
+    assert stage.leader == leader
+
+
 def test_full_disks_refuse_clearly_and_lose_nothing():
     stage = Stage.running()
     stage.write(b"before")

@@ -121,7 +121,7 @@ class Leader:
 
     def tick(self) -> None:
         state, store, settings = self._state, self._state.store, self._state.settings
-        if store.stalled(state.now) and (store.full or store.commit_index > store.durable_index):
+        if store.stalled(state.now) and (store.full or self._outpaced()):
             self.hand_over()
         busy = store.tail.last.kind == Kind.EVENTS
         due = state.now - self._marked_at >= (settings.busy_tick_s if busy else settings.idle_tick_s)
@@ -219,12 +219,19 @@ class Leader:
             if stream.fit and stream.answers and state.members.votes(name) and name != state.members.leaving
         ]
 
+    def _outpaced(self) -> bool:
+        """Whether a follower has synced entries that came after those we are stuck on.
+
+        If not, all are slow.
+        """
+        job = self._state.store.running
+        return job is not None and any(stream.durable > job.last_index for stream in self._by_speed)
+
     def _ask_heir(self) -> None:
         state, last_index = self._state, self._state.store.tail.last.index
-        if (
-            state.store.commit_index == last_index
-            and state.now - self._heir_asked_at >= state.settings.resend_s
-        ):
+        # Without our disk, the followers that we can reach may be too few to commit what is left.
+        drained = state.store.commit_index == last_index or state.store.stalled(state.now)
+        if drained and state.now - self._heir_asked_at >= state.settings.resend_s:
             for name in self._heirs():
                 if self._streams[name].durable == last_index:
                     self._heir_asked_at = state.now

@@ -226,8 +226,8 @@ class Member:
 
     def _reply_to_heartbeat(self, to: str, answered: int) -> None:
         state = self.state
-        fit = self.ready and not self.store.stalled(state.now)
-        whole = fit and self._upkeep.missing_index is None
+        fit = self._rejoin.done and not self.store.stalled(state.now)
+        whole = fit and self.ready and self._upkeep.missing_index is None
         state.send(
             to, messages.HeartbeatReply(state.name, state.term, answered, state.clock.time(), fit, whole)
         )
