@@ -5,6 +5,7 @@ import json
 import logging
 import os
 import random
+import secrets
 import signal
 import socket
 import subprocess
@@ -76,7 +77,8 @@ class Processes:
         self.names = [f"n{number + 1}" for number in range(size)]
         machines = [free_machine(name, zone) for zone, name in enumerate(self.names)]
         machines.append(free_machine("outside", 0, holds_log=False))
-        self.configure(Cluster(1, "test", machines, "token", "secret", False, archive=archive))
+        # Another test may take the port of a member that this one has killed, and must not pass for it.
+        self.configure(Cluster(1, secrets.token_hex(8), machines, "token", "secret", False, archive=archive))
         self.running = {}
         self.clients = {}
 
