@@ -331,14 +331,14 @@ def test_a_snapshot_does_not_cost_a_member_the_whole_segments_that_it_holds():
 
 
 def test_damage_to_old_segments_is_found_and_repaired_from_whoever_has_a_good_copy():
-    stage = Stage.running(scrub_s=1)
-    for _ in range(220):
+    stage = Stage.running(scrub_s=0.5)
+    for _ in range(200):
         stage.write()
-    first, second = stage.disks["a"].ending(".segment")[:2]
-    good = {name: stage.disks["e"].read(name, 0, 1 << 20) for name in (first, second)}
+    first, *_, newest = stage.disks["a"].ending(".segment")
+    good = {name: stage.disks["e"].read(name, 0, 1 << 20) for name in (first, newest)}
     for name in "abcd":
         stage.disks[name].flip(first, 100)
-    stage.disks["e"].remove(second)
+    stage.disks["e"].remove(newest)
 
     def repaired():
         disks = stage.disks.values()
@@ -347,6 +347,7 @@ def test_damage_to_old_segments_is_found_and_repaired_from_whoever_has_a_good_co
         )
 
     stage.until(repaired, 30)
+    assert stage.disks["a"].ending(".segment")[-1] == newest
 
 
 def test_a_segment_is_copied_even_if_every_piece_comes_too_late():

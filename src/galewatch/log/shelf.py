@@ -11,20 +11,19 @@ class Shelf:
         self.segments: list[Segment] = []
         self.local: list[Segment] = []
         """Those of them that are not archived."""
+        self.last_index = 0
+        """The end of the newest segment that it has held, even if that has been discarded since."""
         self._unbroken = 0
         """This many segments are known to follow each other from index 1."""
         # A crash can leave both a marker and the local copy. The copy wins, so that it is archived again.
         for segment in sorted(segments, key=lambda segment: (segment.first_index, not segment.archived)):
             self.add(segment)
 
-    @property
-    def last_index(self) -> int:
-        return self.segments[-1].last_index if self.segments else 0
-
     def add(self, segment: Segment) -> None:
         if held := self.holding(segment.first_index):
             self.discard(held)
         bisect.insort(self.segments, segment)
+        self.last_index = max(self.last_index, segment.last_index)
         if not segment.archived:
             bisect.insort(self.local, segment)
 

@@ -47,7 +47,7 @@ class Upkeep:
 
     @property
     def missing_index(self) -> int | None:
-        """The first committed entry that is neither in the tail nor on the shelf."""
+        """Where the first sealed segment starts that should be on the shelf, and is not."""
         store = self._state.store
         index = store.shelf.first_missing_index()
         return index if index <= max(store.tail.base_index, store.shelf.last_index) else None
