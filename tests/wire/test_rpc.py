@@ -195,6 +195,24 @@ def test_a_silent_connection_is_replaced_while_its_calls_wait_on(tmp_path, monke
     asyncio.run(scene())
 
 
+def test_a_connection_outlives_idleness_one_way_traffic_and_a_long_wait(tmp_path, monkeypatch):
+    monkeypatch.setattr(connection, "BEAT_S", 0.005)
+
+    async def scene():
+        async with Service(make_site(tmp_path)) as service:
+            before = set(service.server.connections)
+            await asyncio.sleep(1)
+            for number in range(50):
+                service.link.notify(NEWS, number)
+                await asyncio.sleep(0.003)
+            asyncio.get_running_loop().call_later(0.2, service.released.set)
+            await service.link.call(WAIT, None, PATIENCE_S)
+            await service.link.call(ECHO, None, PATIENCE_S)
+            assert service.server.connections == before and service.heard == [*range(50), None]
+
+    asyncio.run(scene())
+
+
 def test_a_peer_that_stops_reading_does_not_grow_our_memory(tmp_path):
     async def scene():
         async with Service(make_site(tmp_path)) as service:

@@ -26,6 +26,7 @@ class Connection(asyncio.Protocol, abc.ABC):
         self.writable = asyncio.Event()
         self.quiet_beats = 0
         """Silence is counted in beats of our own loop, so that our own stalls do not count against a peer."""
+        self.spoke_last = False
         self.closed = False
 
     @abc.abstractmethod
@@ -44,6 +45,7 @@ class Connection(asyncio.Protocol, abc.ABC):
         if self.transport.is_closing():
             return
         self.transport.write(data)
+        self.spoke_last = True
         if not self.writable.is_set() and self.transport.get_write_buffer_size() > _UNSENT_BYTES_MAX:
             self.transport.abort()
 
@@ -54,7 +56,7 @@ class Connection(asyncio.Protocol, abc.ABC):
         self._timer = asyncio.get_running_loop().call_later(BEAT_S, self._beat)
 
     def data_received(self, data: bytes) -> None:
-        self.quiet_beats = 0
+        self.quiet_beats, self.spoke_last = 0, False
         try:
             for frame in self.reader.feed(data):
                 if self.transport.is_closing():

@@ -17,7 +17,9 @@ from galewatch.wire.methods import Method, Rep, Req, Topic
 _DIAL_TIMEOUT_S = 1.5
 """A fresh attempt finds a healed network sooner than the kernel's backed-off retransmissions do."""
 _REDIAL_GAP_S = 0.05
-_QUIET_BEATS_MAX = 5
+_UNANSWERED_BEATS_MAX = 5
+_IDLE_BEATS = 25
+"""A connection that nobody is using is tried this often, which also keeps the other side from closing it."""
 _HELD_NOTICES_MAX = 8
 
 
@@ -144,6 +146,7 @@ class _Dialled(Connection):
         self.waiting: dict[int, asyncio.Future[msgspec.Raw]] = {}
         self._label = label
         self._retired = False
+        self._unanswered_beats = 0
 
     @property
     def usable(self) -> bool:
@@ -174,12 +177,14 @@ class _Dialled(Connection):
                 raise Malformed(f"{type(frame).__name__} is out of place")
 
     def on_beat(self) -> None:
-        if self.quiet_beats >= _QUIET_BEATS_MAX:
+        expecting = self.spoke_last or bool(self.waiting)
+        self._unanswered_beats = min(self._unanswered_beats + 1, self.quiet_beats) if expecting else 0
+        if self._unanswered_beats >= _UNANSWERED_BEATS_MAX:
             self._retired = True
             self.writable.set()  # Whoever waits to write should dial again instead.
         if self._retired and not self.waiting:
             self.transport.abort()
-        elif self.greeting.done():
+        elif self.greeting.done() and (self._unanswered_beats > 1 or self.quiet_beats >= _IDLE_BEATS):
             self.send(Pulse())
 
     def on_closed(self) -> None:

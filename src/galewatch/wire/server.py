@@ -77,8 +77,8 @@ class _Accepted(Connection):
         self._beats += 1
         if self.quiet_beats > _QUIET_BEATS_MAX or (not self._greeted and self._beats > _GREETING_BEATS_MAX):
             self.transport.abort()
-        elif self._greeted and self.quiet_beats == 1:
-            # Bytes arrived during this beat. Say so, even if they are only part of a large frame.
+        elif self._greeted and not self.spoke_last:
+            # Bytes have arrived since our last word. Say so, even if they are only part of a large frame.
             self.send(Pulse())
 
     def on_frame(self, frame: Received) -> None:
