@@ -10,6 +10,7 @@ Invariants:
 - Budget is taken at commit, and comes back only when the undo is done or the action is known not to have run.
 """
 
+import sys
 from collections import defaultdict
 from typing import Literal
 
@@ -62,6 +63,14 @@ class Act(msgspec.Struct, kw_only=True):
         return target_key(self.of, self.target)
 
 
+class Past(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """All that a rate rule asks about an action. An hour of whole `Act`s would outweigh all else."""
+
+    kind: str
+    steady: float
+    params: Params | None
+
+
 class Force(msgspec.Struct):
     by: str
     action: str
@@ -73,11 +82,13 @@ class Veto(msgspec.Struct, frozen=True):
     shadow: bool = False
 
 
-class Dossier(msgspec.Struct):
+class Dossier(msgspec.Struct, omit_defaults=True):
     """One target's past, for as long as any rule or premise can ask about it."""
 
     recent: list[Act] = []
     """Oldest first, without cancelled ones. Only the last can be unfinished."""
+    past: tuple[Past, ...] = ()
+    """What came before `recent`: actions whose hold-down is over."""
     in_force: dict[str, Force] = {}
     restored: dict[int, str] = {}
     vetoed: dict[str, Veto] = {}
@@ -94,9 +105,7 @@ class Actions:
         self.dossiers, self._clock = dossiers, clock
         rules = policy.rules.values()
         self._hold_down_s = max((rule.seconds for rule in rules if isinstance(rule, HoldDown)), default=0)
-        self._memory_s = max(
-            [self._hold_down_s, 60] + [rule.per_s for rule in rules if isinstance(rule, Rate)]
-        )
+        self._memory_s = max((rule.per_s for rule in rules if isinstance(rule, Rate)), default=0)
         self.live: dict[str, Act] = {}
         self.holding: dict[str, set[str]] = defaultdict(set)
         """For each kind, the targets that count against its budgets."""
@@ -219,10 +228,17 @@ class Actions:
 
     def sweep(self) -> None:
         """Forgets what no rule can ask about any more."""
-        horizon = self._clock.steady - self._memory_s
+        recent_from = self._clock.steady - max(self._hold_down_s, 60)
+        past_from = self._clock.steady - self._memory_s
         for key, dossier in list(self.dossiers.items()):
-            dossier.recent = [a for a in dossier.recent if a.finished is None or a.finished_steady > horizon]
-            if not (dossier.recent or dossier.in_force or dossier.restored or dossier.vetoed):
+            while (
+                dossier.recent and (act := dossier.recent[0]).finished and act.finished_steady <= recent_from
+            ):
+                dossier.past += (Past(sys.intern(act.kind), act.steady, act.params or None),)
+                dossier.recent = dossier.recent[1:]
+            while dossier.past and dossier.past[0].steady < past_from:
+                dossier.past = dossier.past[1:]
+            if not (dossier.recent or dossier.past or dossier.in_force or dossier.restored or dossier.vetoed):
                 del self.dossiers[key]
                 self.retitled.add(key)
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from itertools import islice
 
 from galewatch.evidence.premises import share_of
-from galewatch.gate.actions import Act, Actions
+from galewatch.gate.actions import Act, Actions, Past
 from galewatch.gate.clock import Clock
 from galewatch.gate.controls import Controls
 from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Params, Rate, Rule
@@ -60,7 +60,7 @@ class Rules:
             if isinstance(rule, HoldDown) and not override_hold_down:
                 block = self._hold_down(name, rule, dossier.recent)
             elif isinstance(rule, Rate):
-                block = self._rate(name, rule, need, params, dossier.recent)
+                block = self._rate(name, rule, need, params, [*dossier.past, *dossier.recent])
             if block:
                 return block
         return None
@@ -83,8 +83,12 @@ class Rules:
                 return Block(name, f"{last.kind} finished less than {rule.seconds:g} s ago", wait_s=left_s)
         return None
 
-    def _rate(self, name: str, rule: Rate, need: Need, params: Params, recent: list[Act]) -> Block | None:
-        alike = [a for a in recent if a.kind == need.kind and (a.params == params or not rule.same_params)]
+    def _rate(
+        self, name: str, rule: Rate, need: Need, params: Params, taken: list[Past | Act]
+    ) -> Block | None:
+        alike = [
+            a for a in taken if a.kind == need.kind and ((a.params or {}) == params or not rule.same_params)
+        ]
         if len(alike) < rule.times:
             return None
         left_s = alike[-rule.times].steady + rule.per_s - self._clock.steady
