@@ -61,3 +61,12 @@ def test_a_deploy_resets_errors():
     rig.send("deploy", None, service="s1", text="v2")
     rig.send("error_rate", 1, 1, service="s1", host="h1")
     assert rig.gate.seen.state(series, "service_errors", rig.time)[0] == "clear"
+
+
+def test_backfill_neither_fires_nor_clears():
+    rig = Rig()
+    rig.send("hw_errors", 0, host="h1")
+    rig.fail("h2")
+    rig.send("hw_errors", 50, 50, 50, host="h1", age_s=3600)
+    rig.send("hw_errors", 0, 0, 0, host="h2", age_s=3600)
+    assert (state(rig, "h1"), state(rig, "h2")) == ("clear", "firing")

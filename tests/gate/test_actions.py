@@ -68,6 +68,7 @@ def test_decisions_do_not_depend_on_chunks_or_checkpoints(rig):
     for _ in range(600):
         host, live = f"h{rng.randrange(8)}", list(rig.gate.actions.live.values())
         rig.send("hw_errors", *rng.choices([0, 5, 50], [5, 1, 5], k=1) * rng.randint(1, 4), host=host)
+        rig.send("hw_errors", 50, 0, host=f"h{len(rig.entries) % 12}", age_s=500)
         if rng.random() < 0.4:
             rig.vote(rng.choice(["drain_host", "undrain_host"]), host, "".join(rng.choices("yyn.", k=5)))
         if live and rng.random() < 0.3:
@@ -83,3 +84,23 @@ def test_decisions_do_not_depend_on_chunks_or_checkpoints(rig):
         other.apply(entries[:count])
         other, entries = Gate(other.checkpoint()), entries[count:]
     assert other.memory.totals == rig.gate.memory.totals
+
+
+def test_a_policy_that_changes_under_a_pending_action_cancels_it_or_is_refused(rig, act):
+    rig.bad_deploy("s20", "v2")
+    rig.vote("rollback_deploy", "s20", params={"from": "v2", "to": "v1"})
+    rollback = rig.last_act()
+    policy = """
+format: 1
+signals: {error_rate: {of: instance}, burn_in: {of: tenant, role: fact}}
+conditions: {errors: {signal: error_rate, fires: {above: 1}, clears: {below: 0}}}
+actions:
+  rollback_deploy: {target: service, when: [{condition: errors, is: clear}]}
+  drain_host: {target: %s, when: [{condition: errors, is: clear}]}
+"""
+    rig.configure((policy % "service").encode())
+    assert "in force on the host h5" in list(rig.gate.memory.answers.values())[-1].message
+    rig.configure((policy % "host").encode())
+    rig.claim(rollback)
+    rig.claim(act)
+    assert (rollback.state, act.state) == ("cancelled", "claimed")

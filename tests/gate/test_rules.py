@@ -70,7 +70,7 @@ def test_rollbacks_go_to_the_restored_version_and_stop_after_three(rig):
     for version in "v2", "v3", "v4":
         rig.bad_deploy("s4", version)
         rig.do("rollback_deploy", "s4", params={"from": version, "to": "v1"})
-        rig.wait(31)
+        rig.wait(119)
         rig.vote("rollback_deploy", "s4", params={"from": "v1", "to": version})
         assert not rig.gate.actions.live
     rig.bad_deploy("s4", "v5")
@@ -141,3 +141,25 @@ def test_the_stop_switch_cancels_what_is_not_claimed(rig):
     assert (claimed.state, rig.last_act().state) == ("claimed", "cancelled")
     rig.record(records.Stop(False, author="ann"))
     assert rig.vote("drain_host", "h15") == ["act", "stop", "act"]
+
+
+def test_a_drained_host_that_leaves_the_inventory_frees_its_budget():
+    rig, drained = Rig(inventory=small_inventory(47)), ["h0", "h5", "h10", "h15", "h20", "h25", "h44"]
+    rig.fail(*drained, "h33")
+    for host in drained[1:]:
+        rig.do("drain_host", host)
+    rig.do("drain_host", "h0")
+    assert rig.vote("drain_host", "h33")[-1] == "fleet_budget"
+    inventory = small_inventory(40)
+    inventory["hosts"] += [{"id": f"new{number}", "rack": "r9"} for number in range(7)]
+    rig.configure(inventory=inventory)
+    assert rig.vote("drain_host", "h33")[-1] == "act"
+
+
+def test_shadows_do_not_hold_back_the_first_real_action(rig):
+    rig.record(records.SetMode("drain_host", "shadow"))
+    rig.fail("h5")
+    rig.vote("drain_host", "h5")
+    rig.record(records.SetMode("drain_host", "live"))
+    assert rig.vote("drain_host", "h5") == ["act", "act"]
+    assert [act.state for act in rig.acts.values()] == ["shadow", "pending"]

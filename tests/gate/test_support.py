@@ -1,5 +1,6 @@
 """When votes are enough, and when they are fresh."""
 
+import msgspec
 import pytest
 
 from galewatch.gate import records
@@ -126,3 +127,15 @@ def test_parameters_must_agree_within_the_tolerance():
     rig.vote("throttle_tenant", "t1", "..y", params={"factor": 0.42})
     assert rig.vote("throttle_tenant", "t1", "...y", params={"factor": 0.56}) == ["act"]
     assert rig.last_act().params == {"factor": pytest.approx(0.49)}
+
+
+def test_a_vote_counts_again_as_soon_as_its_silent_worker_reports(rig):
+    rig.fail("h5")
+    rig.wait(3.4)
+    rig.vote(*DRAIN, "y")
+    rig.wait(1.55)
+    rig.report(
+        "n2", [msgspec.structs.replace(rig.gate.slots.cases[Need(*DRAIN)].ballots[0].latest, call="other")]
+    )
+    assert rig.outcomes(*DRAIN) == []
+    assert rig.vote(*DRAIN, ".") == ["act"]

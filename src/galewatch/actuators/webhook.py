@@ -7,9 +7,12 @@ import msgspec
 from yarl import URL
 
 from galewatch.actuators.base import Attempt, Outcome
-from galewatch.actuators.http import ANSWER_TIMEOUT_S, Answer, Caller, NoAnswer
+from galewatch.actuators.http import Answer, Caller, NoAnswer
 
 log = logging.getLogger(__name__)
+
+EXECUTE_TIMEOUT_S = 300.0
+"""From a target that cannot settle, a late answer is the only way to learn the outcome."""
 
 
 class _Settlement(msgspec.Struct):
@@ -17,9 +20,9 @@ class _Settlement(msgspec.Struct):
 
 
 class Webhook:
-    def __init__(self, url: URL, timeout_s: float = ANSWER_TIMEOUT_S) -> None:
+    def __init__(self, url: URL, timeout_s: float = EXECUTE_TIMEOUT_S) -> None:
         self._url = url
-        self._caller = Caller(timeout_s=timeout_s)
+        self._callers = {"execute": Caller(timeout_s=timeout_s), "settle": Caller()}
 
     async def execute(self, attempt: Attempt) -> Outcome:
         try:
@@ -52,7 +55,8 @@ class Webhook:
             return Outcome.LOST
 
     async def close(self) -> None:
-        await self._caller.close()
+        for caller in self._callers.values():
+            await caller.close()
 
     async def _post(self, verb: str, body: object) -> Answer:
-        return await self._caller.call("POST", (self._url / verb).with_query(self._url.query), body)
+        return await self._callers[verb].call("POST", (self._url / verb).with_query(self._url.query), body)

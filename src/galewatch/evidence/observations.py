@@ -31,6 +31,8 @@ FUTURE_S_MAX = 600.0
 # A series' row in the table: 32 bytes, so that a sample touches one cache line.
 _LOW, _HIGH, _NEWEST, _CHANGED = range(4)
 _ALWAYS_QUIET, _NEVER_QUIET = (-math.inf, math.inf), (math.inf, -math.inf)
+_DORMANT = math.inf, math.inf
+"""The range of an unknown series with no run: every fresh sample matters, and no old one."""
 
 
 class State(enum.StrEnum):
@@ -149,7 +151,10 @@ class Observations:
             (rows[:, _LOW] <= value) & (value <= rows[:, _HIGH]) & (np.fmin(rows[:, _NEWEST], ts) >= cutoff)
         )
         if not quiet.all():
-            self._step_through(samples, series[~quiet])
+            odd = np.flatnonzero(~quiet)
+            dormant = np.isinf(rows[odd, _LOW]) & (rows[odd, _HIGH] == math.inf)
+            backfill = dormant & (ts[odd] < samples.spans[0][1] - self.world.policy.unknown_after_s)
+            self._step_through(samples, series[odd[~backfill]])
         np.fmax.at(self._table[:, _NEWEST], series, ts)
 
     def _step_through(self, samples: Samples, stirred: Integers) -> None:
@@ -172,7 +177,7 @@ class Observations:
                 self._scalars[series * 4 + _NEWEST] = ts
             role = self.world.policy.signals[signal].role
             if role == "sample":
-                self._sample(signal, series, position, value, ts - newest, newest, time, source or "")
+                self._sample(signal, series, position, value, ts, newest, time, source or "")
             elif role == "fact":
                 self._fact(series, position, value)
             elif position in samples.versions:
@@ -184,13 +189,14 @@ class Observations:
         series: int,
         position: int,
         value: float,
-        interval_s: float,
+        ts: float,
         newest_before: float,
         time: float,
         source: str,
     ) -> None:
-        too_old = self._is_stale(self._scalars[series * 4 + _NEWEST], time)
-        lapsed = too_old or self._is_stale(newest_before, time)
+        # A backfilled sample says nothing of the present, even of a series that is otherwise reporting.
+        too_old, interval_s = self._is_stale(ts, time), ts - newest_before
+        lapsed = self._is_stale(self.newest(series), time) or self._is_stale(newest_before, time)
         for name, condition in self._conditions[signal].items():
             cell = self.cells.get((series, name))
             leads = leads_to(condition, value) if not too_old else None
@@ -200,7 +206,9 @@ class Observations:
                 cell = Cell(series, name)
             was, was_running = cell.state, bool(cell.runs)
             if lapsed:
-                cell.state, cell.since, cell.proof, cell.runs = State.UNKNOWN, position, [], {}
+                cell.runs = {}
+                if was is not State.UNKNOWN:
+                    cell.state, cell.since, cell.proof = State.UNKNOWN, position, []
             if leads is None or leads is cell.state:
                 cell.runs = {}
             else:
@@ -265,9 +273,11 @@ class Observations:
     def _quiet_range(self, signal: str, series: int) -> tuple[float, float]:
         if self.world.policy.signals[signal].role != "sample":
             return _NEVER_QUIET
+        cells = [self.cells.get((series, name)) for name in self._conditions[signal]]
+        if cells and all(cell and cell.state is State.UNKNOWN and not cell.runs for cell in cells):
+            return _DORMANT
         low, high = _ALWAYS_QUIET
-        for name, condition in self._conditions[signal].items():
-            cell = self.cells.get((series, name))
+        for cell, condition in zip(cells, self._conditions[signal].values(), strict=True):
             if cell is not None and (cell.runs or cell.state is State.UNKNOWN):
                 return _NEVER_QUIET
             exit_by = condition.fires if cell is None else condition.clears

@@ -99,8 +99,7 @@ def last_change(need: Need, signals: list[str], seen: Observations) -> int:
     """The position at which any of these signals last changed for the need's target."""
     world = seen.world
     of = world.policy.actions[need.kind].target
-    declared = [signal for signal in signals if signal in world.policy.signals]
-    series = [one for signal in declared for one in world.series_about(signal, of, need.target)]
+    series = [one for signal in signals for one in world.series_about(signal, of, need.target)]
     return max(map(seen.changed_at, series), default=0)
 
 

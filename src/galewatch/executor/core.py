@@ -24,10 +24,12 @@ RESEND_S = 1.0
 RENEW_S = 2.0
 """A claimant says this often that it is still at work."""
 ABANDONED_AFTER_S = 6.0
+EXECUTE_PATIENCE_S = 10.0
+"""A call that has not returned by then stays open, and its attempt is settled beside it."""
 SETTLE_EVERY_S = 1.0
 UNKNOWN_SETTLE_EVERY_S = 30.0
 UNSENT_BACKOFF_MAX_S = 8.0
-CALLS_IN_FLIGHT_MAX = 512
+CALLS_IN_FLIGHT_MAX = 1024
 
 
 @dataclass(frozen=True)
@@ -46,7 +48,8 @@ class Job:
     ticket: int = 0
     """Counts this executor's claims on the action, so that one claim never licenses two calls."""
     executed: bool = False
-    calling: bool = False
+    executing_since: float | None = None
+    settling: bool = False
     result: Result | None = None
     """Learnt from the target, and not yet seen to take effect."""
     renewed: float = 0
@@ -97,7 +100,10 @@ class Executor:
         for job in self._jobs.values():
             step = self._next(job, now)
             if isinstance(step, Call):
-                job.calling = True
+                if step.verb == "execute":
+                    job.executing_since = now
+                else:
+                    job.settling = True
                 self._calling += 1
                 calls.append(step)
             elif step is not None:
@@ -116,7 +122,12 @@ class Executor:
         if ours and act.state == "claimed" and not job.result and now - job.renewed >= RENEW_S:
             job.renewed = now
             return Result(act.id, act.attempt, ticket, "running")
-        if job.calling or now < job.due:
+        executing = job.executing_since is not None
+        if (
+            job.settling
+            or now < job.due
+            or (executing and now - (job.executing_since or 0) < EXECUTE_PATIENCE_S)
+        ):
             return None
         if job.result is not None and not _has_taken_effect(job.result, act):
             job.due = now + RESEND_S
@@ -128,7 +139,7 @@ class Executor:
             return Claim(act.id, act.attempt, ticket, act.releases)
         if not ours and now - job.heard < ABANDONED_AFTER_S + self.turn_s(act.id):
             return None
-        if act.state == "claimed" and not (ours or act.settling):
+        if act.state == "claimed" and (executing or not ours) and not act.settling:
             job.due = now + RESEND_S
             return Claim(act.id, act.attempt, ticket, act.releases, to_settle=True)
         job.due = now + (UNKNOWN_SETTLE_EVERY_S if act.state == "unknown" else SETTLE_EVERY_S)
@@ -139,14 +150,17 @@ class Executor:
         job = self._jobs.get(call.attempt.id)
         if job is None or job.ticket != call.ticket:
             return
-        job.calling = False
-        told = _TOLD.get(outcome)
-        if told == "unsent" and call.verb == "settle":
-            told = None
-        if told is not None:
-            job.result, job.due = Result(job.act.id, job.act.attempt, self._ticket(job), told), now
-        elif call.verb == "execute":
-            job.due = now + SETTLE_EVERY_S / 2
+        if call.verb == "execute":
+            job.executing_since, job.due = None, now + SETTLE_EVERY_S / 2
+        else:
+            job.settling = False
+        told = None if (call.verb, outcome) == ("settle", Outcome.UNSENT) else _TOLD.get(outcome)
+        if told is None:
+            return
+        result = Result(job.act.id, job.act.attempt, self._ticket(job), told)
+        unlogged = job.result is not None and not _has_taken_effect(job.result, job.act)
+        if not _has_taken_effect(result, job.act) and not (unlogged and told == "unknown"):
+            job.result, job.due = result, now
 
     def _ticket(self, job: Job) -> str:
         return f"{self._machine.name}/{self._incarnation}/{job.ticket}"

@@ -16,11 +16,12 @@ from typing import Literal
 
 import msgspec
 
+from galewatch.errors import InvalidInput
 from galewatch.evidence.premises import Standing
 from galewatch.gate.clock import Clock
 from galewatch.gate.records import Result
 from galewatch.policy.schema import HoldDown, Params, Policy, Rate, Target
-from galewatch.policy.world import split_key, target_key
+from galewatch.policy.world import Need, World, split_key, target_key
 
 State = Literal["pending", "claimed", "done", "failed", "cancelled", "unknown", "shadow"]
 Ending = Literal["done", "failed", "cancelled", "shadow"]
@@ -69,6 +70,7 @@ class Past(msgspec.Struct, frozen=True, array_like=True, gc=False):
     kind: str
     steady: float
     params: Params | None
+    shadow: bool
 
 
 class Force(msgspec.Struct):
@@ -101,20 +103,22 @@ class Dossier(msgspec.Struct, omit_defaults=True):
 
 
 class Actions:
-    def __init__(self, dossiers: dict[str, Dossier], clock: Clock, policy: Policy) -> None:
+    def __init__(self, dossiers: dict[str, Dossier], clock: Clock, world: World) -> None:
         self.dossiers, self._clock = dossiers, clock
-        rules = policy.rules.values()
+        rules = world.policy.rules.values()
         self._hold_down_s = max((rule.seconds for rule in rules if isinstance(rule, HoldDown)), default=0)
         self._memory_s = max((rule.per_s for rule in rules if isinstance(rule, Rate)), default=0)
         self.live: dict[str, Act] = {}
         self.holding: dict[str, set[str]] = defaultdict(set)
         """For each kind, the targets that count against its budgets."""
         for key, dossier in dossiers.items():
-            for kind in dossier.in_force:
-                self.holding[kind].add(split_key(key)[1])
+            kinds = list(dossier.in_force)
             if act := dossier.unfinished:
                 self.live[act.id] = act
-                self.holding[act.kind].add(act.target)
+                kinds.append(act.kind)
+            # A host that has left the inventory takes its share of the budget with it.
+            for need in filter(world.knows, (Need(kind, split_key(key)[1]) for kind in kinds)):
+                self.holding[need.kind].add(need.target)
         self.changed: list[Act] = []
         self.retitled: set[str] = set()
         """Targets whose standing changed though none of their actions did."""
@@ -217,6 +221,11 @@ class Actions:
     def forget_shadows(self, kind: str) -> None:
         """When a kind goes live, what it only pretended to do must not stand in the way of doing it."""
         for key, dossier in self.dossiers.items():
+            recent = [act for act in dossier.recent if (act.kind, act.state) != (kind, "shadow")]
+            past = tuple(act for act in dossier.past if (act.kind, act.shadow) != (kind, True))
+            if len(recent) + len(past) < len(dossier.recent) + len(dossier.past):
+                dossier.recent, dossier.past = recent, past
+                self.retitled.add(key)
             if kind in dossier.vetoed and dossier.vetoed[kind].shadow:
                 del dossier.vetoed[kind]
                 self.retitled.add(key)
@@ -226,6 +235,13 @@ class Actions:
                 dossier.settled_at = self._clock.position
                 self.retitled.add(key)
 
+    def check_can_adopt(self, policy: Policy) -> None:
+        for key, dossier in self.dossiers.items():
+            of, target = split_key(key)
+            for kind in [*dossier.in_force, *(act.kind for act in dossier.recent if act.finished is None)]:
+                if kind in policy.actions and policy.actions[kind].target != of:
+                    raise InvalidInput(f"policy: actions.{kind}.target: it is in force on the {of} {target}")
+
     def sweep(self) -> None:
         """Forgets what no rule can ask about any more."""
         recent_from = self._clock.steady - max(self._hold_down_s, 60)
@@ -234,7 +250,9 @@ class Actions:
             while (
                 dossier.recent and (act := dossier.recent[0]).finished and act.finished_steady <= recent_from
             ):
-                dossier.past += (Past(sys.intern(act.kind), act.steady, act.params or None),)
+                dossier.past += (
+                    Past(sys.intern(act.kind), act.steady, act.params or None, act.state == "shadow"),
+                )
                 dossier.recent = dossier.recent[1:]
             while dossier.past and dossier.past[0].steady < past_from:
                 dossier.past = dossier.past[1:]

@@ -108,6 +108,11 @@ class Desk:
             params |= {"from": current, "to": previous or ""}
         if unknown := sorted(given.keys() - params.keys()):
             raise InvalidInput(f"params: {need.kind} has no parameter {unknown[0]!r}")
+        for name, value in given.items():
+            if isinstance(value, str) != isinstance(params[name], str):
+                raise InvalidInput(
+                    f"params: {name} must be {'a number' if isinstance(value, str) else 'text'}"
+                )
         params |= given
         if declared.reverts_deploy_within_s and not params["to"]:
             raise InvalidInput(f"params: no earlier version of {need.target} is known, so give `to`")
@@ -227,6 +232,8 @@ class Desk:
         need = Need(act.kind, act.target)
         if not self._world.knows(need):
             return "its kind or target is no longer declared"
+        if (act.reverts is None) != (self._world.policy.actions[act.kind].reverts_deploy_within_s is None):
+            return "the policy now declares it otherwise"
         if act.reverts is not None and self._seen.releases(act.target)[0].position != act.reverts:
             return "another deploy came"
         if act.by == AGENT:

@@ -121,7 +121,7 @@ class Gate:
         memory = self.memory
         self.world, self.clock = world, memory.clock
         self.seen = Observations(world, self)
-        self.actions = Actions(memory.dossiers, self.clock, world.policy)
+        self.actions = Actions(memory.dossiers, self.clock, world)
         self._outlet = Outlet(memory.totals, self.clock)
         self.rules = Rules(world, self.actions, memory.controls, self.clock)
         parts = self.clock, self.seen, self.actions, self.rules
@@ -201,8 +201,12 @@ class Gate:
     def _note(self, record: records.Record) -> None:
         match record:
             case records.Report():
+                known = self.memory.roster.workers.get(record.worker)
+                was_voting = known is not None and known.is_voting(self.clock)
                 if worker := self.memory.roster.hear(record, self.clock):
                     self.slots.hear(record, worker)
+                    if not was_voting and worker.is_voting(self.clock):
+                        self.slots.recount(worker)
             case records.Join():
                 self.memory.roster.join(record, self.clock)
             case records.Claim():
@@ -286,6 +290,7 @@ class Gate:
         if configure.replaces != old.catalog.version:
             raise Refusal("conflict", f"the configuration is now at version {old.catalog.version}")
         policy, inventory = configure.policy or old.policy, old.inventory
+        self.actions.check_can_adopt(policy)
         if configure.inventory:
             inventory = msgspec.msgpack.decode(zstandard.decompress(configure.inventory), type=Inventory)
         memory.cluster, memory.policy_text = configure.cluster, configure.policy_text or memory.policy_text

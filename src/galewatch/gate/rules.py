@@ -52,7 +52,7 @@ class Rules:
     def on_target(self, need: Need, params: Params, override_hold_down: bool = False) -> Block | None:
         """The rules that look at this target alone."""
         dossier, block = self._actions.dossier(self._world.key_of(need)), self._objection(need)
-        if block or not dossier.recent:
+        if block or not (dossier.recent or dossier.past):
             return block
         if act := dossier.unfinished:
             return Block("unfinished", f"{act.kind} ({act.id}) is still {act.state}", waits_on=act.key)
@@ -86,6 +86,8 @@ class Rules:
     def _rate(
         self, name: str, rule: Rate, need: Need, params: Params, taken: list[Past | Act]
     ) -> Block | None:
+        if rule.same_params and not params:
+            return None
         alike = [
             a for a in taken if a.kind == need.kind and ((a.params or {}) == params or not rule.same_params)
         ]

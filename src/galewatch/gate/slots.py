@@ -122,9 +122,14 @@ class Slots:
         prefixes = [workers[b.worker].prefix for b in case.ballots.values() if b.worker in workers]
         return sum(prefix >= (case.awaits_prefix or 0) for prefix in prefixes) >= 2
 
-    def recount(self) -> None:
+    def recount(self, returned: Worker | None = None) -> None:
         """After a change in who votes: the cases whose replicas may be waiting for one another."""
-        self.due.update(need for need, case in self.cases.items() if case.slot or case.mood != "waiting")
+        for need, case in self.cases.items():
+            if returned is None:
+                if case.slot or case.mood != "waiting":
+                    self.due.add(need)
+            elif (case.slot or case.rests == "escalated") and returned.machine.zone in case.ballots:
+                self.due.add(need)
 
     def _ballot(self, need: Need, basis: int, worker: Worker) -> Ballot | None:
         if not self._world.knows(need) or self._world.owner(need) not in worker.groups:

@@ -95,7 +95,7 @@ async def _keep_running(role: str, site: Site) -> None:
 async def _run(role: str, site: Site) -> int:
     arguments = role, site.folder, site.machine.name, site.data
     process = await asyncio.create_subprocess_exec(
-        sys.executable, "-m", "galewatch.node", *arguments, stdin=PIPE, env=_ENVIRONMENT | os.environ
+        sys.executable, "-P", "-m", "galewatch.node", *arguments, stdin=PIPE, env=_ENVIRONMENT | os.environ
     )
     try:
         status = await process.wait()

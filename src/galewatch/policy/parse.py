@@ -25,7 +25,7 @@ def parse_policy(text: bytes) -> Policy:
         raise InvalidInput(f"policy: larger than the limit of {POLICY_BYTES_MAX} bytes")
     try:
         document = YAML(typ="safe", pure=True).load(text)
-    except YAMLError as error:
+    except (YAMLError, ValueError, RecursionError) as error:
         raise InvalidInput(f"policy: {error}") from None
     # Named parts go first and one by one, since a whole-file error would not say which name is wrong.
     for section, shape in (

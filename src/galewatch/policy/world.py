@@ -87,9 +87,10 @@ class World:
     def series_about(self, signal: str, of: Target, target: str) -> list[int]:
         """A target's one series of a signal, or one for each of its instances."""
         subject = self.targets[of].get(target)
-        if subject is None:
+        declared = self.policy.signals.get(signal)
+        if subject is None or declared is None or declared.of not in (of, "instance"):
             return []
-        if self.policy.signals[signal].of != "instance":
+        if declared.of == of:
             return [int(self.series[signal][subject])]
         series: list[int] = self.series[signal][self._instances[of].of(subject)].tolist()
         return series
