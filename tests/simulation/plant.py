@@ -11,7 +11,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
 from tests.simulation.planted_bugs import BUGS, Bug
@@ -56,7 +56,9 @@ def main() -> int:
     print("| bug | file | scope | seeds needed | what failed |\n|---|---|---|---|---|")
     missed = 0
     with ThreadPoolExecutor(arguments.workers) as pool:
-        for bug, found in zip(bugs, pool.map(hunt, bugs), strict=True):
+        hunts = {pool.submit(hunt, bug): bug for bug in bugs}
+        for ended in as_completed(hunts):
+            bug, found = hunts[ended], ended.result()
             missed += found is None
             seeds, why = (found[0] + 1, found[1].partition(":")[0]) if found else ("", "**nothing**")
             print(f"| {bug.name} | `{bug.file}` | {bug.scope} | {seeds} | {why} |", flush=True)

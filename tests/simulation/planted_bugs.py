@@ -92,10 +92,10 @@ BUGS = [
         {" or tail.last.index > synced_index": ""},
     ),
     Bug(
-        "copy a segment unchecked",
+        "ignore a record's checksum",
         "log",
-        "log/upkeep.py",
-        {"segment.verify_is(offered, data)": "pass"},
+        "log/records.py",
+        {" or xxhash.xxh3_64_intdigest(body) != checksum": ""},
     ),
     Bug(
         "serve decisions from the local gate alone",

@@ -88,7 +88,7 @@ class Clients:
         bad, run = rng.random() < 0.6, rng.choice([1, 3, 3, 3])
         errors = [
             {"service": service.id, "host": one, "signal": "error_rate", "value": 0.1 * bad}
-            for one in service.hosts * run
+            for one in rng.sample(service.hosts, rng.randint(1, len(service.hosts))) * run
         ]
         deploy: Event = {"service": service.id, "signal": "deploy", "text": f"v{next(self._versions)}"}
         choices: list[list[Event]] = [

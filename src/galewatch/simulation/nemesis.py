@@ -8,6 +8,7 @@ They stay within what the log promises to survive:
 """
 
 import asyncio
+import math
 import shutil
 from itertools import permutations, product
 
@@ -85,15 +86,32 @@ class Nemesis:
             healed += [host for host in self._stage.hosts if "log" not in host.programs]
         for host in self._stage.hosts:
             if host not in healed:
-                host.stays_down = True
-                fate = self._rng.random()
-                if fate < 0.4:
-                    host.lose_power()
-                elif fate < 0.7:
-                    self._network.cuts |= self._links([host], self._stage.hosts)
+                self._abandon(host)
         self._timeline.note(f"healing {' '.join(host.name for host in healed)}")
         self._heal(healed)
         return healed
+
+    def _abandon(self, host: Host) -> None:
+        """Leaves a machine in a bad way for good. Half working is often worse for the rest than dead."""
+        fate = self._rng.choice(
+            ["without power", "cut off", "half cut off", "frozen", "slow", "full", "as is"]
+        )
+        self._timeline.note(f"leaving {host} {fate}")
+        host.stays_down, links = True, sorted(self._links([host], self._stage.hosts))
+        match fate:
+            case "without power":
+                host.lose_power()
+            case "cut off":
+                self._network.cuts.update(links)
+            case "half cut off":
+                self._network.cuts.update(link for link in links if self._timeline.chance(0.4))
+            case "frozen":
+                for process in host.processes.values():
+                    process.pause(math.inf)
+            case "slow":
+                host.drive.slow_s, host.drive.slow_until = 10.0, math.inf
+            case "full":
+                host.drive.free_bytes = 0
 
     def _stop(self) -> None:
         for task in self._under_way:

@@ -180,8 +180,10 @@ class SystemStage(Stage):
 
     def _count_records(self) -> None:
         marks = self.timeline.marks
-        for entry in self.audit.entries:
-            match entry.kind is Kind.RECORD and records.unpack_record(entry.payload):
+        logged = [records.unpack_record(e.payload) for e in self.audit.entries if e.kind is Kind.RECORD]
+        logged += [step for one in logged if isinstance(one, records.Steps) for step in one.steps]
+        for one in logged:
+            match one:
                 case records.Result(outcome=outcome):
                     marks[f"executor: reported {outcome}"] += 1
                 case records.Claim(to_settle=True):

@@ -1,0 +1,40 @@
+"""Every seed that has failed. A change to the product or the simulator gives a seed another story, so the
+bugs that were real also have a scripted test, here or among the log's."""
+
+import pytest
+
+from galewatch.simulation.nemesis import Nemesis
+from galewatch.simulation.run import Scope, simulate
+
+FAILED = {
+    "a follower that the leader could not hear never committed": (Scope.LOG, [1682]),
+    "a member that slept through replacements asked only retired ones": (Scope.LOG, [1687]),
+    "a leader with a bad disk and only two followers held on": (
+        Scope.LOG,
+        [49, 96, 264, 530, 664, 1197, 1213, 1375, 1565, 1721, 1858, 204422],
+    ),
+    "gateways waited a minute for a gate without power": (Scope.SYSTEM, [1262, 3241]),
+    "damage to the newest sealed segment waited for the next seal": (Scope.SYSTEM, [2410]),
+    "the simulator expected rot to be found without a restart": (Scope.LOG, [47, 680]),
+    "the simulator tore a write as no disk would": (Scope.LOG, [1501]),
+    "the simulator's clients knew only the founders": (Scope.SYSTEM, [120]),
+}
+
+
+@pytest.mark.parametrize(
+    ("scope", "seed"), [(scope, seed) for scope, seeds in FAILED.values() for seed in seeds]
+)
+def test_a_seed_that_once_failed_passes(scope, seed):
+    assert simulate(scope, seed).failure is None
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_three_machines_decide_after_all_five_lost_power(seed, monkeypatch):
+    async def blackout(nemesis):
+        for host in nemesis._stage.hosts:
+            host.lose_power()
+
+    monkeypatch.setattr(Nemesis, "storm", blackout)
+    outcome = simulate(Scope.SYSTEM, seed)
+    assert outcome.failure is None
+    assert outcome.marks["end: only a majority was healed"]
