@@ -44,16 +44,11 @@ class GateClient:
             return await self._link(gate).call(method, request, timeout_s)
         if gate != self._members[0]:
             self._start_review()
-        call = asyncio.create_task(self._link(gate).call(method, request, timeout_s))
         try:
-            while not (await asyncio.wait([call], timeout=_PROBE_AFTER_S))[0]:
-                await self._probe(gate, call)
-            return call.result()
+            return await self._ask_while_alive(gate, method, request, timeout_s)
         except NotSent:
             self._leave(gate)
             raise
-        finally:
-            _abandon(call)
 
     async def ask_any(self, method: Method[Req, Rep], request: Req, timeout_s: float = api.WAIT_S + 1) -> Rep:
         """Asks this machine's gate or, if that is down, another."""
@@ -62,12 +57,24 @@ class GateClient:
             return await self.ask(method, request, timeout_s)
         for gate in others:
             with contextlib.suppress(NotSent):
-                return await self._link(gate).call(method, request, timeout_s)
+                return await self._ask_while_alive(gate, method, request, timeout_s)
         raise Unavailable("no gate can be reached")
 
     def peers(self) -> list[Link]:
         self._start_review()
         return [self._link(gate) for gate in self._members if gate.name != self._site.machine.name]
+
+    async def _ask_while_alive(
+        self, gate: Machine, method: Method[Req, Rep], request: Req, timeout_s: float
+    ) -> Rep:
+        """However long the call may take, a gate that has gone silent is left at once."""
+        call = asyncio.create_task(self._link(gate).call(method, request, timeout_s))
+        try:
+            while not (await asyncio.wait([call], timeout=_PROBE_AFTER_S))[0]:
+                await self._probe(gate, call)
+            return call.result()
+        finally:
+            _abandon(call)
 
     async def _probe(self, gate: Machine, call: "asyncio.Task[Rep]") -> None:
         """A long poll and a machine without power look alike, so a waiting call is doubled by a short one."""
