@@ -31,6 +31,7 @@ def test_a_seed_that_once_failed_passes(scope, seed):
 @pytest.mark.parametrize("seed", range(4))
 def test_three_machines_decide_after_all_five_lost_power(seed, monkeypatch):
     async def blackout(nemesis):
+        await nemesis.await_recovery()
         for host in nemesis._stage.hosts:
             host.lose_power()
 
