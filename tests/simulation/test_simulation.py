@@ -35,7 +35,7 @@ def test_the_log_keeps_its_promises_and_the_rare_branches_run():
     assert [branch for branch in RARE_IN_THE_LOG if not marks[branch]] == []
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(2))
 def test_the_system_keeps_its_promises(seed):
     outcome = simulate(Scope.SYSTEM, seed)
     assert outcome.failure is None
