@@ -108,23 +108,48 @@ def test_a_bad_retraction_is_refused_with_its_cause(cluster, body, cause):
     assert status == 400 and cause in json.loads(text)["message"]
 
 
-def test_a_majority_whose_checkpoints_lost_a_fact_is_repaired_before_it_votes(cluster):
-    stated = cluster.send(samples("burn_in", 1, 1, host="h30"))["first"]
-    for name in "n1", "n2", "n3", "n4":
-        path = cluster.folder / "data" / name / "replicas" / "checkpoint"
+def restart_damaged(cluster, name, after, damage):
+    """Restarts a machine from a checkpoint past position `after`, with `damage` done to its kept beliefs."""
+    path = cluster.folder / "data" / name / "replicas" / "checkpoint"
 
-        def saved(path=path):
-            sealed = checkpoints.read_sealed(path)
-            found = sealed and msgspec.msgpack.decode(checkpoints.unseal(sealed), type=Checkpoint)
-            return found and found.position > stated and found
+    def saved():
+        sealed = checkpoints.read_sealed(path)
+        found = sealed and msgspec.msgpack.decode(checkpoints.unseal(sealed), type=Checkpoint)
+        return found and found.position > after and found
 
-        eventually(saved, "a checkpoint")
-        cluster.kill(name)
-        checkpoint = saved()
-        checkpoint.remembered.kept.clear()
-        checkpoints.save(path, msgspec.msgpack.encode(checkpoint))
-        cluster.start(name)
-        cluster.wait_ready()
+    eventually(saved, "a checkpoint")
+    cluster.kill(name)
+    checkpoint = saved()
+    damage(checkpoint.remembered.kept)
+    checkpoints.save(path, msgspec.msgpack.encode(checkpoint))
+    cluster.start(name)
+    eventually(lambda: cluster.status(name)["ready"], f"{name} to be ready")
+    return cluster.status(name)["replicas"]
+
+
+@pytest.fixture(scope="module")
+def stated(cluster):
+    return cluster.send(samples("burn_in", 1, 1, host="h30"))["first"]
+
+
+def test_a_checkpoint_that_the_log_refutes_is_not_loaded(cluster, stated):
+    def falsify(kept):
+        for eras in kept.values():
+            eras[-1] = msgspec.structs.replace(eras[-1], value=7.0)
+
+    assert restart_damaged(cluster, "n2", stated, falsify)["grafts"] == 0
+    assert "the log does not bear it out" in cluster.folder.with_name("n2.log").read_text()
+
+
+def test_a_replica_that_started_with_no_peer_to_ask_is_repaired_later(cluster, stated):
+    with cluster.paused("replicas", "n2", "n3", "n4", "n5"):
+        assert restart_damaged(cluster, "n1", stated, dict.clear)["grafts"] == 0
+    eventually(lambda: cluster.status("n1")["replicas"]["grafts"], "a graft")
+
+
+def test_a_majority_whose_checkpoints_lost_a_fact_is_repaired_by_the_rest(cluster, stated):
+    for name in "n2", "n3", "n4":
+        restart_damaged(cluster, name, stated, dict.clear)
         eventually(lambda name=name: cluster.status(name)["replicas"]["grafts"], "a graft")
     cluster.kill("n5")
     cluster.send(samples("hw_errors", 50, host="h30"))
