@@ -160,7 +160,7 @@ def states_by_definition(entries):
             if entry["time"] - newest > 120:
                 state = State.UNKNOWN
             else:
-                values.append(event["value"])
+                values.append(event["value"] if entry["time"] - event["ts"] <= 120 else 5)
         if len(values) >= 3 and all(value > 10 for value in values[-3:]):
             state = State.FIRING
         if len(values) >= 3 and all(value < 1 for value in values[-3:]):

@@ -89,6 +89,8 @@ class Conditions:
         if series.expired(time):
             self._move(position, number, State.UNKNOWN, ts)
             return
+        if says != Says.RESET and time - ts > EXPIRY_S:
+            says = Says.NEITHER
         series.run = series.run + 1 if says == series.says else 1
         series.says = says
         if says == Says.RESET or (says == Says.GOOD and series.run == IN_A_ROW):
