@@ -21,7 +21,7 @@ from galewatch.fleet.feed import Feed as Traffic
 from galewatch.fleet.script import Script
 from galewatch.fleet.workload import Workload
 from galewatch.gate import records
-from galewatch.gate.feed import Feed
+from galewatch.gate.feed import Feeds
 from galewatch.gate.gate import Gate
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.parse import parse_policy
@@ -41,7 +41,7 @@ class Replica:
         self.name, self.session, self.memory = f"n{zone + 1}", f"at-{stage.gate.clock.index}", memory
         self.zone, self.seq, self.reported = zone, itertools.count(1), 0.0
         stage.append(records.Join(self.name, self.session))
-        self.feed = Feed(stage.gate, self.name, self.session)
+        self.feed = stage.feeds.open(self.name, self.session)
         self.stances = Stances(zone, memory.groups, memory.beliefs)
         self.stances.resume(self.feed.take())
 
@@ -57,6 +57,7 @@ class Stage:
     ) -> None:
         self.script, self.gate, self.now, self._step_s = Script(workload), Gate(), 0.0, step_s
         self.log: list[Entry] = []
+        self.feeds = Feeds(self.gate)
         self.replicas: list[Replica] = []
         self.on_decision: Callable[..., None] = lambda decision: None
         self.on_proposal: Callable[..., None] = lambda zone, proposal: None
@@ -84,8 +85,7 @@ class Stage:
         if self._keeps_log:
             self.log.append(entry)
         output = self.gate.apply([entry])
-        for replica in self.replicas:
-            replica.feed.add(output)
+        self.feeds.publish(output)
         for decision, _, _ in output.decisions:
             self.on_decision(decision)
             if action := decision.action:

@@ -30,6 +30,8 @@ FUTURE_S_MAX = 600.0
 
 # A series' row in the table: 32 bytes, so that a sample touches one cache line.
 _LOW, _HIGH, _NEWEST, _CHANGED = range(4)
+_CACHED_ROWS = 6144
+"""So many rows are still in the cache when they are written, after they were read."""
 _ALWAYS_QUIET, _NEVER_QUIET = (-math.inf, math.inf), (math.inf, -math.inf)
 _DORMANT = math.inf, math.inf
 """The range of an unknown series with no run: every fresh sample matters, and no old one."""
@@ -144,6 +146,10 @@ class Observations:
 
     def fold(self, samples: Samples) -> None:
         samples = samples.with_ts_capped(FUTURE_S_MAX)
+        for start in range(0, len(samples.series), _CACHED_ROWS):
+            self._fold(samples.select(slice(start, start + _CACHED_ROWS)))
+
+    def _fold(self, samples: Samples) -> None:
         series, ts, value = samples.series, samples.ts, samples.value
         rows = self._table.take(series, axis=0)
         cutoff = samples.spans[-1][1] - self.world.policy.unknown_after_s
@@ -162,7 +168,7 @@ class Observations:
         reset = [series for deploy in deployed for series, _ in self._reset_by(deploy)]
         self._stirred[stirred] = self._stirred[reset] = True
         self._stirred[STRAY] = False
-        chosen = samples.select(np.flatnonzero(self._stirred[samples.series]))
+        chosen = samples.select(np.flatnonzero(self._stirred.take(samples.series)))
         self._stirred[stirred] = self._stirred[reset] = False
         columns = chosen.positions.tolist(), chosen.series.tolist(), chosen.ts.tolist(), chosen.value.tolist()
         for position, series, ts, value in zip(*columns, strict=True):

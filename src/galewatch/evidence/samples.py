@@ -9,7 +9,15 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence.columns import Floats, Integers
+from galewatch.evidence.columns import (
+    Floats,
+    Integers,
+    Packed,
+    pack_floats,
+    pack_integers,
+    unpack_floats,
+    unpack_integers,
+)
 from galewatch.evidence.frame import Frame
 from galewatch.log.entries import Entry
 from galewatch.policy.catalog import STRAY
@@ -20,10 +28,11 @@ Span = tuple[int, float, str | None]
 
 
 class PackedSamples(msgspec.Struct, frozen=True, array_like=True):
-    offsets: bytes
-    series: bytes
-    ts: bytes
-    value: bytes
+    offsets: bytes | Packed
+    series: bytes | Packed
+    ts: bytes | Packed
+    value: bytes | Packed
+    count: int
     spans: list[Span]
     versions: dict[int, str]
 
@@ -84,27 +93,37 @@ class Samples:
         time = np.array(times)[np.searchsorted(starts, self.positions, side="right") - 1]
         return replace(self, ts=np.where(self.ts > time + ahead_s, time, self.ts))
 
-    def select(self, rows: Integers | NDArray[np.bool_]) -> "Samples":
+    def select(self, rows: Integers | NDArray[np.bool_] | slice) -> "Samples":
         columns = self.positions[rows], self.series[rows], self.ts[rows], self.value[rows]
         return Samples(*columns, self.spans, self.versions)
 
-    def pack(self) -> PackedSamples:
-        offsets = (self.positions - self.spans[0][0]).astype("<u4").tobytes()
-        series = self.series.astype("<u4").tobytes()
-        return PackedSamples(
-            offsets, series, self.ts.tobytes(), self.value.tobytes(), self.spans, self.versions
-        )
+    def pack(self, compact: bool) -> PackedSamples:
+        """`compact` halves the bytes, which is worth its cost if they cross a network."""
+
+        def integers(column: Integers) -> bytes | Packed:
+            return pack_integers(column) if compact else column.astype("<u4").tobytes()
+
+        def floats(column: Floats) -> bytes | Packed:
+            return pack_floats(column) if compact else column.tobytes()
+
+        offsets, series = integers(self.positions - self.spans[0][0]), integers(self.series)
+        ts, value = floats(self.ts), floats(self.value)
+        return PackedSamples(offsets, series, ts, value, len(self.series), self.spans, self.versions)
 
     @classmethod
     def unpack(cls, packed: PackedSamples) -> "Samples":
-        return cls(
-            np.frombuffer(packed.offsets, "<u4").astype(np.int64) + packed.spans[0][0],
-            np.frombuffer(packed.series, "<u4").astype(np.int64),
-            np.frombuffer(packed.ts, np.float64),
-            np.frombuffer(packed.value, np.float64),
-            packed.spans,
-            packed.versions,
-        )
+        def integers(column: bytes | Packed) -> Integers:
+            if isinstance(column, Packed):
+                return unpack_integers(column, packed.count)
+            return np.frombuffer(column, "<u4").astype(np.int64)
+
+        def floats(column: bytes | Packed) -> Floats:
+            return (
+                unpack_floats(column, packed.count) if isinstance(column, Packed) else np.frombuffer(column)
+            )
+
+        positions, series = integers(packed.offsets) + packed.spans[0][0], integers(packed.series)
+        return cls(positions, series, floats(packed.ts), floats(packed.value), packed.spans, packed.versions)
 
 
 def _adopt_strays(frame: Frame, world: World) -> None:

@@ -1,28 +1,32 @@
-"""Each worker's share of the gate's output: its groups' events, and what was decided about their targets."""
+"""Each worker's share of the gate's output: its groups' events, and what was decided about their targets.
 
-from collections.abc import Iterable
+Feeds queue the same runs of events, uncopied. Picking out one worker's share is left to a step of its own,
+which touches nothing that changes, so that it can run on another core while the gate goes on.
+"""
+
+from collections.abc import Callable, Iterable
 
 import numpy as np
-from numpy.typing import NDArray
 
 from galewatch.evidence.samples import PackedSamples, Samples
 from galewatch.gate.api import Question, Update
 from galewatch.gate.gate import Gate, Output
 from galewatch.policy.world import Need, split_key
 
-QUEUED_EVENTS_MAX = 4_000_000
-"""A worker further behind than this loses its feed, and catches up from the log."""
-_FEEDS_PER_PLANE = 16
+QUEUED_EVENTS_MAX = 2_000_000
+"""A worker with more than about this many of its own waiting loses its feed, and catches up from the log."""
+HELD_EVENTS_MAX = 12_000_000
+"""The same, for the whole runs that hold them."""
 
 
 class Feed:
     def __init__(self, gate: Gate, worker: str, session: str) -> None:
         self._gate, self._worker, self.session = gate, worker, session
         self.groups = gate.memory.roster.workers[worker].groups
-        self.wanted = gate.world.series_read_by(self.groups)
-        self.wants_all = bool(self.wanted[1:].all())
-        self._samples: list[PackedSamples] = []
-        self._queued = 0
+        self._wanted = gate.world.series_read_by(self.groups)
+        self._share = len(self.groups) / len(gate.world.groups)
+        self._runs: list[Samples] = []
+        self._held = 0
         self.targets: set[str] = set()
         self.needs: set[Need] = set()
         self.sent_index = 0
@@ -30,39 +34,49 @@ class Feed:
     @property
     def closed(self) -> bool:
         ended = self._gate.memory.roster.in_session(self._worker, self.session) is None
-        return ended or self._queued > QUEUED_EVENTS_MAX
+        return ended or self._held > HELD_EVENTS_MAX or self._held * self._share > QUEUED_EVENTS_MAX
 
     @property
     def has_news(self) -> bool:
         return self._gate.clock.index > self.sent_index
 
-    def queue(self, share: Samples) -> None:
-        if len(share.series):
-            self._samples.append(share.pack())
-            self._queued += len(share.series)
+    @property
+    def events_to_sift(self) -> int:
+        return self._held if self._share < 1 else 0
 
-    def take(self) -> Update:
-        gate, clock = self._gate, self._gate.clock
+    def queue(self, run: Samples) -> None:
+        self._runs.append(run)
+        self._held += len(run.series)
+
+    def cut(self) -> Callable[[], Update]:
+        """Ends an update here. The function that completes it may be called on any thread."""
+        gate, runs = self._gate, self._runs
+        place = gate.clock.index, gate.clock.position, gate.clock.time
         standings = {key: gate.actions.standing(key) for key in sorted(self.targets)}
         questions = [Question.about(need, gate.slots.cases.get(need)) for need in sorted(self.needs)]
-        update = Update(clock.index, clock.position, clock.time, self._samples, standings, questions)
-        self._samples, self._queued, self.targets, self.needs = [], 0, set(), set()
-        self.sent_index = clock.index
-        return update
+        self._runs, self._held, self.targets, self.needs = [], 0, set(), set()
+        self.sent_index = gate.clock.index
+        return lambda: Update(*place, self._pack(runs), standings, questions)
+
+    def take(self) -> Update:
+        return self.cut()()
+
+    def _pack(self, runs: list[Samples]) -> list[PackedSamples]:
+        if self._share < 1:
+            runs = [run.select(np.flatnonzero(self._wanted.take(run.series))) for run in runs]
+        runs = [run for run in runs if len(run.series)]
+        return [Samples.join(runs).pack(compact=self._share < 1)] if runs else []
 
 
 class Feeds:
-    """All of one gate's feeds. An event or a change is looked up once, however many feeds there are."""
+    """All of one gate's feeds. A change is looked up once, however many feeds there are."""
 
     def __init__(self, gate: Gate) -> None:
         self._gate = gate
         self._feeds: dict[str, Feed] = {}
-        self._planes: list[tuple[NDArray[np.uint16], list[Feed]]] | None = None
-        """For each series, a bit for each feed of the plane that wants it."""
 
     def open(self, worker: str, session: str) -> Feed:
         feed = self._feeds[worker] = Feed(self._gate, worker, session)
-        self._planes = None
         if feed.groups:
             self._route(self._gate.memory.dossiers, self._gate.slots.cases, [feed])
         return feed
@@ -71,27 +85,13 @@ class Feeds:
         return self._feeds.get(worker)
 
     def publish(self, output: Output) -> None:
-        for name in [name for name, feed in self._feeds.items() if feed.closed]:
-            del self._feeds[name]
-            self._planes = None
-        feeds = [feed for feed in self._feeds.values() if feed.groups]
-        if feeds and output.samples:
-            self._split(Samples.join(output.samples), feeds)
-        if feeds:
+        self._feeds = {name: feed for name, feed in self._feeds.items() if not feed.closed}
+        if feeds := [feed for feed in self._feeds.values() if feed.groups]:
             self._route(output.targets, output.needs, feeds)
-
-    def _split(self, samples: Samples, feeds: list[Feed]) -> None:
-        if self._planes is None:
-            choosy = [feed for feed in feeds if not feed.wants_all]
-            starts = range(0, len(choosy), _FEEDS_PER_PLANE)
-            self._planes = [_plane(choosy[start : start + _FEEDS_PER_PLANE]) for start in starts]
-        for feed in feeds:
-            if feed.wants_all:
-                feed.queue(samples)
-        for plane, members in self._planes:
-            readers = plane.take(samples.series)
-            for bit, feed in enumerate(members):
-                feed.queue(samples.select(np.flatnonzero(readers & (1 << bit) != 0)))
+            if output.samples:
+                run = Samples.join(output.samples)
+                for feed in feeds:
+                    feed.queue(run)
 
     def _route(self, targets: Iterable[str], needs: Iterable[Need], feeds: list[Feed]) -> None:
         world = self._gate.world
@@ -105,10 +105,3 @@ class Feeds:
             for feed in feeds:
                 if group in feed.groups:
                     feed.needs.add(need)
-
-
-def _plane(feeds: list[Feed]) -> tuple[NDArray[np.uint16], list[Feed]]:
-    plane = np.zeros(len(feeds[0].wanted), np.uint16)
-    for bit, feed in enumerate(feeds):
-        plane |= feed.wanted.astype(np.uint16) << bit
-    return plane, feeds

@@ -201,12 +201,7 @@ class Gate:
     def _note(self, record: records.Record) -> None:
         match record:
             case records.Report():
-                known = self.memory.roster.workers.get(record.worker)
-                was_voting = known is not None and known.is_voting(self.clock)
-                if worker := self.memory.roster.hear(record, self.clock):
-                    self.slots.hear(record, worker)
-                    if not was_voting and worker.is_voting(self.clock):
-                        self.slots.recount(worker)
+                self._hear(record)
             case records.Join():
                 self.memory.roster.join(record, self.clock)
             case records.Claim():
@@ -221,6 +216,14 @@ class Gate:
             case records.Connect():
                 self.memory.controls.connected = self._output.ordered = True
                 self._controls_changed()
+
+    def _hear(self, report: records.Report) -> None:
+        worker = self.memory.roster.in_session(report.worker, report.session)
+        was_voting = worker is not None and worker.is_voting(self.clock)
+        if worker := self.memory.roster.hear(report, self.clock):
+            self.slots.hear(report, worker)
+            if not was_voting and worker.is_voting(self.clock):
+                self.slots.recount([report.worker])
 
     def _answer(self, order: records.Order) -> None:
         try:
@@ -318,8 +321,8 @@ class Gate:
                 name for name, worker in self.memory.roster.workers.items() if worker.is_voting(self.clock)
             ]
             if voting != self.memory.voting:
+                self.slots.recount(set(voting) ^ set(self.memory.voting))
                 self.memory.voting = voting
-                self.slots.recount()
         if before // PLACE_EVERY_S != now // PLACE_EVERY_S:
             self._place()
         if before // SWEEP_EVERY_S != now // SWEEP_EVERY_S:

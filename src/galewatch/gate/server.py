@@ -4,6 +4,7 @@ import asyncio
 import logging
 import shutil
 import sqlite3
+import sys
 from typing import NoReturn
 
 import msgspec
@@ -27,9 +28,14 @@ LINGER_S = 0.025
 """A pause between reads of the log's tail, unless a request is waiting. Each pass over the columns costs
 about the same for 100 events as for 2,000."""
 READ_BYTES_MAX = 2 << 20
+SIFTED_HERE_MAX = 20_000
+"""A feed with more events than this to pick from is worth a thread."""
+SWITCH_INTERVAL_S = 0.001
+"""Such a thread needs the interpreter for a moment between long steps that do not."""
 
 
 async def serve(site: Site) -> NoReturn:
+    sys.setswitchinterval(SWITCH_INTERVAL_S)
     folder, log_client = site.data / "gate", LogClient(site)
     while True:
         try:
@@ -124,7 +130,7 @@ class GateServer:
             await self._bell.wait(lambda: feed.has_news, api.WAIT_S)
         if feed is None or feed.closed or (feed.session, feed.sent_index) != (session.session, session.index):
             raise Unavailable(f"{session.worker}'s feed was closed")
-        return feed.take()
+        return await asyncio.to_thread(feed.cut()) if feed.events_to_sift > SIFTED_HERE_MAX else feed.take()
 
     # Executors
 

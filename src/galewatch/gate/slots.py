@@ -14,7 +14,7 @@ include the last change to its premises.
 import heapq
 import statistics
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Literal
 
 import msgspec
@@ -122,14 +122,14 @@ class Slots:
         prefixes = [workers[b.worker].prefix for b in case.ballots.values() if b.worker in workers]
         return sum(prefix >= (case.awaits_prefix or 0) for prefix in prefixes) >= 2
 
-    def recount(self, returned: Worker | None = None) -> None:
-        """After a change in who votes: the cases whose replicas may be waiting for one another."""
+    def recount(self, workers: Collection[str]) -> None:
+        """After these workers began or ceased to vote: the cases that may be waiting for them, or on them."""
+        groups = [self._roster.workers[name].groups for name in workers if name in self._roster.workers]
         for need, case in self.cases.items():
-            if returned is None:
-                if case.slot or case.mood != "waiting":
+            if (case.slot or case.rests == "escalated" or case.mood != "waiting") and self._world.knows(need):
+                owner = self._world.owner(need)
+                if any(owner in placed for placed in groups):
                     self.due.add(need)
-            elif (case.slot or case.rests == "escalated") and returned.machine.zone in case.ballots:
-                self.due.add(need)
 
     def _ballot(self, need: Need, basis: int, worker: Worker) -> Ballot | None:
         if not self._world.knows(need) or self._world.owner(need) not in worker.groups:
@@ -317,7 +317,10 @@ class Slots:
         return proposal.params.keys() == params.keys() and all(map(close, params))
 
     def _all(self, case: Case, answered: int) -> bool:
-        return 2 <= self._roster.replicas_voting(self._world.owner(case.need), self._clock) <= answered
+        return (
+            answered >= 2
+            and 2 <= self._roster.replicas_voting(self._world.owner(case.need), self._clock) <= answered
+        )
 
     # Transitions
 

@@ -1,0 +1,107 @@
+"""With several workers in a zone, each hears all of its own share, and nothing else."""
+
+import numpy as np
+import pytest
+
+from galewatch.cluster.config import Machine
+from galewatch.evidence.samples import Samples
+from galewatch.gate import api, records
+from galewatch.gate.errands import Errands
+from galewatch.gate.feed import Feeds
+from galewatch.policy.world import Need
+from tests.gate.rig import Rig
+
+PAIR = ["a", "b"]
+HOSTS = [f"h{number}" for number in range(0, 40, 5)]
+
+
+class Zone(Rig):
+    """The last zone has two workers besides its log member."""
+
+    def __init__(self):
+        super().__init__()
+        self.feeds, self.errands, apply = Feeds(self.gate), Errands(self.gate), self.gate.apply
+
+        def published(entries):
+            output = apply(entries)
+            self.feeds.publish(output)
+            self.errands.publish(output)
+            return output
+
+        self.gate.apply = published
+        self.record(records.Enlist([Machine(name, "localhost", 1, 4, False) for name in PAIR]))
+        self.join()
+        self.wait(5)
+        self.join()
+
+    def join(self):
+        for name in PAIR:
+            self.record(records.Join(name, "s"))
+
+    def groups(self, name):
+        return self.gate.memory.roster.workers[name].groups
+
+    def work(self, name, after=0, held=()):
+        return self.errands.work(api.WorkWanted(name, after, list(held)))
+
+    def drain_all(self):
+        self.fail(*HOSTS)
+        for host in HOSTS:
+            self.vote("drain_host", host)
+        return set(self.gate.actions.live)
+
+
+@pytest.fixture
+def zone():
+    return Zone()
+
+
+def test_a_feed_holds_exactly_its_groups_events_and_questions(zone):
+    feeds, world, start = (
+        {name: zone.feeds.open(name, "s") for name in PAIR},
+        zone.gate.world,
+        len(zone.entries),
+    )
+    for number in range(40):
+        zone.send("latency_ms", 0.1 * number, 1e300, np.pi, service=f"s{number}", host=f"h{number}")
+    zone.fail(*HOSTS)
+    zone.wait(0.1)
+    whole = Samples.read([entry for entry in zone.entries[start:] if entry.batches], world)
+    for name, feed in feeds.items():
+        update = feed.take()
+        (share,) = map(Samples.unpack, update.samples)
+        wanted = whole.select(world.series_read_by(zone.groups(name))[whole.series])
+        assert 0 < len(wanted.series) < len(whole.series)
+        for column in "positions", "series", "ts", "value":
+            assert getattr(share, column).tolist() == getattr(wanted, column).tolist()
+        needs = [Need("drain_host", host) for host in HOSTS]
+        assert {q.need for q in update.questions} == {n for n in needs if world.owner(n) in zone.groups(name)}
+
+
+def test_an_update_ends_where_it_was_cut(zone):
+    feed = zone.feeds.open("a", "s")
+    zone.fail(*HOSTS)
+    complete, head = feed.cut(), zone.head
+    zone.fail(*HOSTS)
+    first, second = complete(), feed.take()
+    assert Samples.unpack(first.samples[0]).positions.max() <= first.position == head
+    assert Samples.unpack(second.samples[0]).positions.min() > head
+
+
+def test_an_action_is_offered_to_one_executor_in_each_zone(zone):
+    before, actions = zone.gate.clock.index, zone.drain_all()
+    for after in 0, before:
+        a, b, member, alone = (
+            {act.id for act in zone.work(name, after).acts} for name in [*PAIR, "n5", "n1"]
+        )
+        assert a and b and not a & b and not member
+        assert a | b == alone == actions
+
+
+def test_actions_follow_the_groups_and_stay_with_whoever_holds_them(zone):
+    actions = zone.drain_all()
+    before, held = zone.gate.clock.index, {act.id for act in zone.work("a").acts}
+    zone.record(records.Enlist(without=["a"]))
+    assert {act.id for act in zone.work("b", before).acts} == actions
+    assert {act.id for act in zone.work("a", before, held).acts} == held
+    assert not zone.work("a", before).acts
