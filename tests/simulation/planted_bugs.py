@@ -125,7 +125,7 @@ BUGS = [
         "resend an attempt",
         "system",
         "executor/core.py",
-        {"job.due = now + SETTLE_EVERY_S / 2": "job.executed = False"},
+        {"if told is None:": "if told is None:\n            job.executed = call.verb != 'execute'"},
     ),
     Bug(
         "take an unknown outcome for void",
