@@ -9,9 +9,15 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
+import msgspec
+
+from galewatch import checkpoints
 from galewatch.bench.usage import ROLES
 from galewatch.chaos.network import Direction
 from galewatch.chaos.stage import IN_FLIGHT_S, Stage
+from galewatch.client import Client
+from galewatch.errors import Unavailable
+from galewatch.replica.peers import open_checkpoint
 
 TEMPTATION_S = 10.0
 """Long enough for a machine to start and for an election to be held."""
@@ -196,6 +202,33 @@ def _some_files(data: Path, random: Random) -> list[Path]:
     return random.sample(files, random.randint(1, len(files))) if files else []
 
 
+# Beliefs
+
+
+async def lose_beliefs(blow: Blow) -> None:
+    """The checkpoint stays well formed, so only a comparison with peers can show what it lacks."""
+
+    def tamper(data: Path) -> None:
+        path = data / "replicas" / "checkpoint"
+        if saved := open_checkpoint(checkpoints.read_sealed(path), blow.machine):
+            saved.remembered.kept.clear()
+            checkpoints.save(path, msgspec.msgpack.encode(saved))
+
+    await _restart(blow, tamper)
+
+
+async def retract(blow: Blow) -> None:
+    """Ends every worker's session. No action reads `latency_ms`, so the right answers stay the same."""
+    cluster = blow.stage.cluster
+    inventory = msgspec.json.decode((cluster.folder / "inventory.json").read_bytes())
+    service = blow.random.choice(inventory["services"])["id"]
+    with blow.stage.fault(blow.kind, [], service), contextlib.suppress(Unavailable):
+        async with Client(cluster.client, patience_s=TEMPTATION_S) as client:
+            await client.call(
+                "POST", "/v1/retractions", {"signal": "latency_ms", "service": service, "first": 1}
+            )
+
+
 # The whole cluster
 
 
@@ -256,12 +289,14 @@ ONE_MACHINE: dict[str, Injector] = {
     "mute": mute,
     "cut link": cut_link,
     "leave one link": leave_one_link,
+    "retract": retract,
 }
 ONE_DISK: dict[str, Injector] = {
     "wipe": wipe,
     "flip bits": flip_bits,
     "truncate": truncate,
     "roll back": roll_back,
+    "lose beliefs": lose_beliefs,
 }
 MANY_MACHINES: dict[str, Injector] = {
     "split": split,
