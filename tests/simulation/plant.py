@@ -40,6 +40,8 @@ def hunt(bug: Bug) -> tuple[int, str] | None:
         path = copy / "galewatch" / bug.file
         path.write_text(bug.planted_in(path.read_text()))
         found = first_failure(copy, bug.scope, 0, SEEDS_MAX[bug.scope])
+    if found and found[1].startswith("a crash"):
+        raise RuntimeError(f"{bug.name!r} only made the code crash, which tests no check: {found[1]}")
     if found and first_failure(SOURCE, bug.scope, found[0], 1):
         raise RuntimeError(f"{bug.scope} seed {found[0]} fails with no bug planted")
     return found

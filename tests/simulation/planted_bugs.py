@@ -137,7 +137,7 @@ BUGS = [
         "call under another executor's claim",
         "system",
         "executor/core.py",
-        {"ours = act.claimant == ticket": 'ours = (act.claimant or "").startswith(self._machine + "/")'},
+        {"ours = act.claimant == ticket": 'ours = (act.claimant or "").startswith(self._machine.name + "/")'},
     ),
     Bug(
         "free a budget early",
