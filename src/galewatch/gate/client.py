@@ -11,7 +11,7 @@ import time
 
 import xxhash
 
-from galewatch.cluster.config import Machine, Port, Site
+from galewatch.cluster.config import ZONES, Machine, Port, Site
 from galewatch.errors import Unavailable
 from galewatch.gate import api, records
 from galewatch.log.client import LogClient
@@ -59,6 +59,23 @@ class GateClient:
             with contextlib.suppress(NotSent):
                 return await self._ask_while_alive(gate, method, request, timeout_s)
         raise Unavailable("no gate can be reached")
+
+    async def await_majority(self, index: int) -> None:
+        """Returns once most gates have applied this entry, or all have had their time to."""
+        calls = [
+            asyncio.create_task(self._link(gate).call(api.REACH, index, SILENT_AFTER_S))
+            for gate in self._members
+        ]
+        reached = 0
+        try:
+            for call in asyncio.as_completed(calls):
+                with contextlib.suppress(Unavailable):
+                    await call
+                    if (reached := reached + 1) > ZONES // 2:
+                        return
+        finally:
+            for task in calls:
+                _abandon(task)
 
     def peers(self) -> list[Link]:
         self._start_review()

@@ -15,9 +15,9 @@ import msgspec
 
 from galewatch.errors import Unavailable
 from galewatch.evidence.frame import Rows, pack_frame
-from galewatch.gate import api
 from galewatch.gate.desk import Refusal
 from galewatch.gateway.backend import Backend
+from galewatch.gateway.pace import Pace
 from galewatch.log.entries import Batch, Kind, Refused, Stored
 
 BODY_BYTES_MAX = 16 << 20
@@ -31,7 +31,6 @@ FRAME_EVENTS_MAX = 65_536
 FRAME_BATCHES_MAX = 1024
 FRAME_BYTES_MAX = 8 << 20
 QUEUED_S_MAX = 0.4
-LAG_PROBE_EVERY_S = 0.25
 
 
 class _Waiting(msgspec.Struct, frozen=True):
@@ -48,13 +47,13 @@ class Intake:
         # Only a frame whose batches all have producers may be sent again after a failover.
         self._lanes: dict[bool, deque[_Waiting]] = {True: deque(), False: deque()}
         self._stirred = {resend: asyncio.Event() for resend in self._lanes}
-        self._held_bytes = self._appended_index = 0
-        self._gate_lags = False
+        self._held_bytes = 0
+        self._pace = Pace(backend)
         self.events_stored = 0
 
     @contextlib.contextmanager
     def room_for(self, body_bytes: int) -> Iterator[None]:
-        if self._gate_lags:
+        if self._pace.gate_lags:
             raise Unavailable("overloaded: the gate is more than a second behind the log")
         size = body_bytes + HELD_BYTES_EACH
         if self._held_bytes + size > HELD_BYTES_MAX:
@@ -79,7 +78,7 @@ class Intake:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._watch_lag())
+            tasks.create_task(self._pace.run())
             for resend in self._lanes:
                 tasks.create_task(self._keep_sending(resend, tasks))
 
@@ -97,15 +96,20 @@ class Intake:
                 await stirred.wait()
             if (early_s := not_before - loop.time()) > 0:
                 await asyncio.sleep(early_s)
+            await self._pace.wait_for_room()
             if frame := _take_frame(lane):
-                small = sum(waiting.batch.count for waiting in frame) < SMALL_FRAME_EVENTS
-                not_before = loop.time() + FRAME_GAP_S * small
+                events = sum(waiting.batch.count for waiting in frame)
+                not_before = loop.time() + max(
+                    FRAME_GAP_S * (events < SMALL_FRAME_EVENTS), self._pace.frame_gap_s
+                )
+                self._pace.sending(events)
                 tasks.create_task(self._send(frame, resend, flights))
             else:
                 flights.release()
 
     async def _send(self, frame: list[_Waiting], resend: bool, flights: asyncio.Semaphore) -> None:
         payload, batches = pack_frame([w.rows for w in frame]), [w.batch for w in frame]
+        events, index = sum(batch.count for batch in batches), None
         try:
             appended = await self._backend.log.append(Kind.EVENTS, payload, batches, resend=resend)
         except Unavailable as error:
@@ -117,24 +121,13 @@ class Intake:
                 if not waiting.answer.done():
                     waiting.answer.set_exception(Unavailable(str(error)))
         else:
-            self._appended_index = max(self._appended_index, appended.index)
+            index = appended.index
             for waiting, verdict in zip(frame, appended.verdicts, strict=True):
                 if not waiting.answer.done():
                     waiting.answer.set_result(verdict)
         finally:
+            self._pace.sent(events, index)
             flights.release()
-
-    async def _watch_lag(self) -> NoReturn:
-        """Taking evidence faster than it is judged would only make every decision late."""
-        reached = 0
-        while True:
-            await asyncio.sleep(LAG_PROBE_EVERY_S)
-            if (index := self._appended_index) > reached:
-                try:
-                    await self._backend.gates.ask_any(api.REACH, index)
-                    reached, self._gate_lags = index, False
-                except Unavailable:
-                    self._gate_lags = True
 
 
 def _take_frame(lane: deque[_Waiting]) -> list[_Waiting]:

@@ -1,0 +1,78 @@
+"""How fast one gateway may append evidence.
+
+Gateways can take evidence several times faster than a gate folds it. A gate that is 2 s behind feeds its
+replicas too late for any vote to be fresh, so an overload would stop every decision. Instead each gateway has
+a window of events that a majority of the gates have yet to fold. The surplus then waits with its senders, and
+decisions go on at the rate that the gates can keep.
+"""
+
+import asyncio
+from typing import NoReturn
+
+from galewatch.bell import Bell
+from galewatch.cluster.config import ZONES
+from galewatch.errors import Unavailable
+from galewatch.gate import api
+from galewatch.gateway.backend import Backend
+
+UNFOLDED_EVENTS_MAX = 3_000_000
+"""Shared among all gateways. It takes a gate about half a second."""
+FRAME_GAP_S = 0.0015
+"""For each machine beyond five, so that the leader sees under 700 frames a second however many there are."""
+LAG_PROBE_EVERY_S = 0.25
+
+
+class Pace:
+    def __init__(self, backend: Backend) -> None:
+        self._backend = backend
+        self._bell = Bell()
+        self._in_flight = self._logged = self._index = 0
+        self.gate_lags = False
+        """Whether this machine's gate is more than a second behind."""
+
+    @property
+    def frame_gap_s(self) -> float:
+        return FRAME_GAP_S * (self._machines - ZONES)
+
+    async def wait_for_room(self) -> None:
+        await self._bell.wait(lambda: self._in_flight + self._logged < self._window, api.WAIT_S)
+
+    def sending(self, events: int) -> None:
+        self._in_flight += events
+
+    def sent(self, events: int, index: int | None) -> None:
+        """`index` is None if the append failed."""
+        self._in_flight -= events
+        if index is not None:
+            self._logged, self._index = self._logged + events, max(self._index, index)
+        self._bell.ring()
+
+    async def run(self) -> None:
+        await asyncio.gather(self._keep_reopening(), self._watch_lag())
+
+    @property
+    def _machines(self) -> int:
+        return len(self._backend.settings.machines) if self._backend.configured else ZONES
+
+    @property
+    def _window(self) -> int:
+        return UNFOLDED_EVENTS_MAX // self._machines
+
+    async def _keep_reopening(self) -> NoReturn:
+        while True:
+            if await self._bell.wait(lambda: self._logged >= self._window // 4, 60):
+                events = self._logged
+                await self._backend.gates.await_majority(self._index)
+                self._logged -= events
+                self._bell.ring()
+
+    async def _watch_lag(self) -> NoReturn:
+        reached = 0
+        while True:
+            await asyncio.sleep(LAG_PROBE_EVERY_S)
+            if (index := self._index) > reached:
+                try:
+                    await self._backend.gates.ask_any(api.REACH, index)
+                    reached, self.gate_lags = index, False
+                except Unavailable:
+                    self.gate_lags = True
