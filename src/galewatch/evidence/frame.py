@@ -23,12 +23,11 @@ from galewatch.evidence.columns import (
     unpack_floats,
     unpack_integers,
 )
-from galewatch.evidence.event import Event
+from galewatch.evidence.event import EXACT_BELOW, Event
 from galewatch.evidence.table import HashTable
 from galewatch.log.entries import Entry
 from galewatch.policy.catalog import STRAY, Catalog, Key
 
-_EXACT_BELOW = 2.0**53
 _KEY_FIELDS = "signal", "service", "host", "tenant"
 
 
@@ -82,10 +81,10 @@ class SeriesIndex:
             for row, event in enumerate(events)
             if event.text is not None or event.labels is not None
         }
-        odd = ((series == STRAY) | (np.abs(value) >= _EXACT_BELOW)).nonzero()[0].tolist()
+        odd = ((series == STRAY) | (np.abs(value) >= EXACT_BELOW)).nonzero()[0].tolist()
         for row in odd:
             e = events[row]
-            integer = str(e.value) if isinstance(e.value, int) and abs(e.value) >= _EXACT_BELOW else None
+            integer = str(e.value) if isinstance(e.value, int) and abs(e.value) >= EXACT_BELOW else None
             details[row] = Detail(row, e.text, e.labels, (e.signal, e.service, e.host, e.tenant), integer)
         if odd:
             series[odd] = self.find([self._needed_names(events[row]) for row in odd])
@@ -222,7 +221,7 @@ def _pick(items: list[Any], numbers: Iterable[int]) -> NDArray[np.object_]:
 
 def _as_sent(value: Floats) -> list[Any]:
     """Whole numbers as integers, and NaN as no value."""
-    objects, whole = value.astype(object), (value == np.rint(value)) & (np.abs(value) < _EXACT_BELOW)
+    objects, whole = value.astype(object), (value == np.rint(value)) & (np.abs(value) < EXACT_BELOW)
     objects[whole] = value[whole].astype(np.int64)
     objects[np.isnan(value)] = None
     return list(objects)

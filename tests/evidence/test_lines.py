@@ -1,0 +1,30 @@
+import pytest
+
+from galewatch.errors import InvalidInput
+from galewatch.evidence.event import parse_lines
+
+ONE = b'{"ts":1,"signal":"a","labels":{"k":"}{"}}'
+SPLIT = ONE[:-1] + b"\n}"
+
+
+@pytest.mark.parametrize("between", [b"\n", b"\r\n", b"\n\n", b" \n "])
+@pytest.mark.parametrize("around", [b"", b"\n", b"\r\n"])
+def test_any_line_ending_and_blank_lines_are_read(between, around):
+    assert len(parse_lines(around + between.join([ONE] * 3) + around)) == 3
+
+
+@pytest.mark.parametrize("rest", [ONE + ONE, ONE + b" " + ONE, SPLIT, SPLIT + ONE, ONE + ONE + b"\n" + SPLIT])
+def test_a_line_must_be_exactly_one_event(rest):
+    with pytest.raises(InvalidInput, match=r"^line 2: "):
+        parse_lines(ONE + b"\n" + rest + b"\n")
+
+
+def test_a_blank_first_line_hides_nothing():
+    with pytest.raises(InvalidInput, match=r"^line 2: "):
+        parse_lines(b"\n" + ONE + ONE)
+
+
+def test_a_time_that_would_be_rounded_is_refused():
+    with pytest.raises(InvalidInput, match="line 1: ts is Unix seconds"):
+        parse_lines(b'{"ts":1799100000123456789,"signal":"a"}')
+    assert parse_lines(b'{"ts":1e300,"signal":"a"}')[0].ts == 1e300
