@@ -17,10 +17,12 @@ class DecisionPolls:
         """The gate's answer from `read.index` on. It may come empty before `read.wait_s` has passed."""
         key = read.after, read.limit, read.wait_s
         if (poll := self._polls.get(key)) is None:
-            poll = self._polls[key] = asyncio.create_task(self._gates.ask_any(api.DECISIONS, read))
+            # Naming the index would make the gate read the log at once. A poll is happy to wait its turn.
+            unhurried = msgspec.structs.replace(read, index=0) if read.wait_s else read
+            poll = self._polls[key] = asyncio.create_task(self._gates.ask_any(api.DECISIONS, unhurried))
             poll.add_done_callback(lambda _: self._polls.pop(key))
         found = await asyncio.shield(poll)
         if found.index >= read.index:
             return found
-        # The poll began before this read, and ended before the gate had all that this read must see.
+        # The poll ended before the gate had all that this read must see.
         return await self._gates.ask_any(api.DECISIONS, msgspec.structs.replace(read, wait_s=0))
