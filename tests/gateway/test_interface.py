@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from galewatch.client import Client, Producer, Rejected
+from galewatch.client.access import Access
 from galewatch.errors import InvalidInput
 from tests.cluster import running_cluster, samples
 
@@ -79,7 +80,7 @@ def test_bodies_are_limited_before_and_after_decompression(cluster):
     ("path", "status"),
     [
         ("/v1/log?from=0", 400),
-        ("/v1/log?limit=100001", 400),
+        ("/v1/log?limit=-1", 400),
         ("/v1/decisions?wait=nan", 400),
         ("/v1/decisions?after=x", 400),
         ("/v1/actions/none-7", 404),
@@ -130,3 +131,33 @@ def test_the_client_batches_sends_columns_and_follows_through_a_dead_machine(clu
     events = [line["event"] for line in log if line["type"] == "event"]
     assert [event["ts"] for event in events if event["signal"] == "added"] == list(range(3000))
     assert [line["event"]["value"] for line in log[stored.first - 1 : stored.first + 2]] == [2, 2.5, 3]
+
+
+def test_chunked_and_gzip_bodies_hold_only_the_room_that_they_need(cluster):
+    line = json.dumps(samples("hw_errors", 0, 1, host="h1")[0]).encode() + b"\n"
+    senders = 16
+
+    async def post(session, together, headers, body):
+        async def chunks():
+            yield body[:10]
+            await together.wait()
+            await asyncio.sleep(0.2)
+            yield body[10:]
+
+        url = cluster.access["urls"][cluster.running[0]] + "/v1/events"
+        async with session.post(url, data=chunks(), headers=headers) as response:
+            return await response.text()
+
+    async def post_all(headers, body):
+        together = asyncio.Barrier(senders)
+        async with Access.load(cluster.client).session(30) as session:
+            return await asyncio.gather(*(post(session, together, headers, body) for _ in range(senders)))
+
+    for form in ({}, line), ({"Content-Encoding": "gzip"}, gzip.compress(line)):
+        assert not [text for text in asyncio.run(post_all(*form)) if "too many events" in text]
+
+
+def test_a_limit_is_a_ceiling(cluster):
+    for path in "/v1/log", "/v1/decisions":
+        assert cluster.lines(f"{path}?limit=0") == []
+        assert cluster.ask("GET", f"{path}?limit=1000000")[0] == 200

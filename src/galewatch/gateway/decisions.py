@@ -8,7 +8,15 @@ from aiohttp import web
 
 from galewatch.gate import api, records
 from galewatch.gateway.backend import Backend
-from galewatch.gateway.http import BACKEND, authorize, json_response, lines_response, query_number, read_json
+from galewatch.gateway.http import (
+    BACKEND,
+    authorize,
+    json_response,
+    lines_response,
+    query_limit,
+    query_number,
+    read_json,
+)
 from galewatch.policy.schema import Params
 
 DECISIONS_LIMIT_MAX = 100_000
@@ -23,7 +31,9 @@ routes = web.RouteTableDef()
 async def get_decisions(request: web.Request) -> web.Response:
     authorize(request, "read")
     backend, after = request.app[BACKEND], query_number(request, "after", 0, 0)
-    limit = query_number(request, "limit", 1000, 1, DECISIONS_LIMIT_MAX)
+    limit = query_limit(request, 1000, DECISIONS_LIMIT_MAX)
+    if not limit:
+        return lines_response(b"")
     loop = asyncio.get_running_loop()
     deadline = loop.time() + query_number(request, "wait", 0.0, 0, WAIT_S_MAX)
     while True:

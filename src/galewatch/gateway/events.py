@@ -18,9 +18,9 @@ from galewatch.gateway.http import (
     BACKEND,
     INTAKE,
     authorize,
-    declared_bytes,
     json_response,
     lines_response,
+    query_limit,
     query_number,
     read_body,
     read_json,
@@ -46,8 +46,8 @@ async def post_events(request: web.Request) -> web.Response:
     if producer is not None and not (0 < len(producer) <= PRODUCER_CHARACTERS_MAX and producer.isprintable()):
         raise InvalidInput(f"producer: give 1 to {PRODUCER_CHARACTERS_MAX} printable characters")
     intake, series = request.app[INTAKE], request.app[BACKEND].series
-    with intake.room_for(declared_bytes(request, BODY_BYTES_MAX)):
-        body = await read_body(request, BODY_BYTES_MAX)
+    with intake.room_for() as hold:
+        body = await read_body(request, BODY_BYTES_MAX, hold)
         rows = (
             _from_columns(body, series) if request.content_type == COLUMNS else series.rows(parse_lines(body))
         )
@@ -85,8 +85,8 @@ class SeriesName(msgspec.Struct, forbid_unknown_fields=True, gc=False):
 async def post_series(request: web.Request) -> web.Response:
     """The lasting number of each series named, for sending columns; 0 for one that is not declared."""
     authorize(request, "send")
-    with request.app[INTAKE].room_for(declared_bytes(request, BODY_BYTES_MAX)):
-        names = await read_json(request, list[SeriesName], BODY_BYTES_MAX)
+    with request.app[INTAKE].room_for() as hold:
+        names = await read_json(request, list[SeriesName], BODY_BYTES_MAX, hold)
     found = request.app[BACKEND].series.find([(n.signal, n.service, n.host, n.tenant) for n in names])
     return json_response(found.tolist())
 
@@ -109,7 +109,7 @@ class _EventLine(msgspec.Struct, gc=False):
 async def get_log(request: web.Request) -> web.Response:
     authorize(request, "read")
     backend, position = request.app[BACKEND], query_number(request, "from", 1, 1)
-    limit = query_number(request, "limit", 1000, 1, LOG_LIMIT_MAX)
+    limit = query_limit(request, 1000, LOG_LIMIT_MAX)
     stop = min(position + limit, (await backend.log.barrier()).position + 1)
     page = bytearray()
     async with backend.log_readers:

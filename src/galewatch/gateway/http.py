@@ -95,17 +95,19 @@ def query_number(request: web.Request, name: str, default: T, low: float, high: 
     return number
 
 
-def declared_bytes(request: web.Request, limit: int) -> int:
-    """How large the body may turn out to be. One that says that it is too large is refused unread."""
-    if request.content_length is not None and request.content_length > limit:
+def query_limit(request: web.Request, default: int, most: int) -> int:
+    """A limit is a ceiling, so one above ours is no error."""
+    return min(query_number(request, "limit", default, 0), most)
+
+
+async def read_body(request: web.Request, limit: int, hold: Callable[[int], None] = lambda _: None) -> bytes:
+    """The limit also holds after decompression. A body that says that it is too large is refused unread.
+
+    `hold` is told the size as soon as it is known, and again as it grows, and may raise.
+    """
+    if (declared := request.content_length or 0) > limit:
         raise _too_large(limit)
-    known = request.content_length is not None and "Content-Encoding" not in request.headers
-    return request.content_length or 0 if known else limit
-
-
-async def read_body(request: web.Request, limit: int) -> bytes:
-    """The limit also holds after decompression."""
-    declared_bytes(request, limit)
+    hold(declared)
     chunks, size = [], 0
     try:
         async with asyncio.timeout(BODY_PATIENCE_S):
@@ -113,6 +115,7 @@ async def read_body(request: web.Request, limit: int) -> bytes:
                 chunks.append(chunk)
                 if (size := size + len(chunk)) > limit:
                     raise _too_large(limit)
+                hold(size)
     except TimeoutError:
         raise web.HTTPRequestTimeout(text=f"the body did not arrive within {BODY_PATIENCE_S:g} s") from None
     except (HttpProcessingError, web.RequestPayloadError, ConnectionError) as error:
@@ -120,9 +123,14 @@ async def read_body(request: web.Request, limit: int) -> bytes:
     return b"".join(chunks)
 
 
-async def read_json(request: web.Request, shape: type[T], limit: int = JSON_BYTES_MAX) -> T:
+async def read_json(
+    request: web.Request,
+    shape: type[T],
+    limit: int = JSON_BYTES_MAX,
+    hold: Callable[[int], None] = lambda _: None,
+) -> T:
     try:
-        return msgspec.json.decode(await read_body(request, limit), type=shape)
+        return msgspec.json.decode(await read_body(request, limit, hold), type=shape)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidInput(str(error)) from None
 

@@ -8,7 +8,7 @@ the load. A request that finds the gateway idle does not wait.
 import asyncio
 import contextlib
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NoReturn
 
 import msgspec
@@ -22,7 +22,7 @@ from galewatch.log.entries import Batch, Kind, Refused, Stored
 
 BODY_BYTES_MAX = 16 << 20
 HELD_BYTES_MAX = 96 << 20
-"""Of request bodies, from their first byte to their answer. Beyond it, requests are turned away unread."""
+"""Of request bodies, from their first byte to their answer. Beyond it, requests are turned away."""
 HELD_BYTES_EACH = 4096
 FRAMES_IN_FLIGHT = 3
 FRAME_GAP_S = 0.004
@@ -52,17 +52,24 @@ class Intake:
         self.events_stored = 0
 
     @contextlib.contextmanager
-    def room_for(self, body_bytes: int) -> Iterator[None]:
+    def room_for(self, body_bytes: int = 0) -> Iterator[Callable[[int], None]]:
+        """Holds room until the block ends. What it yields raises the room held to a larger size."""
         if self._pace.gate_lags:
             raise Unavailable("overloaded: the gate is more than a second behind the log")
-        size = body_bytes + HELD_BYTES_EACH
-        if self._held_bytes + size > HELD_BYTES_MAX:
-            raise Unavailable("overloaded: too many events are waiting to be stored")
-        self._held_bytes += size
+        held = 0
+
+        def grow_to(size: int) -> None:
+            nonlocal held
+            more = max(0, size + HELD_BYTES_EACH - held)
+            if self._held_bytes + more > HELD_BYTES_MAX:
+                raise Unavailable("overloaded: too many events are waiting to be stored")
+            self._held_bytes, held = self._held_bytes + more, held + more
+
+        grow_to(body_bytes)
         try:
-            yield
+            yield grow_to
         finally:
-            self._held_bytes -= size
+            self._held_bytes -= held
 
     async def store_rows(self, rows: Rows, batch: Batch, size: int = 0) -> Stored:
         loop = asyncio.get_running_loop()

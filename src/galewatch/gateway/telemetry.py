@@ -13,7 +13,7 @@ import msgspec
 from aiohttp import web
 from google.rpc.status_pb2 import Status  # type: ignore[import-untyped]
 
-from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors, authorize, declared_bytes, read_body
+from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors, authorize, read_body
 from galewatch.ingest.alertmanager import decode_alerts
 from galewatch.ingest.collector import Collected
 from galewatch.ingest.limits import JSON_BYTES_MAX, PROTOBUF_BYTES_MAX, TooLarge
@@ -82,11 +82,8 @@ async def _otlp(request: web.Request, decode: Callable[..., Collected]) -> web.S
 async def _take(request: web.Request, limit: int, decode: Callable[[bytes, Policy], Collected]) -> None:
     """Stores a request's events. If any of it is wrong, none is stored."""
     backend, intake = request.app[BACKEND], request.app[INTAKE]
-    size = declared_bytes(request, limit)
-    if request.headers.get("Content-Encoding") == "snappy":  # Unlike gzip, it does not grow as it is read.
-        size = request.content_length or limit
-    with intake.room_for(size):
-        body = await read_body(request, limit)
+    with intake.room_for() as hold:
+        body = await read_body(request, limit, hold)
         try:
             if len(body) <= DECODE_IN_LINE_BYTES_MAX:
                 collected = decode(body, backend.settings.policy)
