@@ -5,12 +5,17 @@ a power of ten, with the few values that do not fit patched in afterwards. Then 
 and bytes of equal weight are stored together, which is what lets the compressor find their pattern.
 """
 
+from collections.abc import Sequence
+from typing import Any, TypeVar
+
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 Floats = NDArray[np.float64]
 Integers = NDArray[np.int64]
+
+T = TypeVar("T", int, float)
 
 _SCALES = (1e3, 1e4, 1e6)
 _RAW_BITS = 0.0
@@ -32,12 +37,17 @@ def pack_integers(column: NDArray[np.integer]) -> Packed:
     return Packed(base, planes.tobytes())
 
 
-def unpack_integers(packed: Packed, count: int) -> Integers:
-    column = np.zeros(count, "<i8")
-    octets = column.view(np.uint8).reshape(count, 8)
-    for weight, plane in enumerate(np.frombuffer(packed.planes, np.uint8).reshape(-1, count)):
-        octets[:, weight] = plane
-    column += packed.base
+def unpack_integers(pieces: Sequence[Packed], counts: Sequence[int]) -> Integers:
+    """Several packed columns as one, in as few passes as one takes."""
+    column = np.zeros(sum(counts), "<i8")
+    octets = column.view(np.uint8).reshape(-1, 8)
+    for weight in range(8):
+        planes = [p.planes[weight * n : (weight + 1) * n] for p, n in zip(pieces, counts, strict=True)]
+        if not any(planes):
+            break
+        joined = b"".join([plane or bytes(count) for plane, count in zip(planes, counts, strict=True)])
+        octets[:, weight] = np.frombuffer(joined, np.uint8)
+    column += _spread([piece.base for piece in pieces], counts)
     return column
 
 
@@ -55,11 +65,18 @@ def pack_floats(column: Floats) -> Packed:
     return pack_integers(column.view(np.int64))
 
 
-def unpack_floats(packed: Packed, count: int) -> Floats:
-    integers = unpack_integers(packed, count)
-    if packed.scale == _RAW_BITS:
-        return integers.view(np.float64)
-    column = integers / packed.scale
-    if packed.patches:
-        column[np.frombuffer(packed.patched_rows, "<u4")] = np.frombuffer(packed.patches, "<f8")
+def unpack_floats(pieces: Sequence[Packed], counts: Sequence[int]) -> Floats:
+    integers = unpack_integers(pieces, counts)
+    column: Floats = integers / _spread([piece.scale or 1.0 for piece in pieces], counts)
+    start = 0
+    for piece, count in zip(pieces, counts, strict=True):
+        rows = slice(start, start := start + count)
+        if piece.scale == _RAW_BITS:
+            column[rows] = integers[rows].view(np.float64)
+        elif piece.patches:
+            column[rows][np.frombuffer(piece.patched_rows, "<u4")] = np.frombuffer(piece.patches, "<f8")
     return column
+
+
+def _spread(values: list[T], counts: Sequence[int]) -> T | NDArray[Any]:
+    return values[0] if len(set(values)) == 1 else np.repeat(values, counts)

@@ -5,6 +5,7 @@ value are columns. Whatever else an event carries is a `Detail`, compressed apar
 rarely needs any, does not pay for text.
 """
 
+import threading
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
 from typing import Any, Literal
@@ -116,8 +117,13 @@ class _Stored(msgspec.Struct, frozen=True, array_like=True):
     details: bytes
 
 
+class _PerThread(threading.local):
+    def __init__(self) -> None:
+        self.decompressor = zstandard.ZstdDecompressor()
+
+
 _compressor = zstandard.ZstdCompressor(level=1)
-_decompressor = zstandard.ZstdDecompressor()
+_zstd = _PerThread()
 _stored = msgspec.msgpack.Decoder(_Stored)
 _columns = msgspec.msgpack.Decoder(tuple[Packed, Packed, Packed])
 _details = msgspec.msgpack.Decoder(list[list[Detail]])
@@ -151,15 +157,26 @@ class Frame:
         self.entry = entry
         self._stored = _stored.decode(entry.payload)
         self.catalog_version = self._stored.catalog_version
-        counts = [batch.count for batch in entry.batches]
-        packed, total = _columns.decode(_decompressor.decompress(self._stored.columns)), sum(counts)
-        self.series = unpack_integers(packed[0], total)
-        self.ts, self.value = unpack_floats(packed[1], total), unpack_floats(packed[2], total)
-        if entry.skipped:
-            kept = np.ones(len(counts), np.bool_)
-            kept[entry.skipped] = False
-            kept = np.repeat(kept, counts)
-            self.series, self.ts, self.value = self.series[kept], self.ts[kept], self.value[kept]
+
+    @staticmethod
+    def columns_of(frames: Sequence["Frame"]) -> tuple[Integers, Floats, Floats]:
+        """The series, times and values of many frames, in a few long steps that free the interpreter."""
+        counts = [sum(batch.count for batch in frame.entry.batches) for frame in frames]
+        plain = _zstd.decompressor.multi_decompress_to_buffer([frame._stored.columns for frame in frames])
+        packed = zip(
+            *(_columns.decode(plain[number].tobytes()) for number in range(len(frames))), strict=True
+        )
+        series = unpack_integers(next(packed), counts)
+        ts, value = (unpack_floats(pieces, counts) for pieces in packed)
+        if not any(frame.entry.skipped for frame in frames):
+            return series, ts, value
+        batches = [(n not in f.entry.skipped, b.count) for f in frames for n, b in enumerate(f.entry.batches)]
+        kept = np.repeat([keep for keep, _ in batches], [count for _, count in batches])
+        return series[kept], ts[kept], value[kept]
+
+    @cached_property
+    def columns(self) -> tuple[Integers, Floats, Floats]:
+        return self.columns_of([self])
 
     def _kept_batches(self) -> Iterator[tuple[int, int]]:
         """Each batch's number in the frame, and its first row."""
@@ -179,15 +196,16 @@ class Frame:
     def details(self) -> dict[int, Detail]:
         if not self._stored.details:
             return {}
-        batches = _details.decode(_decompressor.decompress(self._stored.details))
+        batches = _details.decode(_zstd.decompressor.decompress(self._stored.details))
         return {
             row + detail.row: detail for number, row in self._kept_batches() for detail in batches[number]
         }
 
     def events(self, catalog: Catalog, start: int, stop: int) -> list[Event]:
         """Rows `start` to `stop`, as they were sent."""
-        names = _names(catalog, self.series[start:stop])
-        events = list(map(Event, self.ts[start:stop].tolist(), *names, _as_sent(self.value[start:stop])))
+        series, ts, value = self.columns
+        series, ts, value = series[start:stop], ts[start:stop], value[start:stop]
+        events = list(map(Event, ts.tolist(), *_names(catalog, series), _as_sent(value)))
         for row, detail in self.details.items():
             if start <= row < stop:
                 event = events[row - start]

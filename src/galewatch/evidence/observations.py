@@ -19,7 +19,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence.columns import Integers
+from galewatch.evidence.columns import Floats, Integers
 from galewatch.evidence.samples import Samples
 from galewatch.policy.catalog import STRAY
 from galewatch.policy.schema import Condition
@@ -99,6 +99,7 @@ class Observations:
         self._table[:, _NEWEST] = math.nan
         self._scalars = self._table.data.cast("B").cast("d")
         self._stirred = np.zeros(world.catalog.size, np.bool_)
+        self.has_cell = np.zeros(world.catalog.size, np.bool_)
         self.cells: dict[tuple[int, str], Cell] = {}
         self.facts: dict[int, float] = {}
         self.deploys: dict[int, tuple[Deploy, Deploy]] = {}
@@ -273,7 +274,9 @@ class Observations:
         return newest < time - self.world.policy.unknown_after_s
 
     def _requiet(self, series: int) -> None:
-        low, high = self._quiet_range(self.world.signal_of(series) or "", series)
+        signal = self.world.signal_of(series) or ""
+        self.has_cell[series] = any((series, name) in self.cells for name in self._conditions[signal])
+        low, high = self._quiet_range(signal, series)
         self._scalars[series * 4 + _LOW], self._scalars[series * 4 + _HIGH] = low, high
 
     def _quiet_range(self, signal: str, series: int) -> tuple[float, float]:
@@ -292,6 +295,22 @@ class Observations:
             if exit_by.below is not None:
                 low = max(low, exit_by.below)
         return low, high
+
+    # For a `Sieve`, on its own threads
+
+    def usual_range(self, signal: str) -> tuple[float, float]:
+        """The values that change nothing on a series without a cell."""
+        return self._quiet_range(signal, STRAY)
+
+    def newest_of(self, series: Integers) -> Floats:
+        return self._table.reshape(-1).take(series * 4 + _NEWEST)
+
+    def raise_newest(self, series: Integers, ts: Floats) -> None:
+        """`fmax.at` holds the interpreter throughout, so it gets only what a plain store left too low."""
+        table, places = self._table.reshape(-1), series * 4 + _NEWEST
+        table[places] = np.fmax(table.take(places), ts)
+        low = np.flatnonzero(table.take(places) < ts)
+        np.fmax.at(table, places[low], ts[low])
 
     # Checkpoints
 

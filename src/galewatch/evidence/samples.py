@@ -3,7 +3,8 @@
 from bisect import bisect_right
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from operator import attrgetter, itemgetter
+from itertools import accumulate
+from operator import itemgetter
 
 import msgspec
 import numpy as np
@@ -51,24 +52,21 @@ class Samples:
     def read(cls, entries: Sequence[Entry], world: World) -> "Samples":
         """From entries that hold events, in log order."""
         frames = [Frame(entry) for entry in entries]
-        for frame in frames:
+        series, ts, value = Frame.columns_of(frames)
+        starts = list(accumulate((entry.count for entry in entries), initial=0))
+        gaps = [entry.first - start for entry, start in zip(entries, starts, strict=False)]
+        positions = np.arange(len(series)) + np.repeat(gaps, [entry.count for entry in entries])
+        for frame, start in zip(frames, starts, strict=False):
             if frame.catalog_version < world.catalog.version:
-                _adopt_strays(frame, world)
-        positions = np.concatenate([np.arange(entry.first, entry.last + 1) for entry in entries])
-        series, versions = np.concatenate([frame.series for frame in frames]), {}
-        for position in positions[world.is_deploy[series]].tolist():
-            frame = frames[bisect_right(entries, position, key=attrgetter("first")) - 1]
-            detail = frame.details.get(position - frame.entry.first)
+                _adopt_strays(frame, series[start : start + frame.entry.count], world)
+        versions = {}
+        for row in np.flatnonzero(world.is_deploy.take(series, mode="clip")).tolist():
+            number = bisect_right(starts, row) - 1
+            detail = frames[number].details.get(row - starts[number])
             if detail and detail.text:
-                versions[position] = detail.text
-        return cls(
-            positions,
-            series,
-            np.concatenate([frame.ts for frame in frames]),
-            np.concatenate([frame.value for frame in frames]),
-            [(f.entry.first + row, f.entry.time, source) for f in frames for row, source in f.sources()],
-            versions,
-        )
+                versions[row + gaps[number]] = detail.text
+        spans = [(f.entry.first + row, f.entry.time, source) for f in frames for row, source in f.sources()]
+        return cls(positions, series, ts, value, spans, versions)
 
     @classmethod
     def join(cls, runs: Sequence["Samples"]) -> "Samples":
@@ -97,6 +95,13 @@ class Samples:
         columns = self.positions[rows], self.series[rows], self.ts[rows], self.value[rows]
         return Samples(*columns, self.spans, self.versions)
 
+    def between(self, first: int, last: int) -> "Samples":
+        """By position, inclusive."""
+        start, stop = self.positions.searchsorted((first, last + 1)).tolist()
+        spans = self.spans[bisect_right(self.spans, first, key=itemgetter(0)) - 1 :]
+        spans = spans[: bisect_right(spans, last, key=itemgetter(0))]
+        return replace(self.select(slice(start, stop)), spans=spans)
+
     def pack(self, compact: bool) -> PackedSamples:
         """`compact` halves the bytes, which is worth its cost if they cross a network."""
 
@@ -114,21 +119,23 @@ class Samples:
     def unpack(cls, packed: PackedSamples) -> "Samples":
         def integers(column: bytes | Packed) -> Integers:
             if isinstance(column, Packed):
-                return unpack_integers(column, packed.count)
+                return unpack_integers([column], [packed.count])
             return np.frombuffer(column, "<u4").astype(np.int64)
 
         def floats(column: bytes | Packed) -> Floats:
             return (
-                unpack_floats(column, packed.count) if isinstance(column, Packed) else np.frombuffer(column)
+                unpack_floats([column], [packed.count])
+                if isinstance(column, Packed)
+                else np.frombuffer(column)
             )
 
         positions, series = integers(packed.offsets) + packed.spans[0][0], integers(packed.series)
         return cls(positions, series, floats(packed.ts), floats(packed.value), packed.spans, packed.versions)
 
 
-def _adopt_strays(frame: Frame, world: World) -> None:
+def _adopt_strays(frame: Frame, series: Integers, world: World) -> None:
     """A gateway learns of a new inventory a moment after it commits. Its events count all the same."""
-    for row in np.flatnonzero(frame.series == STRAY).tolist():
+    for row in np.flatnonzero(series == STRAY).tolist():
         key = frame.details[row].key
         if key is not None:
-            frame.series[row] = world.series_named(*key)
+            series[row] = world.series_named(*key)

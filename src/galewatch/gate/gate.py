@@ -128,10 +128,11 @@ class Gate:
         self._desk = Desk(memory.cluster, memory.requests, *parts, memory.controls, self._outlet)
         self.slots = Slots(cases, *parts, memory.roster, self._outlet, self._desk.commit)
 
-    def apply(self, entries: Iterable[Entry]) -> Output:
+    def apply(self, entries: Iterable[Entry], notable: Samples | None = None) -> Output:
+        """Given `notable`, only those of the entries' events are folded. A `Sieve` answers for the rest."""
         for are_events, run in groupby(entries, lambda entry: entry.kind is Kind.EVENTS or not entry.count):
             if are_events:
-                self._fold(list(run))
+                self._fold(list(run), notable)
             else:
                 for entry in run:
                     self._control(entry)
@@ -145,10 +146,13 @@ class Gate:
 
     # Events
 
-    def _fold(self, entries: list[Entry]) -> None:
+    def _fold(self, entries: list[Entry], notable: Samples | None) -> None:
         for entry in entries:
             self._advance(entry)
-        if frames := [entry for entry in entries if entry.count]:
+        frames = [entry for entry in entries if entry.count]
+        if frames and notable is not None:
+            self.seen.fold(notable.between(frames[0].first, frames[-1].last))
+        elif frames:
             samples = Samples.read(frames, self.world)
             self.seen.fold(samples)
             self._output.samples.append(samples)

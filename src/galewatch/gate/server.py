@@ -5,6 +5,7 @@ import logging
 import shutil
 import sqlite3
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from typing import NoReturn
 
 import msgspec
@@ -19,7 +20,9 @@ from galewatch.gate.feed import Feeds
 from galewatch.gate.gate import Answer, Output, Retracted
 from galewatch.gate.keeper import Diverged, Keeper
 from galewatch.gate.overview import overview
+from galewatch.gate.sieve import Sifted, apply_sifted, sift
 from galewatch.log.client import LogClient
+from galewatch.log.entries import Entry
 from galewatch.wire.rpc import Server
 
 log = logging.getLogger(__name__)
@@ -28,9 +31,9 @@ LINGER_S = 0.025
 """A pause between reads of the log's tail, unless a request is waiting. Each pass over the columns costs
 about the same for 100 events as for 2,000."""
 READ_BYTES_MAX = 2 << 20
-SIFTED_HERE_MAX = 20_000
-"""A feed with more events than this to pick from is worth a thread."""
-SWITCH_INTERVAL_S = 0.001
+THREAD_EVENTS_MIN = 40_000
+"""A pass over more events than this is worth another thread."""
+SWITCH_INTERVAL_S = 0.0003
 """Such a thread needs the interpreter for a moment between long steps that do not."""
 
 
@@ -54,6 +57,7 @@ class GateServer:
         self._bell, self._demand, self._demanded = Bell(), Bell(), 0
         self._feeds, self._errands = Feeds(self._gate), Errands(self._gate)
         self._ordered_index = self._gate.clock.index
+        self._backlog = asyncio.Queue[tuple[list[Entry], asyncio.Future[Sifted | None] | None]](1)
 
     async def run(self) -> None:
         server, keeper = Server(self._site), self._keeper
@@ -75,21 +79,36 @@ class GateServer:
         server.on(api.ROWS, self._rows)
         server.on(api.DIGEST, self._digest)
         async with asyncio.TaskGroup() as tasks:
-            for job in server.serve(Port.GATE), self._follow():
+            for job in server.serve(Port.GATE), self._follow(), self._keep_applying():
                 tasks.create_task(job)
             for job in keeper.keep_saving(), keeper.keep_filling(), keeper.keep_comparing():
                 tasks.create_task(job)
 
     async def _follow(self) -> NoReturn:
+        index = self._gate.clock.index
         while True:
             try:
-                entries = await self._log.entries(self._gate.clock.index + 1, api.WAIT_S, READ_BYTES_MAX)
+                entries = await self._log.entries(index + 1, api.WAIT_S, READ_BYTES_MAX)
             except Unavailable:
                 await asyncio.sleep(0.1)
                 continue
-            self._publish(self._gate.apply(entries))
+            index += len(entries)
+            sifting = None
+            if sum(entry.count for entry in entries) > THREAD_EVENTS_MIN:
+                sifting = asyncio.get_running_loop().run_in_executor(None, sift, entries, self._gate.seen)
+            await self._backlog.put((entries, sifting))
             if sum(len(entry.payload) for entry in entries) < READ_BYTES_MAX / 2:
-                await self._demand.wait(lambda: self._demanded > self._gate.clock.index, LINGER_S)
+                await (asyncio.sleep(LINGER_S) if sifting else self._linger(index))
+
+    async def _linger(self, index: int) -> None:
+        await self._demand.wait(lambda: self._demanded > index, LINGER_S)
+
+    async def _keep_applying(self) -> NoReturn:
+        with ThreadPoolExecutor(1, "newest") as helper:
+            while True:
+                entries, sifting = await self._backlog.get()
+                self._publish(apply_sifted(self._gate, entries, await sifting if sifting else None, helper))
+                await asyncio.sleep(0)
 
     def _publish(self, output: Output) -> None:
         index = self._gate.clock.index
@@ -130,7 +149,7 @@ class GateServer:
             await self._bell.wait(lambda: feed.has_news, api.WAIT_S)
         if feed is None or feed.closed or (feed.session, feed.sent_index) != (session.session, session.index):
             raise Unavailable(f"{session.worker}'s feed was closed")
-        return await asyncio.to_thread(feed.cut()) if feed.events_to_sift > SIFTED_HERE_MAX else feed.take()
+        return await asyncio.to_thread(feed.cut()) if feed.events_to_sift > THREAD_EVENTS_MIN else feed.take()
 
     # Executors
 

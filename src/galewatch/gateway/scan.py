@@ -38,7 +38,7 @@ async def scan(
         for entry in entries:
             if entry.kind is Kind.EVENTS:
                 frame = Frame(entry)
-                for row in np.flatnonzero(wanted.take(frame.series, mode="clip")).tolist():
+                for row in np.flatnonzero(wanted.take(frame.columns[0], mode="clip")).tolist():
                     if min(near, far) <= entry.first + row <= max(near, far):
                         found.append(_found(frame, row))
         yield found[::way]
@@ -59,5 +59,5 @@ async def _read(log: LogClient, first: int, last: int) -> list[Entry]:
 def _found(frame: Frame, row: int) -> Found:
     detail = frame.details.get(row)
     source = next(source for start, source in reversed(frame.sources()) if start <= row)
-    series, ts, value = int(frame.series[row]), float(frame.ts[row]), float(frame.value[row])
+    series, ts, value = (column[row].item() for column in frame.columns)
     return Found(frame.entry.first + row, series, ts, value, detail.text if detail else None, source)

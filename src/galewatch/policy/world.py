@@ -73,7 +73,7 @@ class World:
 
     def signal_of(self, series: int) -> str | None:
         """None for a series whose signal the policy no longer declares."""
-        return self._signal_names[self._series_signal.item(series)]
+        return self._signal_names[self.series_signal.item(series)]
 
     def subject_name(self, series: int, of: Target) -> str:
         """The host, tenant or service that a series is about."""
@@ -180,7 +180,7 @@ class World:
     def _index_series(self) -> None:
         catalog, signals = self.catalog, self.policy.signals
         self._signal_names: list[str | None] = [None, *signals]
-        self._series_signal = np.zeros(catalog.size, np.int16)
+        self.series_signal = np.zeros(catalog.size, np.int16)
         self._series_subject = np.zeros(catalog.size, np.int32)
         self.series = {name: np.zeros(catalog.subjects(s.of), np.int64) for name, s in signals.items()}
         """For each signal, its series by subject number."""
@@ -188,7 +188,7 @@ class World:
             if block.signal in signals and signals[block.signal].of == block.of:
                 numbers = np.arange(first, first + block.stop - block.start)
                 self.series[block.signal][block.start : block.stop] = numbers
-                self._series_signal[numbers] = self._signal_names.index(block.signal)
+                self.series_signal[numbers] = self._signal_names.index(block.signal)
                 self._series_subject[numbers] = np.arange(block.start, block.stop)
         self.is_deploy = np.zeros(catalog.size, np.bool_)
         if self.deploy_signal:
