@@ -44,3 +44,6 @@ have met.
   whether the leader hears the receiver.
 - The simulator found that a member that slept through two replacements asked only machines that were gone. It now
   also asks whoever talks to it.
+- It also found two ways for a leader to hold on while nothing could commit: its own disk full with only two
+  followers in reach, or one of those two followers full. Answering a heartbeat was being taken for being of use.
+  The quorum check now counts only members that can write.

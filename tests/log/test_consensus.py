@@ -242,6 +242,17 @@ def test_a_leader_that_cannot_write_lets_go_of_the_two_followers_that_a_majority
     stage.write()
 
 
+@pytest.mark.parametrize("trouble", ["full", "stalled"])
+def test_a_follower_that_answers_but_cannot_write_does_not_keep_a_useless_leader_in_place(trouble):
+    stage = Stage.running()
+    a, troubled, _, *beyond = stage.cast
+    stage.partition([a, troubled], beyond)
+    stage.disks[troubled].full = trouble == "full"
+    stage.stalled = {troubled} if trouble == "stalled" else set()
+    stage.until(lambda: stage.leader not in (a, None), 4)
+    stage.write()
+
+
 def test_disks_that_all_stall_together_cause_no_election():
     stage = Stage.running()
     leader = stage.leader

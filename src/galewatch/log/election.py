@@ -78,7 +78,7 @@ class Election:
             and self._rejoin.may_vote_for(canvass.end)
         )
         if canvass.trial:
-            granted = granted and not state.hears_leader
+            granted = granted and not state.hears_leader and not state.store.stalled(state.now)
         else:
             granted = granted and state.store.promises.vote in (None, canvass.sender)
             if granted:

@@ -100,7 +100,7 @@ class Leader:
                 stream.on_rejected(reply)
             case HeartbeatReply():
                 stream.round = max(stream.round, reply.round)
-                stream.fit, stream.whole = reply.fit, reply.whole
+                stream.stalled, stream.fit, stream.whole = reply.stalled, reply.fit, reply.whole
                 self._state.note_wall_clock(reply.sender, reply.wall)
 
     def on_restart(self, name: str) -> None:
@@ -113,11 +113,12 @@ class Leader:
             stream.heard_at = min(self._state.now, stream.heard_at + stall_s)
 
     def has_quorum(self) -> bool:
-        state = self._state
-        return (
-            state.now - self._reached(state.now, lambda stream: stream.heard_at)
-            < state.settings.quorum_silence_s
-        )
+        """A majority must answer. If too few of them can write, we stay only if nobody could do better."""
+        state, majority = self._state, self._state.members.majority
+        heard = [s for s in self._by_speed if state.now - s.heard_at < state.settings.quorum_silence_s]
+        stalled = sum(stream.stalled for stream in heard) + state.store.stalled(state.now)
+        answering, may_write = len(heard) + 1, len(state.members.voters) - stalled
+        return answering >= majority and (answering - stalled >= majority or may_write < majority)
 
     def tick(self) -> None:
         state, store, settings = self._state, self._state.store, self._state.settings

@@ -226,10 +226,14 @@ class Member:
 
     def _reply_to_heartbeat(self, to: str, answered: int) -> None:
         state = self.state
-        fit = self._rejoin.done and not self.store.stalled(state.now)
+        stalled = self.store.stalled(state.now)
+        fit = self._rejoin.done and not stalled
         whole = fit and self.ready and self._upkeep.missing_index is None
         state.send(
-            to, messages.HeartbeatReply(state.name, state.term, answered, state.clock.time(), fit, whole)
+            to,
+            messages.HeartbeatReply(
+                state.name, state.term, answered, state.clock.time(), stalled, fit, whole
+            ),
         )
 
     def _settle_role(self) -> None:

@@ -49,6 +49,8 @@ class Heartbeat(_Message, frozen=True):
 class HeartbeatReply(_Message, frozen=True):
     round: int
     wall: float
+    stalled: bool
+    """Its disk is full, or has not finished a write for a long time."""
     fit: bool
     """It has rejoined and its disk works, so it could lead."""
     whole: bool

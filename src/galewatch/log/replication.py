@@ -16,6 +16,7 @@ class Stream:
         """The follower has this much of our log on its disk."""
         self.round = 0
         self.heard_at = state.now
+        self.stalled = False
         self.fit = False
         self.whole = False
         self._state = state
