@@ -22,6 +22,7 @@ from galewatch.simulation.audit import Audit
 from galewatch.simulation.disk import SimulatedDisk
 from galewatch.simulation.process import current
 from galewatch.simulation.timeline import Timeline
+from galewatch.wire.connection import Connection
 
 
 class _Connector(aiohttp.BaseConnector):
@@ -79,6 +80,8 @@ def sandbox(timeline: Timeline, audit: Audit) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         for name, stand_in in stand_ins.items():
             stack.enter_context(mock.patch(name, stand_in))
+        # A server that stops closes a set of connections, in an order that must not come from addresses.
+        stack.enter_context(mock.patch.object(Connection, "__hash__", lambda one: one.transport.serial))
         stack.callback(random.setstate, random.getstate())
         random.seed(timeline.rng.getrandbits(64))
         yield

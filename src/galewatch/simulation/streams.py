@@ -59,6 +59,7 @@ class Stream(asyncio.Transport):
     def __init__(self, process: "Process") -> None:
         super().__init__()
         self._process, self._host, self._timeline = process, process.host, process.timeline
+        self.serial = next(self._timeline.serials)
         self._boots = process.host.boots
         self._unsent: list[bytes] = []
         self._sending = False
