@@ -68,6 +68,7 @@ def sandbox(timeline: Timeline, audit: Audit) -> Iterator[None]:
     stand_ins = {
         "time.time": lambda: current().host.time(),
         "time.monotonic": lambda: current().time(),
+        "aiohttp.connector.monotonic": lambda: current().time(),
         "secrets.token_bytes": timeline.rng.randbytes,
         "random.Random.seed": seed_from_timeline,
         "sqlite3.connect": open_database,
