@@ -13,6 +13,8 @@ FAILED = {
         Scope.LOG,
         [49, 96, 264, 530, 664, 1197, 1213, 1375, 1565, 1721, 1858, 204422],
     ),
+    "a leader held on through a follower that could not write": (Scope.LOG, [2960]),
+    "the same, in a run that did not replay: a set was ordered by address": (Scope.SYSTEM, [5202]),
     "gateways waited a minute for a gate without power": (Scope.SYSTEM, [1262, 3241]),
     "damage to the newest sealed segment waited for the next seal": (Scope.SYSTEM, [2410]),
     "the simulator expected rot to be found without a restart": (Scope.LOG, [47, 680]),
