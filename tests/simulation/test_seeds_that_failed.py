@@ -18,7 +18,7 @@ FAILED = {
     "gateways waited a minute for a gate without power": (Scope.SYSTEM, [1262, 3241]),
     "damage to the newest sealed segment waited for the next seal": (Scope.SYSTEM, [2410]),
     "the simulator expected rot to be found without a restart": (Scope.LOG, [47, 680]),
-    "the simulator tore a write as no disk would": (Scope.LOG, [1501]),
+    "the simulator tore a write as no disk would": (Scope.LOG, [1501, 302696]),
     "the simulator's clients knew only the founders": (Scope.SYSTEM, [120]),
 }
 

@@ -118,7 +118,11 @@ class SimulatedDisk:
             drive.free_bytes = max(0, drive.free_bytes - max(0, offset + len(fitting) - len(file.cached)))
         if fitting:
             _change(file.cached, offset, fitting)
-            file.unsynced.append((offset, fitting))
+            if file.unsynced and file.unsynced[-1][0] == offset and file.unsynced[-1][1]:
+                # A write that is tried again dirties the same pages, which reach the disk only once.
+                file.unsynced[-1] = offset, fitting + file.unsynced[-1][1][len(fitting) :]
+            else:
+                file.unsynced.append((offset, fitting))
             file.overwritten(offset, offset + len(fitting))
         if len(fitting) < len(data):
             self._timeline.marks["disk: a write found no space"] += 1
