@@ -6,10 +6,10 @@ from galewatch.cluster.config import Machine
 from galewatch.evidence.premises import Standing
 from galewatch.evidence.samples import PackedSamples
 from galewatch.gate.actions import Act
+from galewatch.gate.cases import Case
 from galewatch.gate.controls import Controls
 from galewatch.gate.decisions import Page
 from galewatch.gate.gate import Answer, Retracted
-from galewatch.gate.slots import Case
 from galewatch.gate.support import Mood
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.schema import Policy, Target

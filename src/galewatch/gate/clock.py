@@ -1,5 +1,6 @@
 """Where the gate stands in the log, and which prefixes are fresh from there."""
 
+import math
 from bisect import bisect_right
 from operator import itemgetter
 
@@ -31,11 +32,17 @@ class Clock(msgspec.Struct):
         while self.recent and self.time - self.recent[0][1] > LAG_S_MAX:
             del self.recent[0]
 
-    def is_fresh(self, prefix: int, lag_s_max: float = LAG_S_MAX) -> bool:
+    def is_fresh(self, prefix: int) -> bool:
         """Whether a decision at the current position may rely on this prefix."""
         if prefix >= self.position:
             return False
         if self.position - 1 - prefix <= LAG_ENTRIES_MAX:
             return True
+        return self.age_s(prefix) <= LAG_S_MAX
+
+    def age_s(self, prefix: int) -> float:
+        """How old the entry after a prefix is. Infinite if it is not among this term's recent ones."""
         following = bisect_right(self.recent, prefix + 1, key=itemgetter(0)) - 1
-        return following >= 0 and self.time - self.recent[following][1] <= lag_s_max
+        return (
+            self.time - self.recent[following][1] if following >= 0 and prefix < self.position else math.inf
+        )

@@ -21,13 +21,14 @@ from galewatch.evidence.retraction import Retraction, retract
 from galewatch.evidence.samples import Samples
 from galewatch.gate import records
 from galewatch.gate.actions import Act, Actions, Dossier
+from galewatch.gate.cases import Case
 from galewatch.gate.clock import Clock
 from galewatch.gate.controls import Controls
 from galewatch.gate.decisions import Decision, Outlet, Totals
 from galewatch.gate.desk import Desk, Refusal
 from galewatch.gate.roster import Roster
 from galewatch.gate.rules import Rules, wakes
-from galewatch.gate.slots import Case, Slots
+from galewatch.gate.slots import Slots
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import Inventory

@@ -20,45 +20,25 @@ from typing import Literal
 import msgspec
 
 from galewatch.evidence.observations import Observations
-from galewatch.evidence.premises import AGENT, Grounds, grounds, last_change
+from galewatch.evidence.premises import AGENT, Grounds, grounds
 from galewatch.gate.actions import Actions
-from galewatch.gate.clock import LAG_S_MAX, Clock
-from galewatch.gate.decisions import Ordered, Outcome, Outlet, Slot, Voter
-from galewatch.gate.records import Proposal, Report
+from galewatch.gate.cases import Case
+from galewatch.gate.clock import Clock
+from galewatch.gate.decisions import Ordered, Outcome, Outlet, Slot
+from galewatch.gate.records import Report
 from galewatch.gate.roster import Roster, Worker
 from galewatch.gate.rules import Block, Rules
-from galewatch.gate.support import PATIENCE_S, Ballot, Mood, Tally, still_dismissed
+from galewatch.gate.support import PATIENCE_S, Ballot, Tally, still_dismissed
+from galewatch.gate.teller import PREFIX_PATIENCE_S, Teller
 from galewatch.policy.schema import Params
 from galewatch.policy.world import Need
 
 ESCALATE_AFTER_S = 13.0
 """Leaves time for a failover within the 15 s that are promised."""
-PREFIX_PREFERRED_S = 0.2
-PREFIX_PATIENCE_S = 0.25
-"""Votes that have not been confirmed by then may be a dead machine's, so the other replicas are called on."""
 REVIEW_FIRST_S = {"no_action": 60.0, "escalated": 10.0}
 REVIEW_LAST_S = 3600.0
 
 Commit = Callable[[Need, Params, list[str]], Ordered]
-
-
-class Case(msgspec.Struct):
-    need: Need
-    ballots: dict[int, Ballot] = {}
-    """By zone."""
-    slot: Slot | None = None
-    rests: Literal["blocked", "no_action", "escalated"] | None = None
-    round: int = 0
-    """Replicas whose answer is from an earlier round reason again."""
-    review_round: int = 0
-    """Objections from before this round have already been heard, and cannot close the slot again."""
-    mood: Mood = "waiting"
-    reviews: int = 0
-    review_at: float = 0
-    wake_at: float | None = None
-    waits_on: str | None = None
-    awaits_prefix: int | None = None
-    """The votes are there, and only reports with at least this prefix are missing."""
 
 
 class Slots:
@@ -80,6 +60,7 @@ class Slots:
         """Needs to look at again at the next control record."""
         self.changed: set[Need] = set()
         """Needs whose slot or round the replicas have yet to hear of."""
+        self._teller = Teller(clock, seen, actions, roster, lambda need: self.changed.add(need))
         self._timers = sorted((case.wake_at, case.need) for case in cases if case.wake_at is not None)
         self._awaiting: dict[str, set[Need]] = defaultdict(set)
         """By worker: the cases that its next report may decide."""
@@ -179,7 +160,7 @@ class Slots:
                 if case.slot:
                     self._close(case, "no_action", "its premises no longer hold")
                 case.rests, case.reviews = None, 0
-                self._canvass(case, *self._sides(case, None))
+                self._teller.canvass(case, *self._teller.sides(case, None))
             return
         case = case or self.cases.setdefault(need, Case(need))
         # The rules about other targets cost the most, so they are asked when a slot opens and when it acts.
@@ -209,13 +190,13 @@ class Slots:
             self._waiting[block.waits_on].add(case.need)
         if block.wait_s is not None:
             self._wake_in(case, block.wait_s)
-        self._canvass(case, *self._sides(case, None))
+        self._teller.canvass(case, *self._teller.sides(case, None))
 
     def _count(self, case: Case, found: Grounds) -> None:
         time, ballots = self._clock.time, list(case.ballots.values())
-        open_s = time - case.slot.opened if case.slot else 0.0
-        ayes, noes = self._sides(case, found.params)
-        support = Tally.of(True, self._current(ayes, found, open_s), ballots)
+        open_s = case.open_s(time)
+        ayes, noes = self._teller.sides(case, found.params)
+        support = Tally.of(True, self._teller.current(ayes, found, open_s), ballots)
         if support.carries_action(open_s):
             block = self._rules.at_commit(case.need, found.params) if case.slot else None
             return self._block(case, block, found) if block else self._act(case, support, found)
@@ -228,7 +209,7 @@ class Slots:
                 return self._wake_in(case, case.review_at - time)
         slot = self._open(case)
 
-        objection = Tally.of(False, self._current(noes, found, open_s), ballots)
+        objection = Tally.of(False, self._teller.current(noes, found, open_s), ballots)
         if objection.carries_dismissal() and still_dismissed(ballots):
             reason = f"the replicas are against it, {objection.votes_for} to {objection.votes_against}"
             return self._rest(case, "no_action", reason, found, objection.backers)
@@ -237,90 +218,10 @@ class Slots:
             self._outlet.page(f"escalated {' '.join(case.need)}", summary, slot=slot.name)
             return self._rest(case, "escalated", "the replicas did not agree in time", found, [])
 
-        if self._canvass(case, ayes, noes):
+        if self._teller.canvass(case, ayes, noes):
             self._await_prefix(case, found.since)
         marks = PREFIX_PATIENCE_S, PATIENCE_S, ESCALATE_AFTER_S
         return self._wake_in(case, min(mark - open_s for mark in marks if mark > open_s))
-
-    def _canvass(self, case: Case, ayes: list[Ballot], noes: list[Ballot]) -> bool:
-        """Tells the replicas whether more answers are needed. Returns whether only fresh prefixes are."""
-        ballots, open_s = (
-            list(case.ballots.values()),
-            self._clock.time - case.slot.opened if case.slot else 0.0,
-        )
-        enough = Tally.of(True, ayes, ballots).carries_action(open_s) or (
-            Tally.of(False, noes, ballots).carries_dismissal() and still_dismissed(ballots)
-        )
-        answered = sum(b.latest is not None and b.latest.round >= case.round for b in ayes + noes)
-        mood: Mood = "split" if ayes and noes and not enough else "waiting"
-        if enough and open_s < PREFIX_PATIENCE_S:
-            mood = "settled"
-        # In an open slot, a split sends each replica back to work as soon as it has answered.
-        again = (
-            not enough
-            and answered > 0
-            and ((mood == "split" and bool(case.slot)) or self._all(case, answered))
-        )
-        if again or mood != case.mood:
-            case.mood, case.round = mood, case.round + again
-            self.changed.add(case.need)
-        return enough
-
-    def _sides(self, case: Case, params: Params | None) -> tuple[list[Ballot], list[Ballot]]:
-        """The standing ballots for and against. Parameters are compared once they are known."""
-        ayes, noes = [], []
-        for ballot in self._standing_ballots(case) if self._world.knows(case.need) else ():
-            assert ballot.latest
-            if ballot.latest.act and (params is None or self._equivalent(ballot.latest, params)):
-                ayes.append(ballot)
-            elif not ballot.latest.act and ballot.latest.round >= case.review_round:
-                noes.append(ballot)
-        return ayes, noes
-
-    def _standing_ballots(self, case: Case) -> list[Ballot]:
-        """Those that a worker still stands behind, reasoned after the target's last outcome."""
-        need, clock = case.need, self._clock
-        settled_at = self._actions.dossier(self._world.key_of(need)).settled_at
-        return [
-            ballot
-            for ballot in case.ballots.values()
-            if ballot.latest
-            and ballot.latest.reasoned_at >= settled_at
-            and (worker := self._roster.in_session(ballot.worker, ballot.session))
-            and worker.is_voting(clock)
-        ]
-
-    def _current(self, ballots: list[Ballot], found: Grounds, open_s: float) -> list[Ballot]:
-        """Those whose prefix is fresh, and includes the last change to everything that they rely on."""
-        # An open slot makes every worker report at once, so at first only a recent prefix is taken.
-        lag_s_max = PREFIX_PREFERRED_S if open_s < PREFIX_PATIENCE_S else LAG_S_MAX
-        current = []
-        for ballot in ballots if len(ballots) >= 2 else ():
-            assert ballot.latest
-            prefix = self._roster.workers[ballot.worker].prefix
-            changed_at = max(found.since, last_change(ballot.latest.need, ballot.latest.watches, self._seen))
-            if prefix >= changed_at and self._clock.is_fresh(prefix, lag_s_max):
-                current.append(ballot)
-        return current
-
-    def _equivalent(self, proposal: Proposal, params: Params) -> bool:
-        if proposal.params == params:
-            return True
-        declared = self._world.policy.actions[proposal.need.kind].params
-
-        def close(name: str) -> bool:
-            ours, theirs = params[name], proposal.params[name]
-            if isinstance(ours, str) or isinstance(theirs, str):
-                return ours == theirs
-            return abs(ours - theirs) <= declared[name].tolerance
-
-        return proposal.params.keys() == params.keys() and all(map(close, params))
-
-    def _all(self, case: Case, answered: int) -> bool:
-        return (
-            answered >= 2
-            and 2 <= self._roster.replicas_voting(self._world.owner(case.need), self._clock) <= answered
-        )
 
     # Transitions
 
@@ -368,22 +269,7 @@ class Slots:
         rule: str | None = None,
     ) -> None:
         slot = self._open(case)
-        group = slot.name.rpartition("/")[0]
-        supporters: list[Voter] = []
-        others: list[Voter] = []
-        for zone, ballot in sorted(case.ballots.items()):
-            if latest := ballot.latest:
-                worker = self._roster.in_session(ballot.worker, ballot.session)
-                prefix = worker.prefix if worker else latest.reasoned_at
-                voter = Voter(
-                    f"{group}/r{zone + 1}",
-                    ballot.position,
-                    latest.call,
-                    prefix,
-                    latest.reasoned_at,
-                    latest.summary,
-                )
-                (supporters if ballot in (backers or ()) else others).append(voter)
+        supporters, others = self._teller.voters(case, slot.name.rpartition("/")[0], backers or [])
         self._outlet.close(
             slot,
             case.need,

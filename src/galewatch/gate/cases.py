@@ -1,0 +1,31 @@
+"""What the gate remembers of one need."""
+
+from typing import Literal
+
+import msgspec
+
+from galewatch.gate.decisions import Slot
+from galewatch.gate.support import Ballot, Mood
+from galewatch.policy.world import Need
+
+
+class Case(msgspec.Struct):
+    need: Need
+    ballots: dict[int, Ballot] = {}
+    """By zone."""
+    slot: Slot | None = None
+    rests: Literal["blocked", "no_action", "escalated"] | None = None
+    round: int = 0
+    """Replicas whose answer is from an earlier round reason again."""
+    review_round: int = 0
+    """Objections from before this round have already been heard, and cannot close the slot again."""
+    mood: Mood = "waiting"
+    reviews: int = 0
+    review_at: float = 0
+    wake_at: float | None = None
+    waits_on: str | None = None
+    awaits_prefix: int | None = None
+    """The votes are there, and only reports with at least this prefix are missing."""
+
+    def open_s(self, time: float) -> float:
+        return time - self.slot.opened if self.slot else 0.0

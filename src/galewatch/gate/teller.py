@@ -1,0 +1,138 @@
+"""Which of a case's ballots may be counted now, and whether more are needed.
+
+A ballot *stands* while its worker's session lasts and reports. It is *current* if that worker's prefix is
+also fresh, and includes the last change to everything that the proposal relies on. Only current ballots
+carry a decision. `support.py` says how many it takes.
+"""
+
+import math
+from collections.abc import Callable
+
+from galewatch.evidence.observations import Observations
+from galewatch.evidence.premises import Grounds, last_change
+from galewatch.gate.actions import Actions
+from galewatch.gate.cases import Case
+from galewatch.gate.clock import Clock
+from galewatch.gate.decisions import Voter
+from galewatch.gate.records import Proposal
+from galewatch.gate.roster import Roster
+from galewatch.gate.support import Ballot, Mood, Tally, still_dismissed
+from galewatch.policy.schema import Params
+from galewatch.policy.world import Need
+
+PREFIX_PREFERRED_S = 0.2
+PREFIX_PATIENCE_S = 0.25
+"""Votes that have not been confirmed by then may be a dead machine's, so the other replicas are called on."""
+
+
+class Teller:
+    def __init__(
+        self,
+        clock: Clock,
+        seen: Observations,
+        actions: Actions,
+        roster: Roster,
+        changed: Callable[[Need], None],
+    ) -> None:
+        self._clock, self._seen, self._actions, self._roster = clock, seen, actions, roster
+        self._world, self._changed = seen.world, changed
+
+    def canvass(self, case: Case, ayes: list[Ballot], noes: list[Ballot]) -> bool:
+        """Tells the replicas whether more answers are needed. Returns whether only fresh prefixes are."""
+        ballots, open_s = list(case.ballots.values()), case.open_s(self._clock.time)
+        enough = Tally.of(True, ayes, ballots).carries_action(open_s) or (
+            Tally.of(False, noes, ballots).carries_dismissal() and still_dismissed(ballots)
+        )
+        answered = sum(b.latest is not None and b.latest.round >= case.round for b in ayes + noes)
+        mood: Mood = "split" if ayes and noes and not enough else "waiting"
+        if enough and open_s < PREFIX_PATIENCE_S:
+            mood = "settled"
+        # In an open slot, a split sends each replica back to work as soon as it has answered.
+        again = (
+            not enough
+            and answered > 0
+            and ((mood == "split" and bool(case.slot)) or self._all(case, answered))
+        )
+        if again or mood != case.mood:
+            case.mood, case.round = mood, case.round + again
+            self._changed(case.need)
+        return enough
+
+    def sides(self, case: Case, params: Params | None) -> tuple[list[Ballot], list[Ballot]]:
+        """The standing ballots for and against. Parameters are compared once they are known."""
+        ayes, noes = [], []
+        for ballot in self._standing_ballots(case) if self._world.knows(case.need) else ():
+            assert ballot.latest
+            if ballot.latest.act and (params is None or self._equivalent(ballot.latest, params)):
+                ayes.append(ballot)
+            elif not ballot.latest.act and ballot.latest.round >= case.review_round:
+                noes.append(ballot)
+        return ayes, noes
+
+    def _standing_ballots(self, case: Case) -> list[Ballot]:
+        """Those that a worker still stands behind, reasoned after the target's last outcome."""
+        need, clock = case.need, self._clock
+        settled_at = self._actions.dossier(self._world.key_of(need)).settled_at
+        return [
+            ballot
+            for ballot in case.ballots.values()
+            if ballot.latest
+            and ballot.latest.reasoned_at >= settled_at
+            and (worker := self._roster.in_session(ballot.worker, ballot.session))
+            and worker.is_voting(clock)
+        ]
+
+    def current(self, ballots: list[Ballot], found: Grounds, open_s: float) -> list[Ballot]:
+        """Those whose prefix is fresh, and includes the last change to everything that they rely on."""
+        # An open slot makes every worker report at once, so at first only a recent prefix is taken.
+        age_s_max = PREFIX_PREFERRED_S if open_s < PREFIX_PATIENCE_S else math.inf
+        current = []
+        for ballot in ballots if len(ballots) >= 2 else ():
+            assert ballot.latest
+            prefix = self._roster.workers[ballot.worker].prefix
+            changed_at = max(found.since, last_change(ballot.latest.need, ballot.latest.watches, self._seen))
+            if (
+                prefix >= changed_at
+                and self._clock.is_fresh(prefix)
+                and self._clock.age_s(prefix) <= age_s_max
+            ):
+                current.append(ballot)
+        return current
+
+    def _equivalent(self, proposal: Proposal, params: Params) -> bool:
+        if proposal.params == params:
+            return True
+        declared = self._world.policy.actions[proposal.need.kind].params
+
+        def close(name: str) -> bool:
+            ours, theirs = params[name], proposal.params[name]
+            if isinstance(ours, str) or isinstance(theirs, str):
+                return ours == theirs
+            return abs(ours - theirs) <= declared[name].tolerance
+
+        return proposal.params.keys() == params.keys() and all(map(close, params))
+
+    def _all(self, case: Case, answered: int) -> bool:
+        return (
+            answered >= 2
+            and 2 <= self._roster.replicas_voting(self._world.owner(case.need), self._clock) <= answered
+        )
+
+    def voters(self, case: Case, group: str, backers: list[Ballot]) -> tuple[list[Voter], list[Voter]]:
+        """As a decision lists them: its supporters, and everyone else who had voted."""
+        supporters: list[Voter] = []
+        others: list[Voter] = []
+        for zone, ballot in sorted(case.ballots.items()):
+            if latest := ballot.latest:
+                worker = self._roster.in_session(ballot.worker, ballot.session)
+                prefix = worker.prefix if worker else latest.reasoned_at
+                voter = Voter(
+                    f"{group}/r{zone + 1}",
+                    ballot.position,
+                    latest.call,
+                    prefix,
+                    latest.reasoned_at,
+                    latest.summary,
+                )
+                (supporters if ballot in backers else others).append(voter)
+        return supporters, others
