@@ -19,6 +19,7 @@ from galewatch.bench.figures import LATE_S, spread
 from galewatch.cluster.config import ZONES, ReasonerSettings
 from galewatch.fleet.workload import Workload
 from galewatch.gate import support
+from galewatch.gate.teller import Teller
 from galewatch.replica import stances
 from galewatch.replica.beliefs import Beliefs
 
@@ -49,6 +50,10 @@ def run(workload, forgets=False, zones=ZONES, grafting=True, damage=False, corre
         if zones == 1:
             for rule in "carries_action", "carries_dismissal":
                 patches.enter_context(patch.object(support.Tally, rule, lambda tally, *_: tally.lead > 0))
+            current = Teller.current  # It skips a lone ballot, so show it the ballot twice and count it once.
+            patches.enter_context(
+                patch.object(Teller, "current", lambda self, one, *rest: current(self, one * 2, *rest)[:1])
+            )
             patches.enter_context(patch.object(support, "LEAD_TO_DISMISS", 1))
             patches.enter_context(patch.object(stances, "FIRST_LINE", ZONES))
         stage = Stage(workload, ReasonerSettings(correlation=correlation), STEP_S, zones)

@@ -124,7 +124,10 @@ async def _sequels(backend: Backend, signal: str, series: list[int], last: int) 
                     sequel.append(found)
             if all(len(sequel) == length for sequel in sequels.values()):
                 break
-    return {one: [(found.position, found.value) for found in sequel] for one, sequel in sequels.items()}
+    return {
+        one: [(found.position, found.reading(policy.unknown_after_s)) for found in sequel]
+        for one, sequel in sequels.items()
+    }
 
 
 def _continues(before: Found, found: Found) -> bool:

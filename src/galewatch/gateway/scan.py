@@ -1,5 +1,6 @@
 """Finds a few series' events near a position. The log has no index by series, so every scan is bounded."""
 
+import math
 from collections.abc import AsyncGenerator, Sequence
 from typing import NamedTuple
 
@@ -16,11 +17,16 @@ STEP_POSITIONS = 30_000
 
 class Found(NamedTuple):
     position: int
+    time: float
     series: int
     ts: float
     value: float
     text: str | None
     source: str | None
+
+    def reading(self, unknown_after_s: float) -> float:
+        """Its value as conditions take it: one that arrived too late leads to neither state."""
+        return math.nan if self.ts < self.time - unknown_after_s else self.value
 
 
 async def scan(
@@ -60,4 +66,5 @@ def _found(frame: Frame, row: int) -> Found:
     detail = frame.details.get(row)
     source = next(source for start, source in reversed(frame.sources()) if start <= row)
     series, ts, value = (column[row].item() for column in frame.columns)
-    return Found(frame.entry.first + row, series, ts, value, detail.text if detail else None, source)
+    text = detail.text if detail else None
+    return Found(frame.entry.first + row, frame.entry.time, series, ts, value, text, source)

@@ -120,7 +120,7 @@ async def _evidence(backend: Backend, decision: Decision, premise: Premise) -> d
         await _collect(backend, samples, since + 1, decision.position, SAMPLES_AFTER)
 
     def leads(found: Found) -> str | None:
-        return leads_to(condition, found.value) if condition else None
+        return leads_to(condition, found.reading(policy.unknown_after_s)) if condition else None
 
     def agreeing(one: int) -> int:
         return sum(leads(found) == premise.get("state") for found in samples[one])
