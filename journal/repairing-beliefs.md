@@ -5,7 +5,7 @@
 Three look-alikes can be told from real incidents only by memory. With that memory switched off, the replicas acted on
 787 of 787. The evidence is sent once, so a replica that loses a belief stays wrong, and votes only hide that until
 enough replicas have lost it. Restarting one replica every 30 s from a checkpoint without its facts gave 380 wrong
-actions in 791. Each of those checkpoints had a good checksum.
+actions in 791. Such a checkpoint is well formed, so a checksum would pass it.
 
 ## Options
 
@@ -17,8 +17,8 @@ actions in 791. Each of those checkpoints had a good checksum.
 | **Share beliefs about evidence, and let the log decide** | Chosen. With the same damage: 0 wrong in 803, p99 2.14 s against 1.96 s undamaged, and 31% more reasoner calls, since a restarted replica asks again. |
 
 With no damage, the runs with grafting on and off are the same to the last call. So grafting is a repair, and does not
-make healthy replicas any wiser. I had thought of letting replicas sample *events*, so that they would really diverge and
-grafting would have daily work. That would have been damage added in order to repair it, so every replica folds everything.
+make healthy replicas any wiser. If replicas sampled *events*, they would really diverge and
+grafting would have daily work. That would be damage added in order to repair it, so every replica folds everything.
 
 ## Comparing at one prefix
 
