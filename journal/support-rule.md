@@ -37,6 +37,10 @@ The guess was that patience would be the gain, since a look-alike has usually co
 It helps, but it buys time with wrong actions. Eagerness was an afterthought and is nearly free: the slow tail is a
 split vote waiting on the slowest of five calls, and a fresh call from an idle replica usually beats that one.
 
+Two wrong actions seen in live runs were both carried three to two, which suggested dropping "three alike". With
+patience and eagerness it hardly matters: 3.51 s and 0.35% without it, and with a head start 5 wrong of 2,563
+against 4. It stayed.
+
 ## Dismissals
 
 A wrong dismissal is a missed action, since its review comes a minute later. At a lead of three, the first three

@@ -68,6 +68,7 @@ RULES = [
     Rule("... patience 3.3 s", patience_s=3.3),
     Rule("... patience 3.3 s, eager", patience_s=3.3, eager=True),
     Rule("... patience 3.0 s, eager", patience_s=3.0, eager=True),
+    Rule("lead of two, patience 3.3 s, eager", alike=99, patience_s=3.3, eager=True),
 ]
 
 
