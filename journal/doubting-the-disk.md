@@ -47,3 +47,5 @@ have met.
 - It also found two ways for a leader to hold on while nothing could commit: its own disk full with only two
   followers in reach, or one of those two followers full. Answering a heartbeat was being taken for being of use.
   The quorum check now counts only members that can write.
+- Its one durability bug took three faults on one member. A disk in doubt refilled its log, a sync failed, and on
+  restart the old witness vouched for bytes that were only in the cache. A witness now vouches only for a proven disk.

@@ -230,6 +230,32 @@ def test_what_a_failed_sync_left_in_the_cache_is_written_again_before_it_is_reli
     assert stage.converge()[: len(before)] == before
 
 
+def test_a_witness_from_before_the_doubt_does_not_vouch_for_a_failed_sync_after_it():
+    stage = with_history()
+    name = stage.cast[1]
+    disk, end = stage.disks[name], stage.members[name].store.tail.end
+    stage.kill(name)
+    cut_the_log_short(stage, name, None)
+    stage.stalled = {name}
+    stage.start(name)
+    last = disk.ending(".open")[-1]
+    while stage.members[name].store.tail.end < end or disk.files[last].data == disk.files[last].synced:
+        stage.members[name].tick()
+        stage.members[stage.leader].tick()
+        stage.settle()
+        stage.step_disk(name)
+        stage.now += 0.002
+    assert stage.members[name].store.tail.end == end
+    disk.fail_sync(last)
+    stage.kill(name)
+    stage.stalled = set()
+    stage.start(name)
+    stage.converge()
+    stage.lose_power(name)
+    stage.start(name)
+    assert stage.members[name].store.promises.doubt is None
+
+
 def test_a_whole_machine_rolled_back_holds_candidates_to_what_its_peers_report():
     stage = with_history()
     a, b, c, d, e = stage.cast

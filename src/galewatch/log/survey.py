@@ -79,11 +79,17 @@ def survey(disk: Disk, testimony: Testimony | None, cluster: str, settings: Sett
     _read_promises(disk, names, found, cluster)
     if SNAPSHOT in names:
         _read_snapshot(disk, found, settings)
-    synced_index = testimony.end.last_index if testimony and _is_original(disk, names, testimony) else 0
-    for name in names:
-        if match := _OPEN.fullmatch(name):
-            _read_open_segment(disk, int(match[1]), found, synced_index)
+    contents = {int(match[1]): read_file(disk, name) for name in names if (match := _OPEN.fullmatch(name))}
+    for first_index, data in contents.items():
+        _read_open_segment(disk, first_index, data, found)
     _cross_examine(disk, names, found, testimony)
+    # After a failed sync, the kernel serves bytes that it will never write. Only writing them anew helps.
+    # The witness of a disk in doubt speaks of the time before, so it vouches for none of these bytes.
+    synced_index = testimony.end.last_index if testimony and found.promises.doubt is None else 0
+    for first_index, offsets in found.offsets.items():
+        data, last_index = contents[first_index], first_index + len(offsets) - 2
+        if offsets[-1] < len(data) or last_index > synced_index:
+            found.repairs.append(partial(replace_file, disk, open_name(first_index), data[: offsets[-1]]))
     return found
 
 
@@ -111,9 +117,8 @@ def _read_snapshot(disk: Disk, found: Findings, settings: Settings) -> None:
         found.tail = Tail(found.ledger.last, settings)
 
 
-def _read_open_segment(disk: Disk, first_index: int, found: Findings, synced_index: int) -> None:
+def _read_open_segment(disk: Disk, first_index: int, data: bytes, found: Findings) -> None:
     name, tail = open_name(first_index), found.tail
-    data = read_file(disk, name)
     if first_index <= tail.base_index:
         _finish_sealing(disk, name, data, found)
         return
@@ -133,9 +138,6 @@ def _read_open_segment(disk: Disk, first_index: int, found: Findings, synced_ind
         found.suspect(f"{name} is damaged: {error}")
         found.damaged.append(name + DAMAGED)
         found.repairs.append(partial(replace_file, disk, name + DAMAGED, data))
-    if offsets[-1] < len(data) or tail.last.index > synced_index:
-        # After a failed sync, the kernel serves bytes that it will never write. Only writing them anew helps.
-        found.repairs.append(partial(replace_file, disk, name, data[: offsets[-1]]))
 
 
 def _finish_sealing(disk: Disk, name: str, data: bytes, found: Findings) -> None:
@@ -154,15 +156,11 @@ def _set_aside(disk: Disk, name: str, found: Findings) -> None:
     found.repairs.append(partial(disk.rename, name, name + DAMAGED))
 
 
-def _is_original(disk: Disk, names: list[str], testimony: Testimony) -> bool:
-    return IDENTITY in names and disk.identity(IDENTITY) == testimony.identity
-
-
 def _cross_examine(disk: Disk, names: list[str], found: Findings, testimony: Testimony | None) -> None:
     promises, tail = found.promises, found.tail
     if testimony is None:
         found.suspect("its witness file is missing or unreadable")
-    elif not _is_original(disk, names, testimony):
+    elif IDENTITY not in names or disk.identity(IDENTITY) != testimony.identity:
         found.suspect("its data folder is a copy of the one that it last wrote")
     elif (promises.term, promises.vote is not None) < (testimony.term, testimony.voted):
         found.suspect(f"its disk has gone back: it had promised more in term {testimony.term}")
