@@ -1,0 +1,56 @@
+# Simulating the drivers too
+
+## The problem
+
+The log, gate, replicas and executor are cores without IO, made to be driven by a simulator. But a session's
+start, the search for a leader, the choice of a gate and every retry live in the asyncio drivers around them.
+A simulator with its own drivers would copy all that, test the copy, and fall behind with each change.
+
+## Options
+
+| | what is real | CPU a seed |
+|---|---|---|
+| Own drivers for every core | the cores | not built; estimated at 1.5 s |
+| Own driver for the log alone (**kept**, `log`) | `Member` and its store | 0.12 to 0.17 s |
+| The product's `serve` functions on a simulated event loop (**kept**, `system`) | everything above the socket | 5 to 10 s |
+
+The times are from a busy host and from rented cores. The aim was 0.3 to 0.5 s a seed, and `system` misses it by
+far. A profile showed no hot spot: a run of 29 s made 17,000 calls between processes and 48,000 socket writes,
+and the gates' own work was 7% of it. So there are two scopes. The log's rare interleavings get many cheap seeds,
+and messages that are repeated and reordered, which TCP never does. The whole system gets fewer.
+
+The event loop is about 200 lines. Sockets, timers and threads all go through it, so the wire, aiohttp and the mock
+target ran unchanged at the first try.
+
+## What it found
+
+No run broke safety. Every bug was in liveness or repair.
+
+| scope | bug |
+|---|---|
+| `system` | After a blackout, a gateway that started before its own gate asked another with a minute's patience. If that one had no power, it answered 503 for the minute. Two of about 2,000 seeds met it, and then 3 of 4 scripted blackouts did |
+| `system` | Once an action was `unknown`, the other executors each appended a useless claim every second, for ever. No check failed: the count of one rare branch was 2,226 in 30 runs |
+| `system` | Damage to the newest sealed segment was not repaired until the next was sealed |
+| `log` | A follower that heard the leader, but was not heard, never committed. A chaos run found this one as well |
+| `log` | A member that slept through replacements asked only retired members for reports |
+| `log` | A leader with a full or stalled disk, and just two followers in reach, never let go |
+| both | A leader kept its quorum through a follower whose disk was full, and so kept an intact majority from electing another |
+
+The first two are in code that a simulator with its own drivers would have had little reason to reproduce exactly,
+and the first is in no core at all.
+
+## Wrong guesses
+
+- **That dead is the worst a minority can be.** At first the two machines that were not healed were mostly left dead
+  or cut off, and 48,000 seeds passed. Leaving them slow, full or half connected made 11 of the next 2,000 fail.
+- **That the workload was rich enough.** A gate that rolled back when one instance failed survived eight minutes of
+  seeds, because the simulated errors always struck every instance at once. With some instances spared it took 3 seeds.
+- **That one replay test shows determinism.** Seed 0 replayed, and seed 5202 did not. A stopping server closed a set of
+  connections in the order of their addresses, and aiohttp had imported the real `monotonic` by name. Both were found
+  by logging every scheduled event of two runs and comparing them.
+- **That any mix of torn writes is fair.** Twice a seed failed because a write that was retried on a full disk was torn
+  in two ways at once, which left zeros from the middle of a sector. The member rightly took that for damage and waited.
+  The disk model was changed, and the product was not.
+- **That every planted bug is a bug.** Copying a segment without checking it went uncaught through eight minutes of seeds,
+  presumably because reads and the scrub check it again and fetch another. It was replaced by ignoring checksums altogether.
+  Another was "caught" only because the patch itself raised a `TypeError`, so the runner now refuses a mere crash.
