@@ -15,7 +15,7 @@ FAILED = {
     ),
     "a leader held on through a follower that could not write": (Scope.LOG, [2960]),
     "the same, in a run that did not replay: a set was ordered by address": (Scope.SYSTEM, [5202]),
-    "a disk in doubt trusted its old witness after a failed sync": (Scope.LOG, [305911, 306223]),
+    "a disk in doubt trusted its old witness after a failed sync": (Scope.LOG, [341, 2557, 305911, 306223]),
     "gateways waited a minute for a gate without power": (Scope.SYSTEM, [1262, 3241]),
     "damage to the newest sealed segment waited for the next seal": (Scope.SYSTEM, [2410]),
     "the simulator expected rot to be found without a restart": (Scope.LOG, [47, 680]),

@@ -11,6 +11,11 @@ from galewatch.simulation.timeline import Broken
 _COPIES_MIN = 3
 
 
+def _holds(host: Host, entry: Entry) -> bool:
+    record = records.encode(entry)
+    return any(record in file.durable for file in reversed(host.disk.durable_files.values()))
+
+
 class Audit:
     def __init__(self, network: Network) -> None:
         self.entries = [ORIGIN]
@@ -22,6 +27,7 @@ class Audit:
         self._leaders: dict[int, str] = {}
         self._committed_in_term = 0
         self._checked: dict[str, tuple[Member, int]] = {}
+        self._synced: dict[str, tuple[Member, int]] = {}
 
     @property
     def head(self) -> Entry:
@@ -30,6 +36,7 @@ class Audit:
     def inspect(self, host: Host, member: Member) -> None:
         if member.leads:
             self._check_leader(host, member)
+        self._check_synced(host, member)
         seen, checked = self._checked.get(host.name, (None, 0))
         checked, store = checked if seen is member else 0, member.store
         if store.commit_index == checked:
@@ -84,14 +91,22 @@ class Audit:
             self.members = members_in(entry)
         self.entries.append(entry)
 
+    def _check_synced(self, host: Host, member: Member) -> None:
+        """Whatever a member takes to be on its disk, and so may acknowledge, must survive a power cut."""
+        store, (seen, checked) = member.store, self._synced.get(host.name, (None, 0))
+        if seen is member and checked == store.durable_index:
+            return
+        self._synced[host.name] = member, store.durable_index
+        after = max(checked if seen is member else 0, store.tail.base_index)
+        for entry in store.tail.between(after, max(after, store.durable_index)):
+            if not _holds(host, entry) and not host.rotten:
+                raise Broken(f"a sync was not durable: {host} takes entry {entry.index} to be on its disk")
+
     def _check_durable(self, leader: Host, entry: Entry) -> None:
         """Looks at the platters, and takes nobody's word."""
-        record, copies = records.encode(entry), []
+        copies = []
         for host in self._hosts.values():
-            files = reversed(host.disk.durable_files.values())
-            if "log" in host.programs and (
-                any(record in file.durable for file in files) or (host.hurt and self._checked.get(host.name))
-            ):
+            if (host.hurt and host.name in self._checked) or _holds(host, entry):
                 copies.append(host.name)
                 if len(copies) == _COPIES_MIN:
                     return

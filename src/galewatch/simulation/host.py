@@ -50,6 +50,11 @@ class Host:
         return EPOCH + self.timeline.now + self.clock_error_s
 
     @property
+    def rotten(self) -> bool:
+        """Files that the member has set aside do not count."""
+        return any(file.rot and not name.endswith(DAMAGED) for name, file in self.disk.files.items())
+
+    @property
     def whole(self) -> bool:
         """Its member has caught up, holds every segment, and has replaced every damaged file."""
         member = self.member
@@ -58,7 +63,7 @@ class Host:
             and member.ready
             and member.store.promises_saved
             and member.status().waiting_for is None
-            and not any(file.rot and not name.endswith(DAMAGED) for name, file in self.disk.files.items())
+            and not self.rotten
         )
 
     def start(self) -> None:
