@@ -89,7 +89,13 @@ BUGS = [
         "trust the page cache after a failed sync",
         "log",
         "log/survey.py",
-        {" or tail.last.index > synced_index": ""},
+        {" or last_index > synced_index": ""},
+    ),
+    Bug(
+        "trust the witness of a disk in doubt",
+        "log",
+        "log/survey.py",
+        {"if testimony and found.promises.doubt is None else 0": "if testimony else 0"},
     ),
     Bug(
         "ignore a record's checksum",
