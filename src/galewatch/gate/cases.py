@@ -24,8 +24,8 @@ class Case(msgspec.Struct):
     review_at: float = 0
     wake_at: float | None = None
     waits_on: str | None = None
-    awaits_prefix: int | None = None
-    """The votes are there, and only reports with at least this prefix are missing."""
+    awaits: dict[str, int] = {}
+    """The votes are there, and await confirmation: the least prefix that each worker must report."""
 
     def open_s(self, time: float) -> float:
         return time - self.slot.opened if self.slot else 0.0

@@ -12,6 +12,7 @@ include the last change to its premises.
 """
 
 import heapq
+import math
 import statistics
 from collections import defaultdict
 from collections.abc import Callable, Collection
@@ -68,8 +69,8 @@ class Slots:
         for case in cases:
             if case.waits_on:
                 self._waiting[case.waits_on].add(case.need)
-            if case.awaits_prefix is not None:
-                self._await_prefix(case, case.awaits_prefix)
+            for worker in case.awaits:
+                self._awaiting[worker].add(case.need)
 
     # Inputs
 
@@ -87,21 +88,15 @@ class Slots:
                 ballot.call, ballot.position = proposal.call, self._clock.position
                 ballot.latest = msgspec.structs.replace(proposal, trace=[], lineage=[])
         if self._clock.is_fresh(worker.prefix):
-            name = worker.machine.name
-            self._awaiting[name] = {need for need in self._awaiting[name] if self._awaits(need, name)}
-            self.due.update(filter(self._has_prefixes, self._awaiting[name]))
+            self._confirm(worker.machine.name, worker.prefix)
 
-    def _awaits(self, need: Need, worker: str) -> bool:
-        case = self.cases.get(need)
-        if case is None or case.awaits_prefix is None:
-            return False
-        return any(ballot.worker == worker for ballot in case.ballots.values())
-
-    def _has_prefixes(self, need: Need) -> bool:
-        """Far cheaper than a count, and no count can succeed without it."""
-        case, workers = self.cases[need], self._roster.workers
-        prefixes = [workers[b.worker].prefix for b in case.ballots.values() if b.worker in workers]
-        return sum(prefix >= (case.awaits_prefix or 0) for prefix in prefixes) >= 2
+    def _confirm(self, worker: str, prefix: int) -> None:
+        """Marks the cases for which this report has made a vote current."""
+        recent, time = self._teller.is_recent(prefix), self._clock.time
+        for need in self._awaiting[worker]:
+            case = self.cases[need]
+            if prefix >= case.awaits[worker] and (recent or case.open_s(time) >= PREFIX_PATIENCE_S):
+                self.due.add(need)
 
     def recount(self, workers: Collection[str]) -> None:
         """After these workers began or ceased to vote: the cases that may be waiting for them, or on them."""
@@ -148,7 +143,14 @@ class Slots:
     # The decision
 
     def consider(self, need: Need) -> None:
-        case, found = self.cases.get(need), None
+        case = self.cases.get(need)
+        queued_at = case and case.wake_at
+        self._consider(need, case)
+        if (case := self.cases.get(need)) and case.wake_at is not None and case.wake_at != queued_at:
+            heapq.heappush(self._timers, (case.wake_at, need))
+
+    def _consider(self, need: Need, case: Case | None) -> None:
+        found = None
         if self._world.knows(need):
             found = grounds(
                 need, self._seen, self._actions.standing(self._world.key_of(need)), self._clock.time
@@ -219,7 +221,12 @@ class Slots:
             return self._rest(case, "escalated", "the replicas did not agree in time", found, [])
 
         if self._teller.canvass(case, ayes, noes):
-            self._await_prefix(case, found.since)
+            current = {ballot.worker for ballot in support.backers + objection.backers}
+            self._await_prefixes(
+                case,
+                [b for side in (ayes, noes) if len(side) >= 2 for b in side if b.worker not in current],
+                found.since,
+            )
         marks = PREFIX_PATIENCE_S, PATIENCE_S, ESCALATE_AFTER_S
         return self._wake_in(case, min(mark - open_s for mark in marks if mark > open_s))
 
@@ -287,15 +294,17 @@ class Slots:
         self.changed.add(case.need)
 
     def _wake_in(self, case: Case, delay_s: float) -> None:
-        case.wake_at = self._clock.time + max(delay_s, 0.001)
-        heapq.heappush(self._timers, (case.wake_at, case.need))
+        """In whole milliseconds, so that a recount finds its timer already set."""
+        case.wake_at = math.ceil(1000 * (self._clock.time + max(delay_s, 0.001))) / 1000
 
-    def _await_prefix(self, case: Case, prefix: int) -> None:
-        case.awaits_prefix = prefix
-        for ballot in case.ballots.values():
-            self._awaiting[ballot.worker].add(case.need)
+    def _await_prefixes(self, case: Case, ballots: list[Ballot], prefix: int) -> None:
+        case.awaits = {ballot.worker: prefix for ballot in ballots}
+        for worker in case.awaits:
+            self._awaiting[worker].add(case.need)
 
     def _stop_waiting(self, case: Case) -> None:
         if case.waits_on in self._waiting:
             self._waiting[case.waits_on].discard(case.need)
-        case.waits_on = case.wake_at = case.awaits_prefix = None
+        for worker in case.awaits:
+            self._awaiting[worker].discard(case.need)
+        case.waits_on, case.wake_at, case.awaits = None, None, {}

@@ -5,7 +5,6 @@ also fresh, and includes the last change to everything that the proposal relies 
 carry a decision. `support.py` says how many it takes.
 """
 
-import math
 from collections.abc import Callable
 
 from galewatch.evidence.observations import Observations
@@ -82,19 +81,24 @@ class Teller:
             and worker.is_voting(clock)
         ]
 
+    def is_recent(self, prefix: int) -> bool:
+        return self._clock.age_s(prefix) <= PREFIX_PREFERRED_S
+
     def current(self, ballots: list[Ballot], found: Grounds, open_s: float) -> list[Ballot]:
         """Those whose prefix is fresh, and includes the last change to everything that they rely on."""
         # An open slot makes every worker report at once, so at first only a recent prefix is taken.
-        age_s_max = PREFIX_PREFERRED_S if open_s < PREFIX_PATIENCE_S else math.inf
-        current = []
+        choosy = open_s < PREFIX_PATIENCE_S
+        current, watches, changed_at = [], None, 0
         for ballot in ballots if len(ballots) >= 2 else ():
             assert ballot.latest
+            if ballot.latest.watches != watches:
+                watches = ballot.latest.watches
+                changed_at = max(found.since, last_change(ballot.latest.need, watches, self._seen))
             prefix = self._roster.workers[ballot.worker].prefix
-            changed_at = max(found.since, last_change(ballot.latest.need, ballot.latest.watches, self._seen))
             if (
                 prefix >= changed_at
                 and self._clock.is_fresh(prefix)
-                and self._clock.age_s(prefix) <= age_s_max
+                and (not choosy or self.is_recent(prefix))
             ):
                 current.append(ballot)
         return current

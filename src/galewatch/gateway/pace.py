@@ -15,8 +15,8 @@ from galewatch.errors import Unavailable
 from galewatch.gate import api
 from galewatch.gateway.backend import Backend
 
-UNFOLDED_EVENTS_MAX = 3_000_000
-"""Shared among all gateways. It takes a gate about half a second."""
+UNFOLDED_EVENTS_MAX = 4_000_000
+"""Shared among all gateways. It takes a gate under a second."""
 FRAME_GAP_S = 0.0015
 """For each machine beyond five, so that the leader sees under 700 frames a second however many there are."""
 LAG_PROBE_EVERY_S = 0.25
@@ -26,7 +26,7 @@ class Pace:
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
         self._bell = Bell()
-        self._in_flight = self._logged = self._index = 0
+        self._unfolded = self._unwatched = self._index = 0
         self.gate_lags = False
         """Whether this machine's gate is more than a second behind."""
 
@@ -35,16 +35,17 @@ class Pace:
         return FRAME_GAP_S * (self._machines - ZONES)
 
     async def wait_for_room(self) -> None:
-        await self._bell.wait(lambda: self._in_flight + self._logged < self._window, api.WAIT_S)
+        await self._bell.wait(lambda: self._unfolded < self._window, api.WAIT_S)
 
     def sending(self, events: int) -> None:
-        self._in_flight += events
+        self._unfolded += events
 
     def sent(self, events: int, index: int | None) -> None:
         """`index` is None if the append failed."""
-        self._in_flight -= events
-        if index is not None:
-            self._logged, self._index = self._logged + events, max(self._index, index)
+        if index is None:
+            self._unfolded -= events
+        else:
+            self._unwatched, self._index = self._unwatched + events, max(self._index, index)
         self._bell.ring()
 
     async def run(self) -> None:
@@ -58,13 +59,18 @@ class Pace:
     def _window(self) -> int:
         return UNFOLDED_EVENTS_MAX // self._machines
 
-    async def _keep_reopening(self) -> NoReturn:
-        while True:
-            if await self._bell.wait(lambda: self._logged >= self._window // 4, 60):
-                events = self._logged
-                await self._backend.gates.await_majority(self._index)
-                self._logged -= events
-                self._bell.ring()
+    async def _keep_reopening(self) -> None:
+        """Each quarter of the window is watched on its own, so that it slides."""
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                if await self._bell.wait(lambda: self._unwatched >= self._window // 4, 60):
+                    tasks.create_task(self._reopen(self._unwatched, self._index))
+                    self._unwatched = 0
+
+    async def _reopen(self, events: int, index: int) -> None:
+        await self._backend.gates.await_majority(index)
+        self._unfolded -= events
+        self._bell.ring()
 
     async def _watch_lag(self) -> NoReturn:
         reached = 0
