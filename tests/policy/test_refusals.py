@@ -66,3 +66,9 @@ def test_files_saved_on_windows_read_like_clean_ones():
     inventory = json.dumps(small_inventory(), indent=1).encode()
     assert parse_inventory(saved(inventory)) == parse_inventory(inventory)
     assert parse_policy(saved(default_policy_text())) == parse_policy(default_policy_text())
+
+
+@pytest.mark.parametrize("parse", [parse_policy, parse_inventory])
+def test_an_empty_file_is_called_empty(parse):
+    with pytest.raises(InvalidInput, match="the file is empty"):
+        parse(b"\n")

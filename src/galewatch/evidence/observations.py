@@ -296,7 +296,7 @@ class Observations:
                 low = max(low, exit_by.below)
         return low, high
 
-    # For a `Sieve`, on its own threads
+    # For `gate/sieve.py`, on its own threads
 
     def usual_range(self, signal: str) -> tuple[float, float]:
         """The values that change nothing on a series without a cell."""

@@ -130,7 +130,7 @@ class Gate:
         self.slots = Slots(cases, *parts, memory.roster, self._outlet, self._desk.commit)
 
     def apply(self, entries: Iterable[Entry], notable: Samples | None = None) -> Output:
-        """Given `notable`, only those of the entries' events are folded. A `Sieve` answers for the rest."""
+        """Given `notable`, only those of the entries' events are folded. `sieve.py` answers for the rest."""
         for are_events, run in groupby(entries, lambda entry: entry.kind is Kind.EVENTS or not entry.count):
             if are_events:
                 self._fold(list(run), notable)

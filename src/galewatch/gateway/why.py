@@ -74,7 +74,8 @@ def _checks(decision: Decision, policy: Policy) -> list[Check]:
     """What the gate recorded when it closed the slot, in words. Nothing is evaluated again."""
     behind = decision.position - 1 - decision.prefix
     bound = f"within {LAG_ENTRIES_MAX} entries" if behind <= LAG_ENTRIES_MAX else f"under {LAG_S_MAX:g} s"
-    checks = [Check("fresh", True, f"its prefix was {behind:,} entries behind, and so {bound}")]
+    entries = "1 entry" if behind == 1 else f"{behind:,} entries"
+    checks = [Check("fresh", True, f"its prefix was {entries} behind, and so {bound}")]
     if decision.premises:
         checks.append(Check("still true", True, "its premises held at the position where it was decided"))
     if decision.supporters or decision.outcome == "escalated":

@@ -39,6 +39,8 @@ class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 def parse_inventory(text: bytes) -> Inventory:
     if len(text) > INVENTORY_BYTES_MAX:
         raise InvalidInput(f"inventory: larger than the limit of {INVENTORY_BYTES_MAX} bytes")
+    if not text.strip():
+        raise InvalidInput("inventory: the file is empty")
     try:
         inventory = msgspec.json.decode(text.removeprefix(codecs.BOM_UTF8), type=Inventory)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:

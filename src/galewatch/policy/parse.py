@@ -27,6 +27,8 @@ def parse_policy(text: bytes) -> Policy:
         document = YAML(typ="safe", pure=True).load(text)
     except (YAMLError, ValueError, RecursionError) as error:
         raise InvalidInput(f"policy: {error}") from None
+    if document is None:
+        raise InvalidInput("policy: the file is empty")
     # Named parts go first and one by one, since a whole-file error would not say which name is wrong.
     for section, shape in (
         ("signals", Signal),
