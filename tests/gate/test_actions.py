@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from galewatch.gate import records
 from galewatch.gate.gate import Gate
 
 
@@ -104,3 +105,13 @@ actions:
     rig.claim(rollback)
     rig.claim(act)
     assert (rollback.state, act.state) == ("cancelled", "claimed")
+
+
+def test_a_page_is_kept_until_it_is_delivered(rig, act):
+    rig.claim(act)
+    rig.result(act, "failed")
+    rig.wait(7200)
+    assert "failed drain_host h5" in rig.gate.memory.totals.pages
+    rig.record(records.Paged(["failed drain_host h5"]))
+    rig.wait(60)
+    assert "failed drain_host h5" not in rig.gate.memory.totals.pages

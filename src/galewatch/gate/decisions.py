@@ -157,6 +157,7 @@ class Outlet:
 
     def sweep(self) -> None:
         pages = self._totals.pages
-        for key in [key for key, page in pages.items() if self._clock.steady - page.steady > PAGE_QUIET_S]:
+        quiet_from = self._clock.steady - PAGE_QUIET_S
+        for key in [key for key, page in pages.items() if page.delivered and page.steady < quiet_from]:
             del pages[key]
             self.paged = True

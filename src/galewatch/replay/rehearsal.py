@@ -60,7 +60,6 @@ class Rehearsal:
         self._index = self._position = self._reports = 0
         self._timers: list[tuple[float, int, Callable[[], None]]] = []
         self._ties = itertools.count()
-        self._known_pages: dict[str, Page] = {}
         self._step_at = start
         self._found(policy, inventory)
         self._series = SeriesIndex(self._gate.world.catalog)
@@ -130,10 +129,10 @@ class Rehearsal:
         self._feeds.publish(output)
         self.decisions += [decision for decision, _, _ in output.decisions]
         self.actions.update(output.acts)
-        if output.paged:
-            pages = self._gate.memory.totals.pages
-            self.pages += [page for key, page in pages.items() if self._known_pages.get(key) is not page]
-            self._known_pages = dict(pages)
+        kept = self._gate.memory.totals.pages.values() if output.paged else ()
+        if pages := [page for page in kept if not page.delivered]:
+            self.pages += pages
+            self._record(records.Paged([page.key for page in pages]))
         for act in output.acts.values():
             if act.state == "pending" and act.approve_by is None:
                 self._record(records.Claim(act.id, act.attempt, NAME, act.releases))
