@@ -90,7 +90,10 @@ class Scene:
         number = len(self.decisions) + 1
         usual = {"slot": f"g/{number}", "opened": self.time - 1, "prefix": self.head - 1, "reasoned_at": 1}
         action = Action(f"a{number}", kind, target, params or {})
-        decision = Decision(number, self.head, self.time, outcome=outcome, action=action, **usual | fields)
+        fields = usual | fields
+        voters = [] if operator else ["g/r1", "g/r2"]
+        fields.setdefault("supporters", [{"replica": name, "prefix": fields["prefix"]} for name in voters])
+        decision = Decision(number, self.head, self.time, outcome=outcome, action=action, **fields)
         self.decisions.append(decision)
         call = ("n2", self.time - 0.002, self.time + 0.002, 200)
         self.seen.append(DecisionsRead(*call, number - 1, 10, [decision]))

@@ -436,6 +436,72 @@ def machine_never_came_back(scene):
         status(scene, "n4", ready=False)
 
 
+@breaks(Check.REJOINS)
+def machine_hurt_before_the_recording_never_came_back(scene):
+    scene.seen.append(Fault("kill", scene.time - 200, scene.time - 100, ["n4"]))
+    for _ in range(62):
+        scene.wait(1)
+        status(scene, "n4", ready=False)
+
+
+@breaks(Check.SUPPORTED)
+def one_replica_counted_twice(scene):
+    scene.fail("h0")
+    scene.act("drain_host", "h0", supporters=2 * [{"replica": "g/r1", "prefix": scene.head}])
+
+
+@breaks(Check.SUPPORTED)
+def prefix_newer_than_a_supporters(scene):
+    scene.fail("h0")
+    supporters = [{"replica": "g/r1", "prefix": scene.head}, {"replica": "g/r2", "prefix": 1}]
+    scene.act("drain_host", "h0", supporters=supporters)
+
+
+@breaks(Check.FRESH, "stale prefix")
+def operators_stale_prefix_restamped(scene):
+    scene.hardware("h0", *[0] * 501)
+    scene.wait(3)
+    scene.act("throttle_tenant", "t", operator=True)
+    scene.change(OperatorRequest, prefix=1)
+
+
+@breaks(Check.ADMISSIBLE)
+def fired_on_backfill(scene):
+    scene.hardware("h0", 0)
+    scene.hardware("h0", 11, 11, 11, age=130)
+    scene.act("drain_host", "h0")
+
+
+@breaks(Check.STATE_IS_TRUE)
+def failed_though_the_target_never_refused(scene):
+    scene.fail("h0")
+    scene.act("drain_host", "h0", state="failed")
+    scene.change(Execute, status=0)
+
+
+@breaks(Check.FAILS_WITH_503)
+def internal_error(scene):
+    scene.seen.append(LogRead("n1", scene.time, scene.time + 0.1, 500, 1, 1))
+
+
+@breaks(Check.MINORITY_REFUSES)
+def minority_held_a_request_until_it_healed(scene):
+    cut_off(scene, ["n1"], 5)
+    scene.seen.append(LogRead("n1", scene.time + 1, scene.time + 5.5, 503, 1, 1))
+
+
+@breaks(Check.MINORITY_REFUSES)
+def minority_denied_an_action(scene):
+    cut_off(scene, ["n1"], 5)
+    scene.seen.append(ActionRead("n1", scene.time + 1, scene.time + 1.1, 404, "a9"))
+
+
+@breaks(Check.NEED_DECIDED)
+def need_ignored_under_wrong_clocks_that_left_log_time_right(scene):
+    scene.seen.append(Fault("clock", scene.time, scene.time + 90, []))
+    need_ignored(scene)
+
+
 def test_the_undoctored_run_passes():
     assert honest().judge().violations == []
 

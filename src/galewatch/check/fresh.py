@@ -5,36 +5,58 @@ from galewatch.check.history import History
 from galewatch.check.log import Log
 from galewatch.check.outages import Outages
 from galewatch.check.promises import Check, Findings
-from galewatch.check.record import Record
-from galewatch.check.world import LOG_TIME_ERROR_S, ROUNDING_S
+from galewatch.check.stamps import Stamp
+from galewatch.check.world import ROUNDING_S
 
 LAG_ENTRIES_MAX = 500
 LAG_S_MAX = 2.0
+SUPPORTERS_MIN = 2
 
 
 def prefix_age(log: Log, decision: Decision) -> float:
     return decision.time - log.time_at(decision.prefix + 1)
 
 
-def check_fresh(record: Record, log: Log, history: History, outages: Outages, findings: Findings) -> None:
+def check_fresh(
+    log: Log, history: History, stamps: list[Stamp], outages: Outages, findings: Findings
+) -> None:
     for decision in history.decisions:
-        lag = decision.position - 1 - decision.prefix
-        age = prefix_age(log, decision)
         findings.expect(
             Check.FRESH,
-            lag >= 0
-            and decision.reasoned_at < decision.position
-            and (lag <= LAG_ENTRIES_MAX or age <= LAG_S_MAX + ROUNDING_S),
+            decision.reasoned_at < decision.position and _is_fresh(log, decision, decision.prefix),
             lambda: (
-                f"{decision.label}: reasoned at {decision.reasoned_at}, {lag} entries and {age:.3f} s behind"
+                f"{decision.label}: reasoned at {decision.reasoned_at}, "
+                f"{decision.position - 1 - decision.prefix} entries and "
+                f"{prefix_age(log, decision):.3f} s behind"
             ),
         )
-    slack = LOG_TIME_ERROR_S + record.run.clock_error_s
-    for answer, batch in history.acknowledged:
-        if batch.count and answer.first <= log.head and answer.returned < outages.clocks_right_until:
-            sent, stamp = min(each.invoked for each in batch.answers), log.time_at(answer.first)
+    for decision, _ in history.acts.values():
+        # A decision's own prefix is the product's word. These are what it was given.
+        if request := history.requests.get(decision.number):
             findings.expect(
-                Check.LOG_TIME,
-                sent - slack <= stamp <= answer.returned + slack,
-                lambda: f"entry {answer.first} has time {stamp}, but was sent at {sent} and got {answer}",
+                Check.FRESH,
+                _is_fresh(log, decision, request.prefix),
+                lambda: f"{decision.label} was asked for on the stale prefix {request.prefix}",
             )
+        else:
+            _check_supporters(decision, findings)
+    for stamp in stamps:
+        if stamp.answered < outages.log_time_right_until:
+            findings.expect(Check.LOG_TIME, stamp.right, lambda: f"{stamp}")
+
+
+def _is_fresh(log: Log, decision: Decision, prefix: int) -> bool:
+    lag = decision.position - 1 - prefix
+    return lag >= 0 and (
+        lag <= LAG_ENTRIES_MAX or decision.time - log.time_at(prefix + 1) <= LAG_S_MAX + ROUNDING_S
+    )
+
+
+def _check_supporters(decision: Decision, findings: Findings) -> None:
+    supporters = decision.supporters
+    findings.expect(
+        Check.SUPPORTED,
+        len({supporter["replica"] for supporter in supporters}) >= SUPPORTERS_MIN
+        and decision.prefix == min(supporter["prefix"] for supporter in supporters),
+        lambda: f"{decision.label} names prefix {decision.prefix}, and has supporters {supporters}",
+    )

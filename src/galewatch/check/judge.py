@@ -14,6 +14,7 @@ from galewatch.check.promises import Findings
 from galewatch.check.record import Record
 from galewatch.check.replay import Replay
 from galewatch.check.saved import check_saved
+from galewatch.check.stamps import read_stamps
 from galewatch.check.verdict import Verdict
 
 
@@ -23,11 +24,12 @@ def judge(record: Record, workers: int = 1) -> Verdict:
     fleet = Fleet(record.run.inventory)
     log = Log(fleet, record.log, workers, findings)
     history = History(record, findings)
-    outages = Outages(record)
+    stamps = read_stamps(record, log, history)
+    outages = Outages(record, stamps)
     replay = Replay(fleet, log, history, record.run.target == "shadow", findings)
     check_saved(record, log, history, findings)
     check_once(record, fleet, history, findings)
-    check_fresh(record, log, history, outages, findings)
+    check_fresh(log, history, stamps, outages, findings)
     check_one_history(record, log, history, outages, findings)
     check_live(record, log, history, replay.needs, outages, findings)
     return Verdict(

@@ -26,6 +26,7 @@ REFUSE_S = 3.0
 ACTION_END_S = 45.0
 """Time to notice that an executor is gone, settle its attempt and make another."""
 REJOIN_S = 60.0
+UNSERVED = (0, 503)
 
 
 def check_live(
@@ -36,14 +37,15 @@ def check_live(
     _check_writes(record, outages, findings)
     _check_actions(record, history, outages, findings)
     _check_refusals(record, outages, findings)
+    _check_errors(record, findings)
     _check_returns(record, outages, findings)
 
 
 def _check_slots(history: History, outages: Outages, findings: Findings) -> None:
     for decision in history.decisions:
-        # With wrong clocks a slot can be judged only if no outage since then could excuse it.
+        # With log time astray a slot can be judged only if no outage since then could excuse it.
         seen = history.first_seen[decision.number]
-        if seen > outages.clocks_right_until and not outages.majority(outages.clocks_right_until, seen):
+        if seen > outages.log_time_right_until and not outages.majority(outages.log_time_right_until, seen):
             continue
         findings.expect(
             Check.SLOT_CLOSES,
@@ -62,7 +64,7 @@ def _check_needs(log: Log, history: History, needs: list[Need], outages: Outages
         # A hold-down counts only time known to have passed, so an outage within it prolongs it.
         began = start - HOLD_DOWN_S if need.cause == "hold_down" else start
         need.disturbed = not outages.majority(began, start + DECIDE_S)
-        if need.required and not need.disturbed and start + DECIDE_S < outages.clocks_right_until:
+        if need.required and not need.disturbed and start + DECIDE_S < outages.log_time_right_until:
             findings.expect(
                 Check.NEED_DECIDED,
                 any(
@@ -80,7 +82,7 @@ def _check_writes(record: Record, outages: Outages, findings: Findings) -> None:
     acknowledged = sorted(answer.returned for answer in tries if answer.status == 200)
     gaps: dict[int, list[float]] = defaultdict(list)
     for answer in tries:
-        if answer.status in (0, 503):
+        if answer.status in UNSERVED:
             gaps[bisect_left(acknowledged, answer.invoked)].append(answer.invoked)
     for invoked in gaps.values():
         first, last = min(invoked), max(invoked)
@@ -124,7 +126,9 @@ def _check_refusals(record: Record, outages: Outages, findings: Findings) -> Non
             # Another fault may keep the machine from answering at all.
             prompt = outages.touching(machine, start, end) == [fault]
             for call in calls[machine]:
-                if start <= call.invoked and call.returned <= end:
+                if start <= call.invoked and (
+                    call.returned <= end or (prompt and call.invoked + REFUSE_S < end)
+                ):
                     findings.expect(
                         Check.MINORITY_REFUSES,
                         _refused(call, start, prompt),
@@ -135,7 +139,14 @@ def _check_refusals(record: Record, outages: Outages, findings: Findings) -> Non
 def _refused(call: Call, since: float, prompt: bool) -> bool:
     if isinstance(call, StatusRead):
         return not (call.view and call.view.ready and call.invoked > since + REFUSE_S)
-    return call.status != 200 and (not prompt or call.returned - call.invoked <= REFUSE_S)
+    return call.status in UNSERVED and (not prompt or call.returned - call.invoked <= REFUSE_S)
+
+
+def _check_errors(record: Record, findings: Findings) -> None:
+    calls = [seen for seen in record.seen if isinstance(seen, Call)]
+    for call in (*calls, *(answer for batch in record.all(Batch) for answer in batch.answers)):
+        if call.status >= 500:
+            findings.expect(Check.FAILS_WITH_503, call.status == 503, lambda: f"{call}")
 
 
 def _check_returns(record: Record, outages: Outages, findings: Findings) -> None:
@@ -154,12 +165,13 @@ def _check_returns(record: Record, outages: Outages, findings: Findings) -> None
                         _head(read) >= held,
                         lambda: f"{read}, though it held {held} before the {fault.kind} at {fault.start}",
                     )
-            deadline = outages.deadline(fault.end, REJOIN_S)
+            # If the fault ended before the recording began, the time runs from the first look.
+            deadline = outages.deadline(max([fault.end, *(read.invoked for read in since[:1])]), REJOIN_S)
             back = any(fault.end <= read.invoked <= deadline for read in ready)
             left_alone = all(
                 other.end <= fault.end for other in outages.touching(machine, fault.end, deadline)
             )
-            if back or (left_alone and since and since[0].invoked <= deadline < since[-1].invoked):
+            if back or (left_alone and since and deadline < since[-1].invoked):
                 findings.expect(
                     Check.REJOINS,
                     back,

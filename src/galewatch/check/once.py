@@ -84,13 +84,14 @@ def _check_states(
     record: Record, history: History, calls: dict[str, list[Execute]], findings: Findings
 ) -> None:
     failed = {settle.id for settle in record.all(Settle) if settle.state == "failed"}
+    refused = {id_ for id_, made in calls.items() if any(400 <= call.status < 500 for call in made)}
     for read in record.all(ActionRead):
         if (view := read.view) is None:
             continue
         ends = [call.runs_until for call in calls.get(read.id, []) if call.runs_until is not None]
         true = {
             "done": bool(ends) and ends[0] <= read.returned + record.run.clock_error_s,
-            "failed": not ends or read.id in failed,
+            "failed": read.id in failed or (read.id in refused and not ends),
             "cancelled": not ends,
             "unknown": record.run.target == "cannot_settle",
             "shadow": record.run.target == "shadow",

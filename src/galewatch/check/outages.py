@@ -3,15 +3,17 @@
 from itertools import pairwise
 
 from galewatch.check.record import Fault, Record
+from galewatch.check.stamps import Stamp
 
 
 class Outages:
-    def __init__(self, record: Record) -> None:
+    def __init__(self, record: Record, stamps: list[Stamp]) -> None:
         self.faults = record.all(Fault)
-        self.clocks_right_until = min(
-            (f.start for f in self.faults if f.kind == "clock"), default=float("inf")
+        self.log_time_right_until = min(
+            (f.start for f in self.faults if f.kind == "clock" and _misled(f, stamps)), default=float("inf")
         )
-        """After this, log time need not be Unix time, and cannot be compared with the times of faults."""
+        """Log time never falls, so once wrong clocks have led it astray it may stay so. From then on it
+        cannot be compared with the times of faults. Wrong clocks that it withstood excuse nothing."""
         members = set(record.run.log_machines)
         self._spans: list[tuple[float, float]] = []
         edges = sorted({time for fault in self.faults for time in (fault.start, fault.end)})
@@ -35,3 +37,9 @@ class Outages:
 
     def touching(self, machine: str, start: float, end: float) -> list[Fault]:
         return [f for f in self.faults if machine in f.machines and f.start <= end and start <= f.end]
+
+
+def _misled(fault: Fault, stamps: list[Stamp]) -> bool:
+    """Whether log time was wrong at some stamp during the fault, or at the first one after it."""
+    until = min((stamp.sent for stamp in stamps if stamp.sent > fault.end), default=fault.end)
+    return any(not stamp.right and fault.start <= stamp.answered and stamp.sent <= until for stamp in stamps)

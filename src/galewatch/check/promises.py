@@ -28,6 +28,7 @@ class Check(enum.Enum):
     FRESH = "P3", "A decision's prefix is at most 500 entries or 2 s behind it"
     ADMISSIBLE_AT_PREFIX = "P3", "An agent's action is admissible at its prefix"
     ADMISSIBLE = "P3", "An action is admissible at its own position"
+    SUPPORTED = "P3", "An agent's action has two supporters, and names the oldest of their prefixes"
     LOG_TIME = "P3", "Log time is within 0.5 s of the clients' clock"
 
     LOG_DENSE = "P4", "Positions are dense from 1, and log time never falls"
@@ -44,6 +45,7 @@ class Check(enum.Enum):
     WRITES_RESUME = "P5", "With a majority connected, acknowledgements never stop for 15 s"
     ACTION_ENDS = "P5", "With a majority connected, an action does not stay pending or claimed"
     MINORITY_REFUSES = "P5", "A machine without a quorum answers 503, and is not ready, within 3 s"
+    FAILS_WITH_503 = "P5", "A good request that cannot be served gets 503, and no other error"
 
     RETURNS_CURRENT = "P6", "A machine that is hurt or just back gives no stale answer"
     READY_IS_CAUGHT_UP = "P6", "A machine that says it is ready holds all it held before its fault"
