@@ -17,6 +17,8 @@ T = TypeVar("T")
 
 _POLL_S = 0.3
 """The longest that one call waits for entries, so that a member that has frozen is soon noticed."""
+_POSITIONS_MAX = 1_000_000
+"""Bytes alone do not bound what a reader unpacks: uniform events pack to a fraction of a byte each."""
 _ANSWER_S = 1.0
 _SLOW_READ_S = 8.0
 """A member that is known to be alive gets this long, since it may be reading a slow disk or the archive."""
@@ -59,7 +61,8 @@ class LogClient:
 
     async def entries(self, from_index: int, wait_s: float = 0.0, max_bytes: int = 4 << 20) -> list[Entry]:
         """Committed entries from `from_index` on, or none if there are none within `wait_s`."""
-        return await self._read(Span(from_index, None, max_bytes), wait_s)
+        entries = await self._read(Span(from_index, None, max_bytes), wait_s)
+        return [entry for entry in entries if entry.first < entries[0].first + _POSITIONS_MAX]
 
     async def entries_at(self, position: int, count: int, max_bytes: int = 4 << 20) -> list[Entry]:
         """At least the first of the committed entries that cover `count` positions from `position`."""
