@@ -1,0 +1,43 @@
+# The journal
+
+One file for each design decision: the problem, the options, the measurements and the wrong guesses. The figures
+are those that decided the matter at the time, and each file says how they were taken. For today's, see
+[Performance](../docs/performance.md).
+
+## The log
+
+| entry | decision | gained | cost |
+|---|---|---|---|
+| [One log](one-log.md) | One five-member log, whose leader sees only opaque frames | One order, and one place to deduplicate and check conflicts | One leader is a ceiling: about 140 MB/s on the bare data path, where the largest burst needs 60 |
+| [Rounds](log-rounds.md) | A round at most every 4 ms, and two followers fed lazily | Lazy feeding took five members from 0.78-0.85 cores to 0.61-0.71 | The gap took the median commit from 3.0-4.1 ms to 4.5-6.0 |
+| [Doubting the disk](doubting-the-disk.md) | A witness file outside the data folder, and peers asked at every start | A lost or restored disk is told from a torn write, with no second sync | A power cut can set the witness back 250 ms |
+| [Identical segments](identical-segments.md) | Every member seals the same bytes under the same name | Catching up, repair and archiving are all "copy a file and check it" | Sizes are part of the format, and a start with 100,000 segments takes 0.84 s |
+
+## Deciding
+
+| entry | decision | gained | cost |
+|---|---|---|---|
+| [The gate's fold](gate-fold.md) | Filter by quiet ranges, and step through what is left | One exact path, behind a filter of 85 million events a CPU-second against 8 million for sorting | Python's speed if every series flaps at once |
+| [The support rule](support-rule.md) | Ask again on a split, and take any majority after 3.3 s | Modelled p99 from 4.53 s to 3.50 | 6% more calls, and wrong actions from 0.33% to 0.37% |
+| [A head start](head-start.md) | Reason before the action is admissible | With an instant log, p99 from 3.4 s to 2.1 | Calls an action from 6.8 to 10.7 |
+| [Repairing beliefs](repairing-beliefs.md) | Share beliefs about evidence, never conclusions, and let the log decide | With damaged checkpoints, wrong actions from 380 of 791 to 0 of 803 | A 208 KB view every 5 s, and no gain without damage |
+| [Retraction](retraction.md) | The record carries the samples that follow the range | The gate stays a pure fold, with no three-hour refold of a day | It ends every worker's session, and a compacted fact leaves a doubt |
+
+## In and out
+
+| entry | decision | gained | cost |
+|---|---|---|---|
+| [Telemetry](telemetry-in.md) | Decode remote write with the protobuf library, and keep no table of series | 3.76 µs an event against 10.05 by hand, with no state | A table would take 2.28 µs, for 103 MB a gateway |
+| [Acting once](acting-once.md) | Claim in the log, call once, and settle with the target | At most once always, and exactly once if the target can settle | A dead machine delays its share by half a second |
+| [Kubernetes](kubernetes-actuator.md) | Record the attempt in a label, in the same write as the change | A paused executor's write fails, and `rollout undo` keeps the record | 63 characters, and a second cordon cannot be seen |
+| [Trying a policy](policy-replay.md) | Replay both policies through the real gate and replicas | 348 days of a fault trace in 4 to 8 CPU-seconds | Twice the time of one replay, and blind to facts from before the window |
+| [The console](console.md) | Build elements under Trusted Types, and poll | A sender's text can only become a text node | Half a second slower than a stream |
+
+## Knowing that it works
+
+| entry | decision | gained | cost |
+|---|---|---|---|
+| [The baseline](baseline.md) | Tag the first whole system, and measure it before tuning | It showed that 4.4 s of a 4.46 s p99 was the reasoner | Its first figures are single runs on a busy host |
+| [The benchmark](benchmark.md) | Open-loop load that counts every stalled tick, with half the incidents on busy series | A 2 s stall shows as a p99 of 1.82 s, where counting batches hid it | 1.2 cores at 2.95 million events a second |
+| [Chaos](chaos.md) | A checker that shares no code with the gate | It found a livelock, and a mute follower that stayed ready | 6 µs an event |
+| [Simulation](simulation.md) | Run the real drivers on a simulated event loop, and the log alone too | Seven bugs in liveness or repair, one of them in no core | 5 to 10 CPU-seconds a system seed, against an aim of 0.3 to 0.5 |
