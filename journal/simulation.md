@@ -24,7 +24,7 @@ target ran unchanged at the first try.
 
 ## What it found
 
-No run broke safety. Every bug was in liveness or repair.
+One bug was in durability, and the others in liveness or repair. No run lost an acknowledged entry or ran an action twice.
 
 | scope | bug |
 |---|---|
@@ -34,10 +34,10 @@ No run broke safety. Every bug was in liveness or repair.
 | `log` | A follower that heard the leader, but was not heard, never committed. A chaos run found this one as well |
 | `log` | A member that slept through replacements asked only retired members for reports |
 | `log` | A leader with a full or stalled disk, and just two followers in reach, never let go |
+| `log` | A member in doubt refilled its disk, had an fsync fail, restarted, and took its old witness's word that those entries were synced. It acknowledged them from the page cache. Two of about 7,000 seeds met it |
 | both | A leader kept its quorum through a follower whose disk was full, and so kept an intact majority from electing another |
 
-The first two are in code that a simulator with its own drivers would have had little reason to reproduce exactly,
-and the first is in no core at all.
+The first is in no core at all, so a simulator with its own drivers could not have found it.
 
 ## Wrong guesses
 
@@ -48,6 +48,9 @@ and the first is in no core at all.
 - **That one replay test shows determinism.** Seed 0 replayed, and seed 5202 did not. A stopping server closed a set of
   connections in the order of their addresses, and aiohttp had imported the real `monotonic` by name. Both were found
   by logging every scheduled event of two runs and comparing them.
+- **That counting copies at each commit checks durability.** The stale witness showed only as a member stuck in doubt
+  much later, because three other disks held the entries. Now every member's every sync is compared with its disk, and
+  that check met the bug in 2 of the first 3,000 seeds.
 - **That any mix of torn writes is fair.** Twice a seed failed because a write that was retried on a full disk was torn
   in two ways at once, which left zeros from the middle of a sector. The member rightly took that for damage and waited.
   The disk model was changed, and the product was not.
