@@ -1,0 +1,25 @@
+# Where groups, feeds and actions go
+
+## The problem
+
+Beyond five machines, each zone's groups are spread over its workers. A worker whose groups change must load beliefs
+before it votes. These choices came from reading the first version and from tests, not from measured rivals.
+
+| question | first version | now | why |
+|---|---|---|---|
+| When may groups move? | Every zone, at every look | One zone at a time, for at most 60 s each | Adding a machine to each zone would have silenced all five replicas of a group at once. |
+| When does a new machine get groups? | When it is added | When it is first heard | Otherwise they are silent until someone starts it. |
+| What does a group weigh? | Its events a second | Half that, and half by head count | Reasoning follows incidents, which strike quiet groups too. |
+| Which groups does a heavy worker shed? | The lightest | The heaviest that bring it nearer its share | Shedding only while it stayed above its share left six hot groups as 3, 2 and 1. |
+| What if a whole zone is gone? | Its groups went to its first machine | They stay | Its workers still hold those beliefs. |
+| What if a zone's log member is gone? | The zone was silent | Its workers use other gates | Every gate holds the same state. |
+| Who hears of an action? | Every executor | The one that holds a group chosen by hash, in each zone | Executors then grow and heal with the groups, with no second mechanism. |
+
+## What it costs
+
+Borrowing a gate adds a quarter to the other gates' feeds. At ten times Northgale, where the gates are the limit,
+losing the leader's machine (p99 12.1 to 13.1 s) was therefore slower than losing its whole zone (9.6 to 10.9 s).
+That is the likely cause, and was not isolated.
+
+Feeds also make machines a cost. Each worker is one more pass over all events at its gate, and 100 machines were
+twice as slow in a storm as 25. A relay in each zone would take that off the gate.

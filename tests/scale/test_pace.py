@@ -1,0 +1,43 @@
+"""A gateway's window closes when the gates fall behind, and reopens as they catch up."""
+
+import asyncio
+from types import SimpleNamespace
+
+from galewatch.gate import api
+from galewatch.gateway.pace import UNFOLDED_EVENTS_MAX, Pace
+
+MACHINES = 20
+QUARTER = UNFOLDED_EVENTS_MAX // MACHINES // 4
+
+
+async def turns():
+    for _ in range(20):
+        await asyncio.sleep(0)
+
+
+def test_the_window_slides(monkeypatch):
+    monkeypatch.setattr(api, "WAIT_S", 3600)
+
+    async def scene():
+        folded = {index: asyncio.Event() for index in range(1, 5)}
+        gates = SimpleNamespace(await_majority=lambda index: folded[index].wait(), ask_any=lambda *_: turns())
+        settings = SimpleNamespace(machines=range(MACHINES))
+        pace = Pace(SimpleNamespace(configured=True, settings=settings, gates=gates))
+        running = asyncio.create_task(pace.run())
+        for index in folded:
+            await pace.wait_for_room()
+            pace.sending(QUARTER)
+            pace.sent(QUARTER, index)
+            await turns()
+
+        for reopen in folded[1].set, lambda: pace.sent(QUARTER, None):
+            waiting = asyncio.create_task(pace.wait_for_room())
+            await turns()
+            assert not waiting.done()
+            reopen()
+            await turns()
+            assert waiting.done()
+            pace.sending(QUARTER)
+        running.cancel()
+
+    asyncio.run(scene())
