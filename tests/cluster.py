@@ -20,7 +20,7 @@ QUICK = ReasonerSettings(median_s=0.05, p99_s=0.2, error=0)
 
 
 def small_inventory(hosts=40):
-    """Hosts h0.. in racks of ten; services s0.. on three neighbouring hosts, in four groups; tenants t0..t3."""
+    """Hosts h0.. in racks of ten. Services s0.. on three neighbouring hosts, in 4 groups and 4 tenants."""
     return {
         "hosts": [{"id": f"h{n}", "rack": f"r{n // 10}"} for n in range(hosts)],
         "tenants": [{"id": f"t{n}"} for n in range(4)],
