@@ -8,7 +8,7 @@ are those that decided the matter at the time, and each file says how they were 
 
 | entry | decision | gained | cost |
 |---|---|---|---|
-| [One log](one-log.md) | One five-member log, whose leader sees only opaque frames | One order, and one place to deduplicate and check conflicts | One leader is a ceiling: about 140 MB/s on the bare data path, where the largest burst needs 60 |
+| [One log](one-log.md) | One five-member log, whose leader sees only opaque frames | One order and one place to check conflicts, on a data path of about 140 MB/s where the largest burst needs 60 | The leader is the ceiling for text. For numeric events [the gate](ceiling.md) gives out first |
 | [Rounds](log-rounds.md) | A round at most every 4 ms, and two followers fed lazily | Lazy feeding took five members from 0.78-0.85 cores to 0.61-0.71 | The gap took the median commit from 3.0-4.1 ms to 4.5-6.0 |
 | [Doubting the disk](doubting-the-disk.md) | A witness file outside the data folder, and peers asked at every start | A lost or restored disk is told from a torn write, with no second sync | A power cut can set the witness back 250 ms |
 | [Identical segments](identical-segments.md) | Every member seals the same bytes under the same name | Catching up, repair and archiving are all "copy a file and check it" | Sizes are part of the format, and a start with 100,000 segments takes 0.84 s |
@@ -22,6 +22,16 @@ are those that decided the matter at the time, and each file says how they were 
 | [A head start](head-start.md) | Reason before the action is admissible | With an instant log, p99 from 3.4 s to 2.1 | Calls an action from 6.8 to 10.7 |
 | [Repairing beliefs](repairing-beliefs.md) | Share beliefs about evidence, never conclusions, and let the log decide | With damaged checkpoints, wrong actions from 380 of 791 to 0 of 803 | A 208 KB view every 5 s, and no gain without damage |
 | [Retraction](retraction.md) | The record carries the samples that follow the range | The gate stays a pure fold, with no three-hour refold of a day | It ends every worker's session, and a compacted fact leaves a doubt |
+
+## Speed and scale
+
+| entry | decision | gained | cost |
+|---|---|---|---|
+| [Frames](frames.md) | Parse once, look names up by hash, and pack decimals as columns | About 90 bytes an event become 4.7 to 5.2 | An unknown name passes for a known one about once in 10^13 |
+| [The cost of a request](cost-of-a-request.md) | Cut wake-ups, and stop where more would delay decisions | Events a CPU-second from 15,500-18,600 to 25,600-26,600 | 8% left unsaved, and followers' p99 from 32 ms to 39 |
+| [Overload](overload.md) | Stop lag from making work, and hold evidence back past 4,000,000 unfolded events | A storm at ten times the size, which never ended, is decided with a p99 of 11 to 12 s | The surplus waits with its senders |
+| [The ceiling](ceiling.md) | Sift on other threads, and keep one gate and one log | Reading and folding fell from 36% of the gate's profile to 7% of its main thread's | That storm misses its goal of 4 s. Text stays under 1,000,000 a second, where a rival took 3,700,000 |
+| [Placement](placement.md) | Zones move groups in turn, and borrow gates | A group loses one vote at a time, and a zone outlives its log member | Borrowing adds a quarter to the other gates' feeds. 100 machines were twice as slow as 25 |
 
 ## In and out
 
@@ -40,4 +50,4 @@ are those that decided the matter at the time, and each file says how they were 
 | [The baseline](baseline.md) | Tag the first whole system, and measure it before tuning | It showed that 4.4 s of a 4.46 s p99 was the reasoner | Its first figures are single runs on a busy host |
 | [The benchmark](benchmark.md) | Open-loop load that counts every stalled tick, with half the incidents on busy series | A 2 s stall shows as a p99 of 1.82 s, where counting batches hid it | 1.2 cores at 2.95 million events a second |
 | [Chaos](chaos.md) | A checker that shares no code with the gate | It found a livelock, and a mute follower that stayed ready | 6 µs an event |
-| [Simulation](simulation.md) | Run the real drivers on a simulated event loop, and the log alone too | Seven bugs in liveness or repair, one of them in no core | 5 to 10 CPU-seconds a system seed, against an aim of 0.3 to 0.5 |
+| [Simulation](simulation.md) | Run the real drivers on a simulated event loop, and the log alone too | Eight bugs: one in durability, and one that lay in no core | 5 to 10 CPU-seconds a system seed, against an aim of 0.3 to 0.5 |
