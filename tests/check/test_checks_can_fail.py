@@ -388,6 +388,20 @@ def writes_stalled(scene):
     scene.seen.append(Batch("q", 1, scene.time, 1, 0, tries))
 
 
+@breaks(Check.WRITES_RESUME)
+def one_try_hung_to_the_end(scene):
+    scene.seen.append(Batch("q", 1, scene.time, 1, 0, [Answer("n1", scene.time, scene.time + 27, 0)]))
+
+
+@breaks(Check.WRITES_RESUME)
+def refused_and_then_acknowledged_slowly(scene):
+    began = scene.time + 0.1
+    scene.wait(17)
+    scene.hardware("h0", 0)
+    stored = replace(scene.last(Batch).answers[0], invoked=began + 8)
+    scene.change(Batch, answers=[Answer("n1", began, began + 8, 503), stored])
+
+
 @breaks(Check.ACTION_ENDS)
 def action_stuck(scene):
     scene.decide("throttle_tenant", "t", operator=True)

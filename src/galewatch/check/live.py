@@ -1,10 +1,11 @@
 """P5 and P6: a connected majority makes progress, a minority refuses, and a machine comes back."""
 
-from bisect import bisect_left
 from collections import defaultdict
+from itertools import pairwise
+from math import inf
 
 from galewatch.check.api import Decision
-from galewatch.check.history import History
+from galewatch.check.history import History, acknowledgements
 from galewatch.check.log import Log
 from galewatch.check.outages import Outages
 from galewatch.check.promises import Check, Findings
@@ -26,7 +27,10 @@ REFUSE_S = 3.0
 ACTION_END_S = 45.0
 """Time to notice that an executor is gone, settle its attempt and make another."""
 REJOIN_S = 60.0
+LONG_GAP_S = 0.25
 UNSERVED = (0, 503)
+
+Span = tuple[float, float]
 
 
 def check_live(
@@ -77,20 +81,32 @@ def _check_needs(log: Log, history: History, needs: list[Need], outages: Outages
 
 
 def _check_writes(record: Record, outages: Outages, findings: Findings) -> None:
-    """Judges each long gap between acknowledgements by the tries that failed in it."""
-    tries = [answer for batch in record.all(Batch) for answer in batch.answers]
-    acknowledged = sorted(answer.returned for answer in tries if answer.status == 200)
-    gaps: dict[int, list[float]] = defaultdict(list)
-    for answer in tries:
-        if answer.status in UNSERVED:
-            gaps[bisect_left(acknowledged, answer.invoked)].append(answer.invoked)
-    for invoked in gaps.values():
-        first, last = min(invoked), max(invoked)
-        findings.expect(
-            Check.WRITES_RESUME,
-            last <= outages.deadline(first, DECIDE_S),
-            lambda: f"{len(invoked)} tries failed and none succeeded for {last - first:.1f} s from {first}",
-        )
+    """Judges each long gap between acknowledgements by how long senders waited in it, refused or not."""
+    stored: list[Span] = []
+    given_up: list[Span] = []
+    for batch in record.all(Batch):
+        if acknowledged := acknowledgements(batch):
+            stored.append((min(answer.invoked for answer in batch.answers), acknowledged[0].returned))
+        else:
+            given_up += [(a.invoked, a.returned) for a in batch.answers if a.status in UNSERVED]
+    for gap in pairwise([-inf, *sorted(end for _, end in stored), inf]):
+        if gap[1] - gap[0] < LONG_GAP_S:
+            continue
+        for waits in _within(gap, stored), _within(gap, given_up):
+            if waits:
+                first, last = min(start for start, _ in waits), max(end for _, end in waits)
+                findings.expect(
+                    Check.WRITES_RESUME,
+                    last <= outages.deadline(first, DECIDE_S),
+                    lambda: (
+                        f"senders waited for {last - first:.1f} s from {first}, and none was acknowledged"
+                    ),
+                )
+
+
+def _within(gap: Span, waits: list[Span]) -> list[Span]:
+    since, until = gap
+    return [(max(start, since), min(end, until)) for start, end in waits if start < until and since < end]
 
 
 def _check_actions(record: Record, history: History, outages: Outages, findings: Findings) -> None:
