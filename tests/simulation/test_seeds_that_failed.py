@@ -20,6 +20,8 @@ FAILED = {
     "damage to the newest sealed segment waited for the next seal": (Scope.SYSTEM, [2410]),
     "the simulator expected rot to be found without a restart": (Scope.LOG, [47, 680]),
     "the simulator tore a write as no disk would": (Scope.LOG, [1501, 302696]),
+    "the simulator forgot a copy that was rolled back after its acknowledgement": (Scope.LOG, [1077080]),
+    "the simulator let a successor's folder found the cluster": (Scope.SYSTEM, [1005492]),
     "the simulator's clients knew only the founders": (Scope.SYSTEM, [120]),
 }
 

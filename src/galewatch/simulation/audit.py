@@ -1,5 +1,7 @@
 """The log's invariants, checked from above every member at once, each time that one acts."""
 
+from collections import Counter
+
 from galewatch.log import records
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger import ORIGIN, Members, members_in, numbered_batches
@@ -28,6 +30,8 @@ class Audit:
         self._committed_in_term = 0
         self._checked: dict[str, tuple[Member, int]] = {}
         self._synced: dict[str, tuple[Member, int]] = {}
+        self._ever_synced: Counter[str] = Counter()
+        """A disk that has been damaged since is taken to have held this much."""
 
     @property
     def head(self) -> Entry:
@@ -97,6 +101,7 @@ class Audit:
         if seen is member and checked == store.durable_index:
             return
         self._synced[host.name] = member, store.durable_index
+        self._ever_synced[host.name] = max(self._ever_synced[host.name], store.durable_index)
         after = max(checked if seen is member else 0, store.tail.base_index)
         for entry in store.tail.between(after, max(after, store.durable_index)):
             if not _holds(host, entry) and not host.rotten:
@@ -106,7 +111,7 @@ class Audit:
         """Looks at the platters, and takes nobody's word."""
         copies = []
         for host in self._hosts.values():
-            if (host.hurt and host.name in self._checked) or _holds(host, entry):
+            if (host.hurt and self._ever_synced[host.name] >= entry.index) or _holds(host, entry):
                 copies.append(host.name)
                 if len(copies) == _COPIES_MIN:
                     return

@@ -346,7 +346,11 @@ class Nemesis:
 
     async def replace_member(self) -> None:
         stage = self._stage
-        if self.changing is None and sum(host.hurt for host in stage.log_hosts) < HURT_MAX:
+        if (
+            stage.takes_orders
+            and self.changing is None
+            and sum(host.hurt for host in stage.log_hosts) < HURT_MAX
+        ):
             old = self._victim("member replaced", stage.log_hosts)
             machine = stage.new_machine(stage.machines[old.name].zone, holds_log=True)
             self.changing = old, stage.add_host(machine, instead_of=old)

@@ -57,6 +57,10 @@ class Stage(abc.ABC):
     def log_hosts(self) -> list[Host]:
         return [host for host in self.hosts if "log" in host.programs]
 
+    @property
+    def takes_orders(self) -> bool:
+        return True
+
     def new_machine(self, zone: int, holds_log: bool) -> Machine:
         number = len(self.machines) + 1
         machine = self.machines[f"n{number}"] = Machine(

@@ -122,6 +122,11 @@ class SystemStage(Stage):
         host.start()
         self.clients = Clients(self, self._cluster.token)
 
+    @property
+    def takes_orders(self) -> bool:
+        """Not before a gateway has answered: until then no command would write a successor's folder."""
+        return self.clients.head > 0
+
     def own_faults(self) -> list[Fault]:
         return self.faults.all()
 
