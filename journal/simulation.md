@@ -12,7 +12,7 @@ A simulator with its own drivers would copy all that, test the copy, and fall be
 |---|---|---|
 | Own drivers for every core | the cores | not built; estimated at 1.5 s |
 | Own driver for the log alone (**kept**, `log`) | `Member` and its store | 0.12 to 0.17 s |
-| The product's `serve` functions on a simulated event loop (**kept**, `system`) | everything above the socket | 5 to 10 s |
+| The product's `serve` functions on a simulated event loop (**kept**, `system`) | everything above the socket | 4 to 10 s |
 
 The times are from a busy host and from rented cores. The aim was 0.3 to 0.5 s a seed, and `system` misses it by
 far. A profile showed no hot spot: a run of 29 s made 17,000 calls between processes and 48,000 socket writes,
@@ -36,6 +36,8 @@ One bug was in durability, and the others in liveness or repair. No run lost an 
 | `log` | A leader with a full or stalled disk, and just two followers in reach, never let go |
 | `log` | A member in doubt refilled its disk, had an fsync fail, restarted, and took its old witness's word that those entries were synced. It acknowledged them from the page cache. Two of about 7,000 seeds met it |
 | both | A leader kept its quorum through a follower whose disk was full, and so kept an intact majority from electing another |
+| `log` | After a restart, a segment could be copied before the first job had removed the leftover of an earlier copy. That job then failed, and the process ended. One of 120,000 seeds |
+| `system` | The scrub's fixed stride became a random walk on a growing shelf, so a rotten segment could wait long. One of 6,000 seeds |
 
 The first is in no core at all, so a simulator with its own drivers could not have found it.
 
