@@ -44,3 +44,9 @@ def test_three_machines_decide_after_all_five_lost_power(seed, monkeypatch):
     outcome = simulate(Scope.SYSTEM, seed)
     assert outcome.failure is None
     assert outcome.marks["end: only a majority was healed"]
+
+
+@pytest.mark.xfail(strict=True, reason="open bugs in log/upkeep.py: once fixed, move the seeds to FAILED")
+@pytest.mark.parametrize(("scope", "seed"), [(Scope.LOG, 1048206), (Scope.SYSTEM, 1005468)])
+def test_a_seed_that_still_fails(scope, seed):
+    assert simulate(scope, seed).failure is None
