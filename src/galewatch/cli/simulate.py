@@ -42,7 +42,7 @@ def _describe(summary: Summary) -> str:
         f"{summary.marks[mark]:12,} {seeds:8,}  {mark}" for mark, seeds in sorted(summary.seeds_with.items())
     ]
     lines.append(
-        f"{summary.seeds:,} {summary.scope} seeds, {len(summary.failures):,} failed: {summary.entries:,} entries "
-        f"in {summary.simulated_s:,.0f} simulated s and {summary.cpu_s:,.1f} CPU-s"
+        f"{summary.seeds:,} {summary.scope} seeds, {len(summary.failures):,} failed: "
+        f"{summary.entries:,} entries in {summary.simulated_s:,.0f} simulated s, {summary.cpu_s:,.1f} CPU-s"
     )
     return "\n".join(lines)
