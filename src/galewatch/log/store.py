@@ -88,6 +88,11 @@ class Store:
         return self._saved_promises is self.promises
 
     @property
+    def repaired(self) -> bool:
+        """Whether the first job, which tidies the folder, has finished."""
+        return self._saved_promises is not None
+
+    @property
     def holds_entries(self) -> bool:
         return bool(self.tail.last.index or self.shelf.last_index or self._damaged)
 

@@ -6,6 +6,7 @@ chores, which the driver runs one at a time, apart from the store's jobs, so tha
 Invariant: a copy goes on the shelf only after every byte of it has been checked, and it is on disk.
 """
 
+import bisect
 import contextlib
 import logging
 import math
@@ -27,8 +28,6 @@ Chore = Callable[[], Outcome]
 """Runs away from the event loop and touches only the disk. Its outcome goes to `Member.chore_done`."""
 
 _CHORES_MAX = 32
-_SCRUB_STRIDE = 7919
-"""A prime, so that a walk from a random start reaches every segment, however often the process restarts."""
 
 
 class Upkeep:
@@ -43,7 +42,8 @@ class Upkeep:
         self._ask_at = -math.inf
         self._storing = False
         self._scrub_at = state.now + state.settings.scrub_s
-        self._scrub_turn = state.rng.getrandbits(32)
+        self._scrubbed_index = state.rng.randint(0, state.store.shelf.last_index)
+        """The scrub walks backwards from here, so that new segments cannot keep it from the old ones."""
 
     @property
     def missing_index(self) -> int | None:
@@ -53,7 +53,7 @@ class Upkeep:
         return index if index <= max(store.tail.base_index, store.shelf.last_index) else None
 
     def take_chore(self) -> Chore | None:
-        if self._running or not self._chores:
+        if self._running or not self._chores or not self._state.store.repaired:
             return None
         self._running = True
         return self._chores.popleft()
@@ -75,8 +75,9 @@ class Upkeep:
             self._ask()
         if state.now >= self._scrub_at and local and not self._chores:
             self._scrub_at = state.now + state.settings.scrub_s
-            self._scrub_turn += _SCRUB_STRIDE
-            self._chores.append(partial(self._scrub, local[self._scrub_turn % len(local)]))
+            at = bisect.bisect_left(local, self._scrubbed_index, key=lambda held: held.first_index)
+            self._scrubbed_index = local[at - 1].first_index
+            self._chores.append(partial(self._scrub, local[at - 1]))
 
     def on_want(self, want: WantPiece) -> None:
         held = self._state.store.shelf.holding(want.index)
