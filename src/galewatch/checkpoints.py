@@ -26,8 +26,8 @@ def unseal(sealed: bytes) -> bytes:
     return contents
 
 
-def save(path: Path, contents: bytes) -> None:
-    """Replaces the file in one step. This blocks, so call it in a thread."""
+def save(path: Path, contents: bytes) -> bool:
+    """Replaces the file in one step, and says whether it could. This blocks, so call it in a thread."""
     draft = path.with_suffix(".draft")
     try:
         with draft.open("wb") as file:
@@ -38,6 +38,8 @@ def save(path: Path, contents: bytes) -> None:
     except OSError as error:
         log.warning("keeping the last checkpoint, since %s cannot be written: %s", draft, error)
         draft.unlink(missing_ok=True)
+        return False
+    return True
 
 
 def read_sealed(path: Path) -> bytes:

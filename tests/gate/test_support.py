@@ -139,3 +139,10 @@ def test_a_vote_counts_again_as_soon_as_its_silent_worker_reports(rig):
     )
     assert rig.outcomes(*DRAIN) == []
     assert rig.vote(*DRAIN, ".") == ["act"]
+
+
+def test_a_dismissal_leaves_every_replica_free_to_notice_new_evidence(rig):
+    rig.vote(*DRAIN, "nnnnn")
+    rig.fail("h5")
+    assert rig.vote(*DRAIN, ".....") == ["no_action"]
+    assert rig.gate.slots.cases[Need(*DRAIN)].mood == "waiting"

@@ -154,6 +154,8 @@ class GateStatus(msgspec.Struct, frozen=True):
     history_complete: bool
     version: int
     """Of the policy and inventory."""
+    saved_position: int
+    """Of its checkpoint."""
 
 
 class InForce(msgspec.Struct, frozen=True):

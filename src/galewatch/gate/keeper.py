@@ -15,6 +15,7 @@ from galewatch.gate import api
 from galewatch.gate.client import GateClient
 from galewatch.gate.gate import Gate, Output
 from galewatch.gate.history import History
+from galewatch.wire.rpc import Link
 
 log = logging.getLogger(__name__)
 
@@ -23,11 +24,16 @@ CHECKPOINT_DELAY_S_MAX = 20
 BURST_POSITIONS_PER_S = 1_000_000
 REPLAY_POSITIONS_MAX = 3_000_000
 """Further behind a peer than this, taking its checkpoint is quicker than reading the log."""
+LOOK_AHEAD_EVERY_S = 2.0
 ROWS_PER_READ_MAX = 5000
 
 
 class Diverged(Exception):
     """This gate's decisions are not the majority's."""
+
+
+class Outrun(Exception):
+    """A peer has come within reach whose checkpoint is far ahead of this gate."""
 
 
 class Keeper:
@@ -36,6 +42,7 @@ class Keeper:
         self._gates, self._checkpoint = gates, folder / "checkpoint"
         self._history = History(folder / "history.sqlite")
         self.gate = _open(checkpoints.read_sealed(self._checkpoint), "this machine") or Gate()
+        self.saved_position = self.gate.clock.position
         self._digests: dict[int, str] = {}
 
     @property
@@ -44,18 +51,28 @@ class Keeper:
 
     async def borrow_if_behind(self) -> None:
         """The gate is deterministic, so any member's checkpoint is as good as our own."""
-        ours = self.gate.clock.position
-        for peer in self._gates.peers():
+        for peer in await self._far_ahead():
             with contextlib.suppress(Unavailable):
-                if (await peer.call(api.STATUS, None, 0.3)).position - ours <= REPLAY_POSITIONS_MAX:
-                    return
                 theirs = _open(await peer.call(api.CHECKPOINT, None, 30), peer.machine.name)
-                if theirs and theirs.clock.position > ours:
+                if theirs and theirs.clock.position > self.gate.clock.position:
                     ends_missed = [act.fence - 1 for act in self.gate.actions.live.values()]
                     self._history.whole_to = min([self._history.whole_to, *ends_missed])
                     self.gate = theirs
                     log.info("took %s's checkpoint, at position %d", peer.machine.name, theirs.clock.position)
-                    return
+                    return await self._save()
+        return None
+
+    async def _far_ahead(self) -> list[Link]:
+        async def saved_position(peer: Link) -> int:
+            try:
+                return (await peer.call(api.STATUS, None, 0.3)).saved_position
+            except Unavailable:
+                return 0
+
+        peers = self._gates.peers()
+        positions = await asyncio.gather(*map(saved_position, peers))
+        far = self.gate.clock.position + REPLAY_POSITIONS_MAX
+        return [peer for peer, position in zip(peers, positions, strict=True) if position > far]
 
     def record(self, output: Output) -> None:
         history = self._history
@@ -111,9 +128,23 @@ class Keeper:
     async def keep_saving(self) -> NoReturn:
         while True:
             await self._await_lull()
-            checkpoint = self.gate.checkpoint()
-            if await self._save_history():
-                await asyncio.to_thread(checkpoints.save, self._checkpoint, checkpoint)
+            await self._save()
+
+    async def _save(self) -> None:
+        checkpoint, position = self.gate.checkpoint(), self.gate.clock.position
+        if await self._save_history() and await asyncio.to_thread(
+            checkpoints.save, self._checkpoint, checkpoint
+        ):
+            self.saved_position = position
+
+    async def keep_looking_ahead(self) -> NoReturn:
+        """When all start together, a gate with no checkpoint finds no peer up yet, and begins at entry 1."""
+        while True:
+            await asyncio.sleep(LOOK_AHEAD_EVERY_S)
+            for peer in await self._far_ahead():
+                with contextlib.suppress(Unavailable, Malformed):
+                    checkpoints.unseal(await peer.call(api.CHECKPOINT, None, 30))
+                    raise Outrun(f"{peer.machine.name}'s checkpoint is far ahead")
 
     async def _await_lull(self) -> None:
         """A checkpoint stops the gate, for half a second at 400,000 services. It can wait out a burst."""

@@ -18,7 +18,7 @@ from galewatch.gate.client import GateClient
 from galewatch.gate.errands import Errands
 from galewatch.gate.feed import Feeds
 from galewatch.gate.gate import Answer, Output, Retracted
-from galewatch.gate.keeper import Diverged, Keeper
+from galewatch.gate.keeper import Diverged, Keeper, Outrun
 from galewatch.gate.overview import overview
 from galewatch.gate.sieve import Sifted, apply_sifted, sift
 from galewatch.log.client import LogClient
@@ -40,11 +40,14 @@ SWITCH_INTERVAL_S = 0.0003
 async def serve(site: Site) -> NoReturn:
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     folder, log_client = site.data / "gate", LogClient(site)
+    gates = GateClient(site, log_client)
     while True:
         try:
-            keeper = Keeper(folder, GateClient(site, log_client))
+            keeper = Keeper(folder, gates)
             await keeper.borrow_if_behind()
             await GateServer(site, log_client, keeper).run()
+        except* Outrun as errors:
+            log.info("starting over: %s", errors.exceptions[0])
         except* (sqlite3.DatabaseError, Diverged) as errors:
             log.error("rebuilding the gate from its peers and the log: %s", errors.exceptions[0])
             shutil.rmtree(folder)
@@ -81,7 +84,12 @@ class GateServer:
         async with asyncio.TaskGroup() as tasks:
             for job in server.serve(Port.GATE), self._follow(), self._keep_applying():
                 tasks.create_task(job)
-            for job in keeper.keep_saving(), keeper.keep_filling(), keeper.keep_comparing():
+            for job in (
+                keeper.keep_saving(),
+                keeper.keep_filling(),
+                keeper.keep_comparing(),
+                keeper.keep_looking_ahead(),
+            ):
                 tasks.create_task(job)
 
     async def _follow(self) -> NoReturn:
@@ -219,7 +227,14 @@ class GateServer:
         clock, totals = self._gate.clock, self._gate.memory.totals
         complete, version = self._keeper.history_complete, self._gate.world.catalog.version
         return api.GateStatus(
-            clock.index, clock.position, clock.time, totals.decisions, totals.digest, complete, version
+            clock.index,
+            clock.position,
+            clock.time,
+            totals.decisions,
+            totals.digest,
+            complete,
+            version,
+            self._keeper.saved_position,
         )
 
     # Other gates

@@ -261,6 +261,8 @@ class Slots:
         by: list[Ballot],
     ) -> None:
         self._close(case, outcome, reason, found, by)
+        # Only a replica can tell when the question has changed, and the first line may be down by then.
+        case.mood = "waiting"
         delay_s = min(REVIEW_FIRST_S[outcome] * 4 ** min(case.reviews, 8), REVIEW_LAST_S)
         case.rests, case.reviews, case.review_at = outcome, case.reviews + 1, self._clock.time + delay_s
         self._wake_in(case, delay_s)

@@ -34,6 +34,7 @@ log = logging.getLogger(__name__)
 
 CHECKPOINT_EVERY_S = 10.0
 COMPARE_EVERY_S = 5.0
+LOOK_AHEAD_EVERY_S = 3.0
 REPLAY_BYTES_MAX = 1 << 20
 RESEND_GAP_S = 0.01
 REPORT_GAP_S = 0.002
@@ -93,7 +94,10 @@ class Worker:
         self._waiting_for = "its replicas to read the log"
         head = await self._gates.ask(gate_api.STATUS, None)
         while head.position - memory.position > REPLAY_POSITIONS_MAX:
-            await self._replay(memory, head.index)
+            try:
+                await asyncio.wait_for(self._replay(memory, head.index), LOOK_AHEAD_EVERY_S)
+            except TimeoutError:
+                memory = await self._look_ahead(memory)
             head = await self._gates.ask(gate_api.STATUS, None)
         stances = self._stances = self._stances or await self._first_stances(memory, head.index)
         index = max(session.index, memory.index, memory.whole_from)
@@ -129,6 +133,16 @@ class Worker:
         self._memory = memory
         self._abandon_stances()
         return memory
+
+    async def _look_ahead(self, memory: Memory) -> Memory:
+        """A peer that was down when this worker began to read the log may have a checkpoint by now."""
+        ahead = Memory(memory.world, self._site.machine.zone, memory.groups)
+        await self._peers.gather(ahead, None)
+        if ahead.position - memory.position <= REPLAY_POSITIONS_MAX:
+            return memory
+        self._memory = ahead
+        self._abandon_stances()
+        return ahead
 
     async def _first_stances(self, memory: Memory, head_index: int) -> Stances:
         """Beliefs that are new, or were found wrong, are compared with every peer's before they are used."""
