@@ -18,6 +18,8 @@ FAILED = {
     "a disk in doubt trusted its old witness after a failed sync": (Scope.LOG, [341, 2557, 305911, 306223]),
     "gateways waited a minute for a gate without power": (Scope.SYSTEM, [1262, 3241]),
     "damage to the newest sealed segment waited for the next seal": (Scope.SYSTEM, [2410]),
+    "a segment's copy raced the clean-up after a restart": (Scope.LOG, [1048206]),
+    "the scrub wandered, and missed a rotten segment": (Scope.SYSTEM, [1005468]),
     "the simulator expected rot to be found without a restart": (Scope.LOG, [47, 680]),
     "the simulator tore a write as no disk would": (Scope.LOG, [1501, 302696]),
     "the simulator forgot a copy that was rolled back after its acknowledgement": (Scope.LOG, [1077080]),
@@ -44,9 +46,3 @@ def test_three_machines_decide_after_all_five_lost_power(seed, monkeypatch):
     outcome = simulate(Scope.SYSTEM, seed)
     assert outcome.failure is None
     assert outcome.marks["end: only a majority was healed"]
-
-
-@pytest.mark.xfail(strict=True, reason="open bugs in log/upkeep.py: once fixed, move the seeds to FAILED")
-@pytest.mark.parametrize(("scope", "seed"), [(Scope.LOG, 1048206), (Scope.SYSTEM, 1005468)])
-def test_a_seed_that_still_fails(scope, seed):
-    assert simulate(scope, seed).failure is None
