@@ -29,6 +29,7 @@ are those that decided the matter at the time, and each file says how they were 
 |---|---|---|---|
 | [Frames](frames.md) | Parse once, look names up by hash, and pack decimals as columns | About 90 bytes an event become 4.7 to 5.2 | An unknown name passes for a known one about once in 10^13 |
 | [The cost of a request](cost-of-a-request.md) | Cut wake-ups, and stop where more would delay decisions | Events a CPU-second from 15,500-18,600 to 25,600-26,600 | 8% left unsaved, and followers' p99 from 32 ms to 39 |
+| [Flat memory](flat-memory.md) | Shrink a finished action to what a rate rule asks | An hour of actions in 15.9 MB, not 40.5. A machine grew 8.7% from minute 15 to 60 | Its gate and its replicas each still grew 18% |
 | [Overload](overload.md) | Stop lag from making work, and hold evidence back past 4,000,000 unfolded events | A storm at ten times the size, which never ended, is decided with a p99 of 11 to 12 s | The surplus waits with its senders |
 | [The ceiling](ceiling.md) | Sift on other threads, and keep one gate and one log | Reading and folding fell from 36% of the gate's profile to 7% of its main thread's | That storm misses its goal of 4 s. Text stays under 1,000,000 a second, where a rival took 3,700,000 |
 | [Placement](placement.md) | Zones move groups in turn, and borrow gates | A group loses one vote at a time, and a zone outlives its log member | Borrowing adds a quarter to the other gates' feeds. 100 machines were twice as slow as 25 |
@@ -50,4 +51,4 @@ are those that decided the matter at the time, and each file says how they were 
 | [The baseline](baseline.md) | Tag the first whole system, and measure it before tuning | It showed that 4.4 s of a 4.46 s p99 was the reasoner | Its first figures are single runs on a busy host |
 | [The benchmark](benchmark.md) | Open-loop load that counts every stalled tick, with half the incidents on busy series | A 2 s stall shows as a p99 of 1.82 s, where counting batches hid it | 1.2 cores at 2.95 million events a second |
 | [Chaos](chaos.md) | A checker that shares no code with the gate | It found a livelock, and a mute follower that stayed ready | 6 µs an event |
-| [Simulation](simulation.md) | Run the real drivers on a simulated event loop, and the log alone too | Eight bugs: one in durability, and one that lay in no core | 5 to 10 CPU-seconds a system seed, against an aim of 0.3 to 0.5 |
+| [Simulation](simulation.md) | Run the real drivers on a simulated event loop, and the log alone too | Ten bugs: one in durability, and one that lay in no core | 4 to 10 CPU-seconds a system seed, against an aim of 0.3 to 0.5 |
