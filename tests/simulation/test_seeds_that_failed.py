@@ -24,6 +24,8 @@ FAILED = {
     "the simulator tore a write as no disk would": (Scope.LOG, [1501, 302696]),
     "the simulator forgot a copy that was rolled back after its acknowledgement": (Scope.LOG, [1077080]),
     "the simulator let a successor's folder found the cluster": (Scope.SYSTEM, [1005492]),
+    "the simulator gave a machine a folder that left it out": (Scope.SYSTEM, [3005680]),
+    "the simulator's clients kept asking a machine that it had retired": (Scope.SYSTEM, [3003937]),
     "the simulator's clients knew only the founders": (Scope.SYSTEM, [120]),
 }
 

@@ -76,9 +76,13 @@ class Clients:
         return read.view.state if read.view else None
 
     async def insist(self, request: Callable[[str], Awaitable[Read]]) -> Read:
-        while not 0 < (call := await request(self._rng.choice(self.hosts).name)).status < 500:
+        while not 0 < (call := await request(self._choose_host())).status < 500:
             await asyncio.sleep(0.1)
         return call
+
+    def _choose_host(self) -> str:
+        """Not one that an operator has removed and switched off."""
+        return self._rng.choice([host for host in self.hosts if not host.stays_down] or self.hosts).name
 
     # Evidence
 

@@ -84,7 +84,9 @@ class Stage(abc.ABC):
         self.hosts.remove(old)
         self.configured = [machine for machine in self.configured if machine.name != old.name]
         for host in self.hosts:
-            host.configured = self.configured
+            # One that is being replaced keeps its copy: `node` would refuse a folder that leaves it out.
+            if any(machine.name == host.name for machine in self.configured):
+                host.configured = self.configured
         await asyncio.sleep(self.timeline.between(0.05, self.fault_s_max))
         old.stays_down = True
         old.lose_power()
