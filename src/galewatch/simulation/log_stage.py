@@ -26,6 +26,8 @@ _FULL_DISK_RETRY_S = 0.25
 
 Request = Callable[[Member, int], object]
 Reply = Callable[[Answer], object]
+Guides = list[Host] | None
+"""The machines that a client asks who leads. Without them it guesses."""
 
 
 class Driver:
@@ -114,8 +116,6 @@ class LogStage(Stage):
         self._pace_s = timeline.between(0.1, 0.6)
         self._newest_index = 0
         """The highest that any client has been told of."""
-        self._written_at = self._read_at = 0.0
-        """When the latest request that succeeded was made."""
         self._declined: set[bytes] = set()
 
     def equip(self, host: Host, machine: Machine) -> None:
@@ -142,11 +142,15 @@ class LogStage(Stage):
                 )
 
     async def demand_progress(self, healed: list[Host]) -> None:
-        since = self.timeline.now
-        deadline = since + PROGRESS_S
-        await self.demand(
-            "a write and a read", lambda: min(self._written_at, self._read_at) > since, deadline
-        )
+        async def write_then_read() -> None:
+            """The other clients guess who leads, and by chance may ask only one that froze while it did."""
+            while not isinstance(await self._write_record(healed), Appended):
+                pass
+            while not isinstance(await self._read_head(healed), Head):
+                pass
+
+        deadline = self.timeline.now + PROGRESS_S
+        await self.demand_end("a write and a read", write_then_read(), deadline)
         index = self._newest_index
         intact = [host for host in healed if not host.hurt]
         await self.demand(
@@ -171,11 +175,17 @@ class LogStage(Stage):
         leaders = [host for host in hosts if host.member and host.member.leads]
         return self.timeline.rng.choice(leaders if leaders and self.timeline.chance(0.9) else hosts)
 
+    def _leader_named_by(self, guides: list[Host]) -> Host:
+        guide = self.timeline.rng.choice(guides)
+        leader = guide.member and guide.member.status().leader
+        return self.network.hosts[leader] if leader else guide
+
     async def _rest(self) -> None:
         await asyncio.sleep(self.timeline.rng.expovariate(1 / self._pace_s))
 
-    async def _ask(self, request: Request) -> Answer | None:
-        host, answer = self._choose_member(), asyncio.get_running_loop().create_future()
+    async def _ask(self, request: Request, guides: Guides) -> Answer | None:
+        host = self._leader_named_by(guides) if guides else self._choose_member()
+        answer = asyncio.get_running_loop().create_future()
 
         def finish(outcome: Answer | None) -> None:
             if not answer.done():
@@ -192,17 +202,18 @@ class LogStage(Stage):
         filler = self.timeline.rng.randbytes(int(self.timeline.between(1, 1500)))
         return b"%d " % next(self.timeline.serials) + filler
 
-    async def _append(self, kind: Kind, payload: bytes, batches: list[Batch]) -> Answer | None:
+    async def _append(
+        self, kind: Kind, payload: bytes, batches: list[Batch], guides: Guides = None
+    ) -> Answer | None:
         await self._rest()
-        asked_at = self.timeline.now
-        answer = await self._ask(lambda member, number: member.append(number, kind, payload, batches))
+        answer = await self._ask(lambda member, number: member.append(number, kind, payload, batches), guides)
         if isinstance(answer, Appended):
             entry = self.audit.entries[min(answer.index, self.audit.head.index)]
             if (entry.index, entry.batches) != (answer.index, batches) or (
                 entry.count and entry.payload != payload
             ):
                 raise Broken(f"an acknowledged entry is not in the log: {answer.index}")
-            self._newest_index, self._written_at = max(self._newest_index, answer.index), asked_at
+            self._newest_index = max(self._newest_index, answer.index)
         return answer
 
     async def _produce(self, producer: str) -> None:
@@ -222,19 +233,26 @@ class LogStage(Stage):
 
     async def _write_records(self) -> None:
         while True:
-            payload = self._payload()
-            if isinstance(await self._append(Kind.RECORD, payload, []), Declined):
-                self._declined.add(payload)
+            await self._write_record()
+
+    async def _write_record(self, guides: Guides = None) -> Answer | None:
+        payload = self._payload()
+        answer = await self._append(Kind.RECORD, payload, [], guides)
+        if isinstance(answer, Declined):
+            self._declined.add(payload)
+        return answer
 
     async def _read(self) -> None:
         while True:
-            await self._rest()
-            asked_at, floor = self.timeline.now, self._newest_index
-            answer = await self._ask(Member.barrier)
-            if isinstance(answer, Head):
-                if not floor <= answer.index <= self.audit.head.index:
-                    raise Broken(
-                        f"a read was stale: it ended at entry {answer.index}, after {floor} was seen"
-                    )
-                self._newest_index, self._read_at = max(self._newest_index, answer.index), asked_at
-            self.read(self.timeline.rng.choice(self.log_hosts), self.timeline.rng.randint(1, floor + 1))
+            await self._read_head()
+
+    async def _read_head(self, guides: Guides = None) -> Answer | None:
+        await self._rest()
+        floor = self._newest_index
+        answer = await self._ask(Member.barrier, guides)
+        if isinstance(answer, Head):
+            if not floor <= answer.index <= self.audit.head.index:
+                raise Broken(f"a read was stale: it ended at entry {answer.index}, after {floor} was seen")
+            self._newest_index = max(self._newest_index, answer.index)
+        self.read(self.timeline.rng.choice(self.log_hosts), self.timeline.rng.randint(1, floor + 1))
+        return answer
