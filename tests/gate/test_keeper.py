@@ -6,8 +6,9 @@ from types import SimpleNamespace
 import pytest
 
 from galewatch import checkpoints
+from galewatch.cluster.config import Machine
 from galewatch.errors import Unavailable
-from galewatch.gate import api, keeper
+from galewatch.gate import api, client, keeper
 from galewatch.gate.gate import Gate
 from galewatch.gate.keeper import Keeper, Outrun
 
@@ -33,7 +34,9 @@ def test_a_peer_that_comes_up_late_is_borrowed_from_and_its_checkpoint_saved_at_
     monkeypatch.setattr(keeper, "LOOK_AHEAD_EVERY_S", 0.01)
     rig.send("noise", *[0] * 200)
     as_empty_as_us, late = Peer(Gate(), up=True), Peer(rig.gate, up=False)
-    gates = SimpleNamespace(peers=lambda: [as_empty_as_us, late])
+    gates = SimpleNamespace(
+        peers=lambda: [as_empty_as_us, late], checkpoint_of=lambda _: late.call(api.CHECKPOINT, None, 30)
+    )
 
     async def run():
         first = Keeper(tmp_path, gates)
@@ -46,3 +49,35 @@ def test_a_peer_that_comes_up_late_is_borrowed_from_and_its_checkpoint_saved_at_
 
     asyncio.run(run())
     assert Keeper(tmp_path, gates).gate.clock.position == rig.head
+
+
+def test_a_gate_starts_although_its_peer_lost_power_while_lending_a_checkpoint(tmp_path, monkeypatch):
+    asked = []
+
+    class Dying:
+        """Answers one question. After that, only a short call's time limit is ever reached."""
+
+        def __init__(self, site, machine, port):
+            self.machine = machine
+
+        async def call(self, method, request, timeout_s):
+            asked.append(method)
+            if len(asked) == 1:
+                return SimpleNamespace(saved_position=2 * keeper.REPLAY_POSITIONS_MAX)
+            if timeout_s > client.SILENT_AFTER_S:
+                await asyncio.Event().wait()
+            raise Unavailable("no answer")
+
+        def close(self):
+            pass
+
+    monkeypatch.setattr(client, "Link", Dying)
+    monkeypatch.setattr(client, "_REVIEW_EVERY_S", 3600)
+    here, peer = (Machine(f"n{zone}", "127.0.0.1", 7000 + 10 * zone, zone, True) for zone in range(2))
+    site = SimpleNamespace(
+        machine=here, cluster=SimpleNamespace(log_machines=[here, peer]), locate=lambda m: m
+    )
+    starting = Keeper(tmp_path, client.GateClient(site, None))
+    asyncio.run(asyncio.wait_for(starting.borrow_if_behind(), 20))
+    assert api.CHECKPOINT in asked
+    assert starting.gate.clock.position == 0

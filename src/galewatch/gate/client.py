@@ -23,6 +23,7 @@ SILENT_AFTER_S = 1.5
 """A gate that takes this long to say that it is alive is left. A busy one takes a tenth of that."""
 _PROBE_AFTER_S = 0.25
 _REVIEW_EVERY_S = 3.0
+_CHECKPOINT_S = 30.0
 
 
 class GateClient:
@@ -81,21 +82,31 @@ class GateClient:
         self._start_review()
         return [self._link(gate) for gate in self._members if gate.name != self._site.machine.name]
 
+    async def checkpoint_of(self, gate: Machine) -> bytes:
+        """The probes have their own connection, where they do not queue behind a large checkpoint."""
+        with contextlib.closing(Link(self._site, gate, Port.GATE)) as probes:
+            return await self._ask_while_alive(gate, api.CHECKPOINT, None, _CHECKPOINT_S, probes)
+
     async def _ask_while_alive(
-        self, gate: Machine, method: Method[Req, Rep], request: Req, timeout_s: float
+        self,
+        gate: Machine,
+        method: Method[Req, Rep],
+        request: Req,
+        timeout_s: float,
+        probes: Link | None = None,
     ) -> Rep:
         """However long the call may take, a gate that has gone silent is left at once."""
         call = asyncio.create_task(self._link(gate).call(method, request, timeout_s))
         try:
             while not (await asyncio.wait([call], timeout=_PROBE_AFTER_S))[0]:
-                await self._probe(gate, call)
+                await self._probe(gate, probes or self._link(gate), call)
             return call.result()
         finally:
             _abandon(call)
 
-    async def _probe(self, gate: Machine, call: "asyncio.Task[Rep]") -> None:
+    async def _probe(self, gate: Machine, link: Link, call: "asyncio.Task[Rep]") -> None:
         """A long poll and a machine without power look alike, so a waiting call is doubled by a short one."""
-        probe = asyncio.create_task(self._link(gate).call(api.STATUS, None, SILENT_AFTER_S))
+        probe = asyncio.create_task(link.call(api.STATUS, None, SILENT_AFTER_S))
         try:
             await asyncio.wait([call, probe], return_when=asyncio.FIRST_COMPLETED)
             if not call.done() and (silence := probe.exception()):

@@ -53,7 +53,7 @@ class Keeper:
         """The gate is deterministic, so any member's checkpoint is as good as our own."""
         for peer in await self._far_ahead():
             with contextlib.suppress(Unavailable):
-                theirs = _open(await peer.call(api.CHECKPOINT, None, 30), peer.machine.name)
+                theirs = _open(await self._gates.checkpoint_of(peer.machine), peer.machine.name)
                 if theirs and theirs.clock.position > self.gate.clock.position:
                     ends_missed = [act.fence - 1 for act in self.gate.actions.live.values()]
                     self._history.whole_to = min([self._history.whole_to, *ends_missed])
@@ -143,7 +143,7 @@ class Keeper:
             await asyncio.sleep(LOOK_AHEAD_EVERY_S)
             for peer in await self._far_ahead():
                 with contextlib.suppress(Unavailable, Malformed):
-                    checkpoints.unseal(await peer.call(api.CHECKPOINT, None, 30))
+                    checkpoints.unseal(await self._gates.checkpoint_of(peer.machine))
                     raise Outrun(f"{peer.machine.name}'s checkpoint is far ahead")
 
     async def _await_lull(self) -> None:
