@@ -57,6 +57,9 @@ Early votes also cut wrong actions, because the gate has more of them in hand wh
 - The first version doubled the age of a decision's prefix (p99 389 ms): with the votes already standing, the gate
   took prefixes from idle workers' last half-second report. For its first 250 ms, a slot now accepts only prefixes
   under 200 ms old.
+- Holding two replicas in reserve broke liveness once. A dismissed look-alike kept telling them that the votes were
+  settled, and when its burn-in ended with the first three all down, nobody noticed for 27 s. A chaos run found it.
+  A case that rests now always says that it is waiting.
 - The baseline's 7 calls an action are not 5: look-alikes and their reviews are calls with no action.
 
 ## What was left on the table

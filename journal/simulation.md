@@ -41,6 +41,9 @@ One bug was in durability, and the others in liveness or repair. No run lost an 
 
 The first is in no core at all, so a simulator with its own drivers could not have found it.
 
+The first long run (120,000 `log` and 6,000 `system` seeds from 1,000,000, at `ac27246`) failed four: the last two
+rows above, and two of the simulator's own. The second, on new seeds after those fixes, is in `docs/simulation.md`.
+
 ## Wrong guesses
 
 - **That dead is the worst a minority can be.** At first the two machines that were not healed were mostly left dead

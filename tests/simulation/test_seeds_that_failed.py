@@ -20,6 +20,8 @@ FAILED = {
     "damage to the newest sealed segment waited for the next seal": (Scope.SYSTEM, [2410]),
     "a segment's copy raced the clean-up after a restart": (Scope.LOG, [1048206]),
     "the scrub wandered, and missed a rotten segment": (Scope.SYSTEM, [1005468]),
+    "a starting gate waited for a lender without power": (Scope.SYSTEM, [3004884]),
+    "the simulator's reader kept choosing a frozen leader": (Scope.LOG, [3029366]),
     "the simulator expected rot to be found without a restart": (Scope.LOG, [47, 680]),
     "the simulator tore a write as no disk would": (Scope.LOG, [1501, 302696]),
     "the simulator forgot a copy that was rolled back after its acknowledgement": (Scope.LOG, [1077080]),
