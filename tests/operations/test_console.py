@@ -1,5 +1,6 @@
 """The console, in a real headless Chromium."""
 
+import os
 import shutil
 
 import pytest
@@ -50,7 +51,7 @@ def browser():
     options = webdriver.ChromeOptions()
     for option in (
         "headless",
-        "no-sandbox",
+        *["no-sandbox"] * (os.geteuid() == 0),  # Chromium will not start as root with its sandbox.
         "no-proxy-server",
         "disable-dev-shm-usage",
         "window-size=1440,1000",
