@@ -1,0 +1,108 @@
+# The final audit
+
+This audit was model-run, by a model that had written none of the product or of the checker. The results of its
+last runs are in [Chaos](../docs/chaos.md#results). This page has what it found on the way.
+
+## The problem
+
+The checker had passed 339 faults, but a pass is worth only as much as the checks behind it. Its author had changed
+it three times after seeing the product run. And nothing had offered a cluster more than it could take, because
+every load tool waits for its answers.
+
+## From each promise to its check
+
+| promise, and where it is made | judged on a record by |
+|---|---|
+| P1: kept, one position, in order, whole, a repeat stored once | `BATCH_KEPT`, `ONE_POSITION`, `PRODUCER_ORDER`, `NOTHING_EXTRA`. Syncing only under real power loss |
+| P2: one decision a slot or key, no conflict | `ONE_PER_SLOT`, `OPERATOR_KEY`, `COMPATIBLE`, `APART_AT_TARGET` |
+| P2: at most once, and exactly once if the target settles | `RUNS_ONCE`, `ATTEMPTS`, `ONLY_DECIDED`, `FENCE_RISES`, `STATE_IS_TRUE`, `ACTION_ENDS` |
+| P3: fresh, admissible twice, an operator never undone | `FRESH`, `ADMISSIBLE_AT_PREFIX`, `ADMISSIBLE` |
+| P4: one log, one sequence, linearizable reads | `LOG_DENSE`, `SAME_LOG`, `SAME_DECISIONS`, `DECISION_ORDER`, `READS_CURRENT`, `WRITES_IN_ORDER`, `ENDED_STAYS`, `GATES_AGREE` |
+| P5: 15 s with a majority, and a minority refuses | `SLOT_CLOSES`, `NEED_DECIDED`, `WRITES_RESUME`, `MINORITY_REFUSES`, `FAILS_WITH_503` (new) |
+| P6: catches up first, and by itself | `RETURNS_CURRENT`, `READY_IS_CAUGHT_UP`, `REJOINS` |
+| Architecture: two replicas or more, and `prefix` is their oldest | `SUPPORTED` (new) |
+| The log: its time is right to 0.5 s | `LOG_TIME` |
+| P6: `waiting_for` says why, and a rejoin causes no election or stall | No check. Probed in the records: all 5,152 unready statuses gave a reason, and 27 rejoins beside an unharmed leader caused no election |
+| The README: look-alikes are sometimes acted on | Counted, and breaks nothing |
+
+No record judges these. They rest on the test suite and the simulator:
+
+- That a worker really rechecked at the prefix that it reports. From outside, only admissibility there shows.
+- The premises at the claim, and the rule that only the count of entries applies across a change of leader.
+- Pages, holds, approvals, the stop switch, tokens, changes of policy or inventory, and retractions of a premise.
+- The 409s of producers, size limits, the archive, replacing a member, and the Kubernetes actuator.
+
+## Gaps in the checker
+
+Each now has a doctored record in `tests/check/test_checks_can_fail.py`.
+
+| it would have passed | now |
+|---|---|
+| An action with one supporter, or a `prefix` newer than a supporter's | `SUPPORTED` |
+| An operator's stale prefix, restamped in the decision | `FRESH` also judges the prefix that was sent |
+| A 500 from any machine, or a 404 from one without a quorum | Only 503 or no answer is a refusal |
+| A minority that holds a request until the partition heals | Judged, if 3 s passed before it healed |
+| `failed`, though the target had never refused | It takes a 4xx, or `failed` from `/settle` |
+| No acknowledgement for 27 s, with every request held and none refused | A sender's whole wait counts |
+
+I missed the last one when I read the checker. It came out when a broken rival design passed a benchmark.
+
+The three later changes:
+
+| change | finding |
+|---|---|
+| A clock fault suspends the timing checks from then on | Too lax. Log time follows the median clock, so in the five-machine run it never strays, yet the last 100 s and a full power loss went unjudged. Now a clock fault excuses nothing unless log time did stray |
+| A fault that ended long before the recording demands no rejoin | Too lax: that machine could stay down for good. Its 60 s now run from the first look at it |
+| A sample that is itself over 120 s old leads to no state | Kept. The checker was changed to agree with the gate, so on this point it is not independent, and the reference world's wording has every sample count. The rule stops a backfill from firing a condition, and also from clearing one. No page stated it, and [Policy](../docs/policy.md) now does |
+
+I also read three late corrections to the simulator. One counts a damaged disk as a copy only up to the last entry
+that it had synced, where before it counted for any entry. Another starts no successor until a gateway has
+answered, as `galewatch replace` does. The third demands
+progress, in the same 15 s, from a client that asks who leads instead of guessing. None hides a fault of the product.
+
+## Overload
+
+`experiments/overload/measure.py` pins the cluster to five cores, finds its capacity, and offers three times that.
+
+My first try failed in my own script. It asked for the leader with a 1 s timeout, and in the flood `/v1/status`
+took 3 to 6 s. That is a finding too: machines that store a million events a second say that they are not ready.
+It had also put the capacity at 1.03 million events/s with 15 requests in flight, and the flood then stored more
+than that, so the probe now keeps 60.
+
+The second try broke no promise, but the restarted machine's gate peaked at 1,523 MB, against 325 to 465 MB on the
+others. A read of the log was bounded by compressed bytes, and uniform samples pack to under half a byte each.
+Reads now also stop at a million positions. In the repeat no gate passed 413 MB.
+
+| | before that fix | after |
+|---|---|---|
+| Capacity, events/s, on a host with other work | 1.50 million | 1.09 million |
+| Largest machine | 2,085 MB | 1,465 MB |
+| The fleet's longest wait for an acknowledgement | 39 s | 48 s |
+| Required actions | 2,066: none escalated or missed | 1,991: 11 escalated, and one of those missed |
+
+The fleet's producers get no fair share against the flood. That stays, as a stated limit.
+
+## A need that nobody reasoned about
+
+Three runs on the frozen code had 215 faults, and seed 101 broke P5 once. A host's burn-in ended while its symptom
+still fired, and for 25 s there was no slot, decision or page. The drain came after 27.6 s. It took two bugs.
+
+1. A dismissed case went on telling the replicas that it had enough votes, so only the first three of five would
+   reason about it again. Two of those three were down.
+2. The third had borrowed a peer's checkpoint after bits were flipped in its own, and all five were killed 6 s
+   later, before it had saved one. On restart no peer was up yet, so its gate replayed the log from entry 1. That
+   took over 30 s, and would take days on an old cluster.
+
+The two that were ready could have decided. I first suspected that a restarted worker had not noticed the changed
+fact. Working out which three go first showed that neither ready one was among them.
+
+`502d029` fixed both: a resting case asks for votes again, a borrowed checkpoint is saved at once, and a gate or
+worker that is far behind keeps looking for a peer's. Two more runs on the old code were stopped unjudged when the
+fix came. Seed 101 was then run again, with new seeds beside it. Real timing does not replay, so its pass shows that
+the same faults are survived, and not that the same moment recurred.
+
+None of the three long runs reached the new search for a checkpoint, so I staged it. With 73 million entries I
+killed all five, deleted one machine's gate and replica folders, and started it 3 s before two others. It took a
+peer's checkpoint, and all three were ready 3.0 s after those two started.
+
+One more fix, `b196284`, came too late for the separate machines. Two runs on one host cover it.
