@@ -16,7 +16,8 @@ import zstandard
 
 from galewatch.cluster.config import ZONES, Machine, ReasonerSettings
 from galewatch.evidence.event import parse_lines
-from galewatch.evidence.frame import SeriesIndex, pack_frame
+from galewatch.evidence.frame import pack_frame
+from galewatch.evidence.index import SeriesIndex
 from galewatch.fleet.feed import Feed as Traffic
 from galewatch.fleet.script import Script
 from galewatch.fleet.workload import Workload

@@ -5,7 +5,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import Frame, SeriesIndex, pack_frame
+from galewatch.evidence.frame import Frame, pack_frame
+from galewatch.evidence.index import SeriesIndex
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import Inventory

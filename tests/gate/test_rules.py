@@ -1,6 +1,6 @@
 """Admissibility and compatibility, under the default policy."""
 
-from galewatch.evidence.frame import SeriesIndex
+from galewatch.evidence.index import SeriesIndex
 from galewatch.gate import records
 from galewatch.policy.parse import default_policy_text
 from tests.cluster import small_inventory

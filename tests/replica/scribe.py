@@ -5,7 +5,8 @@ from importlib.resources import files
 import msgspec
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import SeriesIndex, pack_frame
+from galewatch.evidence.frame import pack_frame
+from galewatch.evidence.index import SeriesIndex
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate.records import Retract, pack_record
 from galewatch.log.entries import Batch, Entry, Kind

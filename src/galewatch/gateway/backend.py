@@ -11,7 +11,7 @@ import zstandard
 from galewatch.bell import Bell
 from galewatch.cluster.config import ZONES, Port, Site
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.evidence.frame import SeriesIndex
+from galewatch.evidence.index import SeriesIndex
 from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
 from galewatch.gate.desk import Refusal

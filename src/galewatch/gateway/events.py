@@ -11,7 +11,8 @@ from aiohttp import web
 from galewatch.client.producer import COLUMNS
 from galewatch.errors import InvalidInput
 from galewatch.evidence.event import Event, parse_lines
-from galewatch.evidence.frame import Frame, Rows, SeriesIndex
+from galewatch.evidence.frame import Frame, Rows
+from galewatch.evidence.index import SeriesIndex
 from galewatch.gate.records import unpack_record
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.http import (

@@ -17,7 +17,8 @@ import zstandard
 
 from galewatch.cluster.config import ZONES, Machine, ReasonerSettings
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import SeriesIndex, pack_frame
+from galewatch.evidence.frame import pack_frame
+from galewatch.evidence.index import SeriesIndex
 from galewatch.evidence.observations import Observations
 from galewatch.gate import records
 from galewatch.gate.actions import Act
