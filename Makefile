@@ -1,5 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
+BUILT_FROM := pyproject.toml setup.py $(wildcard src/galewatch/native/*.[ch])
 
 .PHONY: demo test lint
 
@@ -16,11 +17,11 @@ lint: .venv/installed-dev
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-.venv/installed: pyproject.toml | .venv
+.venv/installed: $(BUILT_FROM) | .venv
 	$(BIN)/pip install --quiet --editable .
 	touch $@
 
-.venv/installed-dev: pyproject.toml | .venv
+.venv/installed-dev: $(BUILT_FROM) | .venv
 	$(BIN)/pip install --quiet --editable '.[dev]'
 	touch $@
 

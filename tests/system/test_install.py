@@ -11,9 +11,9 @@ ROOT = Path(__file__).resolve().parents[2]
 
 def test_the_wheel_holds_every_source_and_data_file(tmp_path):
     shutil.copytree(
-        ROOT / "src", tmp_path / "src", ignore=shutil.ignore_patterns("__pycache__", "*.egg-info")
+        ROOT / "src", tmp_path / "src", ignore=shutil.ignore_patterns("__pycache__", "*.egg-info", "*.so")
     )
-    for name in "pyproject.toml", "README.md":
+    for name in "pyproject.toml", "setup.py", "README.md":
         shutil.copy(ROOT / name, tmp_path)
     sources = {
         str(path.relative_to(tmp_path / "src")) for path in (tmp_path / "src").rglob("*") if path.is_file()
@@ -22,4 +22,4 @@ def test_the_wheel_holds_every_source_and_data_file(tmp_path):
         [sys.executable, "-m", "pip", "wheel", "--quiet", "--no-deps", "."], cwd=tmp_path, check=True
     )
     (wheel,) = tmp_path.glob("*.whl")
-    assert sources <= set(zipfile.ZipFile(wheel).namelist())
+    assert sources | {"galewatch/native/libkernels.so"} <= set(zipfile.ZipFile(wheel).namelist())
