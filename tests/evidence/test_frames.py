@@ -52,3 +52,16 @@ def test_one_odd_value_does_not_cost_the_others_their_packing():
     ]
     odd = Event(1.8e9, "hw_errors", host="h1", value=1 / 3)
     assert len(pack_frame([INDEX.rows([*usual, odd])])) < len(pack_frame([INDEX.rows(usual)])) + 100 < 500 * 6
+
+
+def test_details_keep_their_rows_in_a_body_of_many_pieces():
+    kinds = [
+        Event(1.0, "hw_errors", host="h1", value=2),
+        Event(2.0, "hw_errors", host="h1", text="words"),
+        Event(3.0, "hw_errors", host="h1", tenant="t1", value=-(10**400)),
+    ]
+    sent = kinds * 3000
+    rows = INDEX.rows_of_lines(msgspec.json.Encoder().encode_lines(sent))
+    assert len(set(rows.series.tolist())) == 1 and rows.series[0] and rows.value[-1] == -1e308
+    entry = Entry(1, 1, 1, len(sent), 0, 0, Kind.EVENTS, [Batch(len(sent))], [], pack_frame([rows]))
+    assert Frame(entry).events(CATALOG, 0, len(sent)) == sent

@@ -1,7 +1,7 @@
 import pytest
 
 from galewatch.errors import InvalidInput
-from galewatch.evidence.event import parse_lines
+from galewatch.evidence.event import PIECE_BYTES, parse_lines
 
 ONE = b'{"ts":1,"signal":"a","labels":{"k":"}{"}}'
 SPLIT = ONE[:-1] + b"\n}"
@@ -28,3 +28,11 @@ def test_a_time_that_would_be_rounded_is_refused():
     with pytest.raises(InvalidInput, match="line 1: ts is Unix seconds"):
         parse_lines(b'{"ts":1799100000123456789,"signal":"a"}')
     assert parse_lines(b'{"ts":1e300,"signal":"a"}')[0].ts == 1e300
+
+
+@pytest.mark.parametrize("bad", [b"{", SPLIT, ONE + ONE])
+def test_a_bad_line_is_named_wherever_a_piece_ends(bad):
+    in_a_piece = PIECE_BYTES // len(ONE + b"\n")
+    for good in range(2 * in_a_piece - 2, 2 * in_a_piece + 4):
+        with pytest.raises(InvalidInput, match=rf"^line {good + 1}: "):
+            parse_lines((ONE + b"\n") * good + bad + b"\n" + ONE)

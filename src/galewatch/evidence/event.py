@@ -3,16 +3,20 @@
 import codecs
 import contextlib
 import math
+from collections.abc import Iterator
 from datetime import datetime
+from itertools import chain
 from typing import Annotated
 
 import msgspec
-import numpy as np
 
 from galewatch.errors import InvalidInput
+from galewatch.native.events import count_lines
 
 EXACT_BELOW = 2.0**53
 """A double holds every whole number that is smaller."""
+PIECE_BYTES = 64 << 10
+"""So many bytes of lines decode to about 250 kB of objects, which a core's own cache holds."""
 
 
 class Event(msgspec.Struct, gc=False, forbid_unknown_fields=True, omit_defaults=True):
@@ -35,36 +39,42 @@ _by_hand = msgspec.json.Decoder(_TypedByHand)
 
 
 def parse_lines(body: bytes) -> list[Event]:
+    return list(chain.from_iterable(parse_pieces(body)))
+
+
+def parse_pieces(body: bytes) -> Iterator[list[Event]]:
+    """The body's events, some hundreds of lines at a time."""
+    start = len(codecs.BOM_UTF8) if body.startswith(codecs.BOM_UTF8) else 0
+    while start < len(body):
+        stop = body.find(b"\n", start + PIECE_BYTES) + 1 or len(body)
+        yield _parse_piece(body, start, stop)
+        start = stop
+
+
+def _parse_piece(body: bytes, start: int, stop: int) -> list[Event]:
     with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
-        events = _usual.decode_lines(body)
-        if _is_one_a_line(body, len(events)):
+        events = _usual.decode_lines(memoryview(body)[start:stop])
+        # `decode_lines` takes any spacing. In valid JSON, a break between `}` and `{` is between two objects.
+        if count_lines(body, start, stop) == len(events):
             return events
     # Line by line is slower, but reads RFC 3339 times and blank lines, and can say which line is wrong.
-    lines = body.removeprefix(codecs.BOM_UTF8).split(b"\n")
-    return [_parse_line(number, line) for number, line in enumerate(lines, 1) if line.strip()]
+    events = []
+    for number, line in enumerate(body[start:stop].split(b"\n"), 1):
+        try:
+            if line.strip():
+                events.append(_parse_line(line))
+        except (msgspec.DecodeError, UnicodeDecodeError, InvalidInput) as error:
+            before = body.count(b"\n", 0, start)
+            raise InvalidInput(f"line {before + number}: {error}") from None
+    return events
 
 
-def _is_one_a_line(body: bytes, objects: int) -> bool:
-    """`decode_lines` takes any spacing. In valid JSON, a break between `}` and `{` is between two objects."""
-    octets = np.frombuffer(body, np.uint8)
-    breaks = (octets[:-1] == ord("\n")).nonzero()[0]
-    if len(breaks) != objects - 1:
-        return False
-    ends = breaks - 1
-    ends -= octets[ends] == ord("\r")
-    around: bytes = octets.take(ends, mode="clip").tobytes() + octets[breaks + 1].tobytes()
-    return around == b"}" * len(breaks) + b"{" * len(breaks)
-
-
-def _parse_line(number: int, line: bytes) -> Event:
-    try:
-        event = _by_hand.decode(line)
-        if isinstance(event.ts, str):
-            event.ts = parse_time(event.ts)
-        elif isinstance(event.ts, int) and abs(event.ts) >= EXACT_BELOW:
-            raise InvalidInput("ts is Unix seconds, and this one is too large to be kept exactly")
-    except (msgspec.DecodeError, UnicodeDecodeError, InvalidInput) as error:
-        raise InvalidInput(f"line {number}: {error}") from None
+def _parse_line(line: bytes) -> Event:
+    event = _by_hand.decode(line)
+    if isinstance(event.ts, str):
+        event.ts = parse_time(event.ts)
+    elif isinstance(event.ts, int) and abs(event.ts) >= EXACT_BELOW:
+        raise InvalidInput("ts is Unix seconds, and this one is too large to be kept exactly")
     return event
 
 

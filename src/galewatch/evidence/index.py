@@ -1,51 +1,66 @@
 """From events, which name their series, to `Rows`, which number them."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable
+from functools import partial
+from itertools import starmap
 
 import numpy as np
 
-from galewatch.evidence.columns import Floats, Integers
-from galewatch.evidence.event import EXACT_BELOW, Event
+from galewatch.evidence.columns import Integers
+from galewatch.evidence.event import EXACT_BELOW, Event, parse_pieces
 from galewatch.evidence.frame import Detail, Rows
-from galewatch.evidence.table import HashTable
-from galewatch.policy.catalog import STRAY, Catalog, Key
+from galewatch.native.events import ODD, WORDED, SeriesTable
+from galewatch.policy.catalog import Catalog, Key
+
+_DOUBLE_MAX = 1e308
 
 
 class SeriesIndex:
-    """Finds series by a 64-bit hash of their names, a whole batch at a time.
-
-    The hash is the interpreter's, keyed afresh in each process, and never stored. Known series are checked
-    to be distinct. An unknown name is taken for a known one with a chance of 1 in 10^13.
-    """
+    """Finds series a whole batch at a time."""
 
     def __init__(self, catalog: Catalog) -> None:
         self.catalog = catalog
-        self._table = HashTable(np.fromiter(map(hash, catalog.keys()), np.int64, catalog.size - 1))
+        self._table = SeriesTable(Event, _named(catalog.keys()), catalog.size - 1)
         self._subjects = {block.signal: block.of for block in catalog.blocks}
 
-    def find(self, keys: Sequence[Key]) -> Integers:
-        return self._find_hashes([hash(key) for key in keys])
-
-    def _find_hashes(self, hashes: list[int]) -> Integers:
-        return self._table.find(np.fromiter(hashes, np.int64, len(hashes)))
+    def find(self, keys: Iterable[Key]) -> Integers:
+        series: Integers = self._table.columns(list(_named(keys)))[0][0]
+        return series
 
     def rows(self, events: list[Event], source: str | None = None) -> Rows:
-        series = self._find_hashes([hash((e.signal, e.service, e.host, e.tenant)) for e in events])
-        ts = np.fromiter([event.ts for event in events], np.float64, len(events))
-        value = _doubles([event.value for event in events])
-        details = {
-            row: Detail(row, event.text, event.labels)
-            for row, event in enumerate(events)
-            if event.text is not None or event.labels is not None
-        }
-        odd = ((series == STRAY) | (np.abs(value) >= EXACT_BELOW)).nonzero()[0].tolist()
+        return self._rows([events], source)
+
+    def rows_of_lines(self, body: bytes) -> Rows:
+        """Each piece's events are dropped before the next is decoded, so they never leave the cache."""
+        return self._rows(parse_pieces(body), None)
+
+    def _rows(self, pieces: Iterable[list[Event]], source: str | None) -> Rows:
+        parts, details, first = [np.empty((3, 0), np.int64)], [], 0
+        for events in pieces:
+            columns, marked = self._table.columns(events)
+            if marked:
+                details += self._details(events, columns, first)
+            parts.append(columns[:3])
+            first += len(events)
+            del events
+        whole = np.concatenate(parts, axis=1)
+        doubles = whole.view(np.float64)
+        return Rows(whole[0], doubles[1], doubles[2], details, self.catalog.version, source)
+
+    def _details(self, events: list[Event], columns: Integers, first: int) -> list[Detail]:
+        """What the columns cannot hold. It also corrects the columns of odd events."""
+        series, value, marks = columns[0], columns[2].view(np.float64), columns[3]
+        worded, odd = (np.flatnonzero(marks == mark).tolist() for mark in (WORDED, ODD))
+        details = [Detail(first + row, events[row].text, events[row].labels) for row in worded]
         for row in odd:
-            e = events[row]
-            integer = str(e.value) if isinstance(e.value, int) and abs(e.value) >= EXACT_BELOW else None
-            details[row] = Detail(row, e.text, e.labels, (e.signal, e.service, e.host, e.tenant), integer)
+            e, integer = events[row], None
+            if isinstance(e.value, int) and abs(e.value) >= EXACT_BELOW:
+                integer, value[row] = str(e.value), min(max(e.value, -_DOUBLE_MAX), _DOUBLE_MAX)
+            key = e.signal, e.service, e.host, e.tenant
+            details.append(Detail(first + row, e.text, e.labels, key, integer))
         if odd:
-            series[odd] = self.find([self._needed_names(events[row]) for row in odd])
-        return Rows(series, ts, value, list(details.values()), self.catalog.version, source)
+            series[odd] = self.find(self._needed_names(events[row]) for row in odd)
+        return details
 
     def _needed_names(self, event: Event) -> Key:
         """An event may name more than its signal needs, such as the tenant of a service."""
@@ -58,8 +73,5 @@ class SeriesIndex:
         )
 
 
-def _doubles(values: list[int | float | None]) -> Floats:
-    try:
-        return np.array(values, np.float64)
-    except OverflowError:
-        return np.array([v if v is None else min(max(v, -1e308), 1e308) for v in values], np.float64)
+def _named(keys: Iterable[Key]) -> Iterable[Event]:
+    return starmap(partial(Event, 0.0), keys)

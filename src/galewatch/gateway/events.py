@@ -10,7 +10,7 @@ from aiohttp import web
 
 from galewatch.client.producer import COLUMNS
 from galewatch.errors import InvalidInput
-from galewatch.evidence.event import Event, parse_lines
+from galewatch.evidence.event import Event
 from galewatch.evidence.frame import Frame, Rows
 from galewatch.evidence.index import SeriesIndex
 from galewatch.gate.records import unpack_record
@@ -49,9 +49,7 @@ async def post_events(request: web.Request) -> web.Response:
     intake, series = request.app[INTAKE], request.app[BACKEND].series
     with intake.room_for() as hold:
         body = await read_body(request, BODY_BYTES_MAX, hold)
-        rows = (
-            _from_columns(body, series) if request.content_type == COLUMNS else series.rows(parse_lines(body))
-        )
+        rows = _from_columns(body, series) if request.content_type == COLUMNS else series.rows_of_lines(body)
         if not len(rows.series):
             raise InvalidInput("the body holds no event")
         batch = Batch(len(rows.series), producer, seq, xxhash.xxh3_64_intdigest(body) if producer else 0)

@@ -7,7 +7,7 @@ word. Its place already says what the hash's low bits are, so those bits hold th
 
 import numpy as np
 
-from galewatch.evidence.columns import Integers
+Integers = np.ndarray
 
 _EVICTION_ROUNDS_MAX = 200
 _DOUBLINGS_MAX = 3

@@ -1,0 +1,77 @@
+"""Turns a list of events into columns, and finds their series by a 64-bit hash of their names.
+
+The hash comes from the interpreter's, which is keyed afresh in each process, and is never stored. Known
+series are checked to be distinct. An unknown name is taken for a known one with a chance of 1 in 10^13.
+"""
+
+import ctypes
+from collections.abc import Iterable, Sequence
+from ctypes import c_char_p, c_int64, c_void_p, py_object
+from itertools import islice
+
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.native.library import address, kernel
+
+WORDED, ODD = 1, 2
+"""An event has text or labels. Or, whether it has or not, it has no series or a value of 2^53 or more."""
+
+_FIELDS = "ts", "signal", "service", "host", "tenant", "value", "text", "labels"
+_CALLS = "PyList_GetItem PyObject_IsInstance PyObject_Hash PyFloat_AsDouble PyErr_Occurred PyErr_Clear"
+_NUMBERED_AT_ONCE = 4096
+
+# These two must keep the interpreter's lock, and so are `brief`.
+_shared = c_void_p, py_object, c_int64, c_void_p, c_int64
+_number = kernel("events_number", *_shared, c_int64, brief=True)
+_to_columns = kernel("events_to_columns", *_shared, c_void_p, brief=True)
+_count_lines = kernel("events_count_lines", c_char_p, c_int64, c_int64, brief=True)
+
+
+class SeriesTable:
+    """Numbers the names of `size` events from 1, in the order given. Any other names get 0."""
+
+    def __init__(self, event_type: type, events: Iterable[object], size: int) -> None:
+        self._event_type, self._python = event_type, _describe_python(event_type)
+        self._slots = np.zeros(2 << (size * 4 // 3).bit_length(), np.uint64)
+        self._table = address(self._slots, np.uint64, 2), len(self._slots) // 2 - 1
+        first, rest = 1, islice(events, size)
+        while some := list(islice(rest, _NUMBERED_AT_ONCE)):
+            if _checked(_number(self._python, some, len(some), *self._table, first)) < len(some):
+                raise RuntimeError("two series share a hash: start again, which draws a new hash key")
+            first += len(some)
+
+    def columns(self, events: Sequence[object]) -> tuple[NDArray[np.int64], bool]:
+        """Four rows: the series, the bits of the times and of the values, and the marks. Then whether any
+        event is marked. No value is NaN, and one that no double can hold is infinite."""
+        columns = np.empty((4, len(events)), np.int64)
+        out = address(columns, np.int64, columns.size)
+        return columns, _checked(_to_columns(self._python, events, len(events), *self._table, out)) > 0
+
+
+def count_lines(body: bytes, start: int, stop: int) -> int:
+    """The lines in that part of the body, or -1 unless each break but the last is between `}` and `{`."""
+    if not 0 <= start < stop <= len(body):
+        raise IndexError(f"{start} to {stop} is no part of {len(body)} bytes")
+    return _count_lines(body, start, stop)
+
+
+def _describe_python(event_type: type) -> ctypes.Array[c_void_p]:
+    """The C's `Python`. Where an event keeps each field is found by making one and looking."""
+    fields = {name: object() for name in _FIELDS}
+    sample = event_type(**fields)
+    size = event_type.__basicsize__ // ctypes.sizeof(c_void_p)
+    words = list((c_void_p * size).from_address(id(sample)))
+    described = [
+        *(ctypes.cast(ctypes.pythonapi[name], c_void_p).value for name in _CALLS.split()),
+        id(None),
+        id(event_type),
+        *(words.index(id(field)) for field in fields.values()),
+    ]
+    return (c_void_p * len(described))(*described)
+
+
+def _checked(result: int) -> int:
+    if result < 0:
+        raise TypeError("expected a list of events")
+    return result

@@ -1,0 +1,76 @@
+"""The events kernel, against plain Python."""
+
+import math
+import re
+import sys
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from galewatch.evidence.event import Event
+from galewatch.native.events import ODD, WORDED, SeriesTable, count_lines
+
+names = st.sampled_from([None, "", "a", "b", "é"])
+keys = st.tuples(names.filter(lambda name: name is not None), names, names, names)
+values = st.none() | st.floats(allow_nan=False) | st.integers() | st.sampled_from([-1, 2**53, -(10**400)])
+
+
+def table_of(known):
+    return SeriesTable(Event, (Event(0, *key) for key in known), len(known))
+
+
+@given(
+    st.lists(keys, unique=True),
+    st.lists(st.tuples(st.floats(allow_nan=False) | st.just(-1), keys, values, names, names)),
+)
+def test_columns_say_what_the_events_do(known, sent):
+    events = [
+        Event(ts, *key, value, text, None if label is None else {label: label})
+        for ts, key, value, text, label in sent
+    ]
+    columns, marked = table_of(known).columns(events)
+    for row, (ts, key, value, text, label) in enumerate(sent):
+        series = known.index(key) + 1 if key in known else 0
+        double = math.nan if value is None else math.inf if value == -(10**400) else float(value)
+        mark = ODD if not series or abs(double) >= 2**53 else WORDED * ((text, label) != (None, None))
+        assert columns[::3, row].tolist() == [series, mark]
+        np.testing.assert_equal(columns.view(np.float64)[1:3, row], [ts, double])
+    assert marked == columns[3].any()
+
+
+@pytest.mark.parametrize("count", [0, 1, 2, 3, 767, 768, 100_000])
+def test_known_names_get_their_numbers_and_others_get_zero(count):
+    known = [("up", f"s{number}", f"h{number % 7}") for number in range(count)]
+    others = [("up", host, service) for _, service, host in known] + [("down",)]
+    columns, _ = table_of(known).columns([Event(0, *key) for key in known + others])
+    assert columns[0].tolist() == list(range(1, count + 1)) + [0] * len(others)
+
+
+def test_equal_hashes_are_refused():
+    with pytest.raises(RuntimeError, match="share a hash"):
+        table_of([("a",), ("b",), ("a",)])
+
+
+def test_what_is_no_event_is_refused():
+    gutted = Event(0, "a")
+    del gutted.host
+    for wrong in None, ("a",) * 9, gutted, Event("now", "a"), Event(0, ["a"]):
+        with pytest.raises(TypeError):
+            table_of([("a",)]).columns([Event(0, "a"), wrong])
+
+
+def test_no_reference_is_taken_or_dropped():
+    event = Event(1.5, "sig" + str(1), value=10**30)
+    held = [event, event.ts, event.signal, event.value]
+    before = list(map(sys.getrefcount, held))
+    table_of([("sig1",)]).columns([event] * 100)
+    assert list(map(sys.getrefcount, held)) == before
+
+
+@given(st.lists(st.sampled_from([b"{", b"}", b"\n", b"\r", b"}\n{", b"}\r\n{"]), min_size=1).map(b"".join))
+def test_lines_are_counted_only_if_every_break_is_between_objects(piece):
+    breaks = piece[:-1].count(b"\n")
+    expected = breaks + 1 if len(re.findall(rb"}\r?\n{", piece)) == breaks else -1
+    assert count_lines(b"}" + piece + b"{", 1, len(piece) + 1) == expected
