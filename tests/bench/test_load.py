@@ -109,6 +109,11 @@ def test_shards_and_processes_together_send_the_same_events_as_one(tmp_path):
     assert by_series(start, stored) == whole
 
 
+def test_an_avoided_machine_is_sent_nothing(tmp_path):
+    _, _, batches = send(tmp_path, shards=1, avoided=("n1",))
+    assert {answer.machine for batch in batches for answer in batch.answers} == {"n2"}
+
+
 def test_the_record_describes_the_bytes_that_were_sent(tmp_path):
     _, stored, batches = send(tmp_path, shards=1, flood_per_s=100_000)
     assert any(batch.producer.startswith("flood") for batch in batches)

@@ -30,10 +30,11 @@ class Load:
         flood_per_s: float = 0.0,
         columns: bool = False,
         drain_s: float = 30.0,
+        avoided: tuple[str, ...] = (),
     ) -> None:
         """`flood_per_s` adds healthy traffic, as JSON Lines or `columns`.
 
-        A backlog is given up `drain_s` after the workload's end.
+        A backlog is given up `drain_s` after the workload's end. No JSON is sent to `avoided` machines.
         """
         self._jobs = [
             Job(
@@ -45,6 +46,7 @@ class Load:
                 str(record),
                 shard,
                 Share(index, processes),
+                avoided,
             )
             for index in range(processes)
         ]

@@ -24,6 +24,8 @@ from galewatch.fleet.target import MockTarget
 
 LEAD_IN_S = 1.0
 DRAIN_S = 10.0
+FOLLOWED_MAX = 10
+"""One process reads every decision from each of these machines. With more, it would be the lag."""
 CLOCK_ERROR_S = 0.05
 """How far apart the clocks of several load machines are taken to be."""
 
@@ -105,11 +107,15 @@ async def run_remote(
     client: Path,
     shard: Share,
     start: float | None,
+    avoid_members: bool,
 ) -> None:
     """Send one shard of the load to a running cluster. The first shard also watches it, and is its target."""
     record, workload = folder / "record", plan.workload
     inventory = Script(workload).fleet.inventory()
     names = list(Access.load(client).urls)
+    avoided = tuple(names[:ZONES]) if avoid_members else ()
+    if not (followed := names[len(avoided) :][:FOLLOWED_MAX]):
+        raise InvalidInput(f"--avoid-members leaves no machine: all those in {client} hold the log")
     await _require_fresh(client, names)
     kind: Literal["settles", "cannot_settle", "shadow"] = (
         "shadow" if mode is None else "settles" if mode.settles else "cannot_settle"
@@ -124,6 +130,7 @@ async def run_remote(
         flood_per_s=plan.flood_per_s,
         columns=plan.columns,
         drain_s=DRAIN_S,
+        avoided=avoided,
     )
     async with load, contextlib.AsyncExitStack() as stack:
         start = start or time.time() + LEAD_IN_S
@@ -136,7 +143,9 @@ async def run_remote(
             return
         if mode is not None:
             await stack.enter_async_context(MockTarget(record, **msgspec.structs.asdict(mode)))
-        observer = await stack.enter_async_context(Observer(client, record))
+        observer = await stack.enter_async_context(
+            Observer(client, record, unfollowed={*names} - {*followed})
+        )
         await load.run(start)
         if shard.count > 1:  # The log must be read after the slowest shard's last batch.
             await asyncio.sleep(start + workload.end_s + DRAIN_S - time.time())

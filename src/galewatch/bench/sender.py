@@ -50,6 +50,7 @@ class Job(msgspec.Struct, frozen=True):
     record: str
     shard: Share
     process: Share
+    avoided: tuple[str, ...] = ()
 
 
 def producers(job: Job) -> Iterator[Producer]:
@@ -76,6 +77,7 @@ def producers(job: Job) -> Iterator[Producer]:
 
 async def send(job: Job, mine: list[Producer], start: float) -> None:
     access = Access.load(Path(job.client))
+    urls = {name: url for name, url in access.urls.items() if name not in job.avoided}
     with contextlib.suppress(TimeoutError):  # What is still unanswered then stays so in the record.
         async with (
             access.session(REQUEST_TIMEOUT_S) as session,
@@ -86,7 +88,7 @@ async def send(job: Job, mine: list[Producer], start: float) -> None:
                 if job.columns and isinstance(producer, Flooder):
                     tasks.create_task(_send_columns(job, producer, start))
                 else:
-                    courier = Courier(session, _preference(access.urls, producer.number), producer.name)
+                    courier = Courier(session, _preference(urls, producer.number), producer.name)
                     tasks.create_task(producer.run(courier, start))
 
 

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import random
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterator
 from functools import partial
 from pathlib import Path
 from typing import Self, TypeVar
@@ -17,6 +17,7 @@ from galewatch.client.access import Access
 from galewatch.errors import Unavailable
 
 STATUS_EVERY_S = 0.25
+UNFOLLOWED_STATUS_EVERY_S = 1.0
 RETRY_AFTER_S = 0.05
 DECISIONS_PER_READ = 1000
 PAGE_ENTRIES = 100_000
@@ -30,7 +31,10 @@ Read = TypeVar("Read", bound=Call)
 class Observer:
     """While entered, follows each machine's decisions and status, and probes it with other reads."""
 
-    def __init__(self, client: Path, record: Path, probe_every_s: float = 1.0) -> None:
+    def __init__(
+        self, client: Path, record: Path, probe_every_s: float = 1.0, unfollowed: Collection[str] = ()
+    ) -> None:
+        """Of the `unfollowed` machines it watches only the status."""
         self.decisions: list[Decision] = []
         """Every decision seen so far, in order."""
         self.statuses: dict[str, Status | None] = {}
@@ -38,6 +42,7 @@ class Observer:
         self._access = Access.load(client)
         self._record = record
         self._probe_every_s = probe_every_s
+        self._unfollowed = unfollowed
         self._random = random.Random(0)
         self._turns = itertools.cycle(self._access.urls)
 
@@ -45,7 +50,11 @@ class Observer:
         self._session = self._access.session(TIMEOUT_S)
         self.client = RecordingClient(self._access, self._session)
         jobs = (self._follow_decisions, self._follow_status, self._probe)
-        self._watchers = [asyncio.create_task(job(name)) for name in self.client.machines for job in jobs]
+        self._watchers = [
+            asyncio.create_task(job(name))
+            for name in self.client.machines
+            for job in ((self._follow_status,) if name in self._unfollowed else jobs)
+        ]
         return self
 
     async def __aexit__(self, *_: object) -> None:
@@ -110,7 +119,7 @@ class Observer:
         while True:
             self.statuses[machine] = (await self.client.status(machine)).view
             self._flush()
-            await asyncio.sleep(STATUS_EVERY_S)
+            await asyncio.sleep(UNFOLLOWED_STATUS_EVERY_S if machine in self._unfollowed else STATUS_EVERY_S)
 
     async def _probe(self, machine: str) -> None:
         """Reads the newest entries, which a stale machine lacks, and old ones, which a wiped one lacks."""

@@ -75,12 +75,18 @@ def bench(
     start_at: Annotated[
         float | None, Option(help="The Unix time at which all shards start.", rich_help_panel=_REMOTE)
     ] = None,
+    avoid_members: Annotated[
+        bool,
+        Option("--avoid-members", help="Send to machines that hold no log.", rich_help_panel=_REMOTE),
+    ] = False,
 ) -> None:
     """Drive a cluster with a simulated fleet, check every answer, and print the figures."""
     reasoner = ReasonerSettings(reasoner_median, reasoner_p99, reasoner_error, reasoner_correlation)
     share = _parse_shard(shard)
-    if client is None and (share.count > 1 or start_at or target):
-        raise InvalidInput("--target, --shard and --start-at need --client")
+    if columns and avoid_members:
+        raise InvalidInput("with --columns the Python client chooses the machines: leave out --avoid-members")
+    if client is None and (share.count > 1 or start_at or target or avoid_members):
+        raise InvalidInput("--target, --shard, --start-at and --avoid-members need --client")
     if client is not None and reasoner != _USUAL:
         raise InvalidInput("a running cluster's reasoner was set by `galewatch init`, and cannot be set here")
     if client is not None and scenario.has_faults:
@@ -106,7 +112,17 @@ def bench(
         else:
             served = mode if target else None
             run_until_signalled(
-                run_remote(plan, folder, served, processes, _say, client=client, shard=share, start=start_at)
+                run_remote(
+                    plan,
+                    folder,
+                    served,
+                    processes,
+                    _say,
+                    client=client,
+                    shard=share,
+                    start=start_at,
+                    avoid_members=avoid_members,
+                )
             )
         if share.count > 1:
             _say("Gather every shard's record/seen files on the first, and run `galewatch bench-report`.")
