@@ -73,7 +73,7 @@ class Rig:
         seq, prefix = self.gate.memory.roster.workers[worker].seq + 1, prefix or self.head
         self.record(records.Report(worker, "s", seq, prefix, [], list(proposals)))
 
-    def vote(self, kind, target, votes="yy", *, params=None, prefix=None, basis=0, watches=()):
+    def vote(self, kind, target, votes="yy", *, params=None, prefix=None, basis=0, watches=(), second=""):
         """One letter for each worker in turn: y, n, or . for a report with no new proposal."""
         need = Need(kind, target)
         for worker, letter in zip(WORKERS, votes, strict=False):
@@ -90,6 +90,7 @@ class Rig:
                 watches=list(watches),
                 summary="",
                 trace=[],
+                second=second,
             )
             self.report(worker, [proposal] * (letter != "."), prefix)
         return self.outcomes(kind, target)

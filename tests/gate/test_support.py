@@ -146,3 +146,44 @@ def test_a_dismissal_leaves_every_replica_free_to_notice_new_evidence(rig):
     rig.fail("h5")
     assert rig.vote(*DRAIN, ".....") == ["no_action"]
     assert rig.gate.slots.cases[Need(*DRAIN)].mood == "waiting"
+
+
+@pytest.fixture
+def seconded():
+    """A rig whose drains have a second group, and that group's name for `DRAIN`."""
+    policy = default_policy_text().decode().replace("    second_group: true\n", "")
+    rig = Rig(policy.replace("  undrain_host:", "    second_group: true\n  undrain_host:").encode())
+    rig.fail("h5")
+    return rig, rig.gate.world.deciders(Need(*DRAIN))[1]
+
+
+def test_a_second_group_votes_under_its_own_name(seconded):
+    rig, second = seconded
+    owner = rig.gate.world.owner(Need(*DRAIN))
+    assert rig.vote(*DRAIN, "y") == []
+    assert rig.vote(*DRAIN, ".y", second=second) == ["act"]
+    assert [voter.replica for voter in rig.decisions[-1].supporters] == [f"{owner}/r1", f"{second}/r2"]
+    assert owner != second
+
+
+def test_one_worker_never_acts_though_it_runs_a_replica_of_both_groups(seconded):
+    rig, second = seconded
+    for _ in range(5):
+        rig.vote(*DRAIN, "y")
+        assert rig.vote(*DRAIN, "y", second=second) == []
+        rig.wait(1)
+
+
+def test_a_second_groups_dissent_counts(seconded):
+    rig, second = seconded
+    rig.vote(*DRAIN, "nn", second=second)
+    assert rig.vote(*DRAIN, "yy") == []
+    assert rig.vote(*DRAIN, "..y") == ["act"]
+
+
+def test_no_other_group_has_a_vote(seconded):
+    rig, second = seconded
+    for group in set(rig.gate.world.groups) - {second}:
+        assert rig.vote(*DRAIN, "yyyyy", second=group) == []
+    rig.configure(default_policy_text().replace(b"second_group: true", b"second_group: false"))
+    assert rig.vote(*DRAIN, "yyyyy", second=second) == []

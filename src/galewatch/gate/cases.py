@@ -12,7 +12,7 @@ from galewatch.policy.world import Need
 class Case(msgspec.Struct):
     need: Need
     ballots: dict[int, Ballot] = {}
-    """By zone."""
+    """By zone, and from `ZONES` on for the second group."""
     slot: Slot | None = None
     rests: Literal["blocked", "no_action", "escalated"] | None = None
     round: int = 0

@@ -96,12 +96,12 @@ class Feeds:
     def _route(self, targets: Iterable[str], needs: Iterable[Need], feeds: list[Feed]) -> None:
         world = self._gate.world
         for key in targets:
-            for group in map(world.owner, world.needs_on(*split_key(key))):
+            for group in {g for need in world.needs_on(*split_key(key)) for g in world.deciders(need)}:
                 for feed in feeds:
                     if group in feed.groups:
                         feed.targets.add(key)
         for need in filter(world.knows, needs):
-            group = world.owner(need)
-            for feed in feeds:
-                if group in feed.groups:
-                    feed.needs.add(need)
+            for group in world.deciders(need):
+                for feed in feeds:
+                    if group in feed.groups:
+                        feed.needs.add(need)

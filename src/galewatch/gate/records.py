@@ -11,8 +11,10 @@ from galewatch.policy.schema import Params, Policy, Target
 from galewatch.policy.world import Need
 
 FORMAT = b"\x01"
-RULES = 1
-"""The version of the gate's rules. A `Configure` switches it, so an upgrade never rewrites history."""
+RULES = 2
+"""The version of the gate's rules. A `Configure` switches it, so an upgrade never rewrites history.
+
+Version 2 counts a second group's votes, for the actions whose policy says `second_group`."""
 
 Mode = Literal["live", "approve", "shadow"]
 Role = Literal["send", "read", "operate"]
@@ -44,7 +46,7 @@ class Reason(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Earlier reasons of the same proposal."""
 
 
-class Proposal(msgspec.Struct, frozen=True, gc=False):
+class Proposal(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """One finished reasoner call, for or against one action. It may come before the action's slot opens."""
 
     need: Need
@@ -60,11 +62,14 @@ class Proposal(msgspec.Struct, frozen=True, gc=False):
     summary: str
     trace: list[str]
     lineage: list[Reason] = []
+    second: str = ""
+    """The replica's group, if it is not the need's owner."""
 
 
-class Withdrawal(msgspec.Struct, frozen=True, gc=False):
+class Withdrawal(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     need: Need
     basis: int
+    second: str = ""
 
 
 class Report(Tagged, frozen=True):

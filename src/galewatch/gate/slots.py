@@ -20,13 +20,14 @@ from typing import Literal
 
 import msgspec
 
+from galewatch.cluster.config import ZONES
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import AGENT, Grounds, grounds
 from galewatch.gate.actions import Actions
 from galewatch.gate.cases import Case
 from galewatch.gate.clock import Clock
 from galewatch.gate.decisions import Ordered, Outcome, Outlet, Slot
-from galewatch.gate.records import Report
+from galewatch.gate.records import Proposal, Report, Withdrawal
 from galewatch.gate.roster import Roster, Worker
 from galewatch.gate.rules import Block, Rules
 from galewatch.gate.support import PATIENCE_S, Ballot, Tally, still_dismissed
@@ -76,12 +77,10 @@ class Slots:
 
     def hear(self, report: Report, worker: Worker) -> None:
         for withdrawal in report.withdrawals:
-            if withdrawal.need in self.cases and (
-                ballot := self._ballot(withdrawal.need, withdrawal.basis, worker)
-            ):
+            if withdrawal.need in self.cases and (ballot := self._ballot(withdrawal, worker)):
                 ballot.latest = None
         for proposal in report.proposals:
-            if ballot := self._ballot(proposal.need, proposal.basis, worker):
+            if ballot := self._ballot(proposal, worker):
                 if ballot.call != proposal.call:
                     ballot.ayes += proposal.act
                     ballot.noes += not proposal.act
@@ -103,20 +102,25 @@ class Slots:
         groups = [self._roster.workers[name].groups for name in workers if name in self._roster.workers]
         for need, case in self.cases.items():
             if (case.slot or case.rests == "escalated" or case.mood != "waiting") and self._world.knows(need):
-                owner = self._world.owner(need)
-                if any(owner in placed for placed in groups):
+                deciders = self._world.deciders(need)
+                if any(group in placed for group in deciders for placed in groups):
                     self.due.add(need)
 
-    def _ballot(self, need: Need, basis: int, worker: Worker) -> Ballot | None:
-        if not self._world.knows(need) or self._world.owner(need) not in worker.groups:
+    def _ballot(self, said: Proposal | Withdrawal, worker: Worker) -> Ballot | None:
+        need, basis, second = said.need, said.basis, said.second
+        if not self._world.knows(need) or (second or self._world.owner(need)) not in worker.groups:
+            return None
+        if second and second not in self._world.deciders(need)[1:]:
             return None
         ballots = self.cases.setdefault(need, Case(need)).ballots
-        name, session, zone = worker.machine.name, worker.session or "", worker.machine.zone
-        if zone not in ballots or ballots[zone].basis != basis:
-            ballots[zone] = Ballot(name, session, basis)
-        ballots[zone].worker, ballots[zone].session = name, session
+        name, session = worker.machine.name, worker.session or ""
+        seat = worker.machine.zone + (ZONES if second else 0)
+        if seat not in ballots or ballots[seat].basis != basis:
+            ballots[seat] = Ballot(name, session, basis)
+        ballot = ballots[seat]
+        ballot.worker, ballot.session, ballot.second = name, session, second
         self.due.add(need)
-        return ballots[zone]
+        return ballot
 
     def wake(self, cause: str) -> None:
         self.due |= self._waiting.pop(cause, set())

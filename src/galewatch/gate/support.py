@@ -34,6 +34,8 @@ class Ballot(msgspec.Struct, gc=False):
     latest: Proposal | None = None
     """None once withdrawn."""
     position: int = 0
+    second: str = ""
+    """The replica's group, if it is not the need's owner."""
 
     def votes(self, act: bool) -> int:
         return self.ayes if act else self.noes
@@ -57,12 +59,17 @@ class Tally(NamedTuple):
     def lead(self) -> int:
         return self.votes_for - self.votes_against
 
+    @property
+    def is_seconded(self) -> bool:
+        """Two groups' replicas on one worker share their perception, and so cannot second each other."""
+        return any(ballot.worker != self.backers[0].worker for ballot in self.backers)
+
     def carries_action(self, open_s: float) -> bool:
         enough = self.lead >= LEAD_TO_ACT or self.votes_for >= 3 or open_s >= PATIENCE_S
-        return len(self.backers) >= 2 and self.lead > 0 and enough
+        return self.lead > 0 and enough and self.is_seconded
 
     def carries_dismissal(self) -> bool:
-        return len(self.backers) >= 2 and self.lead >= LEAD_TO_DISMISS
+        return self.lead >= LEAD_TO_DISMISS and self.is_seconded
 
 
 def still_dismissed(ballots: list[Ballot]) -> bool:

@@ -7,6 +7,7 @@ carry a decision. `support.py` says how many it takes.
 
 from collections.abc import Callable
 
+from galewatch.cluster.config import ZONES
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Grounds, last_change
 from galewatch.gate.actions import Actions
@@ -126,12 +127,12 @@ class Teller:
         """As a decision lists them: its supporters, and everyone else who had voted."""
         supporters: list[Voter] = []
         others: list[Voter] = []
-        for zone, ballot in sorted(case.ballots.items()):
+        for seat, ballot in sorted(case.ballots.items()):
             if latest := ballot.latest:
                 worker = self._roster.in_session(ballot.worker, ballot.session)
                 prefix = worker.prefix if worker else latest.reasoned_at
                 voter = Voter(
-                    f"{group}/r{zone + 1}",
+                    f"{ballot.second or group}/r{seat % ZONES + 1}",
                     ballot.position,
                     latest.call,
                     prefix,

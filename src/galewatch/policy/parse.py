@@ -106,6 +106,8 @@ def _action_problems(policy: Policy, name: str, action: Action, has_deploys: boo
             yield place, "failing_before_deploy is only for an action that reverts a deploy"
         elif caution.failing_before_deploy not in [premise.condition for premise in action.when]:
             yield place, f"{caution.failing_before_deploy!r} is not one of this action's conditions"
+    if action.second_group is True and action.target == "service":
+        yield "second_group", "only its own group reasons about a service"
     if action.undoes is not None:
         undone = policy.actions.get(action.undoes)
         if undone is None or undone.target != action.target or undone.undoes is not None:

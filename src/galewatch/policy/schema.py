@@ -3,7 +3,7 @@
 from typing import Annotated, Literal
 
 import msgspec
-from msgspec import Meta, field
+from msgspec import UNSET, Meta, UnsetType, field
 
 Subject = Literal["host", "tenant", "service", "instance"]
 Target = Literal["host", "tenant", "service"]
@@ -69,6 +69,8 @@ class Action(Declared, frozen=True):
     undoes: str | None = None
     reverts_deploy_within_s: Positive | None = None
     params: dict[str, Param] = {}
+    second_group: bool | UnsetType = UNSET
+    """Unset is false, and is not encoded: a policy without it stays readable under rules version 1."""
 
 
 class HoldDown(Declared, frozen=True, tag="hold_down"):

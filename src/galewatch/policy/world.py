@@ -53,6 +53,11 @@ class World:
         self._index_series()
         self._index_instances()
         self._owners = {kind: self._choose_owners(kind, turn) for turn, kind in enumerate(policy.actions)}
+        self._seconds = {
+            kind: self._choose_seconds(kind, turn)
+            for turn, (kind, action) in enumerate(policy.actions.items())
+            if action.second_group is True and len(self.groups) > 1
+        }
         self._kinds_reading = {
             signal: [kind for kind in policy.actions if signal in self.signals_of(kind)]
             for signal in policy.signals
@@ -150,6 +155,14 @@ class World:
         subject = self.targets[self.policy.actions[need.kind].target][need.target]
         return self.groups[self._owners[need.kind].item(subject)]
 
+    def deciders(self, need: Need) -> list[str]:
+        """Its owner, and then the group that helps when time is short, if the policy wants one."""
+        subject = self.targets[self.policy.actions[need.kind].target][need.target]
+        return [self.groups[numbers.item(subject)] for numbers in self._deciders(need.kind)]
+
+    def _deciders(self, kind: str) -> list[Numbers]:
+        return [self._owners[kind], self._seconds[kind]] if kind in self._seconds else [self._owners[kind]]
+
     def readers(self) -> Iterator[tuple[Numbers, Numbers]]:
         """Pairs of equally long arrays: series, and the number of a group that reads each."""
         for signal, declared in self.policy.signals.items():
@@ -162,8 +175,7 @@ class World:
                 yield self.series[signal], np.arange(len(self.series[signal])) % len(self.groups)
             for kind in self._kinds_reading[signal]:
                 of = self.policy.actions[kind].target
-                if of != "service":
-                    owners = self._owners[kind]
+                for owners in self._deciders(kind) if of != "service" else ():
                     by_instance = declared.of == "instance"
                     yield self.series[signal], owners[self._instance_subjects[of]] if by_instance else owners
 
@@ -217,8 +229,8 @@ class World:
     def _choose_owners(self, kind: str, turn: int) -> Numbers:
         """A service's own group; for a host or tenant, one of the groups that have a service there.
 
-        One group is enough, and more would repeat its reasoner calls. Kinds take turns, which spreads the
-        work, so a drain and its undrain usually come from different groups.
+        Kinds take turns, which spreads the work, so a drain and its undrain usually come from different
+        groups.
         """
         of = self.policy.actions[kind].target
         if of == "service":
@@ -230,6 +242,11 @@ class World:
         chosen = instances.items[instances.starts[used] + (used + turn) % counts[used]]
         owners[used] = self._service_groups[self._instance_subjects["service"][chosen]]
         return owners
+
+    def _choose_seconds(self, kind: str, turn: int) -> Numbers:
+        """The group whose turn is next, which tends to read the series already. Never the owner."""
+        owners, following = self._owners[kind], self._choose_owners(kind, turn + 1)
+        return np.where(following != owners, following, (owners + 1) % len(self.groups))
 
 
 class _Grouped:
