@@ -1,8 +1,10 @@
 """The log beside etcd, on one host, one after the other. It needs `etcd` and `pip install grpcio`.
 
-    taskset -c 0-15 python benchmarks/datapath/beside_etcd.py [top] [paced] [killed] [frozen]
+    taskset -c 0-15 python benchmarks/datapath/beside_etcd.py top --rounds 3
+    taskset -c 0-15 python benchmarks/datapath/beside_etcd.py paced killed frozen --rounds 3
 
-Galewatch's side is `galewatch bench`, so the gate and all replicas run, and every promise is checked.
+In each round etcd runs and then Galewatch, on a fresh seed. Galewatch's side is `galewatch bench`, so the
+gate and all replicas run, and a broken promise stops the script. The last lines give all rounds' figures.
 """
 
 import argparse
@@ -12,13 +14,19 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
+from collections import defaultdict
 from pathlib import Path
 
 import etcd
 
-ETCD_IN_FLIGHT = (16, 64, 256, 1024)
+ETCD_IN_FLIGHT = (256, 1024, 4096)
 """Puts in flight. etcd's top rate is the best of these."""
 ETCD_PROCESSES = 4
+ROLES = "gateway", "log", "gate", "replicas"
+FLOODS = {"json": ["--rate=10000000"], "columns": ["--rate=12000000", "--columns"]}
+
+_said: dict[str, dict[str, list[object]]] = defaultdict(lambda: defaultdict(list))
 
 
 def top(options: argparse.Namespace) -> None:
@@ -30,27 +38,29 @@ def top(options: argparse.Namespace) -> None:
     etcd_per_s = best.events / best.seconds
     _say(
         "top etcd",
-        events_per_s=round(etcd_per_s),
+        million_per_s=round(etcd_per_s / 1e6, 2),
         cpu_s_per_million=round(best.cpu_s / best.events * 1e6, 2),
         bytes_per_event=round(best.disk_bytes / best.events),
-        **{f"with_{count}": round(puts.events / puts.seconds) for count, puts in tries.items()},
+        **{f"with_{count}": round(puts.events / puts.seconds / 1e6, 2) for count, puts in tries.items()},
     )
-    for form, flags in ("json", ["--rate=6000000"]), ("columns", ["--rate=8000000", "--columns"]):
-        line, figures = _ours(options, "throughput", f"--duration={options.seconds}", *flags)
+    for form in options.forms:
+        line, figures = _ours(options, "throughput", f"--duration={options.seconds}", *FLOODS[form])
         _say(
             f"top {form}",
-            events_per_s=line["events_per_s"],
+            million_per_s=round(float(line["events_per_s"]) / 1e6, 2),
             times_etcd=round(float(line["events_per_s"]) / etcd_per_s, 2),
             **_costs(line, figures),
         )
 
 
 def paced(options: argparse.Namespace) -> None:
-    puts = _etcd(options, processes=1, in_flight=10, events_per_s=60_000, seconds=2 * options.seconds)
+    puts = _etcd(options, processes=1, in_flight=10, events_per_s=60_000)
     cpu_s_per_million = round(puts.cpu_s / puts.events * 1e6, 1)
-    _say("paced etcd", ack_p99_ms=round(puts.ack_p99_ms, 1), cpu_s_per_million=cpu_s_per_million)
-    line, figures = _ours(options, "ordinary", f"--duration={2 * options.seconds}")
-    _say("paced json", ack_p99_ms=line["ack_p99_ms"], **_costs(line, figures))
+    p50_ms, p99_ms = (round(puts.ack_ms(share), 1) for share in (0.5, 0.99))
+    _say("paced etcd", ack_p50_ms=p50_ms, ack_p99_ms=p99_ms, cpu_s_per_million=cpu_s_per_million)
+    line, figures = _ours(options, "ordinary", f"--duration={options.seconds}")
+    p50_ms = round(1000 * figures["ingested"]["ack"]["p50_s"], 1)
+    _say("paced json", ack_p50_ms=p50_ms, ack_p99_ms=line["ack_p99_ms"], **_costs(line, figures))
 
 
 def killed(options: argparse.Namespace) -> None:
@@ -63,7 +73,7 @@ def frozen(options: argparse.Namespace) -> None:
 
 def _gap(options: argparse.Namespace, how: str, strike: signal.Signals) -> None:
     """Galewatch's leader is struck in a storm, at ten times the rate at which etcd's is."""
-    puts = _etcd(options, processes=1, in_flight=10, events_per_s=60_000, strike=strike)
+    puts = _etcd(options, processes=1, in_flight=10, events_per_s=60_000, strike=strike, seconds=10)
     _say(f"{how} etcd", gap_s=round(puts.gap_s, 2))
     line, _ = _ours(options, f"leader-{how}", "--duration=15")
     _say(f"{how} json", **{name: line[name] for name in ("gap_s", "leader_changes", "promises")})
@@ -84,21 +94,20 @@ def _ours(options: argparse.Namespace, *arguments: str) -> tuple[dict[str, str],
 
 
 def _costs(line: dict[str, str], figures: dict) -> dict[str, object]:
-    cost = figures["cost"]
+    cost, total = figures["cost"], 1e6 / float(line["events_per_cpu_s"])
+    by_role = cost["cpu_s_by_process"]
     return {
-        "cpu_s_per_million": round(1e6 / float(line["events_per_cpu_s"]), 2),
+        "cpu_s_per_million": round(total, 2),
+        **{role: round(total * by_role[role] / sum(by_role.values()), 2) for role in ROLES},
         "bytes_per_event": round(cost["disk_bytes_per_event"], 1),
         **{name: line[name] for name in ("ready", "missed", "leader_changes", "promises")},
-        **{
-            f"{role}_cpu_s": round(spent, 1)
-            for role, spent in cost["cpu_s_by_process"].items()
-            if role != "node"
-        },
     }
 
 
 def _say(what: str, **figures: object) -> None:
     print(what, *(f"{name}={value}" for name, value in figures.items()), flush=True)
+    for name, value in figures.items():
+        _said[what][name].append(value)
 
 
 if __name__ == "__main__":
@@ -107,9 +116,20 @@ if __name__ == "__main__":
     parser.add_argument("parts", nargs="*", default=list(parts))
     parser.add_argument("--etcd", default="etcd", help="the program")
     parser.add_argument("--in-flight", type=int, nargs="+", default=ETCD_IN_FLIGHT, help="etcd's puts")
-    parser.add_argument("--seconds", type=float, default=10)
-    parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6))
+    parser.add_argument("--forms", nargs="*", choices=FLOODS, default=list(FLOODS), help="for top")
+    parser.add_argument("--seconds", type=float, default=20, help="of each top and paced run")
+    parser.add_argument("--rounds", type=int, default=1)
+    parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6), help="the first round's")
     chosen = parser.parse_args()
-    print(f"seed={chosen.seed}")
-    for name in chosen.parts:
-        parts[name](chosen)
+    if unknown := set(chosen.parts) - set(parts):
+        parser.error(f"no such part: {', '.join(sorted(unknown))}")
+    for _ in range(chosen.rounds):
+        began = time.monotonic()
+        for name in chosen.parts:
+            parts[name](chosen)
+        _say("round", seed=chosen.seed, took_s=round(time.monotonic() - began))
+        chosen.seed += 1
+    if chosen.rounds > 1:
+        print()
+        for what, figures in _said.items():
+            print(what, *(f"{name}={','.join(map(str, values))}" for name, values in figures.items()))

@@ -48,9 +48,8 @@ class Puts:
     def events(self) -> int:
         return len(self.acknowledged) * EVENTS_PER_VALUE
 
-    @property
-    def ack_p99_ms(self) -> float:
-        return 1000 * float(np.quantile(self.acknowledged - self.scheduled, 0.99))
+    def ack_ms(self, quantile: float) -> float:
+        return 1000 * float(np.quantile(self.acknowledged - self.scheduled, quantile))
 
     @property
     def gap_s(self) -> float:
@@ -111,7 +110,7 @@ def _members(program: str, folder: Path) -> Iterator[dict[int, psutil.Popen]]:
                 "listen-peer-urls": peer,
                 "initial-advertise-peer-urls": peer,
                 "initial-cluster": cluster,
-                "quota-backend-bytes": 8 << 30,
+                "quota-backend-bytes": 16 << 30,
             }
             command = [program, *(f"--{name}={value}" for name, value in options.items())]
             members[port] = psutil.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
