@@ -8,7 +8,7 @@ import pytest
 from galewatch import checkpoints
 from galewatch.cluster.config import Machine
 from galewatch.errors import Unavailable
-from galewatch.gate import api, client, keeper
+from galewatch.gate import api, client
 from galewatch.gate.gate import Gate
 from galewatch.gate.keeper import Keeper, Outrun
 
@@ -17,12 +17,13 @@ class Peer:
     machine = SimpleNamespace(name="peer")
 
     def __init__(self, gate, up):
-        self.gate, self.up = gate, up
+        self.gate, self.up, self.lent = gate, up, 0
 
     async def call(self, method, request, timeout_s):
         if not self.up:
             raise Unavailable("down")
         if method is api.CHECKPOINT:
+            self.lent += 1
             return checkpoints.seal(self.gate.checkpoint())
         return SimpleNamespace(saved_position=self.gate.clock.position)
 
@@ -30,25 +31,28 @@ class Peer:
 def test_a_peer_that_comes_up_late_is_borrowed_from_and_its_checkpoint_saved_at_once(
     rig, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(keeper, "REPLAY_POSITIONS_MAX", 100)
-    monkeypatch.setattr(keeper, "LOOK_AHEAD_EVERY_S", 0.01)
+    monkeypatch.setattr(checkpoints, "REPLAY_POSITIONS_MAX", 100)
+    monkeypatch.setattr(checkpoints, "LOOK_AHEAD_EVERY_S", 0.01)
     rig.send("noise", *[0] * 200)
     as_empty_as_us, late = Peer(Gate(), up=True), Peer(rig.gate, up=False)
     gates = SimpleNamespace(
         peers=lambda: [as_empty_as_us, late], checkpoint_of=lambda _: late.call(api.CHECKPOINT, None, 30)
     )
 
+    site = SimpleNamespace(data=tmp_path, machine=SimpleNamespace(zone=0))
+
     async def run():
-        first = Keeper(tmp_path, gates)
+        first = Keeper(site, gates)
         await first.borrow_if_behind()
         assert first.gate.clock.position == 0
         late.up = True
         with pytest.raises(Outrun):
             await asyncio.wait_for(first.keep_looking_ahead(), 60)
-        await Keeper(tmp_path, gates).borrow_if_behind()
+        await first.borrow_if_behind()
 
     asyncio.run(run())
-    assert Keeper(tmp_path, gates).gate.clock.position == rig.head
+    assert Keeper(site, gates).gate.clock.position == rig.head
+    assert late.lent == 1
 
 
 def test_a_gate_starts_although_its_peer_lost_power_while_lending_a_checkpoint(tmp_path, monkeypatch):
@@ -63,7 +67,7 @@ def test_a_gate_starts_although_its_peer_lost_power_while_lending_a_checkpoint(t
         async def call(self, method, request, timeout_s):
             asked.append(method)
             if len(asked) == 1:
-                return SimpleNamespace(saved_position=2 * keeper.REPLAY_POSITIONS_MAX)
+                return SimpleNamespace(saved_position=2 * checkpoints.REPLAY_POSITIONS_MAX)
             if timeout_s > client.SILENT_AFTER_S:
                 await asyncio.Event().wait()
             raise Unavailable("no answer")
@@ -75,9 +79,9 @@ def test_a_gate_starts_although_its_peer_lost_power_while_lending_a_checkpoint(t
     monkeypatch.setattr(client, "_REVIEW_EVERY_S", 3600)
     here, peer = (Machine(f"n{zone}", "127.0.0.1", 7000 + 10 * zone, zone, True) for zone in range(2))
     site = SimpleNamespace(
-        machine=here, cluster=SimpleNamespace(log_machines=[here, peer]), locate=lambda m: m
+        data=tmp_path, machine=here, cluster=SimpleNamespace(log_machines=[here, peer]), locate=lambda m: m
     )
-    starting = Keeper(tmp_path, client.GateClient(site, None))
+    starting = Keeper(site, client.GateClient(site, None))
     asyncio.run(asyncio.wait_for(starting.borrow_if_behind(), 20))
     assert api.CHECKPOINT in asked
     assert starting.gate.clock.position == 0

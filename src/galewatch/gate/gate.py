@@ -85,6 +85,10 @@ class Checkpoint(msgspec.Struct, frozen=True):
     due: list[Need]
 
 
+CHECKPOINT_BULK = "world", "observed.columns", "observed.facts", "observed.deploys"
+"""The fields that `checkpoints.capture` may encode later."""
+
+
 @dataclass
 class Output:
     """What applying some entries changed."""
@@ -112,11 +116,13 @@ class Gate:
             self.seen.restore(saved.observed)
             self.slots.due.update(saved.due)
 
-    def checkpoint(self) -> bytes:
+    def state(self) -> Checkpoint:
+        """It shares the gate's own objects, so encode or capture it before the next entry is applied."""
         cases, due = list(self.slots.cases.values()), sorted(self.slots.due)
-        return msgspec.msgpack.encode(
-            Checkpoint(1, self.world.packed, self.memory, self.seen.save(), cases, due)
-        )
+        return Checkpoint(1, self.world.packed, self.memory, self.seen.save(), cases, due)
+
+    def checkpoint(self) -> bytes:
+        return msgspec.msgpack.encode(self.state())
 
     def _assemble(self, world: World, cases: list[Case]) -> None:
         memory = self.memory

@@ -39,18 +39,20 @@ SWITCH_INTERVAL_S = 0.0003
 
 async def serve(site: Site) -> NoReturn:
     sys.setswitchinterval(SWITCH_INTERVAL_S)
-    folder, log_client = site.data / "gate", LogClient(site)
+    log_client = LogClient(site)
     gates = GateClient(site, log_client)
     while True:
         try:
-            keeper = Keeper(folder, gates)
-            await keeper.borrow_if_behind()
-            await GateServer(site, log_client, keeper).run()
-        except* Outrun as errors:
-            log.info("starting over: %s", errors.exceptions[0])
+            keeper = Keeper(site, gates)
+            while True:
+                await keeper.borrow_if_behind()
+                try:
+                    await GateServer(site, log_client, keeper).run()
+                except* Outrun as outrun:
+                    log.info("starting over: %s", outrun.exceptions[0])
         except* (sqlite3.DatabaseError, Diverged) as errors:
             log.error("rebuilding the gate from its peers and the log: %s", errors.exceptions[0])
-            shutil.rmtree(folder)
+            shutil.rmtree(site.data / "gate")
             await asyncio.sleep(1)
 
 
@@ -86,7 +88,7 @@ class GateServer:
                 tasks.create_task(job)
             for job in (
                 keeper.keep_saving(),
-                keeper.keep_filling(),
+                keeper.history.keep_filling(),
                 keeper.keep_comparing(),
                 keeper.keep_looking_ahead(),
             ):
@@ -189,13 +191,13 @@ class GateServer:
         if read.wait_s:
             await self._bell.wait(lambda: self._gate.memory.totals.decisions > read.after, read.wait_s)
         total, index = self._gate.memory.totals.decisions, self._gate.clock.index
-        return api.Decisions([row.decision for row in await self._keeper.rows(read)], total, index)
+        return api.Decisions(await self._keeper.history.decisions(read), total, index)
 
     async def _action(self, lookup: api.Lookup) -> bytes | None:
         await self._reach(lookup.index)
         if act := self._gate.actions.live.get(f"{self._gate.memory.cluster}-{lookup.number}"):
             return msgspec.json.encode(act)
-        rows = await self._keeper.rows(api.Read(lookup.index, lookup.number - 1, 1))
+        rows = await self._keeper.history.rows(api.Read(lookup.index, lookup.number - 1, 1))
         return rows[0].action if rows else None
 
     async def _answer(self, lookup: api.Lookup) -> Answer | None:
@@ -225,7 +227,7 @@ class GateServer:
 
     async def _status(self, _: None) -> api.GateStatus:
         clock, totals = self._gate.clock, self._gate.memory.totals
-        complete, version = self._keeper.history_complete, self._gate.world.catalog.version
+        complete, version = self._keeper.history.complete, self._gate.world.catalog.version
         return api.GateStatus(
             clock.index,
             clock.position,
@@ -241,7 +243,7 @@ class GateServer:
 
     async def _rows(self, read: api.Read) -> list[api.Row]:
         await self._reach(read.index)
-        return self._keeper.local_rows(read)
+        return self._keeper.history.local_rows(read)
 
     async def _digest(self, number: int) -> str | None:
         return self._keeper.digest(number)

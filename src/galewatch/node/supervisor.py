@@ -20,6 +20,7 @@ MODULES = {
     "machine": __name__,
     "log": "galewatch.log.server",
     "gate": "galewatch.gate.server",
+    "recompute": "galewatch.gate.recompute",
     "replicas": "galewatch.replica.worker",
     "executor": "galewatch.executor.server",
     "gateway": "galewatch.gateway.server",

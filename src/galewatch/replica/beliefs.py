@@ -35,7 +35,10 @@ class Beliefs:
         self.world, self.weigher = world, Weigher(zone)
         self.seen = Observations(world, self)
         self.kept: dict[int, list[Belief]] = {}
-        """By series: a fact's eras, or what was already failing when a service's latest deploy came."""
+        """By series: a fact's eras, or what was already failing when a service's latest deploy came.
+
+        A list is replaced and never changed, since a checkpoint may still be encoding it.
+        """
         self.stirred: set[Need] = set()
         """Needs whose beliefs have changed, until the stances have been rechecked."""
         self.revised: set[int] = set()

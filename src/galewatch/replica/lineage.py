@@ -79,17 +79,17 @@ class Weigher:
     def reasons(self, beliefs: Iterable[Belief]) -> list[Reason]:
         """The graph as a list in which a belief follows all that it rests on."""
         listed: list[Reason] = []
-
-        def visit(belief: Belief) -> int:
-            rests_on = [visit(ground) for ground in self.sample(belief.rests_on)]
-            reason = Reason(belief.claim, belief.confidence, belief.signal, *belief.evidence, rests_on)
-            if reason not in listed:
-                listed.append(reason)
-            return listed.index(reason)
-
         for belief in beliefs:
-            visit(belief)
+            self._list(belief, listed)
         return listed
+
+    def _list(self, belief: Belief, listed: list[Reason]) -> int:
+        """Not a closure: one that calls itself is a cycle, and would hold `listed` until a collection."""
+        rests_on = [self._list(ground, listed) for ground in self.sample(belief.rests_on)]
+        reason = Reason(belief.claim, belief.confidence, belief.signal, *belief.evidence, rests_on)
+        if reason not in listed:
+            listed.append(reason)
+        return listed.index(reason)
 
     # Facts
 

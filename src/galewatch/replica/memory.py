@@ -28,6 +28,13 @@ class Checkpoint(msgspec.Struct, frozen=True):
     remembered: Remembered
 
 
+CHECKPOINT_BULK = (
+    "remembered.kept",
+    *(f"remembered.observed.{name}" for name in ("columns", "facts", "deploys")),
+)
+"""The fields that `checkpoints.capture` may encode later."""
+
+
 class Memory:
     def __init__(self, world: World, zone: int, groups: list[str]) -> None:
         self.world, self.groups = world, groups
@@ -96,11 +103,13 @@ class Memory:
         self.beliefs.compact(self.time)
         return self._fingerprints.compare(view, self.position)
 
-    def checkpoint(self) -> bytes:
+    def state(self) -> Checkpoint:
+        """It shares the beliefs' own objects, so encode or capture it before they next change."""
         remembered = self.beliefs.save(self._wanted)
-        return msgspec.msgpack.encode(
-            Checkpoint(1, self.index, self.position, self.time, len(self._wanted), remembered)
-        )
+        return Checkpoint(1, self.index, self.position, self.time, len(self._wanted), remembered)
+
+    def checkpoint(self) -> bytes:
+        return msgspec.msgpack.encode(self.state())
 
 
 def _retracts(entry: Entry) -> Retract | None:

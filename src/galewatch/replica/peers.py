@@ -11,7 +11,7 @@ import numpy as np
 
 from galewatch import checkpoints
 from galewatch.cluster.config import Machine, Port, Site
-from galewatch.errors import Malformed, Unavailable
+from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate.client import GateClient
 from galewatch.log.client import LogClient
@@ -23,8 +23,6 @@ from galewatch.wire.rpc import Link
 
 log = logging.getLogger(__name__)
 
-REPLAY_POSITIONS_MAX = 3_000_000
-"""Further behind than this, a peer's checkpoint is quicker than our own."""
 SPOT_CHECKS = 32
 ANSWER_S = 0.7
 READING_S = 2.0
@@ -54,9 +52,9 @@ class Peers:
     async def gather(self, memory: Memory, own: Checkpoint | None) -> None:
         """Pieces the beliefs together from this machine's checkpoint and its peers'."""
         head = await self._gates.ask(gate_api.STATUS, None)
-        if own and head.position - own.position <= REPLAY_POSITIONS_MAX:
+        if own and not checkpoints.is_far_behind(own.position, head.position):
             await self._adopt(memory, own, self._site.machine.name)
-        for machine, link in self._links.items() if head.position > REPLAY_POSITIONS_MAX else ():
+        for machine, link in self._links.items() if checkpoints.is_far_behind(0, head.position) else ():
             if memory.missing.any():
                 with contextlib.suppress(Unavailable):
                     await link.call(api.STATUS, 0, ANSWER_S)
@@ -147,8 +145,27 @@ class Peers:
 
 
 def open_checkpoint(sealed: bytes, whose: str) -> Checkpoint | None:
-    try:
-        return msgspec.msgpack.decode(checkpoints.unseal(sealed), type=Checkpoint) if sealed else None
-    except (Malformed, msgspec.DecodeError) as error:
-        log.warning("ignoring %s's checkpoint of beliefs: %s", whose, error)
-        return None
+    return checkpoints.load(
+        sealed, msgspec.msgpack.Decoder(Checkpoint).decode, f"{whose}'s checkpoint of beliefs"
+    )
+
+
+def covers_any(sealed: bytes, wanted: bytes) -> bool:
+    """Whether a checkpoint has any of these series. It builds no beliefs, so a busy worker can afford it."""
+    found = checkpoints.load(
+        sealed, msgspec.msgpack.Decoder(_Coverage).decode, "a checkpoint that a peer wants"
+    )
+    held = found.remembered.observed.series if found else b""
+    return bool(int.from_bytes(held, "little") & int.from_bytes(wanted, "little"))
+
+
+class _Series(msgspec.Struct):
+    series: bytes
+
+
+class _Observed(msgspec.Struct):
+    observed: _Series
+
+
+class _Coverage(msgspec.Struct):
+    remembered: _Observed

@@ -14,7 +14,7 @@ import msgspec
 
 from galewatch import checkpoints
 from galewatch.bell import Bell
-from galewatch.cluster.config import Port, Site
+from galewatch.cluster.config import ZONES, Port, Site
 from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate.client import GateClient
@@ -24,17 +24,15 @@ from galewatch.policy.world import Need, World
 from galewatch.replica import api
 from galewatch.replica.deltas import Outcome
 from galewatch.replica.divergence import Comparison, View
-from galewatch.replica.memory import Checkpoint, Memory
-from galewatch.replica.peers import REPLAY_POSITIONS_MAX, TRANSFER_S, Peers, open_checkpoint
+from galewatch.replica.memory import CHECKPOINT_BULK, Checkpoint, Memory
+from galewatch.replica.peers import TRANSFER_S, Peers, covers_any, open_checkpoint
 from galewatch.replica.reasoner import Question, Reasoner, SeededReasoner
 from galewatch.replica.stances import REPORT_IDLE_S, Stances
 from galewatch.wire.rpc import Server
 
 log = logging.getLogger(__name__)
 
-CHECKPOINT_EVERY_S = 10.0
 COMPARE_EVERY_S = 5.0
-LOOK_AHEAD_EVERY_S = 3.0
 REPLAY_BYTES_MAX = 1 << 20
 RESEND_GAP_S = 0.01
 REPORT_GAP_S = 0.002
@@ -93,9 +91,9 @@ class Worker:
         memory = await self._take_assignment(session)
         self._waiting_for = "its replicas to read the log"
         head = await self._gates.ask(gate_api.STATUS, None)
-        while head.position - memory.position > REPLAY_POSITIONS_MAX:
+        while checkpoints.is_far_behind(memory.position, head.position):
             try:
-                await asyncio.wait_for(self._replay(memory, head.index), LOOK_AHEAD_EVERY_S)
+                await asyncio.wait_for(self._replay(memory, head.index), checkpoints.LOOK_AHEAD_EVERY_S)
             except TimeoutError:
                 memory = await self._look_ahead(memory)
             head = await self._gates.ask(gate_api.STATUS, None)
@@ -138,7 +136,7 @@ class Worker:
         """A peer that was down when this worker began to read the log may have a checkpoint by now."""
         ahead = Memory(memory.world, self._site.machine.zone, memory.groups)
         await self._peers.gather(ahead, None)
-        if ahead.position - memory.position <= REPLAY_POSITIONS_MAX:
+        if not checkpoints.is_far_behind(memory.position, ahead.position):
             return memory
         self._memory = ahead
         self._abandon_stances()
@@ -226,16 +224,18 @@ class Worker:
     # Checkpoints
 
     async def _keep_saving(self) -> NoReturn:
-        while True:
-            await asyncio.sleep(CHECKPOINT_EVERY_S)
-            if self._memory and self._memory.groups and self._waiting_for is None:
-                await asyncio.to_thread(checkpoints.save, self._path, self._memory.checkpoint())
+        def capture() -> checkpoints.Parts | None:
+            memory = self._memory if self._waiting_for is None else None
+            return checkpoints.capture(memory.state(), CHECKPOINT_BULK) if memory and memory.groups else None
+
+        turn = (self._site.machine.zone + 0.5) / ZONES  # Between two gates' turns.
+        await checkpoints.keep_saving(
+            turn, capture, lambda parts: asyncio.to_thread(checkpoints.save, self._path, parts)
+        )
 
     def _share(self, wanted: bytes) -> bytes:
         sealed = checkpoints.read_sealed(self._path)
-        own = open_checkpoint(sealed, self._name)
-        held = own.remembered.observed.series if own else b""
-        return sealed if int.from_bytes(held, "little") & int.from_bytes(wanted, "little") else b""
+        return sealed if covers_any(sealed, wanted) else b""
 
     async def _status(self, position: int) -> api.WorkerStatus:
         await self._bell.wait(lambda: self._waiting_for or self._has_reached(position), 0.8)

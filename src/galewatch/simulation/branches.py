@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 from unittest import mock
 
-from galewatch.gate.keeper import Keeper
+from galewatch.gate.historian import Historian
 from galewatch.log.follower import Relay
 from galewatch.log.leader import Leader
 from galewatch.log.rejoin import Rejoin
@@ -31,7 +31,8 @@ _BRANCHES: list[tuple[object, str, str, Condition | None]] = [
     (Leader, "resign", "log: a leader stepped down", None),
     (Upkeep, "discard", "log: a sealed segment was found damaged", None),
     (Upkeep, "_copied", "log: a segment was copied from a peer", lambda _, copied: copied),
-    (Keeper, "_borrow_rows", "gate: decisions were asked of a peer", None),
+    (Historian, "_borrow_rows", "gate: decisions were asked of a peer", None),
+    (Historian, "_recompute", "gate: decisions were recomputed from the log", None),
     (Memory, "adopt", "replicas: a checkpoint was loaded", None),
     (
         Peers,

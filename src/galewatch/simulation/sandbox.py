@@ -17,6 +17,9 @@ from unittest import mock
 import aiohttp
 from aiohttp.client_proto import ResponseHandler
 
+from galewatch.cluster.config import Site
+from galewatch.errors import Unavailable
+from galewatch.gate import recompute
 from galewatch.log.member import Member, Work
 from galewatch.simulation.audit import Audit
 from galewatch.simulation.disk import SimulatedDisk
@@ -62,6 +65,12 @@ def sandbox(timeline: Timeline, audit: Audit) -> Iterator[None]:
         current().resources[connection.close] = None
         return connection
 
+    async def recompute_here(site: Site) -> bool:
+        with contextlib.suppress(Unavailable):
+            await recompute.serve(site)
+            return True
+        return False
+
     def seed_from_timeline(rng: random.Random, given: Any = None) -> None:
         seed(rng, timeline.rng.getrandbits(64) if given is None else given)
 
@@ -73,6 +82,8 @@ def sandbox(timeline: Timeline, audit: Audit) -> Iterator[None]:
         "random.Random.seed": seed_from_timeline,
         "sqlite3.connect": open_database,
         "aiohttp.TCPConnector": _Connector,
+        "os.nice": lambda _: 0,
+        "galewatch.gate.recompute.in_child_process": recompute_here,
         "gc.freeze": lambda: None,
         "sys.setswitchinterval": lambda _: None,
         "galewatch.log.server.Folder": open_folder,

@@ -15,6 +15,7 @@ from unittest import mock
 
 import msgspec
 
+from galewatch import checkpoints
 from galewatch.check import record
 from galewatch.check.judge import judge
 from galewatch.check.promises import Check
@@ -56,12 +57,11 @@ def system_stage(timeline: Timeline) -> Iterator["SystemStage"]:
         ):
             stack.enter_context(context)
         # A short run would otherwise seldom load a checkpoint, and never a peer's.
-        for module in keeper, worker:
-            stack.enter_context(mock.patch.object(module, "CHECKPOINT_EVERY_S", rng.choice([1.0, 3.0, 10.0])))
-        for module in keeper, peers:
-            stack.enter_context(
-                mock.patch.object(module, "REPLAY_POSITIONS_MAX", rng.choice([50, 1000, 10**6]))
-            )
+        stack.enter_context(mock.patch.object(checkpoints, "EVERY_S", rng.choice([1.0, 3.0, 10.0])))
+        stack.enter_context(mock.patch.object(keeper, "COMPARE_EVERY_S", checkpoints.EVERY_S))
+        stack.enter_context(
+            mock.patch.object(checkpoints, "REPLAY_POSITIONS_MAX", rng.choice([50, 1000, 10**6]))
+        )
         stack.enter_context(mock.patch.object(worker, "COMPARE_EVERY_S", rng.choice([0.5, 2.0])))
         yield stage
 
