@@ -112,8 +112,8 @@ BUGS = [
     Bug(
         "skip a premise (more than half must fail)",
         "system",
-        "evidence/premises.py",
-        {"share_of(premise.on_more_than, len(series)) + 1": "1"},
+        "policy/world.py",
+        {"share_of(premise.on_more_than, len(about)) + 1": "1"},
     ),
     Bug(
         "restamp a prefix without the recheck",

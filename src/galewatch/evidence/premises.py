@@ -1,10 +1,5 @@
 """When an action is admissible: the one definition, which the gate applies at the head of the log."""
 
-import math
-from dataclasses import dataclass
-from fractions import Fraction
-from functools import cache
-
 import msgspec
 
 from galewatch.evidence.observations import Observations
@@ -29,18 +24,12 @@ class Standing(msgspec.Struct, frozen=True, omit_defaults=True):
     """For a deploy that was rolled back, by its position: the version that replaced it."""
 
 
-@dataclass(frozen=True)
-class Grounds:
+class Grounds(msgspec.Struct, frozen=True, gc=False):
     since: int
     """The premises have held without a break since this position."""
     params: Params
-    premises: list[dict[str, str | int]]
-
-
-@cache
-def share_of(share: float, count: int) -> int:
-    """The share as it was written, rounded down: 0.15 of 20 is 3, though the doubles' product may be less."""
-    return math.floor(Fraction(str(share)) * count)
+    positions: list[int]
+    """The same, for each premise."""
 
 
 def possible_params(need: Need, seen: Observations, standing: Standing, time: float) -> Params | None:
@@ -50,7 +39,7 @@ def possible_params(need: Need, seen: Observations, standing: Standing, time: fl
         return None
     if action.undoes is not None and standing.in_force.get(action.undoes) != AGENT:
         return None
-    params: Params = {name: param.value for name, param in action.params.items()}
+    params: Params = {name: param.value for name, param in action.params.items()} if action.params else {}
     if action.reverts_deploy_within_s is not None:
         latest, _ = seen.releases(need.target)
         current, previous = versions(need.target, seen, standing)
@@ -70,25 +59,39 @@ def versions(service: str, seen: Observations, standing: Standing) -> tuple[str,
 
 def series_of(need: Need, premise: Premise, seen: Observations) -> tuple[list[int], int]:
     """The series that a premise is about, and how many of them must agree with it."""
-    policy = seen.world.policy
-    signal = policy.conditions[premise.condition].signal
-    series = seen.world.series_about(signal, policy.actions[need.kind].target, need.target)
-    return series, share_of(premise.on_more_than, len(series)) + 1
+    brief = seen.world.brief(need)
+    for declared, series, enough in brief.premises if brief else ():
+        if declared == premise:
+            return series, enough
+    return [], 1
 
 
 def holds_since(need: Need, premise: Premise, seen: Observations, time: float) -> int | None:
+    return _agreeing_since(premise, *series_of(need, premise, seen), seen, time)
+
+
+def _agreeing_since(
+    premise: Premise, series: list[int], enough: int, seen: Observations, time: float
+) -> int | None:
     """The position since which enough of the same series have agreed. A flap in the rest voids nothing."""
-    series, enough = series_of(need, premise, seen)
-    states = (seen.state(one, premise.condition, time) for one in series)
-    agreeing = sorted(since for state, since in states if state == premise.state)
-    return agreeing[enough - 1] if len(agreeing) >= enough else None
+    agreeing, spare = [], len(series) - enough
+    for one in series:
+        state, since = seen.state(one, premise.condition, time)
+        if state == premise.state:
+            agreeing.append(since)
+        elif (spare := spare - 1) < 0:
+            return None
+    agreeing.sort()
+    return agreeing[enough - 1] if series else None
 
 
 def symptoms_since(need: Need, seen: Observations, time: float) -> list[int] | None:
     """`holds_since` for each of an action's premises, if they all hold."""
-    positions = []
-    for premise in seen.world.policy.actions[need.kind].when:
-        since = holds_since(need, premise, seen, time)
+    brief, positions = seen.world.brief(need), []
+    if brief is None:
+        return None
+    for premise, series, enough in brief.premises:
+        since = _agreeing_since(premise, series, enough, seen, time)
         if since is None:
             return None
         positions.append(since)
@@ -97,10 +100,11 @@ def symptoms_since(need: Need, seen: Observations, time: float) -> list[int] | N
 
 def last_change(need: Need, signals: list[str], seen: Observations) -> int:
     """The position at which any of these signals last changed for the need's target."""
-    world = seen.world
-    of = world.policy.actions[need.kind].target
-    series = [one for signal in signals for one in world.series_about(signal, of, need.target)]
-    return max(map(seen.changed_at, series), default=0)
+    world, position = seen.world, 0
+    for signal in signals:
+        for one in world.series_about(signal, world.policy.actions[need.kind].target, need.target):
+            position = max(position, seen.changed_at(one))
+    return position
 
 
 def grounds(need: Need, seen: Observations, standing: Standing, time: float) -> Grounds | None:
@@ -109,13 +113,20 @@ def grounds(need: Need, seen: Observations, standing: Standing, time: float) -> 
     positions = None if params is None else symptoms_since(need, seen, time)
     if params is None or positions is None:
         return None
+    since = max(positions)
+    if seen.world.policy.actions[need.kind].reverts_deploy_within_s is not None:
+        since = max(since, seen.releases(need.target)[0].position)
+    return Grounds(since, params, positions)
+
+
+def cited(need: Need, found: Grounds, seen: Observations) -> list[dict[str, str | int]]:
+    """The premises, as a decision lists them."""
     action = seen.world.policy.actions[need.kind]
     premises: list[dict[str, str | int]] = [
         {"condition": premise.condition, "subject": need.target, "state": premise.state, "since": since}
-        for premise, since in zip(action.when, positions, strict=True)
+        for premise, since in zip(action.when, found.positions, strict=True)
     ]
     if action.reverts_deploy_within_s is not None:
         latest, _ = seen.releases(need.target)
-        positions.append(latest.position)
         premises.append({"deploy": latest.version, "subject": need.target, "since": latest.position})
-    return Grounds(max(positions), params, premises)
+    return premises

@@ -28,7 +28,7 @@ class Controls(msgspec.Struct):
         """The rule that keeps every action off a target, and why."""
         if self.stop:
             return "stop", f"{self.stop.author} stopped all actions"
-        if hold := self.holds.get(target_key(of, target)):
+        if self.holds and (hold := self.holds.get(target_key(of, target))):
             return "hold", f"{hold.author} put a hold on {target}"
         return None
 

@@ -192,7 +192,8 @@ class Gate:
         output.decisions += self._outlet.decided
         output.needs |= self.slots.changed
         output.paged |= self._outlet.paged
-        self._outlet.decided, self._outlet.paged, self.slots.changed = [], False, set()
+        self._outlet.decided, self._outlet.paged = [], False
+        self.slots.changed.clear()
 
     def _due(self) -> list[Need]:
         actions, targets = self.actions, self.actions.retitled

@@ -1,21 +1,19 @@
 """Compatibility: whether an action may commit beside everything already decided, in any group."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
-from itertools import islice
 
-from galewatch.evidence.premises import share_of
+import msgspec
+
 from galewatch.gate.actions import Act, Actions, Past
 from galewatch.gate.clock import Clock
 from galewatch.gate.controls import Controls
-from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Params, Rate, Rule
+from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Params, Rate, share_of
 from galewatch.policy.world import Need, World, target_key
 
 FLEET = "the fleet"
 
 
-@dataclass(frozen=True)
-class Block:
+class Block(msgspec.Struct, frozen=True):
     rule: str
     reason: str
     waits_on: str | None = None
@@ -41,6 +39,17 @@ def wakes(act: Act, world: World) -> Iterator[str]:
 class Rules:
     def __init__(self, world: World, actions: Actions, controls: Controls, clock: Clock) -> None:
         self._world, self._actions, self._controls, self._clock = world, actions, controls, clock
+        rules = world.policy.rules.items()
+        self._of_target = [(name, rule) for name, rule in rules if isinstance(rule, HoldDown | Rate)]
+        self._of_others = {
+            kind: [
+                (name, rule)
+                for name, rule in rules
+                if (isinstance(rule, Exclusive) and kind in rule.actions)
+                or (isinstance(rule, Budget | Keep) and kind == rule.action)
+            ]
+            for kind in world.policy.actions
+        }
 
     def at_commit(self, need: Need, params: Params, *, override_hold_down: bool = False) -> Block | None:
         return self.on_target(need, params, override_hold_down) or self._on_others(need)
@@ -51,12 +60,12 @@ class Rules:
 
     def on_target(self, need: Need, params: Params, override_hold_down: bool = False) -> Block | None:
         """The rules that look at this target alone."""
-        dossier, block = self._actions.dossier(self._world.key_of(need)), self._objection(need)
-        if block or not (dossier.recent or dossier.past):
+        dossier, block = self._actions.dossiers.get(self._world.key_of(need)), self._objection(need)
+        if block or dossier is None:
             return block
         if act := dossier.unfinished:
             return Block("unfinished", f"{act.kind} ({act.id}) is still {act.state}", waits_on=act.key)
-        for name, rule in self._world.policy.rules.items():
+        for name, rule in self._of_target:
             if isinstance(rule, HoldDown) and not override_hold_down:
                 block = self._hold_down(name, rule, dossier.recent)
             elif isinstance(rule, Rate):
@@ -66,8 +75,17 @@ class Rules:
         return None
 
     def _on_others(self, need: Need) -> Block | None:
-        blocks = (self._among_targets(name, rule, need) for name, rule in self._world.policy.rules.items())
-        return next(filter(None, blocks), None)
+        """The rules about other targets. They leave this one out, so they read the same after its commit."""
+        for name, rule in self._of_others[need.kind]:
+            if isinstance(rule, Exclusive):
+                block = self._exclusive(name, rule, need)
+            elif isinstance(rule, Budget):
+                block = self._budget(name, rule, need)
+            else:
+                block = self._keep(name, rule, need)
+            if block:
+                return block
+        return None
 
     def _objection(self, need: Need) -> Block | None:
         objection = self._controls.objection(self._world.policy.actions[need.kind].target, need.target)
@@ -101,22 +119,13 @@ class Rules:
             else None
         )
 
-    def _among_targets(self, name: str, rule: Rule, need: Need) -> Block | None:
-        """The rules about other targets. They leave this one out, so they read the same after its commit."""
-        if isinstance(rule, Exclusive) and need.kind in rule.actions:
-            return self._exclusive(name, rule, need)
-        if isinstance(rule, Budget) and rule.action == need.kind:
-            return self._budget(name, rule, need)
-        if isinstance(rule, Keep) and rule.action == need.kind:
-            return self._keep(name, rule, need)
-        return None
-
     def _exclusive(self, name: str, rule: Exclusive, need: Need) -> Block | None:
         declared = self._world.policy.actions
         rival = rule.actions[rule.actions[0] == need.kind]
         of, rival_of = declared[need.kind].target, declared[rival].target
+        holding = self._actions.holding[rival]
         for other in self._world.related(of, need.target, rival_of):
-            if other in self._actions.holding[rival] and (of, other) != (rival_of, need.target):
+            if other in holding and (of, other) != (rival_of, need.target):
                 act = self._actions.dossier(target_key(rival_of, other)).unfinished
                 if act and act.kind == rival:
                     reason = f"{rival} of {other} ({act.id}) is still {act.state}"
@@ -147,9 +156,12 @@ class Rules:
     def _keep(self, name: str, rule: Keep, need: Need) -> Block | None:
         holding = self._actions.holding[need.kind]
         for service in self._world.related("host", need.target, "service"):
-            hosts = self._world.services[service].hosts
-            left = (host for host in hosts if host != need.target and host not in holding)
-            if len(list(islice(left, rule.hosts))) < rule.hosts:
+            lacking = rule.hosts
+            for host in self._world.services[service].hosts:
+                lacking -= host != need.target and host not in holding
+                if not lacking:
+                    break
+            else:
                 reason = f"{service} would be left with too few hosts"
                 return Block(name, reason, f"{need.kind} service {service}")
         return None

@@ -14,6 +14,7 @@ include the last change to its premises.
 import heapq
 import math
 import statistics
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Collection
 from typing import Literal
@@ -22,7 +23,7 @@ import msgspec
 
 from galewatch.cluster.config import ZONES
 from galewatch.evidence.observations import Observations
-from galewatch.evidence.premises import AGENT, Grounds, grounds
+from galewatch.evidence.premises import AGENT, Grounds, cited, grounds
 from galewatch.gate.actions import Actions
 from galewatch.gate.cases import Case
 from galewatch.gate.clock import Clock
@@ -33,12 +34,14 @@ from galewatch.gate.rules import Block, Rules
 from galewatch.gate.support import PATIENCE_S, Ballot, Tally, still_dismissed
 from galewatch.gate.teller import PREFIX_PATIENCE_S, Teller
 from galewatch.policy.schema import Params
-from galewatch.policy.world import Need
+from galewatch.policy.world import Brief, Need
 
 ESCALATE_AFTER_S = 13.0
 """Leaves time for a failover within the 15 s that are promised."""
 REVIEW_FIRST_S = {"no_action": 60.0, "escalated": 10.0}
 REVIEW_LAST_S = 3600.0
+_MARKS_S = PREFIX_PATIENCE_S, PATIENCE_S, ESCALATE_AFTER_S
+"""How long a slot has been open when the same votes may count differently, in rising order."""
 
 Commit = Callable[[Need, Params, list[str]], Ordered]
 
@@ -62,7 +65,7 @@ class Slots:
         """Needs to look at again at the next control record."""
         self.changed: set[Need] = set()
         """Needs whose slot or round the replicas have yet to hear of."""
-        self._teller = Teller(clock, seen, actions, roster, lambda need: self.changed.add(need))
+        self._teller = Teller(clock, seen, actions, roster, self.changed.add)
         self._timers = sorted((case.wake_at, case.need) for case in cases if case.wake_at is not None)
         self._awaiting: dict[str, set[Need]] = defaultdict(set)
         """By worker: the cases that its next report may decide."""
@@ -107,20 +110,21 @@ class Slots:
                     self.due.add(need)
 
     def _ballot(self, said: Proposal | Withdrawal, worker: Worker) -> Ballot | None:
-        need, basis, second = said.need, said.basis, said.second
-        if not self._world.knows(need) or (second or self._world.owner(need)) not in worker.groups:
+        brief, group = self._world.brief(said.need), said.second
+        if brief is None or (group and group not in brief.deciders[1:]):
             return None
-        if second and second not in self._world.deciders(need)[1:]:
+        if (group or brief.deciders[0]) not in worker.groups:
             return None
-        ballots = self.cases.setdefault(need, Case(need)).ballots
-        name, session = worker.machine.name, worker.session or ""
-        seat = worker.machine.zone + (ZONES if second else 0)
-        if seat not in ballots or ballots[seat].basis != basis:
-            ballots[seat] = Ballot(name, session, basis)
-        ballot = ballots[seat]
-        ballot.worker, ballot.session, ballot.second = name, session, second
-        self.due.add(need)
+        ballots, name, session = self._case(said.need).ballots, worker.machine.name, worker.session or ""
+        ballot = ballots.get(seat := worker.machine.zone + (ZONES if group else 0))
+        if ballot is None or ballot.basis != said.basis:
+            ballot = ballots[seat] = Ballot(name, session, said.basis)
+        ballot.worker, ballot.session, ballot.second = name, session, group
+        self.due.add(said.need)
         return ballot
+
+    def _case(self, need: Need) -> Case:
+        return self.cases.get(need) or self.cases.setdefault(need, Case(need))
 
     def wake(self, cause: str) -> None:
         self.due |= self._waiting.pop(cause, set())
@@ -154,31 +158,30 @@ class Slots:
             heapq.heappush(self._timers, (case.wake_at, need))
 
     def _consider(self, need: Need, case: Case | None) -> None:
-        found = None
-        if self._world.knows(need):
-            found = grounds(
-                need, self._seen, self._actions.standing(self._world.key_of(need)), self._clock.time
-            )
+        brief = self._world.brief(need)
+        found = (
+            grounds(need, self._seen, self._actions.standing(brief.key), self._clock.time) if brief else None
+        )
         if case is not None:
             self._stop_waiting(case)
-        if found is None:
+        if brief is None or found is None:
             if case is not None:
                 if case.slot:
                     self._close(case, "no_action", "its premises no longer hold")
                 case.rests, case.reviews = None, 0
                 self._teller.canvass(case, *self._teller.sides(case, None))
             return
-        case = case or self.cases.setdefault(need, Case(need))
+        case = case or self._case(need)
         # The rules about other targets cost the most, so they are asked when a slot opens and when it acts.
         rules = self._rules.on_target if case.slot else self._rules.at_commit
-        if block := self._vetoed(need, found) or rules(need, found.params):
+        if block := self._vetoed(need, brief, found) or rules(need, found.params):
             self._block(case, block, found)
         else:
             self._count(case, found)
 
-    def _vetoed(self, need: Need, found: Grounds) -> Block | None:
-        dossier = self._actions.dossier(self._world.key_of(need))
-        veto = dossier.vetoed.get(need.kind)
+    def _vetoed(self, need: Need, brief: Brief, found: Grounds) -> Block | None:
+        dossier = self._actions.dossiers.get(brief.key)
+        veto = dossier.vetoed.get(need.kind) if dossier else None
         if veto is None or found.since > veto.position:
             return None
         if veto.shadow:
@@ -231,8 +234,7 @@ class Slots:
                 [b for side in (ayes, noes) if len(side) >= 2 for b in side if b.worker not in current],
                 found.since,
             )
-        marks = PREFIX_PATIENCE_S, PATIENCE_S, ESCALATE_AFTER_S
-        return self._wake_in(case, min(mark - open_s for mark in marks if mark > open_s))
+        return self._wake_in(case, _MARKS_S[bisect_right(_MARKS_S, open_s)] - open_s)
 
     # Transitions
 
@@ -291,7 +293,7 @@ class Slots:
             by=AGENT,
             action=action,
             rule=rule,
-            premises=found.premises if found else None,
+            premises=cited(case.need, found, self._seen) if found else None,
             rules_passed=list(self._world.policy.rules) if action else None,
             supporters=supporters,
             others=others,
@@ -311,6 +313,6 @@ class Slots:
     def _stop_waiting(self, case: Case) -> None:
         if case.waits_on in self._waiting:
             self._waiting[case.waits_on].discard(case.need)
-        for worker in case.awaits:
-            self._awaiting[worker].discard(case.need)
-        case.waits_on, case.wake_at, case.awaits = None, None, {}
+        while case.awaits:
+            self._awaiting[case.awaits.popitem()[0]].discard(case.need)
+        case.waits_on = case.wake_at = None

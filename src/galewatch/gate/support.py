@@ -5,7 +5,7 @@ makes the tally more certain, and is never a fresh throw of the dice. `journal/s
 rules that were compared.
 """
 
-from typing import Literal, NamedTuple
+from typing import Literal
 
 import msgspec
 
@@ -37,11 +37,8 @@ class Ballot(msgspec.Struct, gc=False):
     second: str = ""
     """The replica's group, if it is not the need's owner."""
 
-    def votes(self, act: bool) -> int:
-        return self.ayes if act else self.noes
 
-
-class Tally(NamedTuple):
+class Tally(msgspec.Struct, frozen=True, gc=False):
     backers: list[Ballot]
     votes_for: int
     votes_against: int
@@ -51,9 +48,13 @@ class Tally(NamedTuple):
         """Only backers count in favour. Dissent counts even from a replica that has since fallen silent."""
         if not backers:
             return cls(backers, 0, 0)
-        basis = min(ballot.basis for ballot in backers)
-        against = sum(ballot.votes(not act) for ballot in ballots if ballot.basis >= basis)
-        return cls(backers, sum(ballot.votes(act) for ballot in backers), against)
+        basis, votes_for, against = backers[0].basis, 0, 0
+        for ballot in backers:
+            basis, votes_for = min(basis, ballot.basis), votes_for + (ballot.ayes if act else ballot.noes)
+        for ballot in ballots:
+            if ballot.basis >= basis:
+                against += ballot.noes if act else ballot.ayes
+        return cls(backers, votes_for, against)
 
     @property
     def lead(self) -> int:
@@ -62,7 +63,7 @@ class Tally(NamedTuple):
     @property
     def is_seconded(self) -> bool:
         """Two groups' replicas on one worker share their perception, and so cannot second each other."""
-        return any(ballot.worker != self.backers[0].worker for ballot in self.backers)
+        return len({ballot.worker for ballot in self.backers}) >= 2
 
     def carries_action(self, open_s: float) -> bool:
         enough = self.lead >= LEAD_TO_ACT or self.votes_for >= 3 or open_s >= PATIENCE_S

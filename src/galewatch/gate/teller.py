@@ -39,20 +39,21 @@ class Teller:
 
     def canvass(self, case: Case, ayes: list[Ballot], noes: list[Ballot]) -> bool:
         """Tells the replicas whether more answers are needed. Returns whether only fresh prefixes are."""
-        ballots, open_s = list(case.ballots.values()), case.open_s(self._clock.time)
-        enough = Tally.of(True, ayes, ballots).carries_action(open_s) or (
-            Tally.of(False, noes, ballots).carries_dismissal() and still_dismissed(ballots)
-        )
-        answered = sum(b.latest is not None and b.latest.round >= case.round for b in ayes + noes)
-        mood: Mood = "split" if ayes and noes and not enough else "waiting"
-        if enough and open_s < PREFIX_PATIENCE_S:
-            mood = "settled"
-        # In an open slot, a split sends each replica back to work as soon as it has answered.
-        again = (
-            not enough
-            and answered > 0
-            and ((mood == "split" and bool(case.slot)) or self._all(case, answered))
-        )
+        mood: Mood = "waiting"
+        enough = again = False
+        # One answer alone settles nothing, splits nothing, and is never everyone's.
+        if len(ayes) + len(noes) >= 2:
+            ballots, open_s = list(case.ballots.values()), case.open_s(self._clock.time)
+            enough = Tally.of(True, ayes, ballots).carries_action(open_s) or (
+                Tally.of(False, noes, ballots).carries_dismissal() and still_dismissed(ballots)
+            )
+            if enough:
+                mood = "settled" if open_s < PREFIX_PATIENCE_S else "waiting"
+            else:
+                mood = "split" if ayes and noes else "waiting"
+                answered = sum(b.latest is not None and b.latest.round >= case.round for b in ayes + noes)
+                # In an open slot, a split sends each replica back to work as soon as it has answered.
+                again = answered > 0 and ((mood == "split" and bool(case.slot)) or self._all(case, answered))
         if again or mood != case.mood:
             case.mood, case.round = mood, case.round + again
             self._changed(case.need)
@@ -60,27 +61,25 @@ class Teller:
 
     def sides(self, case: Case, params: Params | None) -> tuple[list[Ballot], list[Ballot]]:
         """The standing ballots for and against. Parameters are compared once they are known."""
-        ayes, noes = [], []
-        for ballot in self._standing_ballots(case) if self._world.knows(case.need) else ():
-            assert ballot.latest
-            if ballot.latest.act and (params is None or self._equivalent(ballot.latest, params)):
+        ayes: list[Ballot] = []
+        noes: list[Ballot] = []
+        brief = self._world.brief(case.need)
+        if brief is None:
+            return ayes, noes
+        dossier = self._actions.dossiers.get(brief.key)
+        settled_at, voting = dossier.settled_at if dossier else 0, self._roster.is_voting
+        for ballot in case.ballots.values():
+            latest = ballot.latest
+            # Reasoning from before the target's last outcome does not count.
+            if not latest or latest.reasoned_at < settled_at:
+                continue
+            if not voting(ballot.worker, ballot.session, self._clock):
+                continue
+            if latest.act and (params is None or self._equivalent(latest, params)):
                 ayes.append(ballot)
-            elif not ballot.latest.act and ballot.latest.round >= case.review_round:
+            elif not latest.act and latest.round >= case.review_round:
                 noes.append(ballot)
         return ayes, noes
-
-    def _standing_ballots(self, case: Case) -> list[Ballot]:
-        """Those that a worker still stands behind, reasoned after the target's last outcome."""
-        need, clock = case.need, self._clock
-        settled_at = self._actions.dossier(self._world.key_of(need)).settled_at
-        return [
-            ballot
-            for ballot in case.ballots.values()
-            if ballot.latest
-            and ballot.latest.reasoned_at >= settled_at
-            and (worker := self._roster.in_session(ballot.worker, ballot.session))
-            and worker.is_voting(clock)
-        ]
 
     def is_recent(self, prefix: int) -> bool:
         return self._clock.age_s(prefix) <= PREFIX_PREFERRED_S

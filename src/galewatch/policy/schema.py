@@ -1,5 +1,8 @@
 """The policy file's shape. `docs/policy.md` is its reference, and `default.yaml` an example."""
 
+import math
+from fractions import Fraction
+from functools import cache
 from typing import Annotated, Literal
 
 import msgspec
@@ -12,6 +15,12 @@ Params = dict[str, str | float]
 Positive = Annotated[float, Meta(gt=0)]
 Share = Annotated[float, Meta(ge=0, le=1)]
 Count = Annotated[int, Meta(ge=1, le=1000)]
+
+
+@cache
+def share_of(share: float, count: int) -> int:
+    """The share as it was written, rounded down: 0.15 of 20 is 3, though the doubles' product may be less."""
+    return math.floor(Fraction(str(share)) * count)
 
 
 class Declared(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

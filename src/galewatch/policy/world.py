@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 from functools import cached_property
-from typing import NamedTuple, cast
+from typing import NamedTuple, TypeVar, cast
 
 import msgspec
 import numpy as np
@@ -12,9 +12,15 @@ from numpy.typing import NDArray
 
 from galewatch.policy.catalog import STRAY, Catalog
 from galewatch.policy.inventory import Inventory
-from galewatch.policy.schema import Policy, Subject, Target
+from galewatch.policy.schema import Policy, Premise, Subject, Target, share_of
 
 Numbers = NDArray[np.int64]
+
+K = TypeVar("K")
+V = TypeVar("V")
+
+RECALLED_PER_GROUP = 4
+"""Look-ups that are kept for reuse: enough for a storm."""
 
 
 class Need(NamedTuple):
@@ -22,6 +28,16 @@ class Need(NamedTuple):
 
     kind: str
     target: str
+
+
+class Brief(msgspec.Struct, frozen=True, gc=False):
+    """What the world says about one need. An incident asks for it dozens of times."""
+
+    key: str
+    """Of its target."""
+    deciders: list[str]
+    premises: list[tuple[Premise, list[int], int]]
+    """Each premise, the series that it is about, and how many of them must agree with it."""
 
 
 def target_key(of: Target, target: str) -> str:
@@ -62,6 +78,8 @@ class World:
             signal: [kind for kind in policy.actions if signal in self.signals_of(kind)]
             for signal in policy.signals
         }
+        self._briefs: dict[Need, Brief] = {}
+        self._related: dict[tuple[Target, str, Target], list[str]] = {}
 
     @cached_property
     def packed(self) -> bytes:
@@ -96,8 +114,8 @@ class World:
         if subject is None or declared is None or declared.of not in (of, "instance"):
             return []
         if declared.of == of:
-            return [int(self.series[signal][subject])]
-        series: list[int] = self.series[signal][self._instances[of].of(subject)].tolist()
+            return [self.series[signal].item(subject)]
+        series: list[int] = self.series[signal].take(self._instances[of].of(subject)).tolist()
         return series
 
     def series_named(self, signal: str, service: str | None, host: str | None, tenant: str | None) -> int:
@@ -122,6 +140,28 @@ class World:
             signals.append(self.deploy_signal)
         return signals
 
+    def brief(self, need: Need) -> Brief | None:
+        """None if the policy has no such action, or the inventory no such target."""
+        if brief := self._briefs.get(need):
+            return brief
+        kind, target = need
+        action = self.policy.actions.get(kind)
+        if action is None or (subject := self.targets[action.target].get(target)) is None:
+            return None
+        premises = []
+        for premise in action.when:
+            about = self.series_about(self.policy.conditions[premise.condition].signal, action.target, target)
+            premises.append((premise, about, share_of(premise.on_more_than, len(about)) + 1))
+        deciders = [self.groups[numbers.item(subject)] for numbers in self._deciders(kind)]
+        brief = Brief(target_key(action.target, target), deciders, premises)
+        return self._recall(self._briefs, need, brief)
+
+    def _recall(self, recalled: dict[K, V], key: K, value: V) -> V:
+        if len(recalled) >= RECALLED_PER_GROUP * len(self.groups):
+            recalled.clear()
+        recalled[key] = value
+        return value
+
     def key_of(self, need: Need) -> str:
         return target_key(self.policy.actions[need.kind].target, need.target)
 
@@ -136,29 +176,33 @@ class World:
                 yield need
 
     def needs_on(self, of: Target, target: str) -> list[Need]:
-        needs = [Need(kind, target) for kind, action in self.policy.actions.items() if action.target == of]
-        return [need for need in needs if self.knows(need)]
+        if target not in self.targets[of]:
+            return []
+        return [Need(kind, target) for kind, action in self.policy.actions.items() if action.target == of]
 
     def related(self, of: Target, target: str, to: Target) -> Collection[str]:
         """The targets of type `to` that share a service with this one."""
+        if (related := self._related.get((of, target, to))) is not None:
+            return related
         subject = self.targets[of].get(target)
         if of == to or subject is None:
             return [target] if of == to else []
-        instances = self._instances[of].of(subject)
+        numbers = dict.fromkeys(self._instance_subjects[to].take(self._instances[of].of(subject)).tolist())
         names = self.catalog.names(to)
-        return dict.fromkeys(names[number] for number in self._instance_subjects[to][instances].tolist())
+        return self._recall(self._related, (of, target, to), [names[number] for number in numbers])
 
     # Groups
 
     def owner(self, need: Need) -> str:
         """The group whose replicas reason about a need."""
-        subject = self.targets[self.policy.actions[need.kind].target][need.target]
-        return self.groups[self._owners[need.kind].item(subject)]
+        return self.deciders(need)[0]
 
     def deciders(self, need: Need) -> list[str]:
         """Its owner, and then the group that helps when time is short, if the policy wants one."""
-        subject = self.targets[self.policy.actions[need.kind].target][need.target]
-        return [self.groups[numbers.item(subject)] for numbers in self._deciders(need.kind)]
+        brief = self.brief(need)
+        if brief is None:
+            raise KeyError(need)
+        return brief.deciders
 
     def _deciders(self, kind: str) -> list[Numbers]:
         return [self._owners[kind], self._seconds[kind]] if kind in self._seconds else [self._owners[kind]]
@@ -258,7 +302,7 @@ class _Grouped:
         self.starts = np.searchsorted(keys[order], np.arange(key_count + 1))
 
     def of(self, key: int) -> Numbers:
-        return self.items[self.starts[key] : self.starts[key + 1]]
+        return self.items[self.starts.item(key) : self.starts.item(key + 1)]
 
 
 def _listed(names: list[str], present: Collection[str]) -> dict[str, int]:
