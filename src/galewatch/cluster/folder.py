@@ -50,15 +50,13 @@ def write_cluster(folder: Path, cluster: Cluster) -> None:
     authority, authority_key = folder / "ca.pem", folder / "ca.key"
     if cluster.tls and not authority.exists():
         certificate, key = make_authority(cluster.id)
-        _write_secret(authority_key, key)
+        write_secret(authority_key, key)
         authority.write_bytes(certificate)
     for machine in cluster.machines if cluster.tls else ():
         identity = folder / "machines" / f"{machine.name}.pem"
         if not identity.exists():
             identity.parent.mkdir(exist_ok=True)
-            _write_secret(
-                identity, make_identity(machine, authority.read_bytes(), authority_key.read_bytes())
-            )
+            write_secret(identity, make_identity(machine, authority.read_bytes(), authority_key.read_bytes()))
     scheme = "https" if cluster.tls else "http"
     client = {
         "urls": {
@@ -69,9 +67,14 @@ def write_cluster(folder: Path, cluster: Cluster) -> None:
         "ca": authority.name if cluster.tls else None,
     }
     for name, contents in ("client.json", client), ("cluster.json", cluster):
-        _write_secret(folder / name, msgspec.json.format(msgspec.json.encode(contents)) + b"\n")
+        write_secret(folder / name, msgspec.json.format(msgspec.json.encode(contents)) + b"\n")
 
 
-def _write_secret(path: Path, contents: bytes) -> None:
-    with open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+def write_secret(path: Path, contents: bytes) -> None:
+    """Replaces the file in one step: a process may be reading it, and this one may be killed."""
+    draft = path.with_name(f"{path.name}.draft")
+    with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
         file.write(contents)
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(path)
