@@ -9,6 +9,7 @@ frame never committed.
 
 import asyncio
 import contextlib
+import enum
 import os
 import random
 import time
@@ -18,7 +19,7 @@ import numpy as np
 import xxhash
 import zstandard
 
-from galewatch.cluster.config import ZONES, Port
+from galewatch.cluster.config import ZONES
 from galewatch.errors import Unavailable
 from galewatch.evidence.frame import Detail, Frame
 from galewatch.gateway import events, server
@@ -35,12 +36,16 @@ PUT = Method("vault.put", bytes, int)
 GET = Method("vault.get", tuple[int, int], bytes)
 
 
+class Port(enum.IntEnum):
+    VAULT = 4
+
+
 class Vault:
     def __init__(self, site):
         self._site = site
         self._file = os.open(site.data / "vault", os.O_RDWR | os.O_CREAT)
         self._end = os.fstat(self._file).st_size
-        self._links = {m.name: Link(site, m, Port.EXECUTOR) for m in site.cluster.machines}
+        self._links = {m.name: Link(site, m, Port.VAULT) for m in site.cluster.machines}
         self._shunned_until = {}
         zones = [[m for m in site.cluster.machines if m.zone == zone] for zone in range(ZONES)]
         self._zones = [[m.name for m in zone if not m.holds_log] or [zone[0].name] for zone in zones]
@@ -49,7 +54,7 @@ class Vault:
         listener = Server(self._site)
         listener.on(PUT, self._put)
         listener.on(GET, lambda span: asyncio.to_thread(os.pread, self._file, *span))
-        await listener.serve(Port.EXECUTOR)
+        await listener.serve(Port.VAULT)
 
     async def _put(self, blob):
         offset, self._end = self._end, self._end + len(blob)

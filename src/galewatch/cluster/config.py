@@ -21,7 +21,6 @@ class Port(enum.IntEnum):
     LOG = 1
     GATE = 2
     REPLICAS = 3
-    EXECUTOR = 4
 
 
 class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
