@@ -516,6 +516,44 @@ def need_ignored_under_wrong_clocks_that_left_log_time_right(scene):
     need_ignored(scene)
 
 
+def replaced(scene, seconds):
+    scene.seen.append(Fault("replace", scene.time - 1, scene.time + seconds, [], joins="n6", leaves="n1"))
+
+
+@breaks(Check.REJOINS, "n6")
+def newcomer_was_never_ready(scene):
+    replaced(scene, 0)
+    for _ in range(62):
+        scene.wait(1)
+        status(scene, "n6", ready=False)
+
+
+@breaks(Check.WRITES_RESUME)
+def writes_stalled_with_four_of_six_members(scene):
+    replaced(scene, 30)
+    scene.seen.append(Fault("kill", scene.time, scene.time + 30, ["n1", "n2"]))
+    writes_stalled(scene)
+
+
+@breaks(Check.WRITES_RESUME)
+def a_former_member_was_taken_for_an_excuse(scene):
+    replaced(scene, 0)
+    scene.seen.append(Fault("kill", scene.time, scene.time + 30, ["n1", "n2", "n3"]))
+    writes_stalled(scene)
+
+
+def test_a_successor_counts_towards_the_majority_and_its_predecessor_may_stay_away():
+    scene = honest()
+    replaced(scene, 0)
+    scene.seen.append(Fault("kill", scene.time - 1, scene.time, ["n1"]))
+    scene.seen.append(Fault("kill", scene.time, scene.time + 30, ["n2", "n3", "n6"]))
+    writes_stalled(scene)
+    for _ in range(120):
+        scene.wait(1)
+        status(scene, "n1", ready=False)
+    assert scene.judge().violations == []
+
+
 def test_the_undoctored_run_passes():
     assert honest().judge().violations == []
 

@@ -33,10 +33,15 @@ class Courier:
     def __init__(self, session: aiohttp.ClientSession, urls: Mapping[str, str], producer: str) -> None:
         """Machines are tried in the order of `urls`, starting from the one that last answered."""
         self._session = session
-        self._urls = urls
+        self._urls = dict(urls)
         self._producer = producer
         self._machines = deque(urls)
         self._usual_wait_s = 0.0
+
+    def follow(self, urls: Mapping[str, str]) -> None:
+        """The machines have changed. Start again from the first of these."""
+        self._urls.update(urls)
+        self._machines = deque(urls)
 
     async def deliver(self, seq: int, body: bytes, answers: list[Answer]) -> None:
         """Return once the batch is stored. Every try is added to `answers`, even if this is cancelled."""
@@ -50,7 +55,8 @@ class Courier:
                 for task in done:
                     del flying[task]
                     if (answer := task.result()).status == 200:
-                        self._machines.rotate(-self._machines.index(answer.machine))
+                        if answer.machine in self._machines:
+                            self._machines.rotate(-self._machines.index(answer.machine))
                         self._usual_wait_s += (answer.returned - answer.invoked - self._usual_wait_s) / 16
                         return
                 if done:

@@ -16,6 +16,7 @@ import uvloop
 
 from galewatch.bench.courier import ColumnCourier, Courier
 from galewatch.bench.producer import Flooder, Producer
+from galewatch.check.client import listings
 from galewatch.check.record import write_seen
 from galewatch.client import Client
 from galewatch.client.access import Access
@@ -77,7 +78,8 @@ def producers(job: Job) -> Iterator[Producer]:
 
 async def send(job: Job, mine: list[Producer], start: float) -> None:
     access = Access.load(Path(job.client))
-    urls = {name: url for name, url in access.urls.items() if name not in job.avoided}
+    couriers: dict[int, Courier] = {}
+    following = asyncio.create_task(_follow_machines(job, access.urls, couriers))
     with contextlib.suppress(TimeoutError):  # What is still unanswered then stays so in the record.
         async with (
             access.session(REQUEST_TIMEOUT_S) as session,
@@ -88,8 +90,18 @@ async def send(job: Job, mine: list[Producer], start: float) -> None:
                 if job.columns and isinstance(producer, Flooder):
                     tasks.create_task(_send_columns(job, producer, start))
                 else:
-                    courier = Courier(session, _preference(urls, producer.number), producer.name)
+                    courier = Courier(session, _preference(job, access.urls, producer.number), producer.name)
+                    couriers[producer.number] = courier
                     tasks.create_task(producer.run(courier, start))
+    following.cancel()
+
+
+async def _follow_machines(job: Job, known: dict[str, str], couriers: dict[int, Courier]) -> None:
+    async for urls in listings(Path(job.client)):
+        if urls != known:
+            known = urls
+            for number, courier in couriers.items():
+                courier.follow(_preference(job, urls, number))
 
 
 async def _send_columns(job: Job, flooder: Flooder, start: float) -> None:
@@ -98,9 +110,9 @@ async def _send_columns(job: Job, flooder: Flooder, start: float) -> None:
         await flooder.run(ColumnCourier(client, flooder.name, series), start)
 
 
-def _preference(urls: dict[str, str], number: int) -> dict[str, str]:
+def _preference(job: Job, urls: dict[str, str], number: int) -> dict[str, str]:
     """Producers start evenly spread. Each falls back in its own order, to spread a dead machine's load."""
-    machines = list(urls)
+    machines = [name for name in urls if name not in job.avoided]
     home = machines.pop(number % len(machines))
     random.Random(number).shuffle(machines)
     return {machine: urls[machine] for machine in [home, *machines]}

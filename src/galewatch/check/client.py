@@ -1,6 +1,10 @@
 """A client that writes down every read and operator request that it makes, whatever becomes of it."""
 
+import asyncio
+import contextlib
 import time
+from collections.abc import AsyncIterator
+from pathlib import Path
 from typing import Any
 
 import aiohttp
@@ -22,16 +26,28 @@ from galewatch.errors import InvalidInput
 
 TIMEOUT_S = 6.0
 """Twice the time in which a machine without a quorum must refuse."""
+LISTING_EVERY_S = 0.5
 
 _DECISION = msgspec.json.Decoder(Decision)
 
 
+async def listings(client: Path) -> AsyncIterator[dict[str, str]]:
+    """The machines in `client.json`, again and again, since an operator may be changing them."""
+    while True:
+        await asyncio.sleep(LISTING_EVERY_S)
+        with contextlib.suppress(InvalidInput):  # It is being copied.
+            yield Access.load(client).urls
+
+
 class RecordingClient:
     def __init__(self, access: Access, session: aiohttp.ClientSession) -> None:
-        self.machines = list(access.urls)
         self.seen: list[Observation] = []
-        self._urls = {name: URL(url) / "v1" for name, url in access.urls.items()}
+        self._urls: dict[str, URL] = {}
         self._session = session
+        self.meet(access.urls)
+
+    def meet(self, urls: dict[str, str]) -> None:
+        self._urls |= {name: URL(url) / "v1" for name, url in urls.items()}
 
     async def status(self, machine: str) -> StatusRead:
         call, body = await self._call(machine, self._urls[machine] / "status")

@@ -170,7 +170,7 @@ def _check_returns(record: Record, outages: Outages, findings: Findings) -> None
     for read in sorted(record.all(StatusRead), key=lambda read: read.invoked):
         reads[read.machine].append(read)
     for fault in outages.faults:
-        for machine in fault.machines:
+        for machine in filter(None, [*fault.machines, fault.joins]):
             since = [read for read in reads[machine] if read.invoked >= fault.start]
             held = max((_head(read) for read in reads[machine] if read.returned < fault.start), default=0)
             ready = [read for read in since if read.view and read.view.ready]
@@ -187,7 +187,10 @@ def _check_returns(record: Record, outages: Outages, findings: Findings) -> None
             left_alone = all(
                 other.end <= fault.end for other in outages.touching(machine, fault.end, deadline)
             )
-            if back or (left_alone and since and deadline < since[-1].invoked):
+            stays = not any(
+                change.leaves == machine and change.start <= deadline for change in outages.faults
+            )
+            if back or (stays and left_alone and since and deadline < since[-1].invoked):
                 findings.expect(
                     Check.REJOINS,
                     back,

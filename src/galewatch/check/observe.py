@@ -1,16 +1,16 @@
 """Watches every machine of a cluster from outside, and completes the record when the run is over."""
 
 import asyncio
-import itertools
 import random
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable, Collection, Iterator
 from functools import partial
 from pathlib import Path
 from typing import Self, TypeVar
 
 from galewatch.check.api import Decision, Status
-from galewatch.check.client import TIMEOUT_S, RecordingClient
+from galewatch.check.client import TIMEOUT_S, RecordingClient, listings
 from galewatch.check.live import ACTION_END_S
 from galewatch.check.record import Call, write_page, write_seen
 from galewatch.client.access import Access
@@ -40,21 +40,19 @@ class Observer:
         self.statuses: dict[str, Status | None] = {}
         """Each machine's latest status, or None if it did not answer."""
         self._access = Access.load(client)
+        self._listing = client
         self._record = record
         self._probe_every_s = probe_every_s
         self._unfollowed = unfollowed
         self._random = random.Random(0)
-        self._turns = itertools.cycle(self._access.urls)
+        self._watched: deque[str] = deque()
+        """In the order of their turns."""
 
     async def __aenter__(self) -> Self:
         self._session = self._access.session(TIMEOUT_S)
         self.client = RecordingClient(self._access, self._session)
-        jobs = (self._follow_decisions, self._follow_status, self._probe)
-        self._watchers = [
-            asyncio.create_task(job(name))
-            for name in self.client.machines
-            for job in ((self._follow_status,) if name in self._unfollowed else jobs)
-        ]
+        self._watchers = [asyncio.create_task(self._follow_listing())]
+        self._watch(self._access.urls)
         return self
 
     async def __aexit__(self, *_: object) -> None:
@@ -97,8 +95,8 @@ class Observer:
         """Repeats a request on one machine after another, until one gives an answer that is final."""
         deadline = time.time() + GIVE_UP_S
         while time.time() < deadline:
-            turns = (next(self._turns) for _ in self.client.machines)
-            machine = next((name for name in turns if self.statuses.get(name)), None) or next(self._turns)
+            machine = next((name for name in self._watched if self.statuses.get(name)), self._watched[0])
+            self._watched.rotate(-1 - self._watched.index(machine))
             if 0 < (answer := await read(machine)).status < 500:
                 return answer
             await asyncio.sleep(RETRY_AFTER_S)
@@ -106,9 +104,25 @@ class Observer:
 
     # Watching
 
+    def _watch(self, urls: dict[str, str]) -> None:
+        self.client.meet(urls)
+        for name in [name for name in urls if name not in self._watched]:
+            self._watched.append(name)
+            jobs = [
+                self._follow_status,
+                *[self._follow_decisions, self._probe] * (name not in self._unfollowed),
+            ]
+            self._watchers += [asyncio.create_task(job(name)) for job in jobs]
+
+    async def _follow_listing(self) -> None:
+        """A machine that was removed is watched for as long as it answers."""
+        async for urls in listings(self._listing):
+            self._watch(urls)
+            self._watched = deque(name for name in self._watched if name in urls or self.statuses.get(name))
+
     async def _follow_decisions(self, machine: str) -> None:
         after = 0
-        while True:
+        while machine in self._watched:
             read = await self.client.decisions(machine, after, DECISIONS_PER_READ, wait_s=2)
             self._learn(read.decisions)
             after += len(read.decisions)
@@ -116,14 +130,14 @@ class Observer:
                 await asyncio.sleep(RETRY_AFTER_S)
 
     async def _follow_status(self, machine: str) -> None:
-        while True:
+        while machine in self._watched:
             self.statuses[machine] = (await self.client.status(machine)).view
             self._flush()
             await asyncio.sleep(UNFOLLOWED_STATUS_EVERY_S if machine in self._unfollowed else STATUS_EVERY_S)
 
     async def _probe(self, machine: str) -> None:
         """Reads the newest entries, which a stale machine lacks, and old ones, which a wiped one lacks."""
-        while True:
+        while machine in self._watched:
             await asyncio.sleep(self._probe_every_s)
             await self.client.log(machine, max(1, self.head - 20), 200)
             await self.client.log(machine, self._random.randint(1, max(1, self.head)), 200)

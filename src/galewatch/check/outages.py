@@ -14,13 +14,13 @@ class Outages:
         )
         """Log time never falls, so once wrong clocks have led it astray it may stay so. From then on it
         cannot be compared with the times of faults. Wrong clocks that it withstood excuse nothing."""
-        members = set(record.run.log_machines)
         self._spans: list[tuple[float, float]] = []
         edges = sorted({time for fault in self.faults for time in (fault.start, fault.end)})
         for start, end in pairwise(edges):
             hurt = {
                 name for fault in self.faults if fault.start <= start < fault.end for name in fault.machines
             }
+            members = _members(record.run.log_machines, self.faults, start)
             if 2 * len(members - hurt) <= len(members):
                 self._spans.append((start, end))
 
@@ -37,6 +37,16 @@ class Outages:
 
     def touching(self, machine: str, start: float, end: float) -> list[Fault]:
         return [f for f in self.faults if machine in f.machines and f.start <= end and start <= f.end]
+
+
+def _members(founders: list[str], faults: list[Fault], time: float) -> set[str]:
+    members = set(founders)
+    for change in sorted((fault for fault in faults if fault.start <= time), key=lambda fault: fault.start):
+        if change.joins and change.leaves in members:
+            members.add(change.joins)
+            if change.end <= time:
+                members.remove(change.leaves)
+    return members
 
 
 def _misled(fault: Fault, stamps: list[Stamp]) -> bool:

@@ -126,6 +126,11 @@ class Fault(msgspec.Struct, frozen=True, tag="fault", omit_defaults=True):
     cut_off: tuple[float, float] | None = None
     """A span in which those machines surely took part in no quorum, so that they had to refuse."""
     detail: str = ""
+    joins: str | None = None
+    """A new machine, which must be ready after this."""
+    leaves: str | None = None
+    """One that need never be ready again. If it holds the log, `joins` takes its place: meanwhile both count
+    as members, and progress is demanded while four of the six remain."""
 
 
 Observation = (
