@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 import galewatch
+from galewatch.check.record import LogRead, Record
 
 
 def galewatch_command(*arguments):
@@ -39,6 +40,16 @@ def test_promises_hold_through_faults_and_a_damaged_record_is_caught(tmp_path):
     check = galewatch_command("check", tmp_path, "--workers", 1)
     assert check.returncode == 1
     assert "Broken: P2." in check.stdout
+
+
+def test_promises_hold_while_a_member_is_replaced_and_its_successor_is_watched(tmp_path):
+    options = "--scale", 0.02, "--duration", 15, "--seed", 2, "--fault", "replace member", "--json"
+    run = galewatch_command("chaos", tmp_path, *options)
+    assert run.stdout, run.stderr
+    verdict = json.loads(run.stdout)
+    assert (verdict["violations"], run.returncode) == ([], 0), run.stderr
+    assert verdict["faults"].keys() >= {"replace member", "die"}
+    assert any(read.machine == "n6" and read.count for read in Record.load(tmp_path).all(LogRead))
 
 
 def test_an_unknown_fault_is_refused_before_anything_starts(tmp_path):

@@ -6,18 +6,17 @@ import contextlib
 import pytest
 
 from galewatch.chaos.network import Network
-from galewatch.cluster.config import Cluster, Machine
 
 
 @contextlib.asynccontextmanager
 async def connected():
     """A network, and both ends of a connection that `a` opened to `b` through it."""
     accepted = asyncio.Queue()
-    async with await asyncio.start_server(lambda *end: accepted.put_nowait(end), "127.0.0.1") as server:
-        port = server.sockets[0].getsockname()[1]
-        machines = [Machine(name, "127.0.0.1", port, zone, True) for zone, name in enumerate("ab")]
-        async with Network(Cluster(1, "id", machines, "token", "secret", tls=False)) as network:
-            a = await asyncio.open_connection("127.0.0.1", network.seen_from("a").machine("b").port)
+    async with Network() as network:
+        await network.attach("a")
+        proxy, hosts, port = await network.attach("b"), network.hosts, network.port
+        async with await asyncio.start_server(lambda *end: accepted.put_nowait(end), hosts["b"], port):
+            a = await asyncio.open_connection(proxy, port, local_addr=(hosts["a"], 0))
             b = await accepted.get()
             with contextlib.closing(a[1]), contextlib.closing(b[1]):
                 yield network, a, b

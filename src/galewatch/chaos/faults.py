@@ -39,7 +39,7 @@ class Blow:
         return self.stage.fault(self.kind, machines or [self.machine], detail, cut_off)
 
     def with_others(self, count: int) -> list[str]:
-        return [self.machine, *self.random.sample(self.stage.others([self.machine]), count)]
+        return [self.machine, *self.random.sample(self.stage.other_members([self.machine]), count)]
 
 
 Injector = Callable[[Blow], Awaitable[None]]
@@ -105,7 +105,7 @@ async def _restart_with(blow: Blow, tamper: Tamper, down_s: float = 0.0) -> None
 
 
 async def isolate(blow: Blow) -> None:
-    await _cut(blow, _both_ways([blow.machine], blow.stage.others([blow.machine])), cut_off=True)
+    await _cut(blow, both_ways([blow.machine], blow.stage.others([blow.machine])), cut_off=True)
 
 
 async def deafen(blow: Blow) -> None:
@@ -118,20 +118,20 @@ async def mute(blow: Blow) -> None:
 
 async def cut_link(blow: Blow) -> None:
     _, peer = blow.with_others(1)
-    await _cut(blow, _both_ways([blow.machine], [peer]), detail=f"to {peer}")
+    await _cut(blow, both_ways([blow.machine], [peer]), detail=f"to {peer}")
 
 
 async def leave_one_link(blow: Blow) -> None:
     pair = blow.with_others(1)
-    await _cut(blow, _both_ways([blow.machine], blow.stage.others(pair)), detail=f"to {pair[1]}")
+    await _cut(blow, both_ways([blow.machine], blow.stage.others(pair)), detail=f"to {pair[1]}")
 
 
 async def split(blow: Blow) -> None:
     minority = blow.with_others(1)
-    await _cut(blow, _both_ways(minority, blow.stage.others(minority)), minority, cut_off=True)
+    await _cut(blow, both_ways(minority, blow.stage.others(minority)), minority, cut_off=True)
 
 
-def _both_ways(side: Sequence[str], other_side: Sequence[str]) -> list[Direction]:
+def both_ways(side: Sequence[str], other_side: Sequence[str]) -> list[Direction]:
     return [direction for a in side for b in other_side for direction in ((a, b), (b, a))]
 
 
@@ -234,7 +234,7 @@ async def retract(blow: Blow) -> None:
 
 async def kill_majority(blow: Blow) -> None:
     stage, victims = blow.stage, blow.with_others(2)
-    with blow.recorded(stage.cluster.names, " ".join(victims), cut_off=True):
+    with blow.recorded(stage.machines, " ".join(victims), cut_off=True):
         for name in victims:
             stage.cluster.kill(name)
         await asyncio.sleep(blow.hold_s)
@@ -243,12 +243,12 @@ async def kill_majority(blow: Blow) -> None:
 
 
 async def kill_all(blow: Blow) -> None:
-    """Kills all five at one instant, and brings back only three until they have had time to decide."""
+    """Kills all at one instant, and keeps two members down until the rest have had time to decide."""
     stage, late = blow.stage, blow.with_others(1)
     with stage.fault("stay down", late):
-        with blow.recorded(stage.cluster.names):
+        with blow.recorded(stage.machines):
             for stop in (stage.cluster.freeze, stage.cluster.kill):
-                for name in stage.cluster.names:
+                for name in stage.machines:
                     stop(name)
             await asyncio.sleep(blow.hold_s / 4)
         for name in stage.others(late):
@@ -265,15 +265,15 @@ async def forget(blow: Blow) -> None:
     """
     stage, network = blow.stage, blow.stage.network
     holders = blow.with_others(2)
-    behind = stage.others(holders)
+    behind = stage.other_members(holders)
     wiped = blow.random.random() < 0.5
     tamper = shutil.rmtree if wiped else await _take_image(blow)
-    with network.cut(_both_ways(behind, holders[1:])):
-        with network.cut(_both_ways(behind, holders[:1])), stage.fault("split", behind, cut_off=True):
+    with network.cut(both_ways(behind, holders[1:])):
+        with network.cut(both_ways(behind, holders[:1])), stage.fault("split", behind, cut_off=True):
             await asyncio.sleep(blow.hold_s / 2)
-            network.reset(_both_ways(behind, holders))
+            network.reset(both_ways(behind, holders))
         detail = f"{blow.machine} {'wiped' if wiped else 'rolled back'}, with {' '.join(behind)}"
-        with network.cut(_both_ways(holders[:1], holders[1:])), blow.recorded(stage.cluster.names, detail):
+        with network.cut(both_ways(holders[:1], holders[1:])), blow.recorded(stage.machines, detail):
             await _restart_with(blow, tamper)
             await asyncio.sleep(TEMPTATION_S)
 

@@ -1,4 +1,8 @@
-"""A network that can be cut without privileges: every link between two machines runs through a proxy.
+"""A network that can be cut without privileges: machines reach one another only through proxies.
+
+Each machine listens at a loopback address that only it knows, and dials from there. Everyone else knows it
+by the address of its proxy, which tells callers apart by where they dial from. So a machine that joins later
+is cut like any other, although the rest learn its address from the log.
 
 A cut holds bytes back, as a real partition does to TCP. Nothing is refused and nothing is closed, so each
 side must notice by itself, and what was held arrives late when the link heals.
@@ -6,40 +10,37 @@ side must notice by itself, and what was held arrives late when the link heals.
 
 import asyncio
 import contextlib
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from functools import partial
-from itertools import permutations
+from ipaddress import IPv4Address
 from typing import Self
 
-from msgspec.structs import replace
-
 from galewatch.bench.ports import free_ports
-from galewatch.cluster.config import Cluster, Port
+from galewatch.cluster.config import Port
 
 CHUNK_BYTES = 256 * 1024
 Direction = tuple[str, str]
 """From one machine to another, whichever of them opened the connection."""
 
+_OWN, _PROXIES = IPv4Address("127.1.0.1"), IPv4Address("127.2.0.1")
+_CLIENT = ""
+
 
 class Network:
-    def __init__(self, cluster: Cluster) -> None:
-        self._cluster = cluster
-        directions = list(permutations((machine.name for machine in cluster.machines), 2))
-        stride = max(Port) + 1
-        first = free_ports(len(directions) * stride)
-        self._ports = {direction: first + index * stride for index, direction in enumerate(directions)}
-        self._flowing = {direction: asyncio.Event() for direction in directions}
+    def __init__(self) -> None:
+        self.port = free_ports(len(Port))
+        """Of every machine and every proxy."""
+        self.hosts: dict[str, str] = {}
+        """Where each machine itself listens."""
+        self.client_called = asyncio.Event()
+        """Set when a caller that is no machine reaches a proxy."""
+        self._flowing: defaultdict[Direction, asyncio.Event] = defaultdict(_flowing)
         self._cuts: Counter[Direction] = Counter()
         self._servers: list[asyncio.Server] = []
         self._relays: dict[asyncio.Task[None], Direction] = {}
 
     async def __aenter__(self) -> Self:
-        for direction, first in self._ports.items():
-            self._flowing[direction].set()
-            for offset in Port:
-                accept = partial(self._accept, direction, offset)
-                self._servers.append(await asyncio.start_server(accept, "127.0.0.1", first + offset))
         return self
 
     async def __aexit__(self, *_: object) -> None:
@@ -49,13 +50,13 @@ class Network:
             relay.cancel()
         await asyncio.gather(*self._relays, return_exceptions=True)
 
-    def seen_from(self, name: str) -> Cluster:
-        """The cluster's settings for one machine, with its own proxy in place of each peer."""
-        machines = [
-            machine if machine.name == name else replace(machine, port=self._ports[name, machine.name])
-            for machine in self._cluster.machines
-        ]
-        return replace(self._cluster, machines=machines)
+    async def attach(self, name: str) -> str:
+        """Makes room for a machine, and returns the host that others know it by."""
+        number = len(self.hosts)
+        self.hosts[name], proxy = str(_OWN + number), str(_PROXIES + number)
+        for port in (self.port + offset for offset in Port):
+            self._servers.append(await asyncio.start_server(partial(self._accept, name, port), proxy, port))
+        return proxy
 
     @contextlib.contextmanager
     def cut(self, directions: Sequence[Direction]) -> Iterator[None]:
@@ -78,21 +79,25 @@ class Network:
                 relay.cancel()
 
     def _accept(
-        self, direction: Direction, offset: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+        self, destination: str, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        relay = asyncio.create_task(self._relay(direction, offset, reader, writer))
-        self._relays[relay] = direction
-        relay.add_done_callback(self._relays.pop)
+        if not (caller := writer.get_extra_info("peername")):
+            return writer.close()
+        source = next((name for name, host in self.hosts.items() if host == caller[0]), _CLIENT)
+        if source == _CLIENT:
+            self.client_called.set()
+        relay = asyncio.create_task(self._relay((source, destination), port, reader, writer))
+        self._relays[relay] = source, destination
+        return relay.add_done_callback(self._relays.pop)
 
     async def _relay(
-        self, direction: Direction, offset: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+        self, direction: Direction, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
         source, destination = direction
-        machine = self._cluster.machine(destination)
         with contextlib.closing(writer):
             await self._flowing[direction].wait()
             try:
-                far_reader, far_writer = await asyncio.open_connection(machine.host, machine.port + offset)
+                far_reader, far_writer = await asyncio.open_connection(self.hosts[destination], port)
             except OSError:
                 return
             with contextlib.closing(far_writer):
@@ -114,3 +119,9 @@ class Network:
                 await writer.drain()
         await flowing.wait()
         writer.close()
+
+
+def _flowing() -> asyncio.Event:
+    event = asyncio.Event()
+    event.set()
+    return event

@@ -16,7 +16,7 @@ from galewatch.check.api import Inventory
 from galewatch.check.observe import Observer
 from galewatch.check.record import Fault, Run, start_record
 from galewatch.client.access import Access
-from galewatch.cluster.config import ZONES, ReasonerSettings, load_cluster
+from galewatch.cluster.config import ZONES, ReasonerSettings
 from galewatch.errors import Unavailable
 from galewatch.fleet.inventory import Fleet
 from galewatch.fleet.target import MockTarget, Quirk
@@ -72,24 +72,19 @@ async def run_local(plan: Plan, kinds: Sequence[str], announce: Callable[[Fault]
     stopped = None
     cluster = LocalCluster(plan.record / "machines" / "init")
     inventory = plan.begin(cluster.names)
-    async with plan.target() as target:
-        await cluster.init(inventory, target.url, ReasonerSettings(seed=plan.seed))
-        async with Network(load_cluster(cluster.folder)) as network, cluster:
-            stage = Stage(cluster, network, plan.record, announce)
-            for name in cluster.names:
-                stage.start(name)
-            await cluster.ready()
+    async with plan.target() as target, Network() as network, cluster:
+        stage = Stage(cluster, network, plan.record, announce)
+        await stage.found(inventory, target.url, ReasonerSettings(seed=plan.seed))
 
-            async def hurt(observer: Observer, start: float) -> None:
-                nonlocal stopped
-                try:
-                    await Nemesis(stage, observer, kinds, plan.seed).run(
-                        start, plan.duration_s, plan.workload.bursts
-                    )
-                except Unavailable as error:
-                    stopped = str(error)
+        async def hurt(observer: Observer, start: float) -> None:
+            nonlocal stopped
+            nemesis = Nemesis(stage, observer, kinds, plan.seed)
+            try:
+                await nemesis.run(start, plan.duration_s, plan.workload.bursts)
+            except* Unavailable as errors:
+                stopped = str(errors.exceptions[0])
 
-            await _record(plan, inventory, cluster.client, hurt)
+        await _record(plan, inventory, cluster.client, hurt)
     if stopped:
         raise NoRecovery(stopped)
 

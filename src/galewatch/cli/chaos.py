@@ -8,6 +8,7 @@ import typer
 from typer import Argument, Option
 
 from galewatch.chaos.faults import INJECTORS
+from galewatch.chaos.nemesis import KINDS
 from galewatch.chaos.run import NoRecovery, Plan, run_local, run_remote
 from galewatch.check.judge import judge
 from galewatch.check.record import Fault, Record
@@ -23,7 +24,8 @@ def chaos(
     duration: Annotated[float, Option(min=15, help="Seconds of load.")] = 300.0,
     overload: Annotated[float, Option(min=1, help="How many times the usual load a storm brings.")] = 3.0,
     settle: Annotated[bool, Option(help="Whether the mock target can settle an attempt.")] = True,
-    fault: Annotated[list[str] | None, Option(help=f"Only these kinds, of: {', '.join(INJECTORS)}.")] = None,
+    fault: Annotated[list[str] | None, Option(help=f"Only these kinds, of: {', '.join(KINDS)}.")] = None,
+    changes: Annotated[bool, Option(help="Also add, remove, replace, heal and restart machines.")] = False,
     client: Annotated[
         Path | None, Option(help="The client.json of a new cluster to record, while you inject the faults.")
     ] = None,
@@ -34,16 +36,18 @@ def chaos(
 ) -> None:
     """Run five machines under load while they fail, and judge the record."""
     plan = Plan(record, seed, scale, duration, overload, settle)
+    if fault and changes:
+        raise InvalidInput("give --changes for every kind, or name some with --fault")
     if client or target:
-        if not (client and target) or fault or as_json:
-            raise InvalidInput("--client and --target go together, and without --fault or --json")
+        if not (client and target) or fault or changes or as_json:
+            raise InvalidInput("--client and --target go together, and without --fault, --changes or --json")
         run_until_signalled(run_remote(plan, client, *parse_address(target)))
         typer.echo(f"Recorded. Judge it with: galewatch check {record} --faults FILE")
         return
-    if unknown := [kind for kind in fault or [] if kind not in INJECTORS]:
-        raise InvalidInput(f"no fault is called {unknown[0]!r}: there are {', '.join(INJECTORS)}")
+    if unknown := [kind for kind in fault or [] if kind not in KINDS]:
+        raise InvalidInput(f"no fault is called {unknown[0]!r}: there are {', '.join(KINDS)}")
     try:
-        run_until_signalled(run_local(plan, fault or list(INJECTORS), _announce))
+        run_until_signalled(run_local(plan, fault or list(KINDS if changes else INJECTORS), _announce))
     except NoRecovery as error:
         typer.echo(f"The cluster did not recover, so no more faults were injected: {error}", err=True)
         conclude(judge(Record.load(record), WORKERS), as_json)
