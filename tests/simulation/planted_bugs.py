@@ -163,4 +163,22 @@ BUGS = [
         "replica/worker.py",
         {"        await self._replay(memory, update.index)\n": ""},
     ),
+    Bug(
+        "keep the session of a worker whose groups moved",
+        "changes",
+        "gate/roster.py",
+        {"worker.session = new, None": "worker.session = new, None if new else worker.session"},
+    ),
+    Bug(
+        "never give up on a silent worker",
+        "changes",
+        "gate/roster.py",
+        {"self.heard_steady >= GONE_AFTER_S": "self.heard_steady == math.inf"},
+    ),
+    Bug(
+        "end on SIGTERM without handing over",
+        "changes",
+        "log/server.py",
+        {"            await self._on_hand_over(None)\n": ""},
+    ),
 ]

@@ -42,7 +42,13 @@ def test_the_system_keeps_its_promises(seed):
     assert outcome.marks["decision: act"] and outcome.marks["gate: states were compared"]
 
 
-@pytest.mark.parametrize("scope", Scope)
+def test_machines_change_while_they_crash():
+    outcome = simulate(Scope.CHANGES, 0)
+    assert outcome.failure is None
+    assert sum(count for mark, count in outcome.marks.items() if mark.startswith("change: ")) >= 3
+
+
+@pytest.mark.parametrize("scope", [Scope.LOG, Scope.SYSTEM])
 def test_a_seed_replays_exactly_in_another_process_with_other_hashes(scope):
     simulate(Scope.LOG, 1)  # An earlier run must leave nothing behind.
     story = []

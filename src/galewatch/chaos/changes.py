@@ -11,7 +11,6 @@ import signal
 import sys
 import time
 from asyncio.subprocess import PIPE, STDOUT, Process
-from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from dataclasses import replace
 from random import Random
@@ -23,10 +22,10 @@ from galewatch.chaos.faults import Blow, Injector
 from galewatch.chaos.stage import Stage
 from galewatch.check.live import REJOIN_S
 from galewatch.client import Client
-from galewatch.cluster.config import ZONES, load_cluster
+from galewatch.cluster.config import load_cluster
 from galewatch.errors import Unavailable
 from galewatch.gate.roster import GONE_AFTER_S
-from galewatch.gateway.machines import Listed
+from galewatch.gateway.machines import Listed, groups_voted_for
 
 WORKERS_MAX = 3
 COMMAND_S = 120.0
@@ -250,12 +249,10 @@ async def _placed(stage: Stage, failure: str, wanted: Callable[[dict[str, Listed
     async with Client(stage.cluster.client, patience_s=REJOIN_S) as client:
         while True:
             listed = msgspec.convert(await client.call("GET", "/v1/machines", expect_s=2), list[Listed])
-            voted: Counter[int] = Counter()
-            for one in listed:
-                voted[one.machine.zone] += one.groups * one.voting
-            whole = voted == dict.fromkeys(range(ZONES), stage.groups)
+            voted = groups_voted_for(listed)
+            whole = set(voted) == {stage.groups}
             if whole and wanted({one.machine.name: one for one in listed}):
                 return
-            if time.time() > deadline or max(voted.values()) > stage.groups:
+            if time.time() > deadline or max(voted) > stage.groups:
                 raise Unavailable(f"{failure}: {listed}")
             await asyncio.sleep(LOOK_EVERY_S)

@@ -11,7 +11,9 @@ from galewatch.simulation.run import Scope
 
 
 def simulate(
-    scope: Annotated[Scope, typer.Argument(help="The log alone, or every process of every machine.")],
+    scope: Annotated[
+        Scope, typer.Argument(help="The log alone, every process, or those while machines change.")
+    ],
     first: Annotated[int, typer.Option(min=0, help="The first seed.")] = 0,
     seeds: Annotated[int, typer.Option(min=1, max=10_000_000, help="How many to run.")] = 1,
     workers: Annotated[int, typer.Option(min=1, help="Processes.")] = os.cpu_count() or 1,

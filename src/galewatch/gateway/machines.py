@@ -25,6 +25,11 @@ class Listed(msgspec.Struct):
     voting: bool
 
 
+def groups_voted_for(listed: list[Listed]) -> list[int]:
+    """By zone. In a cluster that is whole, each is the number of groups."""
+    return [sum(m.groups for m in listed if m.voting and m.machine.zone == zone) for zone in range(ZONES)]
+
+
 class Addition(msgspec.Struct, forbid_unknown_fields=True):
     machine: str
     """NAME=HOST:PORT."""

@@ -192,7 +192,7 @@ class Clients:
     async def order(self, method: str, path: str, body: object = None) -> Any:
         """Makes a request that is safe to repeat, until it is answered."""
         while True:
-            url = f"{self._access.urls[self._rng.choice(self.hosts).name]}/v1/{path}"
+            url = f"{self._access.urls[self._choose_host()]}/v1/{path}"
             with contextlib.suppress(aiohttp.ClientError, TimeoutError):
                 async with self._session.request(method, url, json=body) as response:
                     if response.status == 200:

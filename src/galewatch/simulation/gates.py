@@ -1,4 +1,8 @@
-"""The gate's invariant: its state depends on the log alone, and not on chunking, restarts or the machine."""
+"""The gate's invariants.
+
+- Its state depends on the log alone, and not on chunking, restarts or the machine.
+- It counts a vote only from the worker that has the group now, and never from one that was replaced.
+"""
 
 import contextlib
 from collections.abc import Iterator
@@ -7,6 +11,7 @@ from unittest import mock
 import msgspec
 
 from galewatch.gate.gate import Gate, Memory, Output
+from galewatch.gate.records import Report, unpack_record
 from galewatch.log.entries import Entry
 from galewatch.simulation.process import current
 from galewatch.simulation.timeline import Broken, Timeline
@@ -47,3 +52,17 @@ class GateAudit:
             if self._timeline.chance(_SAMPLED_SHARE):
                 gate = Gate(gate.checkpoint())
         return gate
+
+
+def check_voters(entries: list[Entry]) -> None:
+    gate, at = Gate(), {entry.first: entry for entry in entries if entry.last >= entry.first}
+    for entry in entries[1:]:
+        placed = {name: set(worker.groups) for name, worker in gate.memory.roster.workers.items()}
+        for decision, *_ in gate.apply([entry]).decisions:
+            for voter in decision.supporters:
+                report = unpack_record(at[voter.position].payload)
+                assert isinstance(report, Report)
+                if voter.replica.rpartition("/")[0] not in placed.get(report.worker, ()):
+                    raise Broken(
+                        f"a replaced replica voted: {report.worker} as {voter.replica}, in {decision.number}"
+                    )

@@ -85,6 +85,14 @@ class Host:
             if role == "log":
                 self.member = None
 
+    def terminate(self) -> None:
+        """SIGTERM to each process."""
+        for role, process in list(self.processes.items()):
+            if process.on_sigterm:
+                process.call_soon(process.on_sigterm)
+            else:
+                self.kill(role)
+
     def lose_power(self) -> None:
         self.powered = False
         self.kill()

@@ -59,6 +59,7 @@ class Process:
         self.alive = True
         self.resources: dict[Callable[[], object], None] = {}
         """What closes each thing that the kernel would close at its death."""
+        self.on_sigterm: Callable[[], object] | None = None
         self._booted_at = host.booted_at
         self._paused_until = 0.0
         self._ready: deque[_Callback] = deque()
@@ -193,8 +194,8 @@ class Process:
     def call_exception_handler(self, context: dict[str, Any]) -> None:
         """asyncio reports here only what it would otherwise log, such as an error that nobody read."""
 
-    def add_signal_handler(self, *_: object) -> None:
-        """No signal is ever sent: processes are only killed."""
+    def add_signal_handler(self, _: object, handler: Callable[[], object]) -> None:
+        self.on_sigterm = handler
 
     def get_debug(self) -> bool:
         return False

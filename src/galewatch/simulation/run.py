@@ -11,17 +11,21 @@ import msgspec
 import xxhash
 
 from galewatch.simulation.branches import counting_branches
+from galewatch.simulation.changes import Changes
 from galewatch.simulation.log_stage import LogStage
 from galewatch.simulation.nemesis import RECOVERY_S, Nemesis
 from galewatch.simulation.sandbox import narrating
 from galewatch.simulation.stage import PROGRESS_S, Stage
-from galewatch.simulation.system_stage import system_stage
+from galewatch.simulation.system_stage import SystemStage, system_stage
 from galewatch.simulation.timeline import Broken, Timeline
+
+_LAST_STORM_S = 5.0
 
 
 class Scope(enum.StrEnum):
     LOG = "log"
     SYSTEM = "system"
+    CHANGES = "changes"
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -44,7 +48,7 @@ def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None
         stack.enter_context(counting_branches(timeline))
         stage = LogStage(timeline) if scope is Scope.LOG else stack.enter_context(system_stage(timeline))
         story: list[asyncio.Task[object]] = []
-        stage.outside.programs["clients"] = lambda _: story.append(stage.spawn(_tell(stage)))
+        stage.outside.programs["clients"] = lambda _: story.append(stage.spawn(_tell(stage, scope)))
         stage.outside.start()
         try:
             timeline.run(lambda: bool(story) and story[0].done())
@@ -67,12 +71,16 @@ def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None
     return outcome
 
 
-async def _tell(stage: Stage) -> None:
+async def _tell(stage: Stage, scope: Scope) -> None:
     timeline, nemesis = stage.timeline, Nemesis(stage)
     for machine in stage.configured:
         stage.add_host(machine)
     await stage.open()
-    if timeline.chance(0.9):
+    if scope is Scope.CHANGES:
+        assert isinstance(stage, SystemStage)
+        await Changes(stage, nemesis).make_some()
+        stage.storm_s = _LAST_STORM_S
+    elif timeline.chance(0.9):
         await nemesis.await_recovery()
         if timeline.chance(0.1):
             await nemesis.roll_back_a_machine()

@@ -28,7 +28,7 @@ from galewatch.node.supervisor import MODULES
 from galewatch.policy.parse import default_policy_text
 from galewatch.replica import peers, worker
 from galewatch.simulation.clients import CANARY, INVENTORY, Clients
-from galewatch.simulation.gates import GateAudit
+from galewatch.simulation.gates import GateAudit, check_voters
 from galewatch.simulation.host import Host
 from galewatch.simulation.process import Process
 from galewatch.simulation.replicas import ReplicaAudit
@@ -98,10 +98,16 @@ class SystemStage(Stage):
             cluster = msgspec.structs.replace(self._cluster, machines=host.configured)
             site, role = Site(self._folder, cluster, machine, data), process.role
             data.mkdir(parents=True, exist_ok=True)
-            process.run(server.serve(site, self.settings) if role == "log" else _SERVES[role](site))
+            process.run(self._serve_log(site, host) if role == "log" else _SERVES[role](site))
 
         for role in ["log", "gate"] * machine.holds_log + ["replicas", "executor", "gateway"]:
             host.programs[role] = serve
+
+    async def _serve_log(self, site: Site, host: Host) -> None:
+        try:
+            await server.serve(site, self.settings)
+        except SystemExit:
+            self.timeline.after(0, host.kill, "log")
 
     async def open(self) -> None:
         timeline, members = self.timeline, [host.name for host in self.log_hosts]
@@ -166,6 +172,7 @@ class SystemStage(Stage):
             outages.append(record.Fault("clock", EPOCH, whole_at, []))
         self._judge(record.Record(targets.run, [*targets.seen, *clients.recorder.seen, *outages], pages))
         self.replicas.check(self.audit.entries, self.gates.check(self.audit.entries).world)
+        check_voters(self.audit.entries)
         self._count_records()
 
     def _judge(self, seen: record.Record) -> None:
