@@ -2,7 +2,7 @@
 
 import msgspec
 
-from galewatch.evidence.observations import Observations
+from galewatch.evidence.observations import Observations, State
 from galewatch.policy.schema import Params, Premise
 from galewatch.policy.world import Need
 
@@ -96,6 +96,17 @@ def symptoms_since(need: Need, seen: Observations, time: float) -> list[int] | N
             return None
         positions.append(since)
     return positions
+
+
+def is_refuted(need: Need, seen: Observations) -> bool:
+    """Whether the samples have shown a premise to be false. Silence shows nothing."""
+    brief = seen.world.brief(need)
+    for premise, series, enough in brief.premises if brief else ():
+        cells = [seen.cells.get((one, premise.condition)) for one in series]
+        states = [cell.state if cell else State.CLEAR for cell in cells]
+        if sum(state in (premise.state, State.UNKNOWN) for state in states) < enough:
+            return True
+    return False
 
 
 def last_change(need: Need, signals: list[str], seen: Observations) -> int:

@@ -79,9 +79,11 @@ class Force(msgspec.Struct):
     shadow: bool = False
 
 
-class Veto(msgspec.Struct, frozen=True):
+class Veto(msgspec.Struct):
     position: int
     shadow: bool = False
+    same_symptom: bool = False
+    """The symptom has not been seen to end since. If it fires anew after a silence, it is still the same."""
 
 
 class Dossier(msgspec.Struct, omit_defaults=True):
@@ -215,8 +217,12 @@ class Actions:
             self.holding[act.kind].discard(act.target)
         self.changed.append(act)
 
-    def veto(self, key: str, kind: str) -> None:
-        self.dossiers[key].vetoed[kind] = Veto(self._clock.position)
+    def veto(self, key: str, kind: str, same_symptom: bool) -> None:
+        self.dossiers[key].vetoed[kind] = Veto(self._clock.position, same_symptom=same_symptom)
+
+    def veto_on(self, key: str, kind: str) -> Veto | None:
+        dossier = self.dossiers.get(key)
+        return dossier.vetoed.get(kind) if dossier else None
 
     def forget_shadows(self, kind: str) -> None:
         """When a kind goes live, what it only pretended to do must not stand in the way of doing it."""

@@ -5,7 +5,7 @@ import xxhash
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.observations import Observations
-from galewatch.evidence.premises import AGENT, last_change, symptoms_since, versions
+from galewatch.evidence.premises import AGENT, is_refuted, last_change, symptoms_since, versions
 from galewatch.gate.actions import Act, Actions
 from galewatch.gate.clock import Clock
 from galewatch.gate.controls import Controls
@@ -31,6 +31,7 @@ class Desk:
     def __init__(
         self,
         cluster: str,
+        rules_version: int,
         requests: dict[str, tuple[int, int]],
         clock: Clock,
         seen: Observations,
@@ -41,7 +42,7 @@ class Desk:
     ) -> None:
         self._cluster, self._requests, self._clock, self._seen = cluster, requests, clock, seen
         self._actions, self._rules, self._controls, self._outlet = actions, rules, controls, outlet
-        self._world = seen.world
+        self._world, self._rules_version = seen.world, rules_version
 
     def commit(self, need: Need, params: Params, watches: list[str], by: str = AGENT) -> Ordered:
         """Starts the action of the decision that is about to be put out."""
@@ -155,7 +156,7 @@ class Desk:
             ).number
         action = self.commit(need, params, [], by)
         if declared.undoes:
-            self._actions.veto(key, declared.undoes)
+            self._veto(key, Need(declared.undoes, need.target))
         reason = (
             request.reason or "an operator asked"
         ) + " (hold-down overridden)" * request.override_hold_down
@@ -210,7 +211,10 @@ class Desk:
 
     def _decline(self, act: Act, note: str) -> None:
         self._actions.end(act, "cancelled", note)
-        self._actions.veto(act.key, act.kind)
+        self._veto(act.key, Need(act.kind, act.target))
+
+    def _veto(self, key: str, need: Need) -> None:
+        self._actions.veto(key, need.kind, self._rules_version >= 2 and not is_refuted(need, self._seen))
 
     # Executors
 

@@ -17,6 +17,7 @@ import zstandard
 
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.evidence.observations import Cell, Deploy, Observations, Observed, State
+from galewatch.evidence.premises import is_refuted
 from galewatch.evidence.retraction import Retraction, retract
 from galewatch.evidence.samples import Samples
 from galewatch.gate import records
@@ -62,6 +63,7 @@ class Memory(msgspec.Struct):
     """All of the gate's state, but for the world, the observations and the cases."""
 
     cluster: str = ""
+    rules: int = 1
     policy_text: str = ""
     clock: Clock = msgspec.field(default_factory=Clock)
     roster: Roster = msgspec.field(default_factory=Roster)
@@ -132,7 +134,9 @@ class Gate:
         self._outlet = Outlet(memory.totals, self.clock)
         self.rules = Rules(world, self.actions, memory.controls, self.clock)
         parts = self.clock, self.seen, self.actions, self.rules
-        self._desk = Desk(memory.cluster, memory.requests, *parts, memory.controls, self._outlet)
+        self._desk = Desk(
+            memory.cluster, memory.rules, memory.requests, *parts, memory.controls, self._outlet
+        )
         self.slots = Slots(cases, *parts, memory.roster, self._outlet, self._desk.commit)
 
     def apply(self, entries: Iterable[Entry], notable: Samples | None = None) -> Output:
@@ -166,13 +170,21 @@ class Gate:
 
     def condition_moved(self, cell: Cell, was: State, position: int, interval_s: float) -> None:
         if cell.state is not was:
-            self.slots.due.update(self.world.needs_reading(cell.series))
+            self._stir(cell.series, is_deploy=False)
 
     def fact_seen(self, series: int, position: int, value: float) -> None:
         """What a fact means is the replicas' business."""
 
     def deploy_seen(self, series: int, deploy: Deploy, time: float) -> None:
-        self.slots.due.update(self.world.needs_reading(series))
+        self._stir(series, is_deploy=True)
+
+    def _stir(self, series: int, is_deploy: bool) -> None:
+        for need in self.world.needs_reading(series):
+            self.slots.due.add(need)
+            # Not left to the next record, by when the symptom may have ended and come back.
+            veto = self.actions.veto_on(self.world.key_of(need), need.kind)
+            if veto and (is_deploy or is_refuted(need, self.seen)):
+                veto.same_symptom = False
 
     # Control records
 
@@ -309,6 +321,7 @@ class Gate:
         if configure.inventory:
             inventory = msgspec.msgpack.decode(zstandard.decompress(configure.inventory), type=Inventory)
         memory.cluster, memory.policy_text = configure.cluster, configure.policy_text or memory.policy_text
+        memory.rules = max(memory.rules, configure.rules)
         observed, cases = self.seen.save(), list(self.slots.cases.values())
         self._assemble(World(policy, inventory, old.catalog.extended(policy, inventory)), cases)
         self.seen.restore(observed, saved_under=old)

@@ -180,9 +180,8 @@ class Slots:
             self._count(case, found)
 
     def _vetoed(self, need: Need, brief: Brief, found: Grounds) -> Block | None:
-        dossier = self._actions.dossiers.get(brief.key)
-        veto = dossier.vetoed.get(need.kind) if dossier else None
-        if veto is None or found.since > veto.position:
+        veto = self._actions.veto_on(brief.key, need.kind)
+        if veto is None or (found.since > veto.position and not veto.same_symptom):
             return None
         if veto.shadow:
             return Block("shadow", f"{need.kind} is in shadow mode, and has been decided once")
