@@ -15,6 +15,7 @@ FLAGS = [
     "-std=c11",
     "-O3",
     "-ffp-contract=off",
+    "-fno-math-errno",
     "-mcpu=baseline",
     "-Wall",
     "-Wextra",

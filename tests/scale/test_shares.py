@@ -81,11 +81,36 @@ def test_a_feed_holds_exactly_its_groups_events_and_questions(zone):
 def test_an_update_ends_where_it_was_cut(zone):
     feed = zone.feeds.open("a", "s")
     zone.fail(*HOSTS)
-    complete, head = feed.cut(), zone.head
+    complete, head = zone.feeds.cut(), zone.head
     zone.fail(*HOSTS)
-    first, second = complete(), feed.take()
+    zone.feeds.deliver(complete())
+    first, second = feed.collect(), feed.take()
     assert Samples.unpack(first.samples[0]).positions.max() <= first.position == head
     assert Samples.unpack(second.samples[0]).positions.min() > head
+
+
+def test_a_feed_opened_between_rounds_gets_only_what_follows(zone):
+    early = zone.feeds.open("a", "s")
+    start = zone.head
+    zone.fail(*HOSTS)
+    middle, late = zone.head, zone.feeds.open("b", "s")
+    opening = late.collect()
+    zone.fail(*HOSTS)
+    assert (opening.position, opening.samples) == (middle, [])
+    whole = Samples.read(zone.entries, zone.gate.world)
+    for feed, after in (early, start), (late, middle):
+        wanted = zone.gate.world.series_read_by(feed.groups)[whole.series] & (whole.positions > after)
+        got = [at for piece in feed.take().samples for at in Samples.unpack(piece).positions]
+        assert got == whole.positions[wanted].tolist() != []
+
+
+def test_a_worker_that_stops_collecting_loses_its_feed_and_no_other_does(zone, monkeypatch):
+    monkeypatch.setattr("galewatch.gate.feed.QUEUED_EVENTS_MAX", 100)
+    idle, busy = (zone.feeds.open(name, "s") for name in PAIR)
+    for _ in range(40):
+        zone.fail(*HOSTS)
+        assert busy.take().position == zone.head
+    assert idle.closed and zone.feeds.get("a") is None and not busy.closed
 
 
 def test_an_action_is_offered_to_one_executor_in_each_zone(zone):

@@ -8,6 +8,7 @@ rarely needs any, does not pay for text.
 import threading
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
+from operator import attrgetter
 from typing import Any, Literal
 
 import msgspec
@@ -15,17 +16,11 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
-from galewatch.evidence.columns import (
-    Floats,
-    Integers,
-    Packed,
-    pack_floats,
-    pack_integers,
-    unpack_floats,
-    unpack_integers,
-)
+from galewatch.evidence.columns import Floats, Integers
 from galewatch.evidence.event import EXACT_BELOW, Event
 from galewatch.log.entries import Entry
+from galewatch.native.library import Columns, new_columns
+from galewatch.native.planes import Packed, pack, unpack
 from galewatch.policy.catalog import STRAY, Catalog, Key
 
 _KEY_FIELDS = "signal", "service", "host", "tenant"
@@ -78,11 +73,8 @@ def pack_frame(batches: Sequence[Rows]) -> bytes:
     series = np.concatenate([rows.series for rows in batches])
     if not len(series):
         return b""
-    columns = (
-        pack_integers(series),
-        pack_floats(np.concatenate([rows.ts for rows in batches])),
-        pack_floats(np.concatenate([rows.value for rows in batches])),
-    )
+    ts, value = np.concatenate([r.ts for r in batches]), np.concatenate([r.value for r in batches])
+    columns = [pack(column, [len(series)])[0] for column in (series, ts, value)]
     details = [rows.details for rows in batches]
     return msgspec.msgpack.encode(
         _Stored(
@@ -101,27 +93,33 @@ class Frame:
     def __init__(self, entry: Entry) -> None:
         self.entry = entry
         self._stored = _stored.decode(entry.payload)
-        self.catalog_version = self._stored.catalog_version
+        self.catalog_version, self.has_details = self._stored.catalog_version, bool(self._stored.details)
 
     @staticmethod
-    def columns_of(frames: Sequence["Frame"]) -> tuple[Integers, Floats, Floats]:
-        """The series, times and values of many frames, in a few long steps that free the interpreter."""
-        counts = [sum(batch.count for batch in frame.entry.batches) for frame in frames]
+    def columns_of(frames: Sequence["Frame"]) -> Columns:
+        """Of many frames, in a few long steps that free the interpreter."""
+        entries = [frame.entry for frame in frames]
+        counts = [sum(batch.count for batch in e.batches) if e.skipped else e.count for e in entries]
         plain = _zstd.decompressor.multi_decompress_to_buffer([frame._stored.columns for frame in frames])
-        packed = zip(
-            *(_columns.decode(plain[number].tobytes()) for number in range(len(frames))), strict=True
-        )
-        series = unpack_integers(next(packed), counts)
-        ts, value = (unpack_floats(pieces, counts) for pieces in packed)
-        if not any(frame.entry.skipped for frame in frames):
-            return series, ts, value
-        batches = [(n not in f.entry.skipped, b.count) for f in frames for n, b in enumerate(f.entry.batches)]
-        kept = np.repeat([keep for keep, _ in batches], [count for _, count in batches])
-        return series[kept], ts[kept], value[kept]
+        packed = [_columns.decode(plain[number].tobytes()) for number in range(len(frames))]
+        positions, series, ts, value = new_columns(sum(counts))
+        for column, pieces in zip((series, ts, value), zip(*packed, strict=True), strict=True):
+            unpack(pieces, counts, column)
+        if any(entry.skipped for entry in entries):
+            batches = [(n not in e.skipped, b.count) for e in entries for n, b in enumerate(e.batches)]
+            kept = np.repeat([keep for keep, _ in batches], [count for _, count in batches])
+            positions, series, ts, value = positions[kept], series[kept], ts[kept], value[kept]
+        positions.fill(1)
+        row = last = 0
+        for entry in filter(attrgetter("count"), entries):
+            positions[row] = entry.first - last
+            row, last = row + entry.count, entry.last
+        return positions.cumsum(out=positions), series, ts, value
 
     @cached_property
     def columns(self) -> tuple[Integers, Floats, Floats]:
-        return self.columns_of([self])
+        """Series, times and values."""
+        return self.columns_of([self])[1:]
 
     def _kept_batches(self) -> Iterator[tuple[int, int]]:
         """Each batch's number in the frame, and its first row."""
@@ -139,7 +137,7 @@ class Frame:
 
     @cached_property
     def details(self) -> dict[int, Detail]:
-        if not self._stored.details:
+        if not self.has_details:
             return {}
         batches = _details.decode(_zstd.decompressor.decompress(self._stored.details))
         return {

@@ -1,107 +1,193 @@
 """Each worker's share of the gate's output: its groups' events, and what was decided about their targets.
 
-Feeds queue the same runs of events, uncopied. Picking out one worker's share is left to a step of its own,
-which touches nothing that changes, so that it can run on another core while the gate goes on.
+Feeds advance together, in rounds, so that each event and each change is looked up once for all of them:
+
+    cut       the gate's thread   ends an update for every feed, at the gate's present position
+    (deal)    any thread          deals out the events since the last cut, and packs each share
+    deliver   the gate's thread   adds the updates to what each worker has yet to collect
+
+Invariants:
+- A feed's updates hold each of its events after its opening exactly once, in order, or the feed is closed.
+- Dealing touches nothing that changes. One round is delivered before the next is cut.
 """
 
-from collections.abc import Callable, Iterable
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from functools import cached_property
+from itertools import groupby
+from operator import itemgetter
 
 import numpy as np
+from numpy.typing import NDArray
 
+from galewatch.evidence.premises import Standing
 from galewatch.evidence.samples import PackedSamples, Samples
 from galewatch.gate.api import Question, Update
 from galewatch.gate.gate import Gate, Output
+from galewatch.native.deal import READERS_MAX, deal
 from galewatch.policy.world import Need, split_key
 
 QUEUED_EVENTS_MAX = 2_000_000
-"""A worker with more than about this many of its own waiting loses its feed, and catches up from the log."""
-HELD_EVENTS_MAX = 12_000_000
-"""The same, for the whole runs that hold them."""
+"""A worker with more than this many waiting loses its feed, and catches up from the log."""
+QUEUED_PIECES_MAX = 5_000
+"""The same, for the packed pieces that hold them."""
 
 
 class Feed:
-    def __init__(self, gate: Gate, worker: str, session: str) -> None:
-        self._gate, self._worker, self.session = gate, worker, session
+    def __init__(self, feeds: "Feeds", gate: Gate, worker: str, session: str) -> None:
+        self._feeds, self._gate, self._worker, self.session = feeds, gate, worker, session
         self.groups = gate.memory.roster.workers[worker].groups
-        self._wanted = gate.world.series_read_by(self.groups)
-        self._share = len(self.groups) / len(gate.world.groups)
-        self._runs: list[Samples] = []
-        self._held = 0
-        self.targets: set[str] = set()
-        self.needs: set[Need] = set()
-        self.sent_index = 0
+        reads_all = len(self.groups) == len(gate.world.groups)
+        self.series = None if reads_all else np.flatnonzero(gate.world.series_read_by(self.groups))
+        self.sent_index = self._events = 0
+        self._place = 0, 0, 0.0
+        self._samples: list[PackedSamples] = []
+        self._standings: dict[str, Standing] = {}
+        self._questions: dict[Need, Question] = {}
 
     @property
     def closed(self) -> bool:
         ended = self._gate.memory.roster.in_session(self._worker, self.session) is None
-        return ended or self._held > HELD_EVENTS_MAX or self._held * self._share > QUEUED_EVENTS_MAX
+        return ended or self._events > QUEUED_EVENTS_MAX or len(self._samples) > QUEUED_PIECES_MAX
 
     @property
     def has_news(self) -> bool:
-        return self._gate.clock.index > self.sent_index
+        return self._place[0] > self.sent_index
 
-    @property
-    def events_to_sift(self) -> int:
-        return self._held if self._share < 1 else 0
+    def add(self, update: Update) -> None:
+        self._place = update.index, update.position, update.time
+        self._samples += update.samples
+        self._events += sum(piece.count for piece in update.samples)
+        self._standings.update(update.standings)
+        self._questions.update((question.need, question) for question in update.questions)
 
-    def queue(self, run: Samples) -> None:
-        self._runs.append(run)
-        self._held += len(run.series)
-
-    def cut(self) -> Callable[[], Update]:
-        """Ends an update here. The function that completes it may be called on any thread."""
-        gate, runs = self._gate, self._runs
-        place = gate.clock.index, gate.clock.position, gate.clock.time
-        standings = {key: gate.actions.standing(key) for key in sorted(self.targets)}
-        questions = [Question.about(need, gate.slots.cases.get(need)) for need in sorted(self.needs)]
-        self._runs, self._held, self.targets, self.needs = [], 0, set(), set()
-        self.sent_index = gate.clock.index
-        return lambda: Update(*place, self._pack(runs), standings, questions)
+    def collect(self) -> Update:
+        """All that has been delivered, as one update."""
+        update = Update(*self._place, self._samples, self._standings, list(self._questions.values()))
+        self._samples, self._events, self._standings, self._questions = [], 0, {}, {}
+        self.sent_index = update.index
+        return update
 
     def take(self) -> Update:
-        return self.cut()()
+        """Everything up to the gate's position, for a replica that runs on the gate's own thread."""
+        if self._feeds.have_news:
+            self._feeds.deliver(self._feeds.cut()())
+        return self.collect()
 
-    def _pack(self, runs: list[Samples]) -> list[PackedSamples]:
-        if self._share < 1:
-            runs = [run.select(np.flatnonzero(self._wanted.take(run.series))) for run in runs]
-        runs = [run for run in runs if len(run.series)]
-        return [Samples.join(runs).pack(compact=self._share < 1)] if runs else []
+
+class _Dealer:
+    """Deals to one fixed set of feeds."""
+
+    def __init__(self, feeds: Iterable[Feed], series_count: int) -> None:
+        self.feeds, self._series_count = [feed for feed in feeds if feed.groups], series_count
+
+    def feeds_of(self, groups: list[str]) -> set[Feed]:
+        return {feed for group in groups for feed in self._by_group.get(group, ())}
+
+    @cached_property
+    def _by_group(self) -> dict[str, list[Feed]]:
+        by_group = defaultdict(list)
+        for feed in self.feeds:
+            for group in feed.groups:
+                by_group[group].append(feed)
+        return by_group
+
+    @cached_property
+    def _tables(self) -> list[tuple[list[Feed], NDArray[np.uint32]]]:
+        """Some feeds, and for each series a bit for each of them."""
+        tables, sharing = [], [feed for feed in self.feeds if feed.series is not None]
+        for start in range(0, len(sharing), READERS_MAX):
+            feeds, table = sharing[start : start + READERS_MAX], np.zeros(self._series_count, np.uint32)
+            for bit, feed in enumerate(feeds):
+                table[feed.series] |= 1 << bit
+            tables.append((feeds, table))
+        return tables
+
+    def shares(self, runs: list[Samples]) -> Iterator[tuple[Feed, PackedSamples]]:
+        for feeds, table in self._tables:
+            columns, counts = deal([run.columns for run in runs], table)
+            yield from zip(feeds, Samples.gather(columns, runs).pack(counts[: len(feeds)]), strict=True)
+        if reading_all := [feed for feed in self.feeds if feed.series is None]:
+            wholes = [whole for run in runs for whole in run.pack([len(run.series)])]
+            yield from ((feed, whole) for feed in reading_all for whole in wholes)
 
 
 class Feeds:
-    """All of one gate's feeds. A change is looked up once, however many feeds there are."""
+    """All of one gate's feeds."""
 
     def __init__(self, gate: Gate) -> None:
         self._gate = gate
         self._feeds: dict[str, Feed] = {}
+        self._dealer = _Dealer([], 0)
+        self._cut_index = gate.clock.index
+        self._runs: list[tuple[_Dealer, Samples]] = []
+        self._targets: set[str] = set()
+        self._needs: set[Need] = set()
+        self.undealt = 0
+        """Events since the last cut."""
+
+    def __len__(self) -> int:
+        return len(self._feeds)
+
+    @property
+    def have_news(self) -> bool:
+        return self._gate.clock.index > self._cut_index
 
     def open(self, worker: str, session: str) -> Feed:
-        feed = self._feeds[worker] = Feed(self._gate, worker, session)
-        if feed.groups:
-            self._route(self._gate.memory.dossiers, self._gate.slots.cases, [feed])
+        gate, feed = self._gate, Feed(self, self._gate, worker, session)
+        self._seat({**self._feeds, worker: feed})
+        everything = (gate.memory.dossiers, gate.slots.cases) if feed.groups else ((), ())
+        feed.add(self._updates([feed], _Dealer([feed], 0), *everything)[feed])
         return feed
 
     def get(self, worker: str) -> Feed | None:
         return self._feeds.get(worker)
 
     def publish(self, output: Output) -> None:
-        self._feeds = {name: feed for name, feed in self._feeds.items() if not feed.closed}
-        if feeds := [feed for feed in self._feeds.values() if feed.groups]:
-            self._route(output.targets, output.needs, feeds)
-            if output.samples:
-                run = Samples.join(output.samples)
-                for feed in feeds:
-                    feed.queue(run)
+        if any(feed.closed for feed in self._feeds.values()):
+            self._seat({name: feed for name, feed in self._feeds.items() if not feed.closed})
+        if self._dealer.feeds:
+            self._targets |= output.targets
+            self._needs |= output.needs
+            self._runs += [(self._dealer, run) for run in output.samples if len(run.series)]
+            self.undealt += sum(len(run.series) for run in output.samples)
 
-    def _route(self, targets: Iterable[str], needs: Iterable[Need], feeds: list[Feed]) -> None:
-        world = self._gate.world
-        for key in targets:
-            for group in {g for need in world.needs_on(*split_key(key)) for g in world.deciders(need)}:
-                for feed in feeds:
-                    if group in feed.groups:
-                        feed.targets.add(key)
-        for need in filter(world.knows, needs):
-            for group in world.deciders(need):
-                for feed in feeds:
-                    if group in feed.groups:
-                        feed.needs.add(need)
+    def cut(self) -> Callable[[], dict[Feed, Update]]:
+        """The function that completes the updates may be called on any thread."""
+        runs = self._runs
+        updates = self._updates(self._feeds.values(), self._dealer, self._targets, self._needs)
+        self._cut_index = self._gate.clock.index
+        self._runs, self._targets, self._needs, self.undealt = [], set(), set(), 0
+
+        def complete() -> dict[Feed, Update]:
+            for dealer, its_runs in groupby(runs, itemgetter(0)):
+                for feed, share in dealer.shares([run for _, run in its_runs]):
+                    if share.count and feed in updates:
+                        updates[feed].samples.append(share)
+            return updates
+
+        return complete
+
+    def deliver(self, updates: dict[Feed, Update]) -> None:
+        for feed, update in updates.items():
+            feed.add(update)
+
+    def _seat(self, feeds: dict[str, Feed]) -> None:
+        self._feeds, self._dealer = feeds, _Dealer(feeds.values(), self._gate.world.catalog.size)
+
+    def _updates(
+        self, feeds: Iterable[Feed], dealer: _Dealer, targets: Iterable[str], needs: Iterable[Need]
+    ) -> dict[Feed, Update]:
+        """Without their samples."""
+        gate, world, clock = self._gate, self._gate.world, self._gate.clock
+        updates = {feed: Update(clock.index, clock.position, clock.time, [], {}, []) for feed in feeds}
+        for key in sorted(targets):
+            standing = gate.actions.standing(key)
+            for need in world.needs_on(*split_key(key)):
+                for feed in dealer.feeds_of(world.deciders(need)):
+                    updates[feed].standings[key] = standing
+        for need in sorted(filter(world.knows, needs)):
+            question = Question.about(need, gate.slots.cases.get(need))
+            for feed in dealer.feeds_of(world.deciders(need)):
+                updates[feed].questions.append(question)
+        return updates

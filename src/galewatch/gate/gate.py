@@ -9,7 +9,6 @@ independent of how many entries arrive together.
 
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from itertools import groupby
 from typing import Literal
 
 import msgspec
@@ -139,16 +138,29 @@ class Gate:
         )
         self.slots = Slots(cases, *parts, memory.roster, self._outlet, self._desk.commit)
 
-    def apply(self, entries: Iterable[Entry], notable: Samples | None = None) -> Output:
-        """Given `notable`, only those of the entries' events are folded. `sieve.py` answers for the rest."""
-        for are_events, run in groupby(entries, lambda entry: entry.kind is Kind.EVENTS or not entry.count):
-            if are_events:
-                self._fold(list(run), notable)
-            else:
-                for entry in run:
-                    self._control(entry)
+    def apply(self, entries: Iterable[Entry], samples: Samples | None = None) -> Output:
+        """The caller may have read their `samples` already, if it did so under the present world."""
+        rest = list(entries)
+        while rest:
+            rest, samples = self._apply_in_one_world(rest, samples or Samples.read(rest, self.world)), None
         output, self._output = self._output, Output()
         return output
+
+    def _apply_in_one_world(self, entries: list[Entry], samples: Samples) -> list[Entry]:
+        """Returns the entries after a new policy or inventory, whose events must be read again."""
+        world, fold_before = self.world, self.seen.folding(samples)
+        for number, entry in enumerate(entries):
+            if entry.kind is Kind.EVENTS or not entry.count:
+                self._advance(entry)
+                continue
+            fold_before(entry.first)
+            self._control(entry)
+            if self.world is not world:
+                self._output.samples.append(samples.select(samples.positions < entry.first))
+                return entries[number + 1 :]
+        fold_before(self.clock.position + 1)
+        self._output.samples.append(samples)
+        return []
 
     def _advance(self, entry: Entry) -> None:
         if entry.index != self.clock.index + 1 or entry.first != self.clock.position + 1:
@@ -156,17 +168,6 @@ class Gate:
         self.clock.advance(entry)
 
     # Events
-
-    def _fold(self, entries: list[Entry], notable: Samples | None) -> None:
-        for entry in entries:
-            self._advance(entry)
-        frames = [entry for entry in entries if entry.count]
-        if frames and notable is not None:
-            self.seen.fold(notable.between(frames[0].first, frames[-1].last))
-        elif frames:
-            samples = Samples.read(frames, self.world)
-            self.seen.fold(samples)
-            self._output.samples.append(samples)
 
     def condition_moved(self, cell: Cell, was: State, position: int, interval_s: float) -> None:
         if cell.state is not was:

@@ -1,6 +1,6 @@
 """Control records: everything in the log that is not an event. Each takes effect at its one position."""
 
-from typing import Literal, get_args
+from typing import Literal
 
 import msgspec
 
@@ -205,22 +205,11 @@ Control = Retract | Enlist | Stop | Hold | SetMode | Approve | Resolve | Grant |
 Record = Join | Report | Claim | Result | Steps | Paged | Connect | Configure | Request | Control
 
 
-class _Typed(msgspec.Struct):
-    type: str
-
-
-_NOT_ORDERS = {kind.__struct_config__.tag for kind in get_args(Record) if not issubclass(kind, Order)}
-_type_decoder = msgspec.msgpack.Decoder(_Typed)
 _decoder: msgspec.msgpack.Decoder[Record] = msgspec.msgpack.Decoder(Record)
 
 
 def pack_record(record: Record) -> bytes:
     return FORMAT + msgspec.msgpack.encode(record)
-
-
-def is_order(payload: bytes) -> bool:
-    """Without decoding the rest. A record of an unknown format or type counts as one."""
-    return payload[:1] != FORMAT or _type_decoder.decode(memoryview(payload)[1:]).type not in _NOT_ORDERS
 
 
 def unpack_record(payload: bytes) -> Record:

@@ -5,14 +5,16 @@ import logging
 import shutil
 import sqlite3
 import sys
-from concurrent.futures import ThreadPoolExecutor
-from typing import NoReturn
+from collections.abc import Callable
+from functools import partial
+from typing import NoReturn, TypeVar
 
 import msgspec
 
 from galewatch.bell import Bell
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
+from galewatch.evidence.samples import Samples
 from galewatch.gate import api
 from galewatch.gate.client import GateClient
 from galewatch.gate.errands import Errands
@@ -20,10 +22,12 @@ from galewatch.gate.feed import Feeds
 from galewatch.gate.gate import Answer, Output, Retracted
 from galewatch.gate.keeper import Diverged, Keeper, Outrun
 from galewatch.gate.overview import overview
-from galewatch.gate.sieve import Sifted, apply_sifted, sift
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry
+from galewatch.policy.world import World
 from galewatch.wire.rpc import Server
+
+T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
@@ -33,6 +37,10 @@ about the same for 100 events as for 2,000."""
 READ_BYTES_MAX = 2 << 20
 THREAD_EVENTS_MIN = 40_000
 """A pass over more events than this is worth another thread."""
+ROUND_GAP_S = 0.002
+"""Between rounds of updates, for each feed. So a gate answers at most 500 pulls a second in all."""
+UNDEALT_EVENTS_MAX = 1_000_000
+"""The gate applies no more until so many have been dealt to the feeds."""
 SWITCH_INTERVAL_S = 0.0003
 """Such a thread needs the interpreter for a moment between long steps that do not."""
 
@@ -56,13 +64,24 @@ async def serve(site: Site) -> NoReturn:
             await asyncio.sleep(1)
 
 
+def _begin(work: Callable[[], T], events: int) -> asyncio.Future[T]:
+    """On another thread, if that is worth it."""
+    loop = asyncio.get_running_loop()
+    if events > THREAD_EVENTS_MIN:
+        return loop.run_in_executor(None, work)
+    done: asyncio.Future[T] = loop.create_future()
+    done.set_result(work())
+    return done
+
+
 class GateServer:
     def __init__(self, site: Site, log_client: LogClient, keeper: Keeper) -> None:
         self._site, self._log, self._keeper, self._gate = site, log_client, keeper, keeper.gate
         self._bell, self._demand, self._demanded = Bell(), Bell(), 0
         self._feeds, self._errands = Feeds(self._gate), Errands(self._gate)
         self._ordered_index = self._gate.clock.index
-        self._backlog = asyncio.Queue[tuple[list[Entry], asyncio.Future[Sifted | None] | None]](1)
+        self._backlog = asyncio.Queue[tuple[list[Entry], World, asyncio.Future[Samples]]](1)
+        self._fed = Bell()
 
     async def run(self) -> None:
         server, keeper = Server(self._site), self._keeper
@@ -84,7 +103,7 @@ class GateServer:
         server.on(api.ROWS, self._rows)
         server.on(api.DIGEST, self._digest)
         async with asyncio.TaskGroup() as tasks:
-            for job in server.serve(Port.GATE), self._follow(), self._keep_applying():
+            for job in server.serve(Port.GATE), self._follow(), self._keep_applying(), self._keep_feeding():
                 tasks.create_task(job)
             for job in (
                 keeper.keep_saving(),
@@ -103,22 +122,31 @@ class GateServer:
                 await asyncio.sleep(0.1)
                 continue
             index += len(entries)
-            sifting = None
-            if sum(entry.count for entry in entries) > THREAD_EVENTS_MIN:
-                sifting = asyncio.get_running_loop().run_in_executor(None, sift, entries, self._gate.seen)
-            await self._backlog.put((entries, sifting))
+            world, events = self._gate.world, sum(entry.count for entry in entries)
+            await self._backlog.put((entries, world, _begin(partial(Samples.read, entries, world), events)))
             if sum(len(entry.payload) for entry in entries) < READ_BYTES_MAX / 2:
-                await (asyncio.sleep(LINGER_S) if sifting else self._linger(index))
+                await (asyncio.sleep(LINGER_S) if events > THREAD_EVENTS_MIN else self._linger(index))
 
     async def _linger(self, index: int) -> None:
         await self._demand.wait(lambda: self._demanded > index, LINGER_S)
 
     async def _keep_applying(self) -> NoReturn:
-        with ThreadPoolExecutor(1, "newest") as helper:
-            while True:
-                entries, sifting = await self._backlog.get()
-                self._publish(apply_sifted(self._gate, entries, await sifting if sifting else None, helper))
-                await asyncio.sleep(0)
+        while True:
+            entries, world, reading = await self._backlog.get()
+            samples = await reading
+            while self._feeds.undealt > UNDEALT_EVENTS_MAX:
+                await self._fed.wait(lambda: self._feeds.undealt <= UNDEALT_EVENTS_MAX, api.WAIT_S)
+            self._publish(self._gate.apply(entries, samples if world is self._gate.world else None))
+            await asyncio.sleep(0)
+
+    async def _keep_feeding(self) -> NoReturn:
+        feeds = self._feeds
+        while True:
+            await self._bell.wait(lambda: feeds.have_news, api.WAIT_S)
+            events, updates = feeds.undealt, feeds.cut()
+            feeds.deliver(await _begin(updates, events))
+            self._fed.ring()
+            await asyncio.sleep(ROUND_GAP_S * len(feeds))
 
     def _publish(self, output: Output) -> None:
         index = self._gate.clock.index
@@ -151,15 +179,15 @@ class GateServer:
 
     async def _open_feed(self, session: api.Session) -> api.Update:
         await self._check(session)
-        return self._feeds.open(session.worker, session.session).take()
+        return self._feeds.open(session.worker, session.session).collect()
 
     async def _pull_feed(self, session: api.Session) -> api.Update:
         feed = self._feeds.get(session.worker)
         if feed is not None:
-            await self._bell.wait(lambda: feed.has_news, api.WAIT_S)
+            await self._fed.wait(lambda: feed.has_news, api.WAIT_S)
         if feed is None or feed.closed or (feed.session, feed.sent_index) != (session.session, session.index):
             raise Unavailable(f"{session.worker}'s feed was closed")
-        return await asyncio.to_thread(feed.cut()) if feed.events_to_sift > THREAD_EVENTS_MIN else feed.take()
+        return feed.collect()
 
     # Executors
 

@@ -10,6 +10,9 @@ from numpy.typing import NDArray
 
 from galewatch.native import sources
 
+Columns = tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.float64], NDArray[np.float64]]
+"""Samples' positions, series, times and values."""
+
 
 def _load() -> ctypes.CDLL:
     path = sources.FOLDER / sources.LIBRARY
@@ -35,3 +38,14 @@ def address(array: NDArray[Any], dtype: type[np.generic], size: int) -> int:
     if array.dtype != dtype or array.size < size or not (array.flags.c_contiguous and array.flags.aligned):
         raise TypeError(f"expected {size} contiguous {dtype.__name__}, and got {array.size} {array.dtype}")
     return array.ctypes.data
+
+
+def addresses(columns: Columns) -> list[int]:
+    dtypes: tuple[type[np.generic], ...] = np.int64, np.int64, np.float64, np.float64
+    return [address(column, dtype, len(columns[0])) for column, dtype in zip(columns, dtypes, strict=True)]
+
+
+def new_columns(count: int) -> Columns:
+    """In one block, which the allocator keeps for the next instead of asking the kernel for fresh pages."""
+    block = np.empty((4, count), np.int64)
+    return block[0], block[1], block[2].view(np.float64), block[3].view(np.float64)

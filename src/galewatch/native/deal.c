@@ -1,0 +1,34 @@
+// Deals samples to their readers, at a cost that does not depend on how many readers there are.
+
+#include <stdint.h>
+
+#define AHEAD 32
+
+// Notes each row's readers, one bit for each, and adds to their counts.
+// Returns -1 at a series that the table lacks.
+int64_t look_up_readers(
+    const uint32_t *table, uint64_t table_size, const uint64_t *series, int64_t count,
+    uint32_t *restrict readers, int64_t counts[restrict 32]
+) {
+    for (int64_t row = 0; row < count; row++) {
+        if (row + AHEAD < count && series[row + AHEAD] < table_size)
+            __builtin_prefetch(&table[series[row + AHEAD]]);
+        if (series[row] >= table_size) return -1;
+        readers[row] = table[series[row]];
+        for (uint32_t left = readers[row]; left; left &= left - 1) counts[__builtin_ctz(left)]++;
+    }
+    return 0;
+}
+
+// Copies each row of four columns to its readers' `next` rows in four others.
+int64_t deal(
+    const uint32_t *readers, int64_t count, const uint64_t *const from[restrict 4],
+    uint64_t *const to[restrict 4], int64_t next[restrict 32]
+) {
+    for (int64_t row = 0; row < count; row++)
+        for (uint32_t left = readers[row]; left; left &= left - 1) {
+            const int64_t place = next[__builtin_ctz(left)]++;
+            for (int column = 0; column < 4; column++) to[column][place] = from[column][row];
+        }
+    return 0;
+}

@@ -1,0 +1,30 @@
+"""Dealing gives each reader what a sift of its own would."""
+
+import numpy as np
+import pytest
+
+from galewatch.errors import Malformed
+from galewatch.native.deal import READERS_MAX, deal
+
+
+def run_of(series, random):
+    return random.integers(0, 2**62, len(series)), series, *random.random((2, len(series)))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_each_reader_gets_its_rows_in_order(seed):
+    random = np.random.default_rng(seed)
+    table = np.bitwise_and.reduce(random.integers(0, 2**32, (1 + seed % 6, 50), np.uint32))
+    runs = [run_of(random.integers(0, 50, count), random) for count in random.integers(0, 100, 1 + seed % 3)]
+    dealt, counts = deal(runs, table)
+    whole = [np.concatenate(column) for column in zip(*runs, strict=True)]
+    rows = [np.flatnonzero(table[whole[1]] >> reader & 1) for reader in range(READERS_MAX)]
+    assert counts == list(map(len, rows))
+    for column, source in zip(dealt, whole, strict=True):
+        assert column.tolist() == source[np.concatenate(rows)].tolist()
+
+
+@pytest.mark.parametrize("series", [-1, 50, 2**62])
+def test_a_series_outside_the_table_is_refused(series):
+    with pytest.raises(Malformed, match="beyond the catalog"):
+        deal([run_of(np.array([0] * 40 + [series]), np.random.default_rng(0))], np.ones(50, np.uint32))
