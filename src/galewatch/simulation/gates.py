@@ -10,6 +10,7 @@ from unittest import mock
 
 import msgspec
 
+from galewatch.evidence.samples import Samples
 from galewatch.gate.gate import Gate, Memory, Output
 from galewatch.gate.records import Report, unpack_record
 from galewatch.log.entries import Entry
@@ -27,8 +28,8 @@ class GateAudit:
 
     @contextlib.contextmanager
     def watching(self) -> Iterator[None]:
-        def apply(gate: Gate, entries: list[Entry]) -> Output:
-            output = self._apply(gate, entries)
+        def apply(gate: Gate, entries: list[Entry], samples: Samples | None = None) -> Output:
+            output = self._apply(gate, entries, samples)
             if output.decisions or self._timeline.chance(_SAMPLED_SHARE):
                 sample = current().host.name, msgspec.msgpack.encode(gate.memory)
                 self._samples.setdefault(gate.clock.index, []).append(sample)
