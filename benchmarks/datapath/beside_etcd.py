@@ -59,7 +59,7 @@ def paced(options: argparse.Namespace) -> None:
     p50_ms, p99_ms = (round(puts.ack_ms(share), 1) for share in (0.5, 0.99))
     _say("paced etcd", ack_p50_ms=p50_ms, ack_p99_ms=p99_ms, cpu_s_per_million=cpu_s_per_million)
     line, figures = _ours(options, "ordinary", f"--duration={options.seconds}")
-    p50_ms = round(1000 * figures["ingested"]["ack"]["p50_s"], 1)
+    p50_ms = round(1000 * figures["ingested"]["ack"]["p50"], 1)
     _say("paced json", ack_p50_ms=p50_ms, ack_p99_ms=line["ack_p99_ms"], **_costs(line, figures))
 
 
