@@ -317,10 +317,12 @@ class Gate:
             raise Malformed(f"the log switches to rules {configure.rules}, which need a newer Galewatch")
         if configure.replaces != old.catalog.version:
             raise Refusal("conflict", f"the configuration is now at version {old.catalog.version}")
-        policy, inventory = configure.policy or old.policy, old.inventory
+        policy = configure.policy or old.policy
         self.actions.check_can_adopt(policy)
         if configure.inventory:
             inventory = msgspec.msgpack.decode(zstandard.decompress(configure.inventory), type=Inventory)
+        else:
+            inventory = old.inventory
         memory.cluster, memory.policy_text = configure.cluster, configure.policy_text or memory.policy_text
         memory.rules = max(memory.rules, configure.rules)
         observed, cases = self.seen.save(), list(self.slots.cases.values())

@@ -157,7 +157,7 @@ class Rules:
         holding = self._actions.holding[need.kind]
         for service in self._world.related("host", need.target, "service"):
             lacking = rule.hosts
-            for host in self._world.services[service].hosts:
+            for host in self._world.services.hosts_of(service):
                 lacking -= host != need.target and host not in holding
                 if not lacking:
                     break

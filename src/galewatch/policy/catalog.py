@@ -4,18 +4,21 @@ The catalog only grows. A number, once given, means the same series for ever, so
 every frame ever stored. Number 0 is every event that belongs to no known series.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import cached_property
+from itertools import chain, count
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.policy.inventory import Inventory
+from galewatch.policy.inventory import Inventory, Service
 from galewatch.policy.schema import Policy, Subject
 
 Key = tuple[str, str | None, str | None, str | None]
 """A series as an event names it: signal, service, host and tenant."""
+
+Numbers = NDArray[np.int64]
 
 STRAY = 0
 
@@ -37,6 +40,16 @@ class Catalog(msgspec.Struct, dict=True):
     instance_services: list[int] = []
     instance_hosts: list[int] = []
     blocks: list[Block] = []
+
+    def __post_init__(self) -> None:
+        """Equal numbers share one object, which saves 50 MB at a million instances."""
+        shared = list(range(max(len(self.services), len(self.hosts)))).__getitem__
+        self.instance_services = list(map(shared, self.instance_services))
+        self.instance_hosts = list(map(shared, self.instance_hosts))
+
+    def instances(self) -> tuple[Numbers, Numbers]:
+        """The service and the host of each."""
+        return np.fromiter(self.instance_services, np.int64), np.fromiter(self.instance_hosts, np.int64)
 
     def names(self, of: Subject) -> list[str]:
         return {"host": self.hosts, "tenant": self.tenants, "service": self.services}[of]
@@ -79,22 +92,15 @@ class Catalog(msgspec.Struct, dict=True):
 
     def extended(self, policy: Policy, inventory: Inventory) -> "Catalog":
         """The next version: this one, plus whatever the policy and inventory name for the first time."""
-        hosts = _numbered(self.hosts, [host.id for host in inventory.hosts])
-        tenants = _numbered(self.tenants, [tenant.id for tenant in inventory.tenants])
-        services = _numbered(self.services, [service.id for service in inventory.services])
-        instances = dict.fromkeys(zip(self.instance_services, self.instance_hosts, strict=True))
-        for service in inventory.services:
-            for host in service.hosts:
-                instances[services[service.id], hosts[host]] = None
-        grown = Catalog(
-            self.version + 1,
-            list(hosts),
-            list(tenants),
-            list(services),
-            [service for service, _ in instances],
-            [host for _, host in instances],
-            list(self.blocks),
-        )
+        ids = [service.id for service in inventory.services]
+        hosts = _joined(self.hosts, [host.id for host in inventory.hosts])
+        tenants = _joined(self.tenants, [tenant.id for tenant in inventory.tenants])
+        services = _joined(self.services, ids)
+        placed = placements(inventory.services, numbers_of(ids, numbered(services)), numbered(hosts))
+        pairs = np.concatenate([self.instances(), placed], axis=1)
+        _, firsts = np.unique(pairs[0] << 32 | pairs[1], return_index=True)
+        on_services, on_hosts = pairs[:, np.sort(firsts)].tolist()
+        grown = Catalog(self.version + 1, hosts, tenants, services, on_services, on_hosts, list(self.blocks))
         covered = {(block.signal, block.of): block.stop for block in self.blocks}
         for name, signal in policy.signals.items():
             start, stop = covered.get((name, signal.of), 0), grown.subjects(signal.of)
@@ -103,5 +109,24 @@ class Catalog(msgspec.Struct, dict=True):
         return grown
 
 
-def _numbered(known: list[str], named: list[str]) -> dict[str, int]:
-    return {name: number for number, name in enumerate(dict.fromkeys(known + named))}
+def numbered(names: list[str]) -> dict[str, int]:
+    return dict(zip(names, count()))
+
+
+def numbers_of(names: Iterable[str], numbers: dict[str, int]) -> Numbers:
+    return np.fromiter(map(numbers.__getitem__, names), np.int64)
+
+
+def placements(services: list[Service], numbers: Numbers, hosts: dict[str, int]) -> tuple[Numbers, Numbers]:
+    """Each instance's service and host, in the inventory's order. `numbers` are those of `services`."""
+    on = [service.hosts for service in services]
+    return numbers.repeat(np.fromiter(map(len, on), np.int64)), numbers_of(chain.from_iterable(on), hosts)
+
+
+def copied(names: list[str]) -> list[str]:
+    """Names lie scattered through a decoded inventory. Keeping those very objects would pin all its pages."""
+    return msgspec.msgpack.decode(msgspec.msgpack.encode(names), type=list[str])
+
+
+def _joined(known: list[str], named: list[str]) -> list[str]:
+    return copied(list(dict.fromkeys(known + named)))

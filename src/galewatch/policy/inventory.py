@@ -1,7 +1,7 @@
 """The fleet: hosts in racks, tenants, and services that run on hosts."""
 
 import codecs
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Annotated
 
 import msgspec
@@ -9,6 +9,8 @@ import msgspec
 from galewatch.errors import InvalidInput
 
 INVENTORY_BYTES_MAX = 256 << 20
+_BATCH = 500
+"""So many services stay in the cache while each of their fields is read."""
 
 Id = Annotated[str, msgspec.Meta(min_length=1, max_length=1024)]
 
@@ -34,6 +36,22 @@ class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     hosts: list[Host]
     tenants: list[Tenant]
     services: list[Service]
+
+    def batches(self) -> Iterator[list[Service]]:
+        return (self.services[at : at + _BATCH] for at in range(0, len(self.services), _BATCH))
+
+
+class PackedInventory(msgspec.Struct, frozen=True):
+    """The same MessagePack, with its services decoded a batch at a time. All at once they take 250 MB."""
+
+    hosts: list[Host]
+    tenants: list[Tenant]
+    services: list[msgspec.Raw]
+
+    def batches(self) -> Iterator[list[Service]]:
+        for at in range(0, len(self.services), _BATCH):
+            batch = msgspec.msgpack.encode(self.services[at : at + _BATCH])
+            yield msgspec.msgpack.decode(batch, type=list[Service])
 
 
 def parse_inventory(text: bytes) -> Inventory:

@@ -1,8 +1,6 @@
 """A policy and an inventory, compiled for look-up. Immutable: a change makes a new `World`."""
 
-from collections import defaultdict
 from collections.abc import Collection, Iterator
-from functools import cached_property
 from typing import NamedTuple, TypeVar, cast
 
 import msgspec
@@ -10,11 +8,10 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
-from galewatch.policy.catalog import STRAY, Catalog
-from galewatch.policy.inventory import Inventory
-from galewatch.policy.schema import Policy, Premise, Subject, Target, share_of
-
-Numbers = NDArray[np.int64]
+from galewatch.policy.catalog import STRAY, Catalog, Numbers
+from galewatch.policy.inventory import Inventory, PackedInventory
+from galewatch.policy.layout import Layout
+from galewatch.policy.schema import Policy, Premise, Target, share_of
 
 K = TypeVar("K")
 V = TypeVar("V")
@@ -51,23 +48,19 @@ def split_key(key: str) -> tuple[Target, str]:
 
 
 class World:
-    def __init__(self, policy: Policy, inventory: Inventory, catalog: Catalog) -> None:
-        self.policy, self.inventory, self.catalog = policy, inventory, catalog
-        self.services = {service.id: service for service in inventory.services}
-        self.rack_of = {host.id: host.rack for host in inventory.hosts}
-        self.racks: dict[str, set[str]] = defaultdict(set)
-        for host in inventory.hosts:
-            self.racks[host.rack].add(host.id)
-        self.groups = sorted({service.group for service in inventory.services}) or ["default"]
-        self.targets: dict[Target, dict[str, int]] = {
-            "host": _listed(catalog.hosts, self.rack_of),
-            "tenant": _listed(catalog.tenants, {tenant.id for tenant in inventory.tenants}),
-            "service": _listed(catalog.services, self.services),
-        }
+    def __init__(
+        self, policy: Policy, inventory: Inventory | PackedInventory, catalog: Catalog, packed: bytes = b""
+    ) -> None:
+        self.policy, self.catalog = policy, catalog
+        self.packed = packed or zstandard.compress(msgspec.msgpack.encode((policy, inventory, catalog)), 1)
+        layout = self.services = Layout(inventory, catalog)
+        self.rack_of, self.racks, self.groups = layout.rack_of, layout.racks, layout.groups
+        self._service_groups = layout.service_groups
+        self._instances, self._instance_subjects = layout.instances, layout.instance_subjects
+        self.targets = layout.targets
         """Each target in the inventory, with its number in the catalog."""
         self.deploy_signal = next((name for name, s in policy.signals.items() if s.role == "deploy"), None)
         self._index_series()
-        self._index_instances()
         self._owners = {kind: self._choose_owners(kind, turn) for turn, kind in enumerate(policy.actions)}
         self._seconds = {
             kind: self._choose_seconds(kind, turn)
@@ -81,16 +74,19 @@ class World:
         self._briefs: dict[Need, Brief] = {}
         self._related: dict[tuple[Target, str, Target], list[str]] = {}
 
-    @cached_property
-    def packed(self) -> bytes:
-        return zstandard.compress(msgspec.msgpack.encode((self.policy, self.inventory, self.catalog)), 1)
-
     @classmethod
     def unpack(cls, packed: bytes) -> "World":
-        parts = msgspec.msgpack.decode(zstandard.decompress(packed), type=tuple[Policy, Inventory, Catalog])
-        world = cls(*parts)
-        world.packed = packed
-        return world
+        parts = msgspec.msgpack.decode(
+            zstandard.decompress(packed), type=tuple[Policy, PackedInventory, Catalog]
+        )
+        return cls(*parts, packed)
+
+    @property
+    def inventory(self) -> Inventory:
+        """Decoded at each use, since it outweighs everything else here."""
+        only = tuple[msgspec.Raw, Inventory, msgspec.Raw]
+        inventory: Inventory = msgspec.msgpack.decode(zstandard.decompress(self.packed), type=only)[1]
+        return inventory
 
     # Series
 
@@ -250,26 +246,6 @@ class World:
         if self.deploy_signal:
             self.is_deploy[self.series[self.deploy_signal]] = True
 
-    def _index_instances(self) -> None:
-        catalog, hosts = self.catalog, self.targets["host"]
-        group_numbers = {group: number for number, group in enumerate(self.groups)}
-        listed = [self.services.get(name) for name in catalog.services]
-        self._service_groups = np.array([group_numbers[s.group] if s else 0 for s in listed], np.int64)
-        tenants = np.array([self.targets["tenant"][s.tenant] if s else 0 for s in listed], np.int64)
-        services = np.array(catalog.instance_services, np.int64)
-        self._instance_subjects: dict[Subject, Numbers] = {
-            "service": services,
-            "host": np.array(catalog.instance_hosts, np.int64),
-            "tenant": tenants[services],
-        }
-        width = len(catalog.hosts)
-        placed = [number * width + hosts[host] for number, s in enumerate(listed) if s for host in s.hosts]
-        running = np.flatnonzero(np.isin(services * width + self._instance_subjects["host"], placed))
-        self._instances = {
-            of: _Grouped(running, subjects[running], catalog.subjects(of))
-            for of, subjects in self._instance_subjects.items()
-        }
-
     def _choose_owners(self, kind: str, turn: int) -> Numbers:
         """A service's own group; for a host or tenant, one of the groups that have a service there.
 
@@ -291,19 +267,3 @@ class World:
         """The group whose turn is next, which tends to read the series already. Never the owner."""
         owners, following = self._owners[kind], self._choose_owners(kind, turn + 1)
         return np.where(following != owners, following, (owners + 1) % len(self.groups))
-
-
-class _Grouped:
-    """Items sorted by an integer key, without a list for each key."""
-
-    def __init__(self, items: Numbers, keys: Numbers, key_count: int) -> None:
-        order = np.argsort(keys, kind="stable")
-        self.items = items[order]
-        self.starts = np.searchsorted(keys[order], np.arange(key_count + 1))
-
-    def of(self, key: int) -> Numbers:
-        return self.items[self.starts.item(key) : self.starts.item(key + 1)]
-
-
-def _listed(names: list[str], present: Collection[str]) -> dict[str, int]:
-    return {name: number for number, name in enumerate(names) if name in present}

@@ -9,6 +9,7 @@ Invariant: memory grows with the inventory, never with the log.
 
 import heapq
 import math
+import weakref
 from collections.abc import Sequence
 
 import msgspec
@@ -33,7 +34,8 @@ class Remembered(msgspec.Struct, frozen=True):
 class Beliefs:
     def __init__(self, world: World, zone: int) -> None:
         self.world, self.weigher = world, Weigher(zone)
-        self.seen = Observations(world, self)
+        # A cycle would keep replaced beliefs, and their world, until a full collection.
+        self.seen = Observations(world, weakref.proxy(self))
         self.kept: dict[int, list[Belief]] = {}
         """By series: a fact's eras, or what was already failing when a service's latest deploy came.
 
