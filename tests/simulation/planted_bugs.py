@@ -164,10 +164,10 @@ BUGS = [
         {"        await self._replay(memory, update.index)\n": ""},
     ),
     Bug(
-        "keep the session of a worker whose groups moved",
+        "count the votes of a worker whose groups moved",
         "changes",
         "gate/roster.py",
-        {"worker.session = new, None": "worker.session = new, None if new else worker.session"},
+        {"return worker if worker and worker.session == session else None": "return worker"},
     ),
     Bug(
         "never give up on a silent worker",

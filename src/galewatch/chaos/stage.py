@@ -16,7 +16,7 @@ from galewatch.check.api import Inventory
 from galewatch.check.record import Fault, write_seen
 from galewatch.client.access import Access
 from galewatch.cluster.config import ReasonerSettings, Site, load_cluster
-from galewatch.cluster.folder import write_secret
+from galewatch.cluster.folder import write_file
 
 IN_FLIGHT_S = 0.1
 """Time for a fault to take hold: signals to be delivered, and bytes already past a proxy to arrive."""
@@ -72,7 +72,7 @@ class Stage:
         cluster, own = load_cluster(self.cluster.folder), self.network.hosts[name]
         machines = [replace(one, host=own) if one.name == name else one for one in cluster.machines]
         settings = msgspec.json.encode(replace(cluster, machines=machines))
-        write_secret(self._folder(name) / "cluster.json", settings)
+        write_file(self._folder(name) / "cluster.json", settings)
 
     def retire(self, name: str) -> None:
         if name in self.cluster.running:
@@ -117,7 +117,7 @@ class Stage:
         """They go round the proxies, and hear of a machine that was removed only once it is gone."""
         urls = {name: f"http://{self.network.hosts[name]}:{self.network.port}" for name in self.machines}
         access = Access(urls, load_cluster(self.cluster.folder).token)
-        write_secret(self.cluster.client, msgspec.json.encode(access))
+        write_file(self.cluster.client, msgspec.json.encode(access))
 
     def _folder(self, name: str) -> Path:
         return self.cluster.folder.with_name(name)

@@ -19,6 +19,10 @@ JsonOption = Annotated[bool, Option("--json", help="Print JSON.")]
 HERE = Path()
 
 
+def folder_of(cluster: Path) -> Path:
+    return cluster if cluster.is_dir() else cluster.parent
+
+
 def connect(cluster: Path, token: str | None, patience_s: float = 15.0) -> Client:
     return Client(
         cluster / "client.json" if cluster.is_dir() else cluster, token=token, patience_s=patience_s

@@ -15,8 +15,10 @@ from rich.console import Console
 from rich.table import Table
 from typer import Argument, Option
 
-from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
+from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect, folder_of
+from galewatch.cli.rotate import rotate
 from galewatch.client import Client
+from galewatch.client.access import Access
 from galewatch.cluster.config import ZONES, Machine, load_cluster
 from galewatch.cluster.folder import parse_machine, write_cluster
 from galewatch.errors import InvalidInput
@@ -74,7 +76,7 @@ def add(
 @app.command()
 def remove(name: str, cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
     """Remove a machine that holds no log, running or not. Its groups move within its zone."""
-    folder = _folder(cluster)
+    folder = folder_of(cluster)
     listed_here = any(machine.name == name for machine in load_cluster(folder).machines)
 
     async def run() -> None:
@@ -86,6 +88,7 @@ def remove(name: str, cluster: ClusterOption = HERE, token: TokenOption = None) 
 
     asyncio.run(run())
     typer.echo(f"Removed {name}. Its votes no longer count, and it can be stopped.")
+    _warn_of_copy(folder, name)
 
 
 @app.command()
@@ -117,6 +120,10 @@ def replace(
 
     asyncio.run(run())
     typer.echo(f"{name} has replaced {old}, which can be stopped. Copy {folder} to the other machines.")
+    _warn_of_copy(folder, old)
+
+
+app.command()(rotate)
 
 
 async def _post(client: Client, path: str, body: dict[str, object]) -> Any:
@@ -131,12 +138,8 @@ async def _machines(client: Client) -> dict[str, Machine]:
     return {one.machine.name: one.machine for one in await _listed(client)}
 
 
-def _folder(cluster: Path) -> Path:
-    return cluster if cluster.is_dir() else cluster.parent
-
-
 def _signing_folder(cluster: Path) -> Path:
-    folder = _folder(cluster)
+    folder = folder_of(cluster)
     if load_cluster(folder).tls and not (folder / "ca.key").exists():
         raise InvalidInput("a new machine needs a certificate: run this in the folder that holds ca.key")
     return folder
@@ -148,7 +151,13 @@ def _rewrite(folder: Path, machines: dict[str, Machine]) -> None:
         if known.name not in machines or known.host != machines[known.name].host:
             (folder / "machines" / f"{known.name}.pem").unlink(missing_ok=True)
     ordered = sorted(machines.values(), key=lambda machine: not machine.holds_log)
-    write_cluster(folder, msgspec.structs.replace(cluster, machines=ordered))
+    token = Access.load(client).token if (client := folder / "client.json").exists() else None
+    write_cluster(folder, msgspec.structs.replace(cluster, machines=ordered), token)
+
+
+def _warn_of_copy(folder: Path, name: str) -> None:
+    if load_cluster(folder).tls:
+        typer.echo(f"{name}'s folder still opens the cluster: wipe it, or run `galewatch machine rotate`.")
 
 
 def _how_to_start(folder: Path, name: str) -> str:

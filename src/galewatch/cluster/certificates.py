@@ -28,7 +28,10 @@ def make_authority(cluster: str) -> tuple[bytes, bytes]:
 
 
 def make_identity(machine: Machine, authority_pem: bytes, authority_key_pem: bytes) -> bytes:
-    """The machine's private key and certificate in one PEM. It serves both as a server and as a client."""
+    """The machine's private key and certificate in one PEM. It serves both as a server and as a client.
+
+    Of several authorities, the first is the one that signs.
+    """
     signer = serialization.load_pem_private_key(authority_key_pem, None)
     assert isinstance(signer, ec.EllipticCurvePrivateKey)
     key = ec.generate_private_key(ec.SECP256R1())
@@ -48,6 +51,11 @@ def make_identity(machine: Machine, authority_pem: bytes, authority_key_pem: byt
         .sign(signer, hashes.SHA256())
     )
     return _pem(key) + certificate.public_bytes(serialization.Encoding.PEM)
+
+
+def is_issued_by(identity_pem: bytes, authority_pem: bytes) -> bool:
+    load = x509.load_pem_x509_certificate
+    return load(identity_pem).issuer == load(authority_pem).subject
 
 
 def _draft(subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:

@@ -1,6 +1,7 @@
 """What every process knows before it has read the log: `cluster.json` and where things are."""
 
 import enum
+import hashlib
 import ipaddress
 from dataclasses import dataclass
 from pathlib import Path
@@ -12,6 +13,8 @@ from galewatch.errors import InvalidInput
 
 ZONES = 5
 PORTS_PER_MACHINE = 20
+STARTED_WITH = "GALEWATCH_STARTED_WITH"
+"""A variable that gives a machine's processes its `fingerprint` from before any of them started."""
 
 
 class Port(enum.IntEnum):
@@ -116,3 +119,8 @@ class Site:
     def identity(self) -> Path:
         """This machine's private key and certificate."""
         return self.folder / "machines" / f"{self.machine.name}.pem"
+
+    def fingerprint(self) -> str:
+        """Changes when the folder's certificates for this machine do."""
+        files = (self.authority, self.identity) if self.cluster.tls else ()
+        return hashlib.sha256(b"".join(path.read_bytes() for path in files)).hexdigest()

@@ -43,37 +43,40 @@ def check_machines(machines: list[Machine]) -> None:
             )
 
 
-def write_cluster(folder: Path, cluster: Cluster) -> None:
-    """Writes the settings and `client.json`, and makes whichever certificates are missing."""
+def write_cluster(folder: Path, cluster: Cluster, token: str | None = None) -> None:
+    """Writes the settings and `client.json`, and makes whichever certificates are missing.
+
+    `client.json` gets `token`, or else the cluster's first.
+    """
     check_machines(cluster.machines)
     folder.mkdir(parents=True, exist_ok=True)
     authority, authority_key = folder / "ca.pem", folder / "ca.key"
     if cluster.tls and not authority.exists():
         certificate, key = make_authority(cluster.id)
-        write_secret(authority_key, key)
-        authority.write_bytes(certificate)
+        write_file(authority_key, key)
+        write_file(authority, certificate, mode=0o644)
     for machine in cluster.machines if cluster.tls else ():
         identity = folder / "machines" / f"{machine.name}.pem"
         if not identity.exists():
             identity.parent.mkdir(exist_ok=True)
-            write_secret(identity, make_identity(machine, authority.read_bytes(), authority_key.read_bytes()))
+            write_file(identity, make_identity(machine, authority.read_bytes(), authority_key.read_bytes()))
     scheme = "https" if cluster.tls else "http"
     client = {
         "urls": {
             m.name: f"{scheme}://{URL.build(host=m.host).host_subcomponent}:{m.port}"
             for m in cluster.machines
         },
-        "token": cluster.token,
+        "token": token or cluster.token,
         "ca": authority.name if cluster.tls else None,
     }
     for name, contents in ("client.json", client), ("cluster.json", cluster):
-        write_secret(folder / name, msgspec.json.format(msgspec.json.encode(contents)) + b"\n")
+        write_file(folder / name, msgspec.json.format(msgspec.json.encode(contents)) + b"\n")
 
 
-def write_secret(path: Path, contents: bytes) -> None:
+def write_file(path: Path, contents: bytes, mode: int = 0o600) -> None:
     """Replaces the file in one step: a process may be reading it, and this one may be killed."""
     draft = path.with_name(f"{path.name}.draft")
-    with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+    with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
         file.write(contents)
         file.flush()
         os.fsync(file.fileno())

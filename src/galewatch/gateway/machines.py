@@ -1,11 +1,12 @@
 """Listing, adding, removing and replacing machines. Every request here is safe to send again."""
 
+import os
 from typing import Annotated
 
 import msgspec
 from aiohttp import web
 
-from galewatch.cluster.config import ZONES, Machine
+from galewatch.cluster.config import STARTED_WITH, ZONES, Machine
 from galewatch.cluster.folder import check_machines, parse_machine
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate import api, records
@@ -30,6 +31,13 @@ def groups_voted_for(listed: list[Listed]) -> list[int]:
     return [sum(m.groups for m in listed if m.voting and m.machine.zone == zone) for zone in range(ZONES)]
 
 
+class Credentials(msgspec.Struct):
+    token: str
+    """The name of the request's."""
+    certificates: str | None
+    """A hash of those that this machine was started with."""
+
+
 class Addition(msgspec.Struct, forbid_unknown_fields=True):
     machine: str
     """NAME=HOST:PORT."""
@@ -49,6 +57,11 @@ async def get_machines(request: web.Request) -> web.Response:
     return json_response(
         [Listed(machines[w.name], w.groups, w.voting) for w in workers if w.name in machines]
     )
+
+
+@routes.get("/v1/credentials")
+async def get_credentials(request: web.Request) -> web.Response:
+    return json_response(Credentials(authorize(request, "read"), os.environ.get(STARTED_WITH)))
 
 
 @routes.post("/v1/machines")

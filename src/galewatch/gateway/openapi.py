@@ -166,6 +166,7 @@ OPERATIONS = {
     "POST /v1/machines/{name}/successor": _order(
         "Replace a log machine; repeat until done", machines.Successor
     ),
+    "GET /v1/credentials": _read("Which token and certificates are in use", machines.Credentials),
     "GET /metrics": _read("Metrics for Prometheus", str, "text/plain"),
     "GET /v1/openapi.json": _read("This description"),
     "GET /": Operation(None, "The console", gives=Body(str, "text/html")),

@@ -11,7 +11,7 @@ import time
 from asyncio.subprocess import PIPE, Process
 from collections.abc import Coroutine, Sequence
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import STARTED_WITH, Site
 from galewatch.errors import InvalidInput, ProcessFailed
 
 log = logging.getLogger(__name__)
@@ -43,6 +43,7 @@ _ENVIRONMENT = {
 async def serve(site: Site) -> None:
     """Runs one machine until it is told to stop."""
     site.data.mkdir(parents=True, exist_ok=True)
+    os.environ[STARTED_WITH] = site.fingerprint()
     roles = ["log", "gate"] * site.machine.holds_log + ["replicas", "executor", "gateway"]
     with (site.data / "lock").open("w") as lock:
         deadline = time.monotonic() + LOCK_PATIENCE_S

@@ -1,0 +1,100 @@
+"""`galewatch machine rotate`: new certificates and a new token, while the cluster runs."""
+
+import asyncio
+import contextlib
+import re
+import secrets
+from pathlib import Path
+from typing import get_args
+
+import aiohttp
+import msgspec
+import typer
+
+from galewatch.cli.connection import HERE, ClusterOption, TokenOption, connect, folder_of
+from galewatch.client import Client
+from galewatch.cluster.config import load_cluster
+from galewatch.cluster.folder import write_cluster
+from galewatch.cluster.rotation import LAST_STEP, Rotation
+from galewatch.errors import InvalidInput
+from galewatch.gate.controls import FIRST_TOKEN
+from galewatch.gate.records import Role
+from galewatch.gateway.machines import Credentials, Listed
+
+POLL_S = 0.5
+ANSWER_S = 3.0
+
+_IN_A_FOLDER = re.compile(rf"{FIRST_TOKEN}(-[0-9a-f]{{8}})?")
+"""The names of the tokens that `init` and this command put in `client.json`."""
+_STEPS = {
+    1: "trust a new authority beside the old. Give every client the new client.json and ca.pem.",
+    2: "show certificates from the new authority. Clients without the new ca.pem will fail.",
+    3: "trust only the new authority.",
+}
+
+
+def rotate(cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
+    """Replace the certificates and client.json's token, so that old copies of DIR open nothing."""
+    folder = folder_of(cluster)
+    if not load_cluster(folder).tls:
+        raise InvalidInput("this cluster was made on loopback, so it has no certificates to rotate")
+    asyncio.run(_rotate(folder, token))
+
+
+async def _rotate(folder: Path, token: str | None) -> None:
+    rotation = Rotation(folder)
+    if not rotation.step:
+        async with connect(folder, token) as client:
+            await _check_machines(client, rotation)
+            order = {"name": f"{FIRST_TOKEN}-{secrets.token_hex(4)}", "roles": get_args(Role)}
+            made = await client.call("POST", "/v1/tokens", order)
+        write_cluster(folder, load_cluster(folder), made["token"])
+        rotation.advance()
+    while step := rotation.step:
+        typer.echo(f"Step {step} of {LAST_STEP}: {_STEPS[step]}")
+        typer.echo(f"Copy {folder} to each machine and restart it, one machine at a time.")
+        async with connect(folder, None) as client:
+            await _await_restarts(client, rotation)
+            await _check_machines(client, rotation)
+            if step == LAST_STEP:
+                await _revoke_old_tokens(client)
+        rotation.advance()
+    typer.echo("Rotated. Give clients the final ca.pem, and look for strangers in `galewatch token list`.")
+
+
+async def _check_machines(client: Client, rotation: Rotation) -> None:
+    listed = msgspec.convert(await client.call("GET", "/v1/machines", expect_s=2), list[Listed])
+    if odd := {one.machine.name for one in listed} ^ {site.machine.name for site in rotation.sites}:
+        raise InvalidInput(
+            f"the cluster and this folder disagree about {', '.join(sorted(odd))}: "
+            "finish that change of machines here, and then run this again"
+        )
+
+
+async def _await_restarts(client: Client, rotation: Rotation) -> None:
+    wanted, told = {site.machine.name: site.fingerprint() for site in rotation.sites}, None
+    async with client.access.session(ANSWER_S) as session:
+
+        async def is_current(name: str) -> bool:
+            url = f"{client.access.urls[name]}/v1/credentials"
+            with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+                async with session.get(url, raise_for_status=True) as response:
+                    found = msgspec.json.decode(await response.read(), type=Credentials)
+                    return found.certificates == wanted[name]
+            return False
+
+        while True:
+            answers = await asyncio.gather(*map(is_current, wanted))
+            if not (waiting := [name for name, current in zip(wanted, answers, strict=True) if not current]):
+                return
+            if waiting != told:
+                typer.echo(f"Waiting for {', '.join(told := waiting)}.")
+            await asyncio.sleep(POLL_S)
+
+
+async def _revoke_old_tokens(client: Client) -> None:
+    ours = (await client.call("GET", "/v1/credentials"))["token"]
+    for name in [token["name"] for token in await client.call("GET", "/v1/tokens")]:
+        if name != ours and _IN_A_FOLDER.fullmatch(name):
+            await client.call("POST", "/v1/tokens/revoke", {"name": name, "reason": "rotated"})
+            typer.echo(f"Revoked the token {name}.")
