@@ -126,9 +126,9 @@ async def run(options: argparse.Namespace) -> tuple[float, list[tuple[float, flo
     """Returns when the load began, and samples of time, the largest machine's memory and machines ready."""
     duration_s = FLOOD_FROM_S + options.flood_s + CALM_S
     workload = Workload(options.seed, 1.0, duration_s)
-    plan = Plan(options.record, options.seed, 1.0, duration_s, 1.0, settles=True)
+    plan = Plan(options.record, options.seed, 1.0, duration_s, 1.0, settles=True, orders=False)
     cluster = LocalCluster(options.record / "machines" / "init")
-    inventory = plan.begin(cluster.names)
+    inventory = plan.begin(cluster.names, pager=False)
     samples: list[tuple[float, float, int]] = []
     pool = ProcessPoolExecutor(FLOODERS, multiprocessing.get_context("spawn"))
 

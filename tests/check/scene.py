@@ -23,6 +23,9 @@ from galewatch.check.record import (
     Execute,
     LogRead,
     OperatorRequest,
+    OrderSent,
+    PagerCall,
+    Reconfigured,
     Record,
     Run,
 )
@@ -93,7 +96,7 @@ class Scene:
         fields = usual | fields
         voters = [] if operator else ["g/r1", "g/r2"]
         fields.setdefault("supporters", [{"replica": name, "prefix": fields["prefix"]} for name in voters])
-        decision = Decision(number, self.head, self.time, outcome=outcome, action=action, **fields)
+        decision = Decision(number, self.head, self.time, outcome=outcome, action=action, kind=kind, **fields)
         self.decisions.append(decision)
         call = ("n2", self.time - 0.002, self.time + 0.002, 200)
         self.seen.append(DecisionsRead(*call, number - 1, 10, [decision]))
@@ -103,14 +106,35 @@ class Scene:
             )
         return decision
 
-    def finish(self, decision, state="done"):
+    def claim(self, decision, attempt=1):
+        self.append("claim", action=decision.action.id, attempt=attempt)
+
+    def finish(self, decision, state="done", claim=True):
         action = decision.action
-        if state != "cancelled":
+        if state not in ("cancelled", "shadow"):
+            if claim:
+                self.claim(decision)
             status, until = (409, None) if state == "failed" else (200, self.time + 1)
             what = (action.kind, action.target, action.params)
             self.seen.append(Execute(self.time, action.id, 1, decision.number, *what, status, until))
         self.tick(1)
         self.read_action(ActionState(action.id, state, 1, self.time, self.head))
+
+    def order(self, order):
+        order = msgspec.structs.replace(order, reason=f"order at {self.head + 1}")
+        self.time += 0.01
+        fields = msgspec.to_builtins(order)
+        self.append(fields.pop("type"), **fields)
+        self.seen.append(OrderSent("n1", self.time - 0.002, self.time + 0.002, 200, order))
+
+    def configure(self, **change):
+        self.time += 0.01
+        version = 1 + sum(entry["type"] == "configure" for entry in self.entries)
+        self.append("configure", replaces=version)
+        self.seen.append(Reconfigured(self.time - 0.002, self.time + 0.002, version, **change))
+
+    def paged(self, key, taken=True):
+        self.seen.append(PagerCall(self.time, key, taken))
 
     def read_action(self, view):
         self.seen.append(ActionRead("n3", self.time + 0.001, self.time + 0.002, 200, view.id, view))

@@ -3,21 +3,35 @@
 import pytest
 from msgspec.structs import replace
 
-from galewatch.check.api import ActionState, GateHash, Status
+from galewatch.check.api import (
+    ActionState,
+    Approve,
+    ControlsView,
+    GateHash,
+    Hold,
+    Host,
+    Service,
+    SetMode,
+    Status,
+    Stop,
+)
 from galewatch.check.promises import Check
 from galewatch.check.record import (
     ActionRead,
     Answer,
     Batch,
+    ControlsRead,
     DecisionsRead,
     Execute,
     Fault,
     LogRead,
     OperatorRequest,
+    OrderSent,
     Settle,
     StatusRead,
 )
-from tests.check.scene import MACHINES, Scene
+from galewatch.check.terms import Terms
+from tests.check.scene import INVENTORY, MACHINES, Scene
 
 CASES = []
 BACK = {"from": "v2", "to": "v1"}
@@ -552,6 +566,298 @@ def test_a_successor_counts_towards_the_majority_and_its_predecessor_may_stay_aw
         scene.wait(1)
         status(scene, "n1", ready=False)
     assert scene.judge().violations == []
+
+
+@breaks(Check.SUPPORTED)
+def one_machine_voted_for_two_groups(scene):
+    scene.fail("h0")
+    voters = [{"replica": name, "prefix": scene.head} for name in ("g1/r1", "g2/r1")]
+    scene.act("drain_host", "h0", supporters=voters)
+
+
+# Orders, pages, and changes of the policy and the inventory
+
+
+def waiting_drain(scene):
+    scene.order(SetMode("drain_host", "approve", 10))
+    scene.fail("h0")
+    return scene.decide("drain_host", "h0")
+
+
+def unpaged(scene):
+    scene.run = replace(scene.run, pager=True)
+    scene.wait(46)
+
+
+@breaks(Check.ORDER_KEPT)
+def acknowledged_stop_lost(scene):
+    scene.order(Stop(True))
+    del scene.entries[-1]
+
+
+@breaks(Check.ORDER_KEPT)
+def hold_stored_for_another_host(scene):
+    scene.order(Hold("host", "h0", True))
+    scene.entries[-1]["target"] = "h1"
+
+
+@breaks(Check.ORDER_KEPT)
+def acknowledged_policy_lost(scene):
+    scene.configure(terms=Terms(hold_down_s=40))
+    del scene.entries[-1]
+
+
+@breaks(Check.WRITES_IN_ORDER)
+def stop_acknowledged_before_it_was_stored(scene):
+    acknowledged = scene.time + 0.01
+    scene.tick()
+    scene.hardware("h0", 0)
+    scene.order(Stop(True))
+    scene.change(OrderSent, invoked=acknowledged, returned=acknowledged)
+
+
+@breaks(Check.CONTROLS_CURRENT)
+def acknowledged_hold_not_shown(scene):
+    scene.order(Hold("host", "h0", True))
+    scene.seen.append(ControlsRead("n2", scene.time + 1, scene.time + 2, 200, ControlsView(None, [], {})))
+
+
+@breaks(Check.CLAIMED_FIRST)
+def sent_with_no_claim(scene):
+    scene.fail("h0")
+    scene.finish(scene.decide("drain_host", "h0"), claim=False)
+
+
+@breaks(Check.CLAIMED_FIRST)
+def sent_before_its_claim(scene):
+    scene.fail("h0")
+    drain = scene.decide("drain_host", "h0")
+    scene.finish(drain, claim=False)
+    scene.claim(drain)
+
+
+@breaks(Check.HELD, "are stopped")
+def operator_acted_under_the_stop(scene):
+    scene.order(Stop(True))
+    scene.finish(scene.decide("throttle_tenant", "t", operator=True), "cancelled")
+
+
+@breaks(Check.HELD, "on hold")
+def agent_acted_on_a_held_host(scene):
+    scene.order(Hold("host", "h0", True))
+    scene.fail("h0")
+    scene.act("drain_host", "h0")
+
+
+@breaks(Check.HELD, "unclaimed")
+def pending_action_outlived_a_stop(scene):
+    scene.fail("h0")
+    drain = scene.decide("drain_host", "h0")
+    scene.order(Stop(True))
+    scene.order(Stop(False))
+    scene.finish(drain)
+
+
+@breaks(Check.HELD, "unclaimed")
+def second_attempt_under_a_hold(scene):
+    scene.fail("h0")
+    drain = scene.decide("drain_host", "h0")
+    scene.claim(drain)
+    scene.order(Hold("host", "h0", True))
+    scene.append("steps", steps=[{"type": "claim", "action": drain.action.id, "attempt": 2}])
+    scene.finish(drain, claim=False)
+    scene.change(Execute, attempt=2)
+
+
+@breaks(Check.APPROVED, "approved at None")
+def sent_without_approval(scene):
+    scene.finish(waiting_drain(scene))
+
+
+@breaks(Check.APPROVED, "2.0 s too late")
+def approved_after_it_expired(scene):
+    drain = waiting_drain(scene)
+    scene.wait(12)
+    scene.order(Approve(drain.action.id, True))
+    scene.finish(drain)
+
+
+@breaks(Check.APPROVED, "cancelled")
+def sent_after_it_was_cancelled(scene):
+    drain = waiting_drain(scene)
+    scene.order(Approve(drain.action.id, True))
+    scene.order(Approve(drain.action.id, False))
+    scene.finish(drain)
+
+
+@breaks(Check.ADMISSIBLE, "operator")
+def proposed_again_after_it_expired(scene):
+    drain = waiting_drain(scene)
+    scene.wait(10)
+    scene.finish(drain, "cancelled")
+    scene.decide("drain_host", "h0")
+
+
+@breaks(Check.ADMISSIBLE, "operator")
+def a_new_threshold_lifted_a_veto(scene):
+    scene.wait(30)
+    scene.act("undrain_host", "h19", operator=True)
+    scene.wait(30)
+    scene.configure(terms=Terms(hw_errors=(5, 1)))
+    scene.fail("h19")
+    scene.act("drain_host", "h19")
+
+
+@breaks(Check.SHADOW, "sent")
+def sent_in_shadow_mode(scene):
+    scene.fail("h0")
+    drain = scene.decide("drain_host", "h0")
+    scene.order(SetMode("drain_host", "shadow"))
+    scene.finish(drain)
+
+
+@breaks(Check.SHADOW, "is shadow")
+def shadowed_because_another_kind_is(scene):
+    scene.order(SetMode("throttle_tenant", "shadow"))
+    scene.fail("h0")
+    scene.act("drain_host", "h0", state="shadow")
+
+
+@breaks(Check.SHADOW, "is done")
+def really_undid_what_never_ran(scene):
+    scene.order(SetMode("drain_host", "shadow"))
+    scene.fail("h0")
+    scene.act("drain_host", "h0", state="shadow")
+    scene.hardware("h0", 0, 0, 0)
+    scene.act("undrain_host", "h0")
+
+
+@breaks(Check.COMPATIBLE, "rule 3")
+def an_undrain_that_never_ran_freed_the_budget(scene):
+    scene.order(SetMode("undrain_host", "shadow"))
+    scene.hardware("h19", 0, 0, 0)
+    scene.wait(30)
+    scene.act("undrain_host", "h19", state="shadow")
+    scene.fail("h18")
+    scene.act("drain_host", "h18")
+
+
+@breaks(Check.ADMISSIBLE_AT_CLAIM)
+def sent_though_the_host_had_recovered(scene):
+    scene.fail("h0")
+    drain = scene.decide("drain_host", "h0")
+    scene.hardware("h0", 0, 0, 0)
+    scene.finish(drain)
+
+
+@breaks(Check.NEED_DECIDED)
+def need_forgotten_after_a_resume(scene):
+    scene.order(Stop(True))
+    scene.fail("h0")
+    scene.decide("drain_host", "h0", outcome="blocked")
+    scene.order(Stop(False))
+    scene.wait(20)
+
+
+@breaks(Check.NEED_DECIDED)
+def need_forgotten_on_going_live(scene):
+    scene.order(SetMode("drain_host", "shadow"))
+    scene.fail("h0")
+    scene.act("drain_host", "h0", state="shadow")
+    scene.order(SetMode("drain_host", "live"))
+    scene.wait(20)
+
+
+@breaks(Check.NEED_DECIDED)
+def nothing_decided_in_shadow_mode(scene):
+    scene.order(SetMode("drain_host", "shadow"))
+    need_ignored(scene)
+
+
+@breaks(Check.NEED_DECIDED)
+def need_forgotten_when_the_budget_grew(scene):
+    scene.fail("h18")
+    scene.decide("drain_host", "h18", outcome="blocked")
+    scene.configure(terms=Terms(rack_percent=40))
+    scene.wait(20)
+
+
+@breaks(Check.ADMISSIBLE, "0 of its series fire")
+def acted_by_the_old_threshold(scene):
+    scene.configure(terms=Terms(hw_errors=(40, 1)))
+    scene.fail("h0")
+    scene.act("drain_host", "h0")
+
+
+@breaks(Check.ADMISSIBLE, "1 are unknown")
+def acted_on_a_condition_since_redefined(scene):
+    scene.fail("h0")
+    scene.configure(terms=Terms(hw_errors=(5, 1)))
+    scene.act("drain_host", "h0")
+
+
+@breaks(Check.COMPATIBLE, "hold-down")
+def kept_the_old_hold_down(scene):
+    scene.configure(terms=Terms(hold_down_s=40))
+    scene.wait(35)
+    scene.act("undrain_host", "h19", operator=True)
+
+
+@breaks(Check.COMPATIBLE, "rule 3")
+def drained_host_not_counted_in_its_new_rack(scene):
+    scene.configure(inventory=replace(INVENTORY, hosts=[*INVENTORY.hosts[:19], Host("h19", "r0")]))
+    scene.fail("h0")
+    scene.act("drain_host", "h0")
+
+
+@breaks(Check.ADMISSIBLE, "1 of its series fire")
+def counted_an_instance_that_had_left(scene):
+    bad_deploy(scene)
+    scene.configure(inventory=replace(INVENTORY, services=[Service("web", "g1", "t", ["h1", "h2"], "v1")]))
+    scene.act("rollback_deploy", "web", BACK)
+
+
+@breaks(Check.ESCALATION_PAGES)
+def escalation_given_up_after_one_refusal(scene):
+    scene.decide("drain_host", "h0", outcome="escalated")
+    scene.paged("escalated drain_host h0", taken=False)
+    scene.paged("escalated drain_host h1")
+    unpaged(scene)
+
+
+@breaks(Check.LIMIT_PAGES, "fleet_budget")
+def spent_budget_not_paged(scene):
+    scene.decide("drain_host", "h0", outcome="blocked", rule="fleet_budget")
+    unpaged(scene)
+
+
+@breaks(Check.LIMIT_PAGES, "attempts")
+def rate_limit_met_in_silence(scene):
+    scene.configure(terms=Terms(repeats_max=1))
+    scene.fail("h0")
+    scene.act("drain_host", "h0", state="failed")
+    scene.wait(30)
+    unpaged(scene)
+
+
+@breaks(Check.APPROVAL_PAGES)
+def approval_paged_too_late(scene):
+    drain = waiting_drain(scene)
+    scene.finish(drain, "cancelled")
+    unpaged(scene)
+    scene.paged(f"approve {drain.action.id}")
+
+
+@breaks(Check.OUTCOME_PAGES, "failed")
+def failure_not_paged(scene):
+    scene.act("throttle_tenant", "t", state="failed", operator=True)
+    unpaged(scene)
+
+
+@breaks(Check.OUTCOME_PAGES, "unknown")
+def unknown_outcome_not_paged(scene):
+    scene.act("throttle_tenant", "t", state="unknown", operator=True)
+    unpaged(scene)
 
 
 def test_the_undoctored_run_passes():

@@ -4,14 +4,14 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from galewatch.check.api import ActionState, Approve, Hold, Resolve, SetMode, Stop
 from galewatch.check.conditions import State
-from galewatch.check.fleet import Fleet
 from galewatch.check.judge import judge
 from galewatch.check.log import Log
 from galewatch.check.promises import Findings
-from galewatch.check.record import Answer, Batch, Fault, Record, start_record, write_page, write_seen
+from galewatch.check.record import Answer, Batch, Execute, Fault, Record, start_record, write_page, write_seen
 from galewatch.errors import InvalidInput
-from tests.check.scene import INVENTORY, MACHINES, Scene
+from tests.check.scene import MACHINES, Scene
 
 
 def kept(scene):
@@ -129,6 +129,45 @@ def test_in_shadow_mode_an_action_finishes_at_its_commit():
     assert kept(scene).judged["COMPATIBLE"] == 2
 
 
+def test_a_claimed_action_runs_to_its_end_and_nothing_is_owed_under_a_stop_or_a_hold():
+    scene = Scene()
+    scene.fail("h0")
+    drain = scene.decide("drain_host", "h0")
+    scene.claim(drain)
+    scene.order(Stop(True))
+    scene.finish(drain, claim=False)
+    scene.fail("h5")
+    scene.order(Hold("host", "h5", True))
+    scene.wait(16)
+    scene.order(Stop(False))
+    scene.wait(16)
+    assert [need.target for need in kept(scene).needs] == ["h0"]
+
+
+def test_a_cancelled_action_is_owed_again_only_once_its_symptom_has_come_back():
+    scene = Scene()
+    scene.order(SetMode("drain_host", "approve", 10))
+    scene.fail("h0")
+    first = scene.decide("drain_host", "h0")
+    scene.order(Approve(first.action.id, False))
+    scene.finish(first, "cancelled")
+    scene.wait(20)
+    scene.hardware("h0", 0, 0, 0, 11, 11, 11)
+    second = scene.decide("drain_host", "h0")
+    scene.order(Approve(second.action.id, True))
+    scene.finish(second)
+    assert [need.decision for need in kept(scene).needs if need.cause == "event"] == [1, 2]
+
+
+def test_a_person_may_resolve_as_failed_what_never_ran():
+    scene = Scene("cannot_settle")
+    throttle = scene.act("throttle_tenant", "t", state="unknown", operator=True)
+    scene.change(Execute, status=0, runs_until=None)
+    scene.order(Resolve(throttle.action.id, "failed"))
+    scene.read_action(ActionState(throttle.action.id, "failed", 1, scene.time, scene.head))
+    assert kept(scene).action_states == {"failed": 1}
+
+
 def test_a_record_on_disk_read_in_parallel_gets_the_same_verdict(tmp_path):
     scene = Scene()
     scene.fail("h0", "h5", "h10")
@@ -179,7 +218,7 @@ def test_conditions_match_their_definition_however_the_log_is_paged(steps, page_
     for (values, age), pause in steps:
         scene.hardware("h0", *values, age=age)
         scene.tick(pause)
-    log = Log(Fleet(INVENTORY), scene.record(page_entries).log, 1, Findings())
+    log = Log(scene.record(page_entries), 1, Findings())
     for position, expected in enumerate(states_by_definition(scene.entries), 1):
         assert [State.CLEAR, *(c.after for c in log.changes if c.position <= position)][-1] is expected
 

@@ -8,17 +8,20 @@ from random import Random
 
 from galewatch.check.api import Inventory
 from galewatch.check.observe import Observer
-from galewatch.check.world import HOLD_DOWN_S, RESTRICTIONS
+from galewatch.check.terms import Terms
+from galewatch.check.world import LIFTS, RESTRICTIONS
 
 EVERY_S = 0.5
-UNDO_AFTER_S = HOLD_DOWN_S + 5
-OPPOSITES = RESTRICTIONS | {lift: restrict for restrict, lift in RESTRICTIONS.items()}
+UNDO_AFTER_S = Terms().hold_down_s + 5
+OPPOSITES = RESTRICTIONS | LIFTS
 
 
 class Operator:
     def __init__(self, observer: Observer, inventory: Inventory, seed: int) -> None:
+        self.inventory = inventory
         self._observer = observer
-        self._inventory = inventory
+        self._retired: set[str] = set()
+        self._asking = asyncio.Lock()
         self._random = Random(seed)
         self._requests = 0
         self._to_undo: deque[tuple[float, str, str]] = deque()
@@ -26,7 +29,18 @@ class Operator:
     async def run(self, end: float) -> None:
         while time.time() < end:
             await asyncio.sleep(EVERY_S)
-            await self._request(*self._choose())
+            async with self._asking:
+                kind, target = self._choose()
+                if target not in self._retired:
+                    await self._request(kind, target)
+
+    async def adopt(self, inventory: Inventory) -> None:
+        """Returns once no request is under way, or will be made, about a host that this inventory lacks."""
+        async with self._asking:
+            self._retired |= {host.id for host in self.inventory.hosts} - {
+                host.id for host in inventory.hosts
+            }
+            self.inventory = inventory
 
     def _choose(self) -> tuple[str, str]:
         random = self._random
@@ -38,8 +52,8 @@ class Operator:
             if random.random() < 0.6:
                 return random.choice([action.kind, OPPOSITES[action.kind]]), action.target
         if random.random() < 0.5:
-            return "drain_host", random.choice(self._inventory.hosts).id
-        return "throttle_tenant", random.choice(self._inventory.tenants).id
+            return "drain_host", random.choice(self.inventory.hosts).id
+        return "throttle_tenant", random.choice(self.inventory.tenants).id
 
     async def _request(self, kind: str, target: str) -> None:
         observer = self._observer

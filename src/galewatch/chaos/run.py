@@ -11,6 +11,8 @@ from galewatch.bench.local import LocalCluster
 from galewatch.chaos.nemesis import Nemesis
 from galewatch.chaos.network import Network
 from galewatch.chaos.operator import Operator
+from galewatch.chaos.orders import OnCall
+from galewatch.chaos.pager import MockPager
 from galewatch.chaos.stage import Stage
 from galewatch.check.api import Inventory
 from galewatch.check.observe import Observer
@@ -41,6 +43,8 @@ class Plan:
     overload: float
     """How many times the usual load comes in a storm, once every two minutes."""
     settles: bool
+    orders: bool
+    """Whether a person on call gives orders, answers pages, and edits the policy and the inventory."""
 
     @property
     def workload(self) -> Workload:
@@ -61,9 +65,12 @@ class Plan:
             seed=self.seed,
         )
 
-    def begin(self, machines: list[str]) -> Inventory:
+    def begin(self, machines: list[str], pager: bool) -> Inventory:
         inventory = Fleet(self.scale, self.seed).inventory()
-        start_record(self.record, Run(1, inventory, "settles" if self.settles else "cannot_settle", machines))
+        start_record(
+            self.record,
+            Run(1, inventory, "settles" if self.settles else "cannot_settle", machines, pager=pager),
+        )
         return inventory
 
 
@@ -71,10 +78,15 @@ async def run_local(plan: Plan, kinds: Sequence[str], announce: Callable[[Fault]
     """Hurts a new cluster in the record's folder. Raises `NoRecovery` with the record complete."""
     stopped = None
     cluster = LocalCluster(plan.record / "machines" / "init")
-    inventory = plan.begin(cluster.names)
-    async with plan.target() as target, Network() as network, cluster:
+    inventory = plan.begin(cluster.names, pager=True)
+    async with (
+        plan.target() as target,
+        MockPager(plan.record, plan.seed) as pager,
+        Network() as network,
+        cluster,
+    ):
         stage = Stage(cluster, network, plan.record, announce)
-        await stage.found(inventory, target.url, ReasonerSettings(seed=plan.seed))
+        await stage.found(inventory, target.url, pager.url, ReasonerSettings(seed=plan.seed))
 
         async def hurt(observer: Observer, start: float) -> None:
             nonlocal stopped
@@ -84,20 +96,31 @@ async def run_local(plan: Plan, kinds: Sequence[str], announce: Callable[[Fault]
             except* Unavailable as errors:
                 stopped = str(errors.exceptions[0])
 
-        await _record(plan, inventory, cluster.client, hurt)
+        await _record(plan, inventory, cluster.client, target, pager, hurt)
     if stopped:
         raise NoRecovery(stopped)
 
 
 async def run_remote(plan: Plan, client: Path, host: str, port: int) -> None:
-    """Records a new cluster that something else hurts. Its actuator must be this host and port."""
-    inventory = plan.begin(list(Access.load(client).urls)[:ZONES])
-    async with plan.target(host, port):
-        await _record(plan, inventory, client, lambda *_: asyncio.sleep(0))
+    """Records a new cluster that something else hurts. Its actuator must be this host and port.
+
+    With orders, its pager must be the next port.
+    """
+    inventory = plan.begin(list(Access.load(client).urls)[:ZONES], pager=plan.orders)
+    async with (
+        plan.target(host, port) as target,
+        MockPager(plan.record, plan.seed, host, port + 1 if plan.orders else 0) as pager,
+    ):
+        await _record(plan, inventory, client, target, pager, lambda *_: asyncio.sleep(0))
 
 
 async def _record(
-    plan: Plan, inventory: Inventory, client: Path, hurt: Callable[[Observer, float], Awaitable[None]]
+    plan: Plan,
+    inventory: Inventory,
+    client: Path,
+    target: MockTarget,
+    pager: MockPager,
+    hurt: Callable[[Observer, float], Awaitable[None]],
 ) -> None:
     async with (
         Load(plan.workload, client, plan.record, processes=2) as load,
@@ -105,7 +128,9 @@ async def _record(
     ):
         start = time.time() + 1
         operator = Operator(observer, inventory, plan.seed)
-        work = load.run(start), operator.run(start + plan.duration_s), hurt(observer, start)
+        work = [load.run(start), operator.run(start + plan.duration_s), hurt(observer, start)]
+        if plan.orders:
+            work.append(OnCall(observer, operator, pager, target, plan.seed).run(start + plan.duration_s))
         tasks = [asyncio.ensure_future(each) for each in work]
         try:
             await asyncio.gather(*tasks)

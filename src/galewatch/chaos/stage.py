@@ -37,10 +37,12 @@ class Stage:
         self._announce = announce
         cluster.client = cluster.folder.with_name("client.json")
 
-    async def found(self, inventory: Inventory, actuator: str, reasoner: ReasonerSettings) -> None:
+    async def found(
+        self, inventory: Inventory, actuator: str, pager: str, reasoner: ReasonerSettings
+    ) -> None:
         self.groups = len({service.group for service in inventory.services})
         nodes = [word for _ in self.cluster.names for word in ("--node", (await self.new_machine())[1])]
-        await self.cluster.init(inventory, actuator, reasoner, nodes)
+        await self.cluster.init(inventory, actuator, reasoner, [*nodes, "--pager", pager])
         for name in self.cluster.names:
             self.install(name)
         await self.cluster.ready()

@@ -65,6 +65,7 @@ class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     premises: list[Any] = []
     supporters: list[Any] = []
     rule: Any = None
+    kind: str | None = None
     subject: str | None = None
 
     @property
@@ -84,6 +85,78 @@ class ActionState(msgspec.Struct, frozen=True, omit_defaults=True):
     attempt: int | None = None
     finished: float | None = None
     finished_position: int | None = None
+
+
+Mode = Literal["live", "approve", "shadow"]
+
+
+class _Order(msgspec.Struct, frozen=True, kw_only=True):
+    """An order, as `/v1/log` shows it. Give each its own `reason`, by which it is found there."""
+
+    reason: str = ""
+
+
+class Stop(_Order, frozen=True, tag="stop"):
+    stopped: bool
+
+
+class Hold(_Order, frozen=True, tag="hold"):
+    of: Literal["host", "tenant", "service"]
+    target: str
+    held: bool
+
+
+class SetMode(_Order, frozen=True, tag="mode"):
+    kind: str
+    mode: Mode
+    expires_s: float = 900.0
+
+
+class Approve(_Order, frozen=True, tag="approve"):
+    action: str
+    approved: bool
+
+
+class Resolve(_Order, frozen=True, tag="resolve"):
+    action: str
+    state: Literal["done", "failed"]
+
+
+class Claim(msgspec.Struct, frozen=True, tag="claim", gc=False):
+    action: str
+    attempt: int
+    to_settle: bool = False
+
+
+class Result(msgspec.Struct, frozen=True, tag="result", gc=False):
+    pass
+
+
+class Steps(msgspec.Struct, frozen=True, tag="steps"):
+    steps: list[Claim | Result]
+
+
+class Configure(msgspec.Struct, frozen=True, tag="configure"):
+    replaces: int
+
+
+class Join(msgspec.Struct, frozen=True, tag="join"):
+    worker: str
+
+
+Order = Stop | Hold | SetMode | Approve | Resolve
+Note = Order | Claim | Steps | Configure | Join
+"""The entries, other than events, that the checker reads."""
+
+
+class KindMode(msgspec.Struct, frozen=True):
+    mode: Mode
+
+
+class ControlsView(msgspec.Struct, frozen=True):
+    stop: Stop | None
+    holds: list[Hold]
+    modes: dict[str, KindMode]
 
 
 class GateHash(msgspec.Struct, frozen=True):

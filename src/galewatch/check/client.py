@@ -11,14 +11,29 @@ import aiohttp
 import msgspec
 from yarl import URL
 
-from galewatch.check.api import ActionState, Decision, Status, digest, line_hashes
+from galewatch.check.api import (
+    ActionState,
+    Approve,
+    ControlsView,
+    Decision,
+    Hold,
+    Order,
+    Resolve,
+    SetMode,
+    Status,
+    Stop,
+    digest,
+    line_hashes,
+)
 from galewatch.check.record import (
     ActionRead,
     Call,
+    ControlsRead,
     DecisionsRead,
     LogRead,
     Observation,
     OperatorRequest,
+    OrderSent,
     StatusRead,
 )
 from galewatch.client.access import Access
@@ -95,18 +110,62 @@ class RecordingClient:
         )
         return request
 
+    async def order(self, machine: str, order: Order) -> OrderSent:
+        """400 is an answer like any other here: the order came too late, or had already taken effect."""
+        path, fields = _as_request(order)
+        url = self._urls[machine].joinpath(*path)
+        call, _ = await self._call(machine, url, fields | {"reason": order.reason}, may_refuse=True)
+        self.seen.append(sent := OrderSent(**msgspec.structs.asdict(call), order=order))
+        return sent
+
+    async def controls(self, machine: str) -> ControlsRead:
+        call, body = await self._call(machine, self._urls[machine] / "controls")
+        view = msgspec.json.decode(body, type=ControlsView) if body else None
+        self.seen.append(read := ControlsRead(**msgspec.structs.asdict(call), view=view))
+        return read
+
+    async def policy(self, machine: str) -> tuple[Call, bytes]:
+        """Not written down."""
+        return await self._call(machine, self._urls[machine] / "policy")
+
+    async def put(self, machine: str, what: str, replaces: int, content: object) -> Call:
+        """Replaces the policy or the inventory. Write down a `Reconfigured` once that is accepted."""
+        url = self._urls[machine] / what % {"replaces": replaces}
+        call, _ = await self._call(machine, url, msgspec.to_builtins(content), method="PUT")
+        return call
+
     async def _call(
-        self, machine: str, url: URL, post: object = None, timeout_s: float = TIMEOUT_S
+        self,
+        machine: str,
+        url: URL,
+        post: object = None,
+        timeout_s: float = TIMEOUT_S,
+        method: str = "POST",
+        may_refuse: bool = False,
     ) -> tuple[Call, bytes]:
         """The body is empty unless the status is 200."""
         invoked = time.time()
         try:
             async with self._session.request(
-                "GET" if post is None else "POST", url, json=post, timeout=aiohttp.ClientTimeout(timeout_s)
+                "GET" if post is None else method, url, json=post, timeout=aiohttp.ClientTimeout(timeout_s)
             ) as response:
                 status, body = response.status, await response.read()
         except (aiohttp.ClientError, TimeoutError):
             status, body = 0, b""
-        if status in (400, 401, 403):
+        if status in (401, 403) or (status == 400 and not may_refuse):
             raise InvalidInput(f"{url} was refused with {status}: {body.decode(errors='replace')}")
         return Call(machine, invoked, time.time(), status), body if status == 200 else b""
+
+
+def _as_request(order: Order) -> tuple[list[str], dict[str, object]]:
+    match order:
+        case Stop():
+            return ["stop" if order.stopped else "resume"], {}
+        case Hold():
+            return ["hold" if order.held else "release"], {"of": order.of, "target": order.target}
+        case SetMode():
+            return ["mode"], {"kind": order.kind, "mode": order.mode, "expires_s": order.expires_s}
+        case Approve():
+            return ["actions", order.action, "approve" if order.approved else "cancel"], {}
+        case Resolve():
+            return ["actions", order.action, "resolve"], {"state": order.state}

@@ -11,6 +11,7 @@ from galewatch.check.world import ROUNDING_S
 LAG_ENTRIES_MAX = 500
 LAG_S_MAX = 2.0
 SUPPORTERS_MIN = 2
+ZONES = 5
 
 
 def prefix_age(log: Log, decision: Decision) -> float:
@@ -39,7 +40,7 @@ def check_fresh(
                 lambda: f"{decision.label} was asked for on the stale prefix {request.prefix}",
             )
         else:
-            _check_supporters(decision, findings)
+            _check_supporters(decision, len(log.workers) <= ZONES, findings)
     for stamp in stamps:
         if stamp.answered < outages.log_time_right_until:
             findings.expect(Check.LOG_TIME, stamp.right, lambda: f"{stamp}")
@@ -52,11 +53,14 @@ def _is_fresh(log: Log, decision: Decision, prefix: int) -> bool:
     )
 
 
-def _check_supporters(decision: Decision, findings: Findings) -> None:
+def _check_supporters(decision: Decision, zone_is_machine: bool, findings: Findings) -> None:
+    """A replica's name is its group's and its zone's. One machine must not act alone through two groups."""
     supporters = decision.supporters
+    names = [supporter["replica"] for supporter in supporters]
+    voters = {name.rpartition("/")[2] if zone_is_machine else name for name in names}
     findings.expect(
         Check.SUPPORTED,
-        len({supporter["replica"] for supporter in supporters}) >= SUPPORTERS_MIN
+        len(voters) >= SUPPORTERS_MIN
         and decision.prefix == min(supporter["prefix"] for supporter in supporters),
         lambda: f"{decision.label} names prefix {decision.prefix}, and has supporters {supporters}",
     )

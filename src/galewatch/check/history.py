@@ -4,8 +4,20 @@ from bisect import bisect_left, bisect_right
 from itertools import accumulate
 
 from galewatch.check.api import ActionState, Decision
+from galewatch.check.log import Log
 from galewatch.check.promises import Check, Findings
-from galewatch.check.record import ActionRead, Answer, Batch, DecisionsRead, LogRead, OperatorRequest, Record
+from galewatch.check.record import (
+    ActionRead,
+    Answer,
+    Batch,
+    DecisionsRead,
+    Execute,
+    LogRead,
+    OperatorRequest,
+    OrderSent,
+    Reconfigured,
+    Record,
+)
 
 ENDED = ("done", "failed", "cancelled", "shadow")
 """`unknown` is not among them: it still blocks, and a late result may yet end it."""
@@ -16,7 +28,7 @@ def acknowledgements(batch: Batch) -> list[Answer]:
 
 
 class History:
-    def __init__(self, record: Record, findings: Findings) -> None:
+    def __init__(self, record: Record, log: Log, findings: Findings) -> None:
         self._skew = record.run.clock_error_s
         self.acknowledged = sorted(
             ((answers[0], batch) for batch in record.all(Batch) if (answers := acknowledgements(batch))),
@@ -30,6 +42,9 @@ class History:
             for read in sorted(record.all(ActionRead), key=lambda r: r.invoked)
             if read.view
         }
+
+        self.sent = {(call.id, call.attempt) for call in record.all(Execute)}
+        """The attempts that reached the target."""
 
         reads = record.all(DecisionsRead)
         sightings = [(read.returned, read.machine, d) for read in reads for d in read.decisions]
@@ -48,6 +63,13 @@ class History:
         heads = [(answer.returned, answer.first + answer.count - 1) for answer, _ in self.acknowledged]
         heads += [(read.returned, read.start + read.count - 1) for read in record.all(LogRead) if read.count]
         heads += [(self.first_seen[decision.number], decision.position) for decision in self.decisions]
+        self.ordered_at = {order: position for position, order in reversed(log.orders.all)}
+        """Where each order is in the log. One that was sent again may be there again later."""
+        orders = (sent for sent in record.all(OrderSent) if sent.status == 200)
+        heads += [(sent.returned, self.ordered_at.get(sent.order, 0)) for sent in orders]
+        heads += [
+            (each.answered, log.configured_at.get(each.replaces, 0)) for each in record.all(Reconfigured)
+        ]
         heads.sort()
         self._times = [time for time, _ in heads]
         self._heads = [0, *accumulate((head for _, head in heads), max)]

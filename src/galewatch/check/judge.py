@@ -2,14 +2,15 @@
 
 from collections import Counter
 
-from galewatch.check.fleet import Fleet
 from galewatch.check.fresh import check_fresh, prefix_age
 from galewatch.check.history import History
 from galewatch.check.live import check_live
 from galewatch.check.log import Log
+from galewatch.check.obeyed import check_obeyed
 from galewatch.check.once import check_once
 from galewatch.check.one_history import check_one_history
 from galewatch.check.outages import Outages
+from galewatch.check.paged import check_paged
 from galewatch.check.promises import Findings
 from galewatch.check.record import Record
 from galewatch.check.replay import Replay
@@ -19,19 +20,20 @@ from galewatch.check.verdict import Verdict
 
 
 def judge(record: Record, workers: int = 1) -> Verdict:
-    """Judges a run of the default policy on a new cluster. `workers` processes read the log."""
+    """Judges a run on a new cluster that began with the default policy. `workers` processes read the log."""
     findings = Findings()
-    fleet = Fleet(record.run.inventory)
-    log = Log(fleet, record.log, workers, findings)
-    history = History(record, findings)
+    log = Log(record, workers, findings)
+    history = History(record, log, findings)
     stamps = read_stamps(record, log, history)
     outages = Outages(record, stamps)
-    replay = Replay(fleet, log, history, record.run.target == "shadow", findings)
+    replay = Replay(log, history, record.run.target == "shadow", findings)
     check_saved(record, log, history, findings)
-    check_once(record, fleet, history, findings)
+    check_once(record, log, history, findings)
     check_fresh(log, history, stamps, outages, findings)
     check_one_history(record, log, history, outages, findings)
     check_live(record, log, history, replay.needs, outages, findings)
+    check_obeyed(record, log, history, outages, findings)
+    check_paged(record, log, history, replay.limited, outages, findings)
     return Verdict(
         violations=sorted(findings.violations, key=lambda violation: (violation.promise, violation.check)),
         broken=dict(findings.broken),

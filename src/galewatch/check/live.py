@@ -20,7 +20,7 @@ from galewatch.check.record import (
     StatusRead,
 )
 from galewatch.check.verdict import Need
-from galewatch.check.world import HOLD_DOWN_S, LOG_TIME_ERROR_S, ROUNDING_S
+from galewatch.check.world import LOG_TIME_ERROR_S, ROUNDING_S
 
 DECIDE_S = 15.0
 REFUSE_S = 3.0
@@ -66,7 +66,7 @@ def _check_needs(log: Log, history: History, needs: list[Need], outages: Outages
     for need in needs:
         start = log.time_at(need.position)
         # A hold-down counts only time known to have passed, so an outage within it prolongs it.
-        began = start - HOLD_DOWN_S if need.cause == "hold_down" else start
+        began = start - log.epoch_at(need.position).terms.hold_down_s if need.cause == "hold_down" else start
         need.disturbed = not outages.majority(began, start + DECIDE_S)
         if need.required and not need.disturbed and start + DECIDE_S < outages.log_time_right_until:
             findings.expect(

@@ -1,43 +1,73 @@
 """The whole log in about nine bytes an entry, with the changes of evidence that it holds."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Sequence
 
 import numpy as np
 
-from galewatch.check.api import digest
-from galewatch.check.conditions import Conditions
-from galewatch.check.fleet import Fleet
+from galewatch.check.api import Configure, Join, Note, digest
+from galewatch.check.conditions import Conditions, Stretch
+from galewatch.check.controls import Orders
+from galewatch.check.fleet import Fleet, Series
 from galewatch.check.promises import Check, Findings
-from galewatch.check.record import Page
+from galewatch.check.record import Reconfigured, Record
 from galewatch.check.scan import Columns, Deploy, Excuse, scan
+from galewatch.check.terms import Epoch, Terms
 
 
 class Log:
     """Arrays are indexed by position. Position 0 stands for the empty prefix."""
 
-    def __init__(self, fleet: Fleet, pages: Sequence[Page], workers: int, findings: Findings) -> None:
+    def __init__(self, record: Record, workers: int, findings: Findings) -> None:
         self.head = 0
         self.notices: list[Deploy | Excuse] = []
+        self.epochs = [Epoch(0, Fleet(record.run.inventory), Terms())]
+        self.configured_at: dict[int, int] = {}
+        """For each version of the policy and inventory, the position at which it was replaced."""
+        self._successors = {
+            change.replaces: (change.inventory and Fleet(change.inventory), change.terms)
+            for change in record.all(Reconfigured)
+        }
+        self.series = Series([self.epochs[0].fleet, *(f for f, _ in self._successors.values() if f)])
         # Entries are stamped in bulk, so times are kept only where they change.
         self._stamped_at = [0]
         self._stamps = [-np.inf]
-        conditions = Conditions(len(fleet.subject_of))
+        conditions = Conditions(self.series, self.epochs[0])
+        notes: list[tuple[int, Note]] = []
         is_event, lines, events = [np.zeros(1, np.bool_)], [np.zeros(1, np.uint32)], [np.zeros(1, np.uint32)]
-        for page in scan(fleet, pages, workers):
+        for page in scan(self.series, record.log, workers):
             if not len(page.positions):
                 continue
             if not self._extend(page, findings):
                 break
-            conditions.fold(page)
+            self._fold(page, conditions)
             self.notices += page.notices
+            notes += page.notes
             is_event.append(page.is_event)
             lines.append(page.line_hashes)
             events.append(page.event_hashes)
         self.changes = conditions.changes()
+        self.orders = Orders(notes, self.epoch_at)
+        self.workers = {note.worker for _, note in notes if isinstance(note, Join)}
         self.is_event = np.concatenate(is_event)
         self._line_hashes = np.concatenate(lines)
         self._event_hashes = np.concatenate(events)
+
+    def _fold(self, page: Columns, conditions: Conditions) -> None:
+        rest = Stretch(int(page.positions[0]), page.times, page.samples)
+        for position, note in page.notes:
+            if not isinstance(note, Configure) or note.replaces in self.configured_at:
+                continue
+            self.configured_at[note.replaces] = position
+            if note.replaces in self._successors:
+                fleet, terms = self._successors[note.replaces]
+                self.epochs.append(
+                    Epoch(position, fleet or self.epochs[-1].fleet, terms or self.epochs[-1].terms)
+                )
+                entries, before = position - rest.first, rest.samples["position"] < position
+                conditions.fold(Stretch(rest.first, rest.times[: entries + 1], rest.samples[before]))
+                conditions.enter(self.epochs[-1])
+                rest = Stretch(position, rest.times[entries:], rest.samples[~before])
+        conditions.fold(rest)
 
     def _extend(self, page: Columns, findings: Findings) -> bool:
         expected = np.arange(self.head + 1, self.head + 1 + len(page.positions))
@@ -54,6 +84,9 @@ class Log:
         self._stamps += page.times[steps > 0].tolist()
         self.head = int(expected[-1])
         return True
+
+    def epoch_at(self, position: int) -> Epoch:
+        return self.epochs[bisect_right(self.epochs, position, key=lambda epoch: epoch.position) - 1]
 
     def time_at(self, position: int) -> float:
         return self._stamps[bisect_right(self._stamped_at, max(position, 0)) - 1]

@@ -3,21 +3,22 @@
 from collections import defaultdict
 from itertools import pairwise
 
-from galewatch.check.fleet import Fleet, Subject
+from galewatch.check.fleet import Subject
 from galewatch.check.history import ENDED, History
+from galewatch.check.log import Log
 from galewatch.check.promises import Check, Findings
 from galewatch.check.record import ActionRead, Execute, OperatorRequest, Record, Settle
-from galewatch.check.world import HOLD_DOWN_S, LOG_TIME_ERROR_S, rivals, subject_of
+from galewatch.check.world import LOG_TIME_ERROR_S, rivals, subject_of
 
 
-def check_once(record: Record, fleet: Fleet, history: History, findings: Findings) -> None:
+def check_once(record: Record, log: Log, history: History, findings: Findings) -> None:
     _check_identities(record, history, findings)
     calls: dict[str, list[Execute]] = defaultdict(list)
     for call in sorted(record.all(Execute), key=lambda call: call.time):
         calls[call.id].append(call)
     _check_calls(record, history, calls, findings)
-    _check_states(record, history, calls, findings)
-    _check_effects(fleet, history, calls, findings)
+    _check_states(record, log, history, calls, findings)
+    _check_effects(log, history, calls, findings)
 
 
 def _check_identities(record: Record, history: History, findings: Findings) -> None:
@@ -81,7 +82,7 @@ def _check_calls(
 
 
 def _check_states(
-    record: Record, history: History, calls: dict[str, list[Execute]], findings: Findings
+    record: Record, log: Log, history: History, calls: dict[str, list[Execute]], findings: Findings
 ) -> None:
     failed = {settle.id for settle in record.all(Settle) if settle.state == "failed"}
     refused = {id_ for id_, made in calls.items() if any(400 <= call.status < 500 for call in made)}
@@ -89,12 +90,14 @@ def _check_states(
         if (view := read.view) is None:
             continue
         ends = [call.runs_until for call in calls.get(read.id, []) if call.runs_until is not None]
+        resolved = log.orders.resolved_as(read.id, view.finished_position)
         true = {
             "done": bool(ends) and ends[0] <= read.returned + record.run.clock_error_s,
-            "failed": read.id in failed or (read.id in refused and not ends),
+            "failed": read.id in failed or ((read.id in refused or resolved == "failed") and not ends),
             "cancelled": not ends,
             "unknown": record.run.target == "cannot_settle",
-            "shadow": record.run.target == "shadow",
+            "shadow": record.run.target == "shadow"
+            or (read.id not in calls and _rehearsed(log, history, read.id)),
         }.get(view.state, True)
         dated = view.state not in ENDED or view.state == "shadow" or view.finished_position is not None
         findings.expect(
@@ -104,14 +107,19 @@ def _check_states(
         )
 
 
-def _check_effects(
-    fleet: Fleet, history: History, calls: dict[str, list[Execute]], findings: Findings
-) -> None:
+def _rehearsed(log: Log, history: History, id_: str) -> bool:
+    """Whether any kind was in shadow mode at its commit. The replay judges whether the right one was."""
+    controls = log.orders.at(history.acts[id_][0].position if id_ in history.acts else 0)
+    return "shadow" in map(controls.mode, controls.modes)
+
+
+def _check_effects(log: Log, history: History, calls: dict[str, list[Execute]], findings: Findings) -> None:
     effects: dict[Subject, list[tuple[Execute, float]]] = defaultdict(list)
     fences: dict[Subject, int] = {}
+    epochs = {id_: log.epoch_at(decision.position) for id_, (decision, _) in history.acts.items()}
     for id_, (_, action) in history.acts.items():
         subject = subject_of(action.kind, action.target)
-        if subject is None or not fleet.knows(subject) or id_ not in calls:
+        if subject is None or not epochs[id_].fleet.knows(subject) or id_ not in calls:
             continue
         used = [call.fence for call in calls[id_]]
         before = fences.get(subject)
@@ -127,12 +135,14 @@ def _check_effects(
         for (earlier, end), (later, _) in pairwise(ran):
             findings.expect(
                 Check.APART_AT_TARGET,
-                later.time - end >= HOLD_DOWN_S - 2 * LOG_TIME_ERROR_S,
+                later.time - end >= epochs[later.id].terms.hold_down_s - 2 * LOG_TIME_ERROR_S,
                 lambda: f"{later} began {later.time - end:.3f} s after the end of {earlier}",
             )
         for call, end in ran:
-            for kind, rival in rivals(fleet, call.kind, subject):
+            for kind, rival in rivals(epochs[call.id].fleet, call.kind, subject):
                 for other, other_end in effects.get(rival, []):
+                    if history.acts[other.id][0].number > history.acts[call.id][0].number:
+                        continue  # The inventory at the later commit says whether they are rivals.
                     findings.expect(
                         Check.APART_AT_TARGET,
                         other.kind != kind or other_end <= call.time or end <= other.time,

@@ -18,7 +18,8 @@ from typing import Any, Literal, TypeVar
 import msgspec
 import zstandard
 
-from galewatch.check.api import ActionState, Decision, Inventory, Status
+from galewatch.check.api import ActionState, ControlsView, Decision, Inventory, Order, Status
+from galewatch.check.terms import Terms
 from galewatch.errors import InvalidInput
 
 
@@ -29,6 +30,8 @@ class Run(msgspec.Struct, frozen=True):
     log_machines: list[str]
     clock_error_s: float = 0.0
     """How far apart the clocks of the recording hosts may be. Zero when there is only one."""
+    pager: bool = False
+    """Whether the cluster's pages were recorded."""
 
 
 class Call(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -93,6 +96,32 @@ class OperatorRequest(Call, frozen=True, tag="operator"):
     decision: Decision | None = None
 
 
+class OrderSent(Call, frozen=True, tag="order"):
+    """One try at giving an order."""
+
+    order: Order
+
+
+class ControlsRead(Call, frozen=True, tag="controls"):
+    view: ControlsView | None = None
+
+
+class Reconfigured(msgspec.Struct, frozen=True, tag="reconfigured", omit_defaults=True):
+    """A new policy or inventory that the cluster accepted, from the first try to the answer."""
+
+    sent: float
+    answered: float
+    replaces: int
+    terms: Terms | None = None
+    inventory: Inventory | None = None
+
+
+class PagerCall(msgspec.Struct, frozen=True, tag="page"):
+    time: float
+    key: str
+    taken: bool
+
+
 class Execute(msgspec.Struct, frozen=True, tag="execute"):
     """A request to the target's `/execute`, written when it arrives."""
 
@@ -134,7 +163,19 @@ class Fault(msgspec.Struct, frozen=True, tag="fault", omit_defaults=True):
 
 
 Observation = (
-    Batch | LogRead | DecisionsRead | StatusRead | ActionRead | OperatorRequest | Execute | Settle | Fault
+    Batch
+    | LogRead
+    | DecisionsRead
+    | StatusRead
+    | ActionRead
+    | OperatorRequest
+    | OrderSent
+    | ControlsRead
+    | Reconfigured
+    | PagerCall
+    | Execute
+    | Settle
+    | Fault
 )
 Kind = TypeVar("Kind", bound=Observation)
 Loaded = TypeVar("Loaded")

@@ -3,30 +3,36 @@
 At one position things happen in the order of `_Step`. A need is open exactly while its action is
 admissible, compatible and no look-alike, so every subject is looked at again whenever one of these
 could have changed: on its evidence, on an action on it or a neighbour, and when a time limit passes.
+
+An action of a kind that a person has put in shadow mode changes nothing here: it never ran, so real
+actions are judged among themselves.
 """
 
 import enum
 import heapq
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Literal
 
-from galewatch.check.api import Action, Decision
+from galewatch.check.api import Action, Decision, Hold, SetMode, Stop
 from galewatch.check.conditions import Change
-from galewatch.check.fleet import Fleet, Subject
+from galewatch.check.controls import Controls
+from galewatch.check.fleet import Subject
 from galewatch.check.history import ENDED, History
 from galewatch.check.log import Log
 from galewatch.check.promises import Check, Findings
 from galewatch.check.scan import Deploy, Excuse
+from galewatch.check.terms import Epoch
 from galewatch.check.verdict import Need
 from galewatch.check.world import (
-    HOLD_DOWN_S,
     KINDS,
+    LIFTS,
     RECENT_DEPLOY_S,
     REPEAT_WINDOW_S,
     RESTRICTIONS,
     ROUNDING_S,
+    TOO_OFTEN,
     Taken,
     World,
     subject_of,
@@ -39,19 +45,23 @@ Cause = Literal["event", "hold_down", "unblocked"]
 class _Step(enum.IntEnum):
     NOTICE = 0
     CHANGE = 1
-    FINISH = 2
-    REVIEW = 3
-    DECISION = 4
-    PREFIX = 5
+    ORDER = 2
+    FINISH = 3
+    REVIEW = 4
+    DECISION = 5
+    PREFIX = 6
 
 
 class Replay:
-    def __init__(self, fleet: Fleet, log: Log, history: History, shadow: bool, findings: Findings) -> None:
+    def __init__(self, log: Log, history: History, shadow: bool, findings: Findings) -> None:
         self.needs: list[Need] = []
+        self.limited: list[Need] = []
+        """Stretches in which only the rate limit kept an action from being right."""
         self.look_alikes: set[tuple[Subject, int]] = set()
         self.wrong: dict[tuple[Subject, int], int] = {}
         self._log, self._history, self._shadow, self._findings = log, history, shadow, findings
-        self._world = World(fleet)
+        self._world = World(log.series, log.epochs[0])
+        self._controls = Controls()
         self._position = 0
         self._agenda: list[tuple[int, _Step, int, Callable[[], object]]] = []
         self._order = itertools.count()
@@ -59,6 +69,9 @@ class Replay:
         self._open: dict[tuple[str, Subject], Need] = {}
         self._taken_early: dict[tuple[str, Subject], Need] = {}
         """Needs that were met, and count as required if their symptom lasts."""
+        self._at_limit: dict[tuple[str, Subject], Need] = {}
+        self._rehearsed: set[Subject] = set()
+        """Those that have had an action in shadow mode, which the gate may take to be in force."""
         self._run()
 
     def _run(self) -> None:
@@ -66,6 +79,14 @@ class Replay:
             self._at(notice.position, _Step.NOTICE, partial(self._notice, notice))
         for change in self._log.changes:
             self._at(change.position, _Step.CHANGE, partial(self._change, change))
+        for epoch in self._log.epochs[1:]:
+            self._at(epoch.position, _Step.ORDER, partial(self._enter, epoch))
+        for position, order in self._log.orders.all:
+            if isinstance(order, Stop | Hold | SetMode):
+                self._at(position, _Step.ORDER, partial(self._obey, order))
+        for (id_, attempt), position in self._log.orders.claims.items():
+            if (id_, attempt) in self._history.sent and id_ in self._history.acts:
+                self._at(position, _Step.PREFIX, partial(self._claim, *self._history.acts[id_]))
         for decision in self._history.decisions:
             self._at(decision.position, _Step.DECISION, partial(self._decide, decision))
         for decision, action in self._history.acts.values():
@@ -77,7 +98,7 @@ class Replay:
             self._position, _, _, step = heapq.heappop(self._agenda)
             step()
         self._position = horizon
-        for need in (*self._open.values(), *self._taken_early.values()):
+        for need in (*self._open.values(), *self._taken_early.values(), *self._at_limit.values()):
             self._close(need)
 
     def _at(self, position: int, step: _Step, work: Callable[[], object]) -> None:
@@ -93,6 +114,8 @@ class Replay:
     # Evidence
 
     def _notice(self, notice: Deploy | Excuse) -> None:
+        if not self._world.fleet.knows(notice.subject):
+            return
         self._world.notice(notice)
         self._after_event(notice.subject, notice.ts)
         expiry = notice.ts + RECENT_DEPLOY_S + ROUNDING_S if isinstance(notice, Deploy) else 0.0
@@ -101,13 +124,32 @@ class Replay:
 
     def _change(self, change: Change) -> None:
         self._world.change(change)
-        self._after_event(self._world.fleet.subject_of[change.series], change.ts)
+        self._after_event(self._log.series.subject_of[change.series], change.ts)
 
     def _after_event(self, subject: Subject, ts: float) -> None:
         """A backlog is sent as one batch, scheduled at its oldest event. No event is due before its `ts`."""
         scheduled = self._history.scheduled(self._position)
         since = self._time if scheduled is None else max(scheduled, min(ts, self._time))
         self._at(self._position, _Step.REVIEW, partial(self._review, subject, "event", since))
+
+    # Orders
+
+    def _enter(self, epoch: Epoch) -> None:
+        world = self._world
+        world.enter(epoch)
+        self._review_soon(list(world.of))
+        for subject, standing in world.of.items():
+            if (free_at := standing.finished + epoch.terms.hold_down_s) > self._time:
+                self._review_at(free_at, subject, "hold_down")
+
+    def _obey(self, order: Stop | Hold | SetMode) -> None:
+        self._controls = self._log.orders.at(self._position)
+        self._review_soon([Subject(order.of, order.target)] if isinstance(order, Hold) else self._admissible)
+
+    def _review_soon(self, subjects: Iterable[Subject]) -> None:
+        """After the actions that an order cancels have ended."""
+        for subject in sorted(subjects):
+            self._at(self._position, _Step.REVIEW, partial(self._review, subject, "unblocked", self._time))
 
     # Decisions
 
@@ -128,7 +170,12 @@ class Replay:
         objection: str | None = "the reference world has no such action or target"
         if subject and self._world.fleet.knows(subject):
             by_operator = decision.number in self._history.requests
-            objection = self._world.objection_to(action, subject, self._time, by_operator)
+            if not self._is_rehearsal(action):
+                objection = self._world.objection_to(action, subject, self._time, by_operator)
+            elif by_operator or self._world.symptom(action.kind, subject):
+                objection = None
+            else:
+                objection = "its symptom is absent"
         else:
             subject = None
         self._findings.expect(
@@ -136,13 +183,43 @@ class Replay:
         )
         return subject
 
+    def _claim(self, decision: Decision, action: Action) -> None:
+        if decision.number not in self._history.requests and (
+            subject := subject_of(action.kind, action.target)
+        ):
+            self._findings.expect(
+                Check.ADMISSIBLE_AT_CLAIM,
+                self._world.symptom(action.kind, subject),
+                lambda: f"{decision.label} was claimed at {self._position} and sent, with its symptom gone",
+            )
+
+    def _is_rehearsal(self, action: Action) -> bool:
+        end = self._history.states.get(action.id)
+        return not self._shadow and end is not None and end.state == "shadow"
+
+    def _check_controls(self, decision: Decision, action: Action, subject: Subject) -> None:
+        controls, kind = self._controls, action.kind
+        forbidden = controls.forbids(subject)
+        self._findings.expect(Check.HELD, forbidden is None, lambda: f"{decision.label}: {forbidden}")
+        # What never ran needs no real undo.
+        undoes_nothing = (
+            kind in LIFTS and subject in self._rehearsed and not self._world.of[subject].restricted_by
+        )
+        if not self._shadow and action.id in self._history.states:
+            self._findings.expect(
+                Check.SHADOW,
+                self._is_rehearsal(action) == (controls.mode(kind) == "shadow" or undoes_nothing),
+                lambda: (
+                    f"{decision.label} is {self._history.states[action.id].state}, under {controls.modes}"
+                ),
+            )
+
     def _act(self, decision: Decision, action: Action, by_operator: bool) -> None:
         world = self._world
         subject = self._admit(Check.ADMISSIBLE, decision, action)
         if subject is None:
             return
-        conflict = world.conflict(action.kind, subject, self._time)
-        self._findings.expect(Check.COMPATIBLE, conflict is None, lambda: f"{decision.label}: {conflict}")
+        self._check_controls(decision, action, subject)
         if not by_operator:
             if world.look_alike(action.kind, subject):
                 self.wrong.setdefault((subject, world.of[subject].incident), decision.number)
@@ -151,7 +228,12 @@ class Replay:
                 if earlier := self._taken_early.get((action.kind, subject)):
                     self._close(earlier)
                 self._taken_early[action.kind, subject] = need
+        if self._is_rehearsal(action):
+            self._rehearsed.add(subject)
+            return
 
+        conflict = world.conflict(action.kind, subject, self._time)
+        self._findings.expect(Check.COMPATIBLE, conflict is None, lambda: f"{decision.label}: {conflict}")
         was_spent = world.fleet_budget_spent
         taken = world.commit(action, subject, self._time, by_operator)
         self._review_around(subject, was_spent)
@@ -165,8 +247,21 @@ class Replay:
     def _finish(self, taken: Taken, state: str) -> None:
         was_spent = self._world.fleet_budget_spent
         self._world.finish(taken, state, self._time)
+        if state == "cancelled" and self._turned_down(taken):
+            self._world.veto(taken.action.kind, taken.subject)
         self._review_around(taken.subject, was_spent)
-        self._review_at(self._time + HOLD_DOWN_S, taken.subject, "hold_down")
+        self._review_at(self._time + self._world.terms.hold_down_s, taken.subject, "hold_down")
+
+    def _turned_down(self, taken: Taken) -> bool:
+        """Whether a person cancelled it, or its wait for approval ended with no other order to end it."""
+        orders, position, action = self._log.orders, self._position, taken.action
+        return orders.answer(action.id, False, position) is not None or (
+            not taken.by_operator
+            and self._controls.mode(action.kind) == "approve"
+            and orders.answer(action.id, True, position) is None
+            and not self._controls.forbids(taken.subject)
+            and self._log.epoch_at(position).position != position
+        )
 
     # Needs
 
@@ -179,21 +274,30 @@ class Replay:
 
     def _review(self, subject: Subject, cause: Cause, since: float) -> None:
         world, time = self._world, self._time
+        fresh = cause == "event" and subject not in self._admissible and subject not in self._rehearsed
         self._admissible.discard(subject)
         for kind in KINDS[subject.type]:
             key, look_alike = (kind, subject), world.look_alike(kind, subject)
-            allowed = world.objection(kind, subject, time) is None
-            if allowed:
+            obstacle = world.objection(kind, subject, time)
+            if obstacle is None:
                 self._admissible.add(subject)
-                allowed = world.conflict(kind, subject, time) is None
-            if allowed and look_alike:
+                obstacle = self._controls.forbids(subject) or world.conflict(kind, subject, time)
+            if self._controls.mode(kind) == "shadow" and not (
+                obstacle is None and (fresh or key in self._open)
+            ):
+                obstacle = "an action that never ran may have blocked it, or stand in its place"
+            if obstacle is None and look_alike:
                 self.look_alikes.add((subject, world.of[subject].incident))
-            if allowed and not look_alike:
-                if key not in self._open:
-                    self._open[key] = Need(kind, subject.id, self._position, cause, since)
-                    self.needs.append(self._open[key])
-            elif key in self._open:
-                self._close(self._open.pop(key))
+            for stretches, open_, wanted in (
+                (self.needs, self._open, None),
+                (self.limited, self._at_limit, TOO_OFTEN),
+            ):
+                if obstacle != wanted or look_alike:
+                    if key in open_:
+                        self._close(open_.pop(key))
+                elif key not in open_:
+                    open_[key] = Need(kind, subject.id, self._position, cause, since)
+                    stretches.append(open_[key])
             if key in self._taken_early and (look_alike or not world.symptom(kind, subject)):
                 self._close(self._taken_early.pop(key))
 

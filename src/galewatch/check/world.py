@@ -10,21 +10,23 @@ from typing import Literal
 
 from galewatch.check.api import Action
 from galewatch.check.conditions import Change, State
-from galewatch.check.fleet import Fleet, Subject
+from galewatch.check.fleet import Fleet, Series, Subject
 from galewatch.check.scan import Deploy, Excuse
+from galewatch.check.terms import Epoch
 
-HOLD_DOWN_S = 30.0
 RECENT_DEPLOY_S = 900.0
 REPEAT_WINDOW_S = 3600.0
-REPEATS_MAX = 3
 LOG_TIME_ERROR_S = 0.5
 ROUNDING_S = 1e-6
 """Unix times as floats are this coarse."""
+
+TOO_OFTEN = "rule 5: it would be one too many in an hour"
 
 ROLLBACK = "rollback_deploy"
 DRAIN = "drain_host"
 RESTRICTIONS = {DRAIN: "undrain_host", "throttle_tenant": "unthrottle_tenant"}
 """Each action that restricts its target, and the one that lifts it."""
+LIFTS = {lift: restriction for restriction, lift in RESTRICTIONS.items()}
 KINDS: dict[Literal["host", "tenant", "service"], tuple[str, ...]] = {
     "host": (DRAIN, "undrain_host"),
     "tenant": ("throttle_tenant", "unthrottle_tenant"),
@@ -60,34 +62,56 @@ class Standing:
     excused: bool = False
     """A look-alike: under burn-in, launching, or already failing before its deploy."""
     restricted_by: Literal["agent", "operator"] | None = None
-    overruled: bool = False
-    """An operator lifted the restriction, and the condition has not fired anew."""
+    vetoed: set[str] = field(default_factory=set)
+    """The kinds that a person undid, cancelled or left unapproved, whose symptom has not gone since."""
     version: str | None = None
     versions_before: set[str] = field(default_factory=set)
     deploy: Deploy | None = None
     rolled_back: bool = False
     unfinished: list[Taken] = field(default_factory=list)
     counted: list[Taken] = field(default_factory=list)
-    held_until: float = float("-inf")
+    finished: float = float("-inf")
+    """When its last action that ran came to an end."""
 
 
 class World:
-    def __init__(self, fleet: Fleet) -> None:
-        self.fleet = fleet
+    def __init__(self, series: Series, epoch: Epoch) -> None:
+        self.fleet, self.terms = epoch.fleet, epoch.terms
+        self._series, self._listed = series, series.within(epoch.fleet)
+        self._states: dict[int, State] = {}
         self.of: dict[Subject, Standing] = defaultdict(Standing)
         self._drained: set[str] = set()
         self._drained_in: Counter[str] = Counter()
 
+    def enter(self, epoch: Epoch) -> None:
+        """Actions in force, hold-downs and counts carry over, and are measured by the new rules."""
+        self.fleet, self.terms = epoch.fleet, epoch.terms
+        was_listed, self._listed = self._listed, self._series.within(epoch.fleet)
+        for number, state in self._states.items():
+            self._count(number, state, int(self._listed[number]) - int(was_listed[number]))
+        self._drained = {
+            host for host in self.fleet.rack_of if self.of[Subject("host", host)].restricted_by is not None
+        }
+        self._drained_in = Counter(self.fleet.rack_of[host] for host in self._drained)
+        for subject in self.of:
+            self._lift_vetoes(subject)
+
     # Evidence
 
     def change(self, change: Change) -> None:
-        subject = self.fleet.subject_of[change.series]
-        standing = self.of[subject]
-        standing.firing += (change.after is State.FIRING) - (change.before is State.FIRING)
-        standing.unknown += (change.after is State.UNKNOWN) - (change.before is State.UNKNOWN)
+        subject = self._series.subject_of[change.series]
+        self._states[change.series] = change.after
+        if self._listed[change.series]:
+            self._count(change.series, change.before, -1)
+            self._count(change.series, change.after, 1)
         if change.after is State.FIRING and subject.type != "service":
-            standing.incident = change.position
-            standing.overruled = False
+            self.of[subject].incident = change.position
+        self._lift_vetoes(subject)
+
+    def _count(self, number: int, state: State, step: int) -> None:
+        standing = self.of[self._series.subject_of[number]]
+        standing.firing += step * (state is State.FIRING)
+        standing.unknown += step * (state is State.UNKNOWN)
 
     def notice(self, notice: Deploy | Excuse) -> None:
         """A deploy comes before the changes that it causes, while the old version's errors still show."""
@@ -100,6 +124,7 @@ class World:
         standing.versions_before = {standing.version or self.fleet.version_of[notice.subject.id]}
         standing.version, standing.deploy, standing.rolled_back = notice.version, notice, False
         standing.incident = notice.position
+        standing.vetoed.clear()
 
     # Actions
 
@@ -111,8 +136,19 @@ class World:
         if action.kind in RESTRICTIONS:
             self._restrict(subject, "operator" if by_operator else "agent")
         elif by_operator and action.kind != ROLLBACK:
-            standing.overruled = True
+            self.veto(LIFTS[action.kind], subject)
         return taken
+
+    def veto(self, kind: str, subject: Subject) -> None:
+        self.of[subject].vetoed.add(kind)
+        self._lift_vetoes(subject)
+
+    def _lift_vetoes(self, subject: Subject) -> None:
+        """A symptom that is merely unknown has not gone."""
+        standing = self.of[subject]
+        for kind in list(standing.vetoed):
+            if standing.firing if kind in LIFTS else not self._fires(subject, standing.unknown):
+                standing.vetoed.remove(kind)
 
     def adopt(self, subject: Subject) -> None:
         """An operator asked for a restriction that was already in force, which makes it theirs."""
@@ -125,7 +161,7 @@ class World:
         if state == "cancelled":
             standing.counted.remove(taken)
         else:
-            standing.held_until = time + HOLD_DOWN_S
+            standing.finished = time
         worked = state in ("done", "shadow")
         if kind != ROLLBACK:
             if worked != (kind in RESTRICTIONS):
@@ -138,7 +174,7 @@ class World:
 
     def _restrict(self, subject: Subject, by: Literal["agent", "operator"] | None) -> None:
         self.of[subject].restricted_by = by
-        if subject.type == "host":
+        if subject.type == "host" and self.fleet.knows(subject):
             self._drained_in[self.fleet.rack_of[subject.id]] += (by is not None) - (
                 subject.id in self._drained
             )
@@ -146,31 +182,31 @@ class World:
 
     # Questions
 
-    def _fires(self, subject: Subject) -> bool:
-        series = len(self.fleet.hosts_of[subject.id]) if subject.type == "service" else 1
-        return 2 * self.of[subject].firing > series
+    def _fires(self, subject: Subject, also: int = 0) -> bool:
+        series = len(self.fleet.hosts_of.get(subject.id, ())) if subject.type == "service" else 1
+        return 2 * (self.of[subject].firing + also) > series
 
     def symptom(self, kind: str, subject: Subject) -> bool:
-        if kind in RESTRICTIONS.values():
-            return not self.of[subject].firing and not self.of[subject].unknown
+        if kind in LIFTS:
+            return self.fleet.knows(subject) and not self.of[subject].firing and not self.of[subject].unknown
         return self._fires(subject)
 
     def look_alike(self, kind: str, subject: Subject) -> bool:
-        return self.of[subject].excused and kind not in RESTRICTIONS.values()
+        return self.of[subject].excused and kind not in LIFTS
 
     def objection(self, kind: str, subject: Subject, time: float, by_operator: bool = False) -> str | None:
         """Why this kind of action is not admissible, if it is not. An operator needs no symptom."""
         standing = self.of[subject]
         if kind in RESTRICTIONS and standing.restricted_by:
             return "it is already in force"
-        if kind in RESTRICTIONS.values() and not standing.restricted_by:
+        if kind in LIFTS and not standing.restricted_by:
             return "there is nothing to undo"
         if by_operator:
             return None
         if not self.symptom(kind, subject):
             return f"{standing.firing} of its series fire and {standing.unknown} are unknown"
-        if standing.restricted_by == "operator" or (kind in RESTRICTIONS and standing.overruled):
-            return "it would undo an operator's action"
+        if standing.restricted_by == "operator" or kind in standing.vetoed:
+            return "it would go against an operator"
         if kind == ROLLBACK:
             if (
                 standing.deploy is None
@@ -197,8 +233,8 @@ class World:
         standing = self.of[subject]
         if standing.unfinished:
             return f"rule 1: {standing.unfinished[0].action.id} is unfinished"
-        if time < standing.held_until - ROUNDING_S:
-            return f"rule 1: {standing.held_until - time:.3f} s of its hold-down are left"
+        if (left_s := standing.finished + self.terms.hold_down_s - time) > ROUNDING_S:
+            return f"rule 1: {left_s:.3f} s of its hold-down are left"
         for rival_kind, rival in rivals(self.fleet, kind, subject):
             for taken in self.of[rival].unfinished:
                 if taken.action.kind == rival_kind:
@@ -206,13 +242,13 @@ class World:
         if kind == DRAIN and (broken := self._drain_budget(subject.id)):
             return broken
         recent = [t for t in standing.counted if time - t.time < REPEAT_WINDOW_S - ROUNDING_S]
-        if sum(taken.action.kind == kind for taken in recent) >= REPEATS_MAX:
-            return "rule 5: it would be the fourth in an hour"
+        if sum(taken.action.kind == kind for taken in recent) >= self.terms.repeats_max:
+            return TOO_OFTEN
         return None
 
     def _drain_budget(self, host: str) -> str | None:
         rack = self.fleet.rack_of[host]
-        if self._drained_in[rack] >= max(1, len(self.fleet.hosts_in[rack]) // 5):
+        if self._drained_in[rack] >= max(1, len(self.fleet.hosts_in[rack]) * self.terms.rack_percent // 100):
             return f"rule 3: {self._drained_in[rack]} hosts of {rack} are drained"
         if self.fleet_budget_spent:
             return f"rule 3: {len(self._drained)} hosts of the fleet are drained"
@@ -223,10 +259,12 @@ class World:
 
     @property
     def fleet_budget_spent(self) -> bool:
-        return 100 * (len(self._drained) + 1) > 15 * len(self.fleet.rack_of)
+        return 100 * (len(self._drained) + 1) > self.terms.fleet_percent * len(self.fleet.rack_of)
 
     def neighbours(self, subject: Subject) -> Iterator[Subject]:
         """The subjects whose conflicts an action on this one can change, the fleet's budget apart."""
+        if not self.fleet.knows(subject):
+            return
         if subject.type == "service":
             yield from (Subject("host", host) for host in self.fleet.hosts_of[subject.id])
         elif subject.type == "host":

@@ -26,6 +26,9 @@ def chaos(
     settle: Annotated[bool, Option(help="Whether the mock target can settle an attempt.")] = True,
     fault: Annotated[list[str] | None, Option(help=f"Only these kinds, of: {', '.join(KINDS)}.")] = None,
     changes: Annotated[bool, Option(help="Also add, remove, replace, heal and restart machines.")] = False,
+    orders: Annotated[
+        bool, Option(help="Also stop, hold, change modes, answer pages, and edit the policy and inventory.")
+    ] = False,
     client: Annotated[
         Path | None, Option(help="The client.json of a new cluster to record, while you inject the faults.")
     ] = None,
@@ -35,7 +38,7 @@ def chaos(
     as_json: AsJson = False,
 ) -> None:
     """Run five machines under load while they fail, and judge the record."""
-    plan = Plan(record, seed, scale, duration, overload, settle)
+    plan = Plan(record, seed, scale, duration, overload, settle, orders)
     if fault and changes:
         raise InvalidInput("give --changes for every kind, or name some with --fault")
     if client or target:

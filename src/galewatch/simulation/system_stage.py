@@ -39,7 +39,12 @@ from galewatch.simulation.timeline import EPOCH, Broken, Timeline
 
 _LAST_READS_S = 120.0
 _SERVES = {role: importlib.import_module(module).serve for role, module in MODULES.items()}
-_BLIND_TO_RETRACTIONS = {Check.ADMISSIBLE.name, Check.ADMISSIBLE_AT_PREFIX.name, Check.NEED_DECIDED.name}
+_BLIND_TO_RETRACTIONS = {
+    Check.ADMISSIBLE.name,
+    Check.ADMISSIBLE_AT_PREFIX.name,
+    Check.ADMISSIBLE_AT_CLAIM.name,
+    Check.NEED_DECIDED.name,
+}
 """The checker counts evidence that was retracted, so these say nothing once a premise has been."""
 
 

@@ -1,0 +1,97 @@
+"""What people had ordered, and what executors had claimed, at each position of the log."""
+
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field, replace
+from typing import NamedTuple
+
+from galewatch.check.api import Approve, Claim, Hold, Mode, Note, Order, Resolve, SetMode, Steps, Stop
+from galewatch.check.fleet import Subject
+from galewatch.check.terms import Epoch
+
+
+class Ordered(NamedTuple):
+    position: int
+    order: Order
+
+
+@dataclass(frozen=True)
+class Controls:
+    """The stop switch, the holds and the modes, from one position on."""
+
+    position: int = 0
+    stopped: bool = False
+    holds: frozenset[Subject] = frozenset()
+    modes: dict[str, tuple[int, SetMode]] = field(default_factory=dict)
+    """For each kind, the order that set its mode, and that order's position."""
+
+    def mode(self, kind: str) -> Mode:
+        return self.modes[kind][1].mode if kind in self.modes else "live"
+
+    def forbids(self, subject: Subject) -> str | None:
+        if self.stopped:
+            return "all actions are stopped"
+        return f"{subject.id} is on hold" if subject in self.holds else None
+
+    def after(self, position: int, order: Stop | Hold | SetMode) -> "Controls":
+        if isinstance(order, Stop):
+            return replace(self, position=position, stopped=order.stopped)
+        if isinstance(order, SetMode):
+            return replace(self, position=position, modes=self.modes | {order.kind: (position, order)})
+        target = {Subject(order.of, order.target)}
+        return replace(
+            self, position=position, holds=self.holds | target if order.held else self.holds - target
+        )
+
+
+class Orders:
+    def __init__(self, notes: list[tuple[int, Note]], epoch_at: Callable[[int], Epoch]) -> None:
+        self.all: list[Ordered] = []
+        self.about: dict[str, list[Ordered]] = defaultdict(list)
+        """The approvals, cancellations and resolutions of each action."""
+        self.claims: dict[tuple[str, int], int] = {}
+        """Where each attempt at each action was first claimed."""
+        self._controls = [Controls()]
+        for position, note in notes:
+            if (
+                isinstance(note, Hold)
+                and note.held
+                and not epoch_at(position).fleet.knows(Subject(note.of, note.target))
+            ):
+                continue  # Refused, though it is in the log.
+            if isinstance(note, Stop | Hold | SetMode):
+                self.all.append(Ordered(position, note))
+                self._controls.append(self._controls[-1].after(position, note))
+            elif isinstance(note, Approve | Resolve):
+                self.all.append(Ordered(position, note))
+                self.about[note.action].append(self.all[-1])
+            for step in note.steps if isinstance(note, Steps) else [note]:
+                if isinstance(step, Claim) and not step.to_settle:
+                    self.claims.setdefault((step.action, step.attempt), position)
+
+    def at(self, position: int) -> Controls:
+        return self._controls[self._index(position)]
+
+    def during(self, first: int, last: int) -> Iterator[Controls]:
+        """All that were in force at some position from `first` to `last`."""
+        return map(self._controls.__getitem__, range(self._index(first), self._index(last) + 1))
+
+    def answer(self, action: str, approved: bool, until: int) -> int | None:
+        """The first position, up to `until`, at which a person approved this action, or cancelled it."""
+        return next(
+            (
+                position
+                for position, order in self.about.get(action, [])
+                if isinstance(order, Approve) and order.approved == approved and position <= until
+            ),
+            None,
+        )
+
+    def resolved_as(self, action: str, position: int | None) -> str | None:
+        """What a person said at this position had become of the action."""
+        orders = (order for at, order in self.about.get(action, []) if at == position)
+        return next((order.state for order in orders if isinstance(order, Resolve)), None)
+
+    def _index(self, position: int) -> int:
+        return bisect_right(self._controls, position, key=lambda controls: controls.position) - 1

@@ -1,0 +1,114 @@
+"""People stay in charge: their orders are kept, shown and obeyed.
+
+An order takes effect at its position on every action that no executor has claimed. So each call that the
+target got is traced to its claim in the log, and judged by what had been ordered up to there.
+"""
+
+from galewatch.check.api import Action, Decision
+from galewatch.check.controls import Controls
+from galewatch.check.fleet import Subject
+from galewatch.check.history import History
+from galewatch.check.log import Log
+from galewatch.check.outages import Outages
+from galewatch.check.promises import Check, Findings
+from galewatch.check.record import ControlsRead, Execute, OrderSent, Reconfigured, Record
+from galewatch.check.world import LOG_TIME_ERROR_S, subject_of
+
+
+def check_obeyed(record: Record, log: Log, history: History, outages: Outages, findings: Findings) -> None:
+    _check_kept(record, log, history, findings)
+    _check_shown(record, log, history, findings)
+    slack = LOG_TIME_ERROR_S + record.run.clock_error_s
+    for call in record.all(Execute):
+        if call.id not in history.acts or call.time >= history.complete_until - record.run.clock_error_s:
+            continue
+        claim = log.orders.claims.get((call.id, call.attempt))
+        findings.expect(
+            Check.CLAIMED_FIRST,
+            claim is not None
+            and (log.time_at(claim) <= call.time + slack or call.time >= outages.log_time_right_until),
+            lambda: f"the target got {call}, which was claimed at {claim and log.time_at(claim)}",
+        )
+        decision, action = history.acts[call.id]
+        if claim is not None and (subject := subject_of(action.kind, action.target)):
+            # A void attempt was claimed, so only what is in force at the next claim stops that one.
+            since = decision.position if call.attempt == 1 else claim
+            _check_claim(log, action, subject, since, claim, findings)
+            if call.attempt == 1 and decision.number not in history.requests:
+                _check_approval(log, decision, action, claim, findings)
+
+
+def _check_kept(record: Record, log: Log, history: History, findings: Findings) -> None:
+    first_sent: dict[str, float] = {}
+    for sent in sorted(record.all(OrderSent), key=lambda sent: sent.invoked):
+        since = first_sent.setdefault(sent.order.reason, sent.invoked)
+        if sent.status == 200:
+            position = history.ordered_at.get(sent.order)
+            findings.expect(
+                Check.ORDER_KEPT,
+                position is not None and position > history.head_before(since),
+                lambda: f"{sent} is at {position}, and {history.head_before(since)} had been seen before it",
+            )
+    for change in record.all(Reconfigured):
+        position = log.configured_at.get(change.replaces)
+        findings.expect(
+            Check.ORDER_KEPT,
+            position is not None and position > history.head_before(change.sent),
+            lambda: f"the change of version {change.replaces}, sent at {change.sent}, is at {position}",
+        )
+
+
+def _check_shown(record: Record, log: Log, history: History, findings: Findings) -> None:
+    for read in record.all(ControlsRead):
+        if (view := read.view) is None:
+            continue
+
+        def as_shown(controls: Controls) -> bool:
+            return (
+                controls.stopped == (view.stop is not None)
+                and controls.holds == {Subject(hold.of, hold.target) for hold in view.holds}
+                and all(controls.mode(kind) == shown.mode for kind, shown in view.modes.items())
+            )
+
+        known = history.head_before(read.invoked)
+        findings.expect(
+            Check.CONTROLS_CURRENT,
+            any(map(as_shown, log.orders.during(known, log.head))),
+            lambda: f"{read} fits the orders at no position from {known} on",
+        )
+
+
+def _check_claim(
+    log: Log, action: Action, subject: Subject, since: int, claim: int, findings: Findings
+) -> None:
+    meanwhile = list(log.orders.during(since, claim))
+    forbidden = next((controls for controls in meanwhile if controls.forbids(subject)), None)
+    findings.expect(
+        Check.HELD,
+        forbidden is None,
+        lambda: f"{action} was claimed at {claim} and sent, though it was unclaimed under {forbidden}",
+    )
+    findings.expect(
+        Check.SHADOW,
+        all(controls.mode(action.kind) != "shadow" for controls in meanwhile),
+        lambda: f"{action} was claimed at {claim} and sent, though it was unclaimed in shadow mode",
+    )
+    if (cancelled := log.orders.answer(action.id, False, claim)) is not None:
+        findings.expect(
+            Check.APPROVED, False, lambda: f"{action} was cancelled at {cancelled}, and claimed at {claim}"
+        )
+
+
+def _check_approval(log: Log, decision: Decision, action: Action, claim: int, findings: Findings) -> None:
+    if log.orders.at(claim).mode(action.kind) != "approve":
+        return
+    approved = log.orders.answer(action.id, True, claim)
+    late_s = 0.0
+    if approved is not None and log.orders.at(approved).mode(action.kind) == "approve":
+        set_at, order = log.orders.at(approved).modes[action.kind]
+        late_s = log.time_at(approved) - log.time_at(max(set_at, decision.position)) - order.expires_s
+    findings.expect(
+        Check.APPROVED,
+        approved is not None and late_s <= LOG_TIME_ERROR_S,
+        lambda: f"{decision.label} was claimed at {claim}; approved at {approved}, {late_s:.1f} s too late",
+    )
