@@ -20,8 +20,8 @@ from pathlib import Path
 
 import etcd
 
-ETCD_IN_FLIGHT = (256, 1024, 4096)
-"""Puts in flight. etcd's top rate is the best of these."""
+ETCD_IN_FLIGHT = (1024, 2048, 4096)
+"""Puts in flight. etcd's top rate is the best of these. With 8,192 it answers that they are too many."""
 ETCD_PROCESSES = 4
 ROLES = "gateway", "log", "gate", "replicas"
 FLOODS = {"json": ["--rate=10000000"], "columns": ["--rate=12000000", "--columns"]}

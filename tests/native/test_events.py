@@ -48,6 +48,19 @@ def test_known_names_get_their_numbers_and_others_get_zero(count):
     assert columns[0].tolist() == list(range(1, count + 1)) + [0] * len(others)
 
 
+def test_every_byte_and_the_length_of_a_name_count():
+    alike = {
+        "a" * at + other + "a" * (size - at)
+        for size in range(40)
+        for at in range(size + 1)
+        for other in ("", "\0", "b")
+    }
+    known = [("up", *[None] * before, name) for name in alike for before in range(3)]
+    assert table_of(known).columns([Event(0, *key) for key in known])[0][0].tolist() == list(
+        range(1, len(known) + 1)
+    )
+
+
 def test_equal_hashes_are_refused():
     with pytest.raises(RuntimeError, match="share a hash"):
         table_of([("a",), ("b",), ("a",)])

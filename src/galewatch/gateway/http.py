@@ -1,6 +1,8 @@
 """What all routes share: tokens and roles, errors, query numbers and bodies."""
 
 import asyncio
+import contextlib
+import functools
 import hashlib
 import hmac
 import math
@@ -32,6 +34,9 @@ def token_digest(token: str) -> str:
     return hashlib.sha256(token.encode(errors="replace")).hexdigest()
 
 
+_first_digest = functools.cache(token_digest)
+
+
 def authorize(request: web.Request, role: Role) -> str:
     """The name of the request's token, which must have this role. One that may operate may also read."""
     scheme, _, token = request.headers.get("Authorization", "").partition(" ")
@@ -40,7 +45,7 @@ def authorize(request: web.Request, role: Role) -> str:
     backend, digest = request.app[BACKEND], token_digest(token.strip())
     controls = backend.settings.controls
     if not controls.first_token_revoked and hmac.compare_digest(
-        digest, token_digest(backend.site.cluster.token)
+        digest, _first_digest(backend.site.cluster.token)
     ):
         return FIRST_TOKEN
     grant = next((grant for grant in controls.tokens.values() if grant.digest == digest), None)
@@ -108,10 +113,11 @@ async def read_body(request: web.Request, limit: int, hold: Callable[[int], None
     if (declared := request.content_length or 0) > limit:
         raise _too_large(limit)
     hold(declared)
-    chunks, size = [], 0
+    chunks, size, stream = [], 0, request.content
     try:
-        async with asyncio.timeout(BODY_PATIENCE_S):
-            while chunk := await request.content.readany():
+        # A small body comes with its headers, and needs no timer.
+        async with contextlib.nullcontext() if stream.is_eof() else asyncio.timeout(BODY_PATIENCE_S):
+            while chunk := await stream.readany():
                 chunks.append(chunk)
                 if (size := size + len(chunk)) > limit:
                     raise _too_large(limit)

@@ -5,6 +5,7 @@ Decisions are counted when the page is scraped, from the gate's history, so noth
 
 import asyncio
 import contextlib
+import functools
 import time
 from collections.abc import Iterator
 
@@ -41,13 +42,14 @@ class Meters(Collector):
 
     def __init__(self) -> None:
         self._registry = registry = CollectorRegistry()
-        self.requests = Histogram(
+        requests = Histogram(
             "galewatch_http_request_seconds",
             "Time to answer a request.",
             ["route", "status"],
             buckets=(0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5),
             registry=registry,
         )
+        self.requests = functools.cache(requests.labels)
         self._decisions = Counter(
             "galewatch_decisions", "The whole cluster's decisions.", ["kind", "outcome"], registry=registry
         )
@@ -175,7 +177,7 @@ async def measured(request: web.Request, handler: Handler) -> web.StreamResponse
         # The route's pattern and not the path, so that no client can add a series.
         resource = request.match_info.route.resource
         route = f"{request.method} {resource.canonical}" if resource else "other"
-        request.app[METERS].requests.labels(route, status).observe(time.monotonic() - start)
+        request.app[METERS].requests(route, status).observe(time.monotonic() - start)
 
 
 @routes.get("/metrics")

@@ -16,12 +16,13 @@ enum { WORDED = 1, ODD = 2 };
 typedef struct {
     Object (*list_item)(Object, intptr_t);
     int (*is_instance)(Object, Object);
-    intptr_t (*hash)(Object);
+    const char *(*as_utf8)(Object, intptr_t *);
     double (*as_double)(Object);
     Object (*error_occurred)(void);
     void (*clear_error)(void);
     Object none, event_type;
     intptr_t word_of[FIELDS];
+    uint64_t key[2];
 } Python;
 
 // An open table with linear probing, never full. An empty slot has the number 0.
@@ -35,6 +36,31 @@ static Slot *slot_for(Slot *slots, uint64_t mask, uint64_t hash) {
     return &slots[at];
 }
 
+// The two halves of a keyed product, folded together.
+static uint64_t mix(const Python *py, uint64_t a, uint64_t b) {
+    __uint128_t product = (__uint128_t)(a ^ py->key[0]) * (b ^ py->key[1]);
+    return (uint64_t)product ^ (uint64_t)(product >> 64);
+}
+
+// Takes a name in by words, the last of which may overlap the one before. Its length tells the cases apart.
+static uint64_t hash_name(const Python *py, uint64_t hash, const char *name, intptr_t size) {
+    uint64_t word = 0;
+    hash = mix(py, hash, (uint64_t)size);
+    if (size >= 8) {
+        for (intptr_t at = 0; at + 8 < size; at += 8) {
+            memcpy(&word, name + at, 8);
+            hash = mix(py, hash, word);
+        }
+        memcpy(&word, name + size - 8, 8);
+    } else if (size >= 4) {
+        memcpy(&word, name, 4);
+        memcpy((char *)&word + 4, name + size - 4, 4);
+    } else {
+        for (intptr_t at = 0; at < size; at++) word = word << 8 | (uint8_t)name[at];
+    }
+    return mix(py, hash, word);
+}
+
 // Fetches one event's fields, and hashes its names. Returns 0 if it is not a whole event.
 static int read_event(const Python *py, Object events, int64_t row, Object *fields, uint64_t *hash) {
     Object *words = py->list_item(events, row);
@@ -43,10 +69,10 @@ static int read_event(const Python *py, Object events, int64_t row, Object *fiel
         if (!(fields[field] = words[py->word_of[field]])) return 0;
     *hash = 0;
     for (int field = SIGNAL; field <= TENANT; field++) {
-        intptr_t name = fields[field] == py->none ? 1 : py->hash(fields[field]);
-        if (name == -1) return 0;
-        *hash = (*hash ^ (uint64_t)name) * 0x9E3779B97F4A7C15u;
-        *hash ^= *hash >> 32;
+        intptr_t size = -1;
+        const char *name = fields[field] == py->none ? "" : py->as_utf8(fields[field], &size);
+        if (!name) return 0;
+        *hash = hash_name(py, *hash, name, size);
     }
     return 1;
 }

@@ -1,10 +1,12 @@
 """Turns a list of events into columns, and finds their series by a 64-bit hash of their names.
 
-The hash comes from the interpreter's, which is keyed afresh in each process, and is never stored. Known
-series are checked to be distinct. An unknown name is taken for a known one with a chance of 1 in 10^13.
+The hash is keyed afresh for each table, and never stored. Known series are checked to be distinct. An
+unknown name is taken for a known one with a chance of about 1 in 10^13. The hash is not cryptographic, and
+need not be: whoever may send an event may name any series.
 """
 
 import ctypes
+import secrets
 from collections.abc import Iterable, Sequence
 from ctypes import c_char_p, c_int64, c_void_p, py_object
 from itertools import islice
@@ -18,8 +20,16 @@ WORDED, ODD = 1, 2
 """An event has text or labels. Or, whether it has or not, it has no series or a value of 2^53 or more."""
 
 _FIELDS = "ts", "signal", "service", "host", "tenant", "value", "text", "labels"
-_CALLS = "PyList_GetItem PyObject_IsInstance PyObject_Hash PyFloat_AsDouble PyErr_Occurred PyErr_Clear"
+_CALLS = (
+    "PyList_GetItem",
+    "PyObject_IsInstance",
+    "PyUnicode_AsUTF8AndSize",
+    "PyFloat_AsDouble",
+    "PyErr_Occurred",
+    "PyErr_Clear",
+)
 _NUMBERED_AT_ONCE = 4096
+_Bytes = ctypes.c_char * 0
 
 # These two must keep the interpreter's lock, and so are `brief`.
 _shared = c_void_p, py_object, c_int64, c_void_p, c_int64
@@ -45,7 +55,7 @@ class SeriesTable:
         """Four rows: the series, the bits of the times and of the values, and the marks. Then whether any
         event is marked. No value is NaN, and one that no double can hold is infinite."""
         columns = np.empty((4, len(events)), np.int64)
-        out = address(columns, np.int64, columns.size)
+        out = _Bytes.from_buffer(columns)  # Quicker than `address`, which a lone event would feel.
         return columns, _checked(_to_columns(self._python, events, len(events), *self._table, out)) > 0
 
 
@@ -63,10 +73,11 @@ def _describe_python(event_type: type) -> ctypes.Array[c_void_p]:
     size = event_type.__basicsize__ // ctypes.sizeof(c_void_p)
     words = list((c_void_p * size).from_address(id(sample)))
     described = [
-        *(ctypes.cast(ctypes.pythonapi[name], c_void_p).value for name in _CALLS.split()),
+        *(ctypes.cast(ctypes.pythonapi[name], c_void_p).value for name in _CALLS),
         id(None),
         id(event_type),
         *(words.index(id(field)) for field in fields.values()),
+        *(secrets.randbits(64) for _ in range(2)),
     ]
     return (c_void_p * len(described))(*described)
 
