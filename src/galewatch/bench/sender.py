@@ -28,7 +28,7 @@ from galewatch.fleet.workload import Workload
 PRODUCERS = 10
 """For each unit of scale."""
 PRODUCERS_MIN = 5
-FLOODERS = 20
+FLOODERS = 40
 REQUEST_TIMEOUT_S = 5.0
 
 

@@ -55,7 +55,7 @@ class SeriesTable:
         """Four rows: the series, the bits of the times and of the values, and the marks. Then whether any
         event is marked. No value is NaN, and one that no double can hold is infinite."""
         columns = np.empty((4, len(events)), np.int64)
-        out = _Bytes.from_buffer(columns)  # Quicker than `address`, which a lone event would feel.
+        out = _Bytes.from_buffer(columns.data)  # A lone event would feel the cost of `address`.
         return columns, _checked(_to_columns(self._python, events, len(events), *self._table, out)) > 0
 
 
