@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from galewatch.policy.world import Need
+from galewatch.policy.world import Need, World
 from galewatch.replica.deltas import Delta, Outcome, graft
 from galewatch.replica.divergence import DELTAS_MAX
 from tests.replica.scribe import Scribe, distance, held
@@ -52,6 +52,19 @@ def test_a_graft_repairs_forgetting_in_the_receivers_own_weights_and_only_once()
     assert {graft(forgetful.beliefs, delta, log.excerpt(delta), log.head) for delta in deltas} == {
         Outcome.KEPT
     }
+
+
+@pytest.mark.parametrize("hosts", [None, ("h1", "h2", "h3")], ids=["retired", "moved"])
+def test_beliefs_about_a_service_are_still_repaired_after_the_inventory_changes_it(hosts):
+    log = eventful()
+    before, old = log.replica(), log.world
+    changed, *others = old.inventory.services
+    inventory = replace(old.inventory, services=[replace(changed, hosts=hosts), *others] if hosts else others)
+    log.world = World(old.policy, inventory, old.catalog.extended(old.policy, inventory))
+    whole, forgetful = log.restarted(before), amnesiac(log)
+    assert log.round(forgetful, whole).outcomes == {Outcome.GRAFTED: 3}
+    assert distance(forgetful, whole) == 0
+    assert forgetful.beliefs.seen.deploys == before.beliefs.seen.deploys
 
 
 def test_four_that_forgot_do_not_outvote_one_that_remembers():

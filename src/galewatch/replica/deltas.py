@@ -114,14 +114,18 @@ def is_borne_out(delta: Delta, excerpt: Excerpt, beliefs: Beliefs) -> bool:
 
 
 def _was_failing(belief: Belief, series: int, deploy: Deploy, excerpt: Excerpt, beliefs: Beliefs) -> bool:
-    condition = beliefs.world.policy.conditions.get(belief.name)
-    instances, enough = beliefs.instances(series, belief.name)
-    symptoms = belief.rests_on[1:]
+    """An instance may have left the inventory since, or the whole service. What it reported still counts."""
+    world, symptoms = beliefs.world, belief.rests_on[1:]
+    condition, service = world.policy.conditions.get(belief.name), world.subject_name(series, "service")
+    _, enough = beliefs.instances(series, belief.name)
     return (
         condition is not None
         and len({symptom.series for symptom in symptoms}) >= enough
         and all(
-            symptom.series in instances
+            0 <= symptom.series < world.catalog.size
+            and world.signal_of(symptom.series) == condition.signal
+            and world.policy.signals[condition.signal].of in ("service", "instance")
+            and world.subject_name(symptom.series, "service") == service
             and len(set(symptom.cited)) >= condition.samples
             and max(symptom.cited) < deploy.position
             and all(condition.fires.met_by(excerpt.event(symptom.series, at).value) for at in symptom.cited)
@@ -170,8 +174,11 @@ def _install(beliefs: Beliefs, delta: Delta) -> None:
         beliefs.keep(series, [beliefs.weigher.own(era) for era in delta.beliefs])
         return
     latest, before = delta.deploys
-    if not before.position:  # The log has no event for the inventory's version, so use our own.
-        before = seen.releases(beliefs.world.subject_name(series, "service"))[0]
+    service = beliefs.world.subject_name(series, "service")
+    if not before.position and service in beliefs.world.services:
+        before = seen.releases(service)[
+            0
+        ]  # The log has no event for the inventory's version, so use our own.
     seen.deploys[series] = latest, before
     failing = [
         beliefs.failing_before(series, latest, belief.name, {s.series: s.cited for s in belief.rests_on[1:]})
