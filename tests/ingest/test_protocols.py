@@ -3,14 +3,17 @@
 import json
 import math
 import struct
+from functools import partial
 
 import cramjam
 import msgspec
 import pytest
 from google.protobuf import json_format
-from hypothesis import given
+from hypothesis import given, settings
 from hypothesis import strategies as st
 from opentelemetry.proto.collector.metrics.v1.metrics_service_pb2 import ExportMetricsServiceRequest
+from opentelemetry.proto.logs.v1.logs_pb2 import LogsData
+from opentelemetry.proto.metrics.v1.metrics_pb2 import MetricsData
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.event import Event
@@ -167,6 +170,92 @@ def test_otlp_logs_become_deploys_facts_and_plain_lines():
             3, "log", "s", "h", text='{"ok":[true]}', labels={"service": "s", "host": "h", "severity": "WARN"}
         ),
     ]
+
+
+def or_null(values):
+    return st.none() | values
+
+
+def message(**fields):
+    return st.fixed_dictionaries({}, optional={name: or_null(values) for name, values in fields.items()})
+
+
+def one_of(**fields):
+    return st.one_of(message(**{name: values}) for name, values in fields.items())
+
+
+def some(items):
+    return st.lists(items, min_size=1, max_size=2)
+
+
+def test_otlp_json_is_read_as_protobufs_own_reader_reads_it():
+    words, whole = st.sampled_from(["", "host", "null", "1", "é"]), st.integers(0, 2**63 - 1)
+    whole |= whole.map(str)
+    real = st.floats(-1e300, 1e300) | st.sampled_from([3, "2.5", "NaN", "Infinity", "-Infinity"])
+    scalar = {"stringValue": words, "intValue": whole, "doubleValue": real, "boolValue": st.booleans()}
+    inner = one_of(**scalar, bytesValue=st.just("AAEC"))
+    pairs = message(values=some(message(key=words, value=inner)))
+    value = one_of(**scalar, arrayValue=message(values=some(inner)), kvlistValue=pairs)
+    labels = some(message(key=words, value=value))
+
+    def points(values):
+        common = message(attributes=labels, flags=st.integers(0, 1), novel=words)
+        point = st.builds(lambda a, b: {"timeUnixNano": "5"} | a | b, common, values)
+        return message(dataPoints=some(point), aggregationTemporality=st.just(2))
+
+    numbers, totals = points(one_of(asInt=whole, asDouble=real)), points(message(count=whole, sum=real))
+    metric = one_of(gauge=numbers, sum=numbers, histogram=totals, summary=totals)
+    record = message(timeUnixNano=whole, body=value, attributes=labels, severityText=words, eventName=words)
+
+    @settings(deadline=None, max_examples=300)
+    @given(some(metric), some(record), message(resource=message(attributes=labels)))
+    def compare(metrics, records, resource):
+        metrics = [{"name": "m", **metric} for metric in metrics]
+        for decode, shape, request in (
+            (
+                decode_metrics,
+                MetricsData,
+                {"resourceMetrics": [resource | {"scopeMetrics": [{"metrics": metrics}]}]},
+            ),
+            (
+                partial(decode_logs, now=1),
+                LogsData,
+                {"resourceLogs": [resource | {"scopeLogs": [{"logRecords": records}]}]},
+            ),
+        ):
+            protobuf = json_format.ParseDict(request, shape(), ignore_unknown_fields=True).SerializeToString()
+            assert decode(json.dumps(request).encode(), POLICY, as_json=True) == decode(
+                protobuf, POLICY, as_json=False
+            )
+
+    compare()
+
+
+@pytest.mark.parametrize(
+    ("point", "cause"),
+    [
+        ({"as_int": 1}, r"lowerCamelCase - at .*dataPoints\[0\].as_int"),
+        ({"asInt": "many"}, r"at .*dataPoints\[0\].asInt"),
+        ({"asInt": 10**400}, r"at .*dataPoints\[0\].asInt"),
+        ({"asInt": 1, "asDouble": 1}, "only one of as_double and as_int"),
+    ],
+)
+def test_bad_otlp_json_is_refused_with_its_cause(point, cause):
+    request = metrics({"name": "a", "gauge": {"dataPoints": [{"timeUnixNano": 1, **point}]}})
+    with pytest.raises(InvalidInput, match=cause):
+        decode_metrics(json.dumps(request).encode(), POLICY, as_json=True)
+
+
+def test_otlp_json_of_any_depth_is_decoded_or_refused():
+    outcomes = set()
+    for depth in range(1, 1200, 7):
+        value = '{"arrayValue":{"values":[' * depth + "]}}" * depth
+        body = '{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"body":' + value + "}]}]}]}"
+        try:
+            outcomes.add(len(decode_logs(body.encode(), POLICY, as_json=True, now=1).by_source))
+        except InvalidInput:
+            outcomes.add("refused")
+    assert outcomes == {1, "refused"}
 
 
 def test_an_otlp_point_needs_a_time():

@@ -4,7 +4,7 @@ from galewatch.errors import InvalidInput
 
 # Prometheus sends 2,000 samples a request and the OpenTelemetry Collector 8,192: about 0.3 and 2 MiB.
 PROTOBUF_BYTES_MAX = 8 << 20  # After decompression.
-JSON_BYTES_MAX = 4 << 20  # After decompression. JSON takes ten times as long to decode.
+JSON_BYTES_MAX = 4 << 20  # After decompression.
 EVENTS_MAX = 100_000
 LABELS_MAX = 256  # For one series.
 EXPANDED_BYTES_MAX = 32 << 20  # Names and labels, counted again for each event that shares them.

@@ -2,32 +2,33 @@
 
 import base64
 from collections.abc import Iterator, Sequence
-from typing import TypeVar
+from typing import TypeVar, cast
 
 import msgspec
-from google.protobuf import json_format, message
+from google.protobuf import message
 from opentelemetry.proto.common.v1.common_pb2 import AnyValue, KeyValue
 from opentelemetry.proto.logs.v1.logs_pb2 import LogsData
 from opentelemetry.proto.metrics.v1.metrics_pb2 import (
     DATA_POINT_FLAGS_NO_RECORDED_VALUE_MASK,
     Metric,
     MetricsData,
-    NumberDataPoint,
 )
 
 from galewatch.errors import InvalidInput
+from galewatch.ingest import mirror
 from galewatch.ingest.collector import Collected, Collector, check_label_count
 from galewatch.ingest.limits import JSON_BYTES_MAX, PROTOBUF_BYTES_MAX, check_size
 from galewatch.policy.schema import Policy
 
 Data = TypeVar("Data", MetricsData, LogsData)
 """These have the same wire form as the export requests, whose modules would bring in gRPC's."""
+_JSON = {shape: mirror.decoder(shape) for shape in (MetricsData, LogsData)}
 
 
 def decode_metrics(body: bytes, policy: Policy, *, as_json: bool) -> Collected:
     """Gauges and sums keep their names. A histogram or summary becomes `NAME_count` and `NAME_sum`."""
     collector = Collector("otlp", policy)
-    for resource in _parse(MetricsData(), body, as_json).resource_metrics:
+    for resource in _parse(MetricsData, body, as_json).resource_metrics:
         shared = _labels({}, resource.resource.attributes)
         for scope in resource.scope_metrics:
             for metric in scope.metrics:
@@ -41,7 +42,7 @@ def decode_metrics(body: bytes, policy: Policy, *, as_json: bool) -> Collected:
 def decode_logs(body: bytes, policy: Policy, *, as_json: bool, now: float) -> Collected:
     """A record's signal is its event name, or `log`. A numeric body is its value, and any other its text."""
     collector = Collector("otlp", policy)
-    for resource in _parse(LogsData(), body, as_json).resource_logs:
+    for resource in _parse(LogsData, body, as_json).resource_logs:
         shared = _labels({}, resource.resource.attributes)
         for scope in resource.scope_logs:
             for record in scope.log_records:
@@ -58,17 +59,14 @@ def decode_logs(body: bytes, policy: Policy, *, as_json: bool, now: float) -> Co
     return collector.finish()
 
 
-def _parse(data: Data, body: bytes, as_json: bool) -> Data:
+def _parse(shape: type[Data], body: bytes, as_json: bool) -> Data:
     check_size(len(body), JSON_BYTES_MAX if as_json else PROTOBUF_BYTES_MAX)
     try:
         if as_json:
-            # OTLP writes trace ids in hex where protobuf expects base64. They parse, wrongly, and go unused.
-            json_format.ParseDict(msgspec.json.decode(body, type=dict), data, ignore_unknown_fields=True)
-        else:
-            data.ParseFromString(body)
-    except (message.DecodeError, json_format.ParseError, ValueError, RecursionError) as error:
-        raise InvalidInput(f"the body is not OTLP {data.DESCRIPTOR.name}: {str(error)[:500]}") from None
-    return data
+            return cast(Data, _JSON[shape].decode(body))
+        return shape.FromString(body)
+    except (message.DecodeError, ValueError, RecursionError) as error:
+        raise InvalidInput(f"the body is not OTLP {shape.__name__}: {str(error)[:500]}") from None
 
 
 def _points(metric: Metric) -> Iterator[tuple[str, Sequence[KeyValue], int, float | None]]:
@@ -78,7 +76,7 @@ def _points(metric: Metric) -> Iterator[tuple[str, Sequence[KeyValue], int, floa
     for point in getattr(metric, kind).data_points if kind else ():
         if point.flags & DATA_POINT_FLAGS_NO_RECORDED_VALUE_MASK:
             continue
-        if isinstance(point, NumberDataPoint):
+        if kind in ("gauge", "sum"):
             number = point.WhichOneof("value")
             yield name, point.attributes, point.time_unix_nano, getattr(point, number) if number else None
         else:
