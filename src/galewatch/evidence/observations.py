@@ -125,7 +125,10 @@ class Observations:
     def releases(self, service: str) -> tuple[Deploy, Deploy | None]:
         """A service's latest deploy and the one before. The inventory's version is a deploy of long ago."""
         (series,) = self.world.series_about(self.world.deploy_signal or "", "service", service)
-        return self.deploys.get(series) or (Deploy(0, -math.inf, self.world.services[service].version), None)
+        return self.deploys.get(series) or (
+            Deploy(0, -math.inf, self.world.services.version_of(service)),
+            None,
+        )
 
     def silent_series(self, time: float) -> tuple[int, int]:
         """How many sampled series have gone unknown, and how many have ever reported."""

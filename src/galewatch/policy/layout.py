@@ -81,6 +81,9 @@ class Layout(Mapping[str, Service]):
         number, starts = self.targets["service"][service], self._host_starts
         return self._host_names[starts[number] : starts[number + 1]]
 
+    def version_of(self, service: str) -> str:
+        return self._versions[self._version_numbers.item(self.targets["service"][service])]
+
     def __getitem__(self, name: str) -> Service:
         number = self.targets["service"][name]
         return Service(
@@ -88,7 +91,7 @@ class Layout(Mapping[str, Service]):
             self.groups[self.service_groups.item(number)],
             self._tenant_names[self._tenants.item(number)],
             tuple(self.hosts_of(name)),
-            self._versions[self._version_numbers.item(number)],
+            self.version_of(name),
         )
 
     def __contains__(self, name: object) -> bool:

@@ -45,6 +45,12 @@ class Beliefs:
         """Needs whose beliefs have changed, until the stances have been rechecked."""
         self.revised: set[int] = set()
         """Series whose lasting beliefs have changed, until their fingerprints have been taken."""
+        self._lasting_signals = {
+            kind: [
+                (s, action.target) for s in world.signals_of(kind) if world.policy.signals[s].role != "sample"
+            ]
+            for kind, action in world.policy.actions.items()
+        }
         self._expiries: list[tuple[float, int]] = []
         self._deploys_matter_s = max(
             (action.reverts_deploy_within_s or 0 for action in world.policy.actions.values()), default=0
@@ -68,9 +74,10 @@ class Beliefs:
         return max(map(self.seen.changed_at, self._lasting_series(need)), default=0)
 
     def _lasting_series(self, need: Need) -> list[int]:
-        world, of = self.world, self.world.policy.actions[need.kind].target
-        signals = [s for s in world.signals_of(need.kind) if world.policy.signals[s].role != "sample"]
-        return [series for signal in signals for series in world.series_about(signal, of, need.target)]
+        found = []
+        for signal, of in self._lasting_signals[need.kind]:
+            found += self.world.series_about(signal, of, need.target)
+        return found
 
     def _premise(self, need: Need, premise: Premise) -> Belief:
         series, _ = series_of(need, premise, self.seen)

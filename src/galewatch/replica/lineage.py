@@ -71,7 +71,9 @@ class Weigher:
         evidence = min(b.evidence[0] for b in grounds), max(b.evidence[1] for b in grounds)
         return Belief(about, name, 1.0, claim, confidence, evidence, signal, rests_on=tuple(grounds))
 
-    def sample(self, beliefs: Sequence[Belief]) -> list[Belief]:
+    def sample(self, beliefs: Sequence[Belief]) -> Sequence[Belief]:
+        if len(beliefs) < 2:
+            return beliefs
         return sorted(beliefs, key=lambda b: (b.about != "deploy", self._draw(b.series, 1)))[
             :CITED_SERIES_MAX
         ]
