@@ -82,7 +82,9 @@ def test_a_decision_arrives_and_is_explained(console, cluster):
     console.shows("#decision .badge", "done")
     console.shows("#in-force", "drain_host h150")
     assert [len(console.all(f"circle[data-leads={leads}]")) for leads in ("clear", "firing")] == [4, 3]
-    assert len(console.all(".replica")) == 5
+    owner = decision["slot"].split("/")[0]
+    seconds = [v for v in decision["supporters"] + decision["others"] if v["replica"].split("/")[0] != owner]
+    assert len(console.all(".replica")) == 5 + len(seconds)
     for voter in decision["supporters"]:
         console.shows(".replica", voter["summary"])
 

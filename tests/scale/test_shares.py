@@ -75,7 +75,9 @@ def test_a_feed_holds_exactly_its_groups_events_and_questions(zone):
         for column in "positions", "series", "ts", "value":
             assert getattr(share, column).tolist() == getattr(wanted, column).tolist()
         needs = [Need("drain_host", host) for host in HOSTS]
-        assert {q.need for q in update.questions} == {n for n in needs if world.owner(n) in zone.groups(name)}
+        assert {q.need for q in update.questions} == {
+            n for n in needs if set(world.deciders(n)) & set(zone.groups(name))
+        }
 
 
 def test_an_update_ends_where_it_was_cut(zone):

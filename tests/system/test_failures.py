@@ -92,7 +92,8 @@ def test_a_replica_20000_entries_behind_is_refused_when_what_it_missed_matters(t
                 [event for host in ("h1", "h11", "h21") for event in samples("hw_errors", 50, host=host)]
             )
             reports = asyncio.run(propose_late(cluster))
-            assert all(sum(proposal.act for proposal in report.proposals) == 3 for report in reports)
+            # On each of the three hosts, a worker has the owner's replica and the second group's.
+            assert all(sum(proposal.act for proposal in report.proposals) == 6 for report in reports)
             assert all(cluster.status()["head"] - report.prefix > 20_000 for report in reports)
             acts = [d for d in cluster.decisions() if d["outcome"] == "act"]
             # h1 recovered, and h11 went under test. Nothing that the replicas missed concerns h21.
@@ -125,8 +126,8 @@ def test_the_leader_dies_during_an_eight_second_decision(tmp_path, target):
         assert cluster.ended(decision) == "done"
         assert decision["prefix"] >= stored["first"] + 2
         assert [call["id"] for call in target.executed] == [decision["action"]["id"]]
-        # The failover cost no reasoning. Calls made after the decision are about the undrain.
-        assert calls_before_decision[-1] == [1] * 4
+        # The failover cost no reasoning: a machine made one call for the owner, and one for the second group.
+        assert calls_before_decision[-1] == [2] * 4
         assert (decision["kind"], decision["subject"]) == ("drain_host", "h5")
         assert all(voter["call"].endswith(".0") for voter in decision["supporters"])
 

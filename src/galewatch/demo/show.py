@@ -89,13 +89,21 @@ class _Show:
                 story.cancel()
                 display.cancel()
                 await asyncio.gather(story, display, return_exceptions=True)
-        fullest = max(self._whys.values(), key=_fullness, default=None)
+        fullest = max(self._of_one_group(), key=_fullness, default=None)
         for title, why in {
             "The decision that the leader's death interrupted:": self._failover,
             "The decision on which the most replicas had voted:": fullest,
         }.items():
             if why is not None:
                 self._console.print(title, view.spotlight(self._scene, why, lines_each=3), sep="\n")
+
+    def _of_one_group(self) -> list[Why]:
+        """The spotlight has room for five replicas, and so for no second group."""
+        return [
+            why
+            for why in self._whys.values()
+            if len({vote.replica.rpartition("/")[0] for vote in why.votes}) == 1
+        ]
 
     async def _move_spotlight(self, session: aiohttp.ClientSession) -> None:
         """Every few seconds, to the action with the most votes that has not had its turn."""
@@ -104,7 +112,7 @@ class _Show:
                 wanted = decision.outcome == "act" and decision.number not in self._whys
                 if wanted and (why := await self._why(session, decision.number)):
                     self._whys[decision.number] = why
-            unseen = [why for number, why in self._whys.items() if number not in self._shown]
+            unseen = [why for why in self._of_one_group() if why.decision.number not in self._shown]
             if unseen and time.time() > self._shown_until:
                 self._feature(max(unseen, key=_fullness))
             await asyncio.sleep(REFRESH_S)

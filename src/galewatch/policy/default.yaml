@@ -23,6 +23,7 @@ actions:
     target: host
     when: [{condition: host_faulty, is: firing}]
     unless: [{fact: burn_in, equals: 1, because: the host is under test}]
+    second_group: true
   undrain_host:
     target: host
     undoes: drain_host
@@ -36,6 +37,7 @@ actions:
     target: tenant
     when: [{condition: tenant_surge, is: firing}]
     unless: [{fact: launch, equals: 1, because: the surge is planned}]
+    second_group: true
   unthrottle_tenant:
     target: tenant
     undoes: throttle_tenant

@@ -59,15 +59,17 @@ class Beliefs:
     # Questions
 
     def about(self, need: Need) -> list[Belief]:
+        premises = self.world.policy.actions[need.kind].when
+        return self.lasting(need) + [self._premise(need, premise) for premise in premises]
+
+    def lasting(self, need: Need) -> list[Belief]:
         beliefs = []
         for series in self._lasting_series(need):
             if series in self.seen.deploys:
                 beliefs += [self._deployed(series, self.seen.deploys[series][0]), *self.kept.get(series, ())]
             else:
                 beliefs += self.kept.get(series, ())[-1:]
-        return beliefs + [
-            self._premise(need, premise) for premise in self.world.policy.actions[need.kind].when
-        ]
+        return beliefs
 
     def basis(self, need: Need) -> int:
         """The position at which a lasting belief about a need last changed."""

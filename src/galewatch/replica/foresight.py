@@ -15,12 +15,14 @@ from galewatch.policy.world import Need
 
 LEAD_S = 4.0
 """A head start of this long hides nearly every call."""
+DEPLOY_LEAD_S = 2.0
+"""Less than for a symptom, since most deploys are healthy."""
 DEPLOY_WATCHED_S = 10.0
 INSTANCES_SAMPLED = 15
 
 
 def due_in(need: Need, seen: Observations, time: float) -> float | None:
-    """Seconds until the premises would hold, if things go on so. None if it is too early to reason."""
+    """Seconds from the last sample until the premises would hold. None if it is too early to reason."""
     action = seen.world.policy.actions[need.kind]
     waits = [
         wait for premise in action.when if (wait := _premise_due_in(need, premise, seen, time)) is not None
@@ -29,9 +31,21 @@ def due_in(need: Need, seen: Observations, time: float) -> float | None:
         return max(waits)
     if action.undoes is not None:
         return 0.0  # What is in force will be undone some day, and its hold-down is free time.
-    if action.reverts_deploy_within_s is not None and _is_busy_deploy(need, action.when[0], seen, time):
-        return 0.0
+    if action.reverts_deploy_within_s is not None:
+        return _deploy_due_in(need, action.when[0], seen, time)
     return None
+
+
+def warning_s(need: Need, seen: Observations) -> float:
+    """For a need whose premises hold: about how long their runs took, from the first sample to the last."""
+    policy = seen.world.policy
+    warnings = [
+        cell.interval_s * (policy.conditions[premise.condition].samples - 1)
+        for premise in policy.actions[need.kind].when
+        for one in series_of(need, premise, seen)[0]
+        if (cell := seen.cells.get((one, premise.condition)))
+    ]
+    return max(warnings, default=0.0)
 
 
 def _premise_due_in(need: Need, premise: Premise, seen: Observations, time: float) -> float | None:
@@ -46,20 +60,19 @@ def _premise_due_in(need: Need, premise: Premise, seen: Observations, time: floa
             left = samples - cell.run
             # A slow series still gives enough warning at its last sample but one.
             if left * cell.interval_s <= LEAD_S or left == 1:
-                passed_s = min(max(time - seen.newest(one), 0.0), cell.interval_s)
-                waits.append(left * cell.interval_s - passed_s)
+                waits.append(left * cell.interval_s)
     # Half of the instances that it will take are a trend. The others' first bad samples are on their way.
     return max(sorted(waits)[:enough]) if waits and len(waits) * 2 >= enough else None
 
 
-def _is_busy_deploy(need: Need, premise: Premise, seen: Observations, time: float) -> bool:
-    """Whether errors would give so little warning that the deploy itself must serve as one."""
+def _deploy_due_in(need: Need, premise: Premise, seen: Observations, time: float) -> float | None:
+    """Where errors would give too little warning, the deploy itself must serve as one."""
     series, _ = series_of(need, premise, seen)
     newest = [seen.newest(one) for one in series[:INSTANCES_SAMPLED]]
     deploy, _ = seen.releases(need.target)
     if not newest or any(map(math.isnan, newest)) or time - deploy.ts > DEPLOY_WATCHED_S:
-        return False
+        return None
     # On average, a series' newest sample is half an interval old.
     interval_s = 2 * (max(deploy.ts, *newest) - statistics.median(newest))
-    warning_s = interval_s * (seen.world.policy.conditions[premise.condition].samples - 1)
-    return warning_s < LEAD_S
+    run_s = interval_s * (seen.world.policy.conditions[premise.condition].samples - 1)
+    return run_s if run_s < DEPLOY_LEAD_S else None

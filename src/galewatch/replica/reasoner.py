@@ -5,7 +5,7 @@ import math
 import random
 from dataclasses import dataclass
 from statistics import NormalDist
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.policy.schema import Action, Caution, Params
@@ -13,18 +13,30 @@ from galewatch.policy.world import Need
 from galewatch.replica.lineage import Belief
 
 
+class Seat(NamedTuple):
+    """One of a worker's replicas, and a need that it reasons about."""
+
+    need: Need
+    second: str = ""
+    """The replica's group, if it is not the need's owner."""
+
+
 @dataclass(frozen=True)
 class Question:
     """ "If this action's premises hold, is it the right one?" Nothing but the replica's beliefs is given."""
 
     replica: str
-    need: Need
+    seat: Seat
     action: Action
     params: Params
     beliefs: list[Belief]
     basis: int
     reasoned_at: int
     asked_before: int
+
+    @property
+    def need(self) -> Need:
+        return self.seat.need
 
 
 @dataclass(frozen=True)

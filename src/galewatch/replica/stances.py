@@ -5,27 +5,25 @@ Invariants:
 - A report's prefix is never ahead of the recheck: before it names a position, every proposal whose beliefs
   changed up to that position has been withdrawn, in that report or an earlier one.
 
-Replicas reason ahead of the slot when they can (`foresight.py`). With time in hand, only three of a group's
-five do, and the other two join if the votes split or time runs short.
+Replicas reason ahead of the slot when they can (`foresight.py`), and only as many as it takes (`turns.py`).
 """
 
+import math
 from dataclasses import dataclass, replace
 from typing import TypeVar
 
-import xxhash
-
-from galewatch.cluster.config import ZONES
 from galewatch.evidence.premises import Standing, possible_params, symptoms_since
 from galewatch.evidence.samples import Samples
 from galewatch.gate import api
 from galewatch.gate.records import Proposal, Report, Withdrawal
 from galewatch.policy.schema import Params
 from galewatch.policy.world import Need, split_key
+from galewatch.replica import turns
 from galewatch.replica.beliefs import Beliefs
-from galewatch.replica.foresight import LEAD_S, due_in
+from galewatch.replica.foresight import due_in, warning_s
 from galewatch.replica.lineage import Belief
 from galewatch.replica.load import LoadMeter
-from galewatch.replica.reasoner import Conclusion, Question
+from galewatch.replica.reasoner import Conclusion, Question, Seat
 
 REPORT_BUSY_S = 0.1
 """Between reports while one of this worker's slots is open."""
@@ -33,7 +31,6 @@ REPORT_IDLE_S = 0.5
 PROPOSALS_PER_REPORT_MAX = 2000
 FORGET_AFTER_S = 900.0
 """A conclusion is kept this long after its symptom, so a flapping series is not reasoned about anew."""
-FIRST_LINE = 3
 SUPPOSING = "Supposing that the look-alike has ended, as it since has"
 ALARM_GRAIN_S = 0.25
 
@@ -46,6 +43,7 @@ V = TypeVar("V")
 class Stance:
     """One replica's position on one need, for as long as the beliefs behind it stay the same."""
 
+    seat: Seat
     basis: int
     params: Params
     settled_at: int
@@ -63,17 +61,17 @@ class Stances:
     def __init__(self, zone: int, groups: list[str], beliefs: Beliefs) -> None:
         self._zone, self._groups, self._beliefs, self._world = zone, set(groups), beliefs, beliefs.world
         self._load = LoadMeter(self._world, groups)
-        self._stances: dict[Need, Stance] = {}
+        self._stances: dict[Seat, Stance] = {}
         self._standings: dict[str, Standing] = {}
         self._asked_by_gate: dict[Need, api.Question] = {}
         self._open: set[Need] = set()
         self._alarms: dict[Need, float] = {}
-        self._proposals: dict[Need, Proposal] = {}
-        self._withdrawals: dict[Need, Withdrawal] = {}
+        self._proposals: dict[Seat, Proposal] = {}
+        self._withdrawals: dict[Seat, Withdrawal] = {}
         self.prefix, self._time, self._swept_time, self._next_alarm = 0, 0.0, 0.0, 0.0
         self.urgent = False
         """Whether the gate is waiting for something that the next report will say."""
-        self.calls: dict[Need, Question | None] = {}
+        self.calls: dict[Seat, Question | None] = {}
         """For the driver to take: calls to start, each replacing any in flight, or None to cancel only."""
 
     @property
@@ -82,9 +80,9 @@ class Stances:
 
     def resume(self, opening: api.Update) -> None:
         """Starts a session. The beliefs must have been brought up to the opening's position."""
-        self._beliefs.stirred.update(self._stances)
+        self._beliefs.stirred.update(seat.need for seat in self._stances)
         self._standings, self._asked_by_gate, self._open = {}, {}, set()
-        self._proposals = {need: stance.proposal for need, stance in self._stances.items() if stance.proposal}
+        self._proposals = {seat: stance.proposal for seat, stance in self._stances.items() if stance.proposal}
         self.absorb(opening)
         self.urgent = True
 
@@ -104,16 +102,21 @@ class Stances:
         self.prefix, self._time = update.position, update.time
         if self._time - self._swept_time > FORGET_AFTER_S / 10:
             self._swept_time = self._time
-            stirred.update(self._stances)
+            stirred.update(seat.need for seat in self._stances)
         if self._time >= self._next_alarm:
             self._next_alarm = self._time + ALARM_GRAIN_S
             stirred.update(need for need, time in self._alarms.items() if time <= self._next_alarm)
         for need in sorted(stirred):
-            if self._world.owner(need) in self._groups:
-                self._recheck(need)
+            if seats := self._seats(need):
+                self._recheck(need, seats)
         stirred.clear()
 
-    def _recheck(self, need: Need) -> None:
+    def _seats(self, need: Need) -> list[Seat]:
+        owner, *seconds = self._world.deciders(need)
+        seats = [Seat(need)] if owner in self._groups else []
+        return seats + [Seat(need, group) for group in seconds if group in self._groups]
+
+    def _recheck(self, need: Need, seats: list[Seat]) -> None:
         seen, time = self._beliefs.seen, self._time
         standing = self._standings.get(self._world.key_of(need), _UNTOUCHED)
         params = possible_params(need, seen, standing, time)
@@ -121,72 +124,87 @@ class Stances:
         if params is not None and standing.unfinished is None:
             due_s = 0.0 if need in self._open else due_in(need, seen, time)
         self._alarms.pop(need, None)
-        if due_s is None and need not in self._stances:
+        if due_s is None and not any(seat in self._stances for seat in seats):
             return
         basis = max(self._beliefs.basis(need), standing.settled_at)
-        stance = self._revised(need, basis, params, standing, wanted=due_s is not None)
+        for seat in seats:
+            self._revise(seat, basis, params, standing, wanted=due_s is not None)
         if params is None or due_s is None:
             return
-        if stance is None:
-            if not self._is_called_on(need, max(due_s, standing.free_at - time)):
-                return
-            stance = self._stances[need] = Stance(basis, params, standing.settled_at, time)
-        admissible = need in self._open or symptoms_since(need, seen, time) is not None
+        since = symptoms_since(need, seen, time) if due_s == 0 else None
+        if idle := [seat for seat in seats if seat not in self._stances]:
+            outlook = turns.Outlook(
+                due_s,
+                held_s=standing.free_at - time,
+                warning_s=warning_s(need, seen) if since and max(since) > basis else math.inf,
+                is_explained=bool(self._look_alikes(need)),
+                asked=self._from_gate(need),
+            )
+            for seat in idle:
+                if self._is_called_on(seat, outlook):
+                    self._stances[seat] = Stance(seat, basis, params, standing.settled_at, time)
+        for stance in filter(None, map(self._stances.get, seats)):
+            self._pursue(stance, admissible=need in self._open or since is not None)
+
+    def _pursue(self, stance: Stance, admissible: bool) -> None:
+        """Starts whichever call is owed. The second group answers a question once, and makes no plans."""
+        need, second = stance.seat
         self.urgent |= admissible and stance.proposal is not None
+        if stance.proposal and second:
+            return
         if stance.proposal is None or stance.proposal.round < self._from_gate(need).round:
             if stance.asking is None or (stance.proposal and stance.asking is stance.supposed):
                 stance.supposed = stance.supposed if stance.plan else None
-                self._ask(need, stance, self._beliefs.about(need), stance.basis)
+                self._ask(stance, self._beliefs.about(need), stance.basis)
         elif admissible and not (need in self._open or stance.asking or stance.supposed):
-            self._suppose(need, stance)
+            self._suppose(stance)
 
     def _from_gate(self, need: Need) -> api.Question:
         return self._asked_by_gate.get(need) or api.Question(need)
 
-    def _is_called_on(self, need: Need, due_s: float) -> bool:
-        turn = (xxhash.xxh32_intdigest(" ".join(need).encode()) + self._zone) % ZONES
-        mood = self._from_gate(need).mood
-        if turn < FIRST_LINE:
-            return True
-        if mood == "settled":
-            return False
-        if mood == "waiting" and due_s > LEAD_S:
-            self._alarms[need] = self._time + due_s - LEAD_S
-            return False
-        return True
+    def _is_called_on(self, seat: Seat, outlook: turns.Outlook) -> bool:
+        """If its turn is still to come, sets an alarm."""
+        need = seat.need
+        if seat.second:
+            return turns.second_joins(outlook)
+        action = self._world.policy.actions[need.kind]
+        wait_s = turns.owner_starts_in(turns.turn_of(need, self._zone), action, outlook)
+        if wait_s is not None and wait_s > 0:
+            self._alarms[need] = self._time + wait_s
+        return wait_s is not None and wait_s <= 0
 
-    def _revised(
-        self, need: Need, basis: int, params: Params | None, standing: Standing, wanted: bool
-    ) -> Stance | None:
-        """The stance, after withdrawing whatever rested on beliefs that have changed."""
-        old = self._stances.get(need)
+    def _revise(
+        self, seat: Seat, basis: int, params: Params | None, standing: Standing, wanted: bool
+    ) -> None:
+        """Withdraws whatever rested on beliefs that have changed."""
+        old = self._stances.get(seat)
         if old is None:
-            return None
+            return
         if wanted:
             old.wanted_at = self._time
         if (basis, params) == (old.basis, old.params) and self._time - old.wanted_at <= FORGET_AFTER_S:
-            return old
-        del self._stances[need]
+            return
+        del self._stances[seat]
         if old.proposal:
-            self._proposals.pop(need, None)
-            self._withdrawals[need] = Withdrawal(need, basis)
+            self._proposals.pop(seat, None)
+            self._withdrawals[seat] = Withdrawal(seat.need, basis, seat.second)
         comes_true = (params, standing.settled_at) == (old.params, old.settled_at) and basis != old.basis
         if old.supposed and comes_true and self._has_come_true(old.supposed):
-            new = self._stances[need] = Stance(
-                basis, old.params, old.settled_at, old.wanted_at, asked=old.asked
+            new = self._stances[seat] = Stance(
+                seat, basis, old.params, old.settled_at, old.wanted_at, asked=old.asked
             )
             if old.plan is None:
                 new.asking = old.supposed
-                return new
+                return
             self._propose(new, old.supposed, old.plan)
         if old.asking:
-            self.calls[need] = None
-        return self._stances.get(need)
+            self.calls[seat] = None
 
     def _look_alikes(self, need: Need) -> list[Belief]:
         """The beliefs that hold an action back, and that a later event may end."""
         cautions = {(c.fact, c.equals) for c in self._world.policy.actions[need.kind].unless if c.fact}
-        return [b for b in self._beliefs.about(need) if b.about == "fact" and (b.name, b.value) in cautions]
+        lasting = self._beliefs.lasting(need) if cautions else ()
+        return [b for b in lasting if b.about == "fact" and (b.name, b.value) in cautions]
 
     def _has_come_true(self, supposed: Question) -> bool:
         """No look-alike is left, and nothing else but symptoms has changed since the question was asked."""
@@ -198,22 +216,25 @@ class Stances:
         now = self._beliefs.about(supposed.need)
         return not self._look_alikes(supposed.need) and others(now) == others(supposed.beliefs)
 
-    def _suppose(self, need: Need, stance: Stance) -> None:
-        if look_alikes := self._look_alikes(need):
+    def _suppose(self, stance: Stance) -> None:
+        need = stance.seat.need
+        plans = turns.in_first_line(turns.turn_of(need, self._zone), self._world.policy.actions[need.kind])
+        if plans and (look_alikes := self._look_alikes(need)):
             beliefs = [belief for belief in self._beliefs.about(need) if belief not in look_alikes]
-            stance.supposed = self._ask(need, stance, beliefs, stance.basis + 1)
+            stance.supposed = self._ask(stance, beliefs, stance.basis + 1)
 
-    def _ask(self, need: Need, stance: Stance, beliefs: list[Belief], basis: int) -> Question:
-        replica = f"{self._world.owner(need)}/r{self._zone + 1}"
+    def _ask(self, stance: Stance, beliefs: list[Belief], basis: int) -> Question:
+        need, second = seat = stance.seat
+        replica = f"{second or self._world.owner(need)}/r{self._zone + 1}"
         action = self._world.policy.actions[need.kind]
-        question = Question(replica, need, action, stance.params, beliefs, basis, self.prefix, stance.asked)
-        stance.asking = self.calls[need] = question
+        question = Question(replica, seat, action, stance.params, beliefs, basis, self.prefix, stance.asked)
+        stance.asking = self.calls[seat] = question
         stance.asked += 1
         return question
 
     def conclude(self, question: Question, conclusion: Conclusion) -> None:
         """A call has finished. It counts only if every recheck since it began has left it standing."""
-        stance = self._stances.get(question.need)
+        stance = self._stances.get(question.seat)
         if stance is None or stance.asking is not question:
             return
         stance.asking = None
@@ -225,7 +246,7 @@ class Stances:
 
     def _propose(self, stance: Stance, question: Question, conclusion: Conclusion) -> None:
         need = question.need
-        stance.proposal = self._proposals[need] = Proposal(
+        stance.proposal = self._proposals[stance.seat] = Proposal(
             need=need,
             call=f"{question.reasoned_at}.{question.asked_before}",
             act=conclusion.act,
@@ -237,13 +258,14 @@ class Stances:
             summary=conclusion.summary,
             trace=conclusion.trace,
             lineage=self._beliefs.weigher.reasons(question.beliefs),
+            second=stance.seat.second,
         )
         self.urgent |= need in self._open
 
     def report(self, worker: str, session: str, seq: int) -> Report:
         """The driver sends each report until it commits, and only then asks for the next."""
         withdrawals, self._withdrawals = list(self._withdrawals.values()), {}
-        proposals = [self._proposals.pop(need) for need in list(self._proposals)[:PROPOSALS_PER_REPORT_MAX]]
+        proposals = [self._proposals.pop(seat) for seat in list(self._proposals)[:PROPOSALS_PER_REPORT_MAX]]
         self.urgent = bool(self._proposals)
         return Report(worker, session, seq, self.prefix, withdrawals, proposals, self._load.take(self._time))
 

@@ -20,13 +20,13 @@ from galewatch.gate import api as gate_api
 from galewatch.gate.client import GateClient
 from galewatch.gate.records import Join, Report
 from galewatch.log.client import LogClient
-from galewatch.policy.world import Need, World
+from galewatch.policy.world import World
 from galewatch.replica import api
 from galewatch.replica.deltas import Outcome
 from galewatch.replica.divergence import Comparison, View
 from galewatch.replica.memory import CHECKPOINT_BULK, Checkpoint, Memory
 from galewatch.replica.peers import TRANSFER_S, Peers, covers_any, open_checkpoint
-from galewatch.replica.reasoner import Question, Reasoner, SeededReasoner
+from galewatch.replica.reasoner import Question, Reasoner, Seat, SeededReasoner
 from galewatch.replica.stances import REPORT_IDLE_S, Stances
 from galewatch.wire.rpc import Server
 
@@ -55,7 +55,7 @@ class Worker:
         self._bell = Bell()
         self._memory: Memory | None = None
         self._stances: Stances | None = None
-        self._calls: dict[Need, asyncio.Task[None]] = {}
+        self._calls: dict[Seat, asyncio.Task[None]] = {}
         self._calls_made = 0
         self._report_gap_s = REPORT_GAP_S
         self._waiting_for: str | None = "its first session"
@@ -169,16 +169,16 @@ class Worker:
 
     def _start_calls(self, stances: Stances) -> None:
         calls, stances.calls = stances.calls, {}
-        for need, question in calls.items():
-            if need in self._calls:
-                self._calls.pop(need).cancel()
+        for seat, question in calls.items():
+            if seat in self._calls:
+                self._calls.pop(seat).cancel()
             if question is not None:
                 self._calls_made += 1
-                self._calls[need] = self._tasks.create_task(self._reason(stances, question))
+                self._calls[seat] = self._tasks.create_task(self._reason(stances, question))
 
     async def _reason(self, stances: Stances, question: Question) -> None:
         conclusion = await self._reasoner.reason(question)
-        del self._calls[question.need]
+        del self._calls[question.seat]
         stances.conclude(question, conclusion)
         self._bell.ring()
 

@@ -14,6 +14,7 @@ from galewatch.log.entries import Entry, Kind
 from galewatch.policy.world import Need, World
 from galewatch.replica.beliefs import Beliefs
 from galewatch.replica.memory import Memory
+from galewatch.replica.reasoner import Seat
 from galewatch.replica.stances import Stances
 from galewatch.simulation.timeline import Broken, Timeline
 
@@ -51,7 +52,7 @@ class ReplicaAudit:
                     (worker, need, time, self._claims(stances._beliefs, need, time))
                     for kind, action in world.policy.actions.items()
                     for target in sorted(world.targets[action.target])
-                    if not action.undoes and world.owner(need := Need(kind, target)) in stances._groups
+                    if not action.undoes and stances._seats(need := Need(kind, target))
                 ]
             return report(stances, worker, session, seq)
 
@@ -79,14 +80,16 @@ class ReplicaAudit:
 def _standing_proposals(entries: list[Entry]) -> dict[int, list[tuple[str, Need, int]]]:
     """By prefix: each proposal that a report stood by there, with its worker and basis."""
     standing: dict[int, list[tuple[str, Need, int]]] = defaultdict(list)
-    sessions: dict[str, tuple[int, dict[Need, int]]] = {}
+    sessions: dict[str, tuple[int, dict[Seat, int]]] = {}
     for entry in entries:
         if entry.kind is Kind.RECORD and isinstance(report := unpack_record(entry.payload), Report):
             seq, bases = sessions.get(report.session, (0, {}))
             if report.seq > seq:
                 sessions[report.session] = report.seq, bases
                 for withdrawal in report.withdrawals:
-                    bases.pop(withdrawal.need, None)
-                bases.update((proposal.need, proposal.basis) for proposal in report.proposals)
-                standing[report.prefix] += [(report.worker, need, basis) for need, basis in bases.items()]
+                    bases.pop(Seat(withdrawal.need, withdrawal.second), None)
+                bases.update((Seat(p.need, p.second), p.basis) for p in report.proposals)
+                standing[report.prefix] += [
+                    (report.worker, seat.need, basis) for seat, basis in bases.items()
+                ]
     return standing

@@ -44,7 +44,7 @@ function render({ number: wanted, why, action, trouble }) {
           why.checks.map(check)),
         html("div", {},
           html("h3", {}, "Replicas"),
-          REPLICAS.map((name) => replica(name, why.votes.find((vote) => vote.replica.endsWith(`/${name}`)))),
+          replicas(why),
           reasonedAhead(why) && quiet("Some began before the premises held, asking what to do if they did."))),
     ];
   });
@@ -83,6 +83,16 @@ const check = ({ name, passed, detail }) =>
   html("div", { class: "check" },
     html("span", { "data-state": passed ? "done" : "failed", "aria-label": passed ? "passed" : "failed" }, passed ? "✓" : "✕"),
     html("span", { class: "name" }, html("strong", {}, name), " ", html("span", { class: "quiet" }, detail)));
+
+// All five of the group that owns the slot, then those of a second group that voted.
+function replicas({ votes, decision }) {
+  const owner = decision.slot.slice(0, decision.slot.lastIndexOf("/") + 1);
+  const own = REPLICAS.map((name) => owner + name);
+  return [
+    ...REPLICAS.map((name) => replica(name, votes.find((vote) => vote.replica === owner + name))),
+    ...votes.filter((vote) => !own.includes(vote.replica)).map((vote) => replica(vote.replica, vote)),
+  ];
+}
 
 function replica(name, vote) {
   if (!vote) {
