@@ -7,6 +7,8 @@ Each case prints a line of `name=value` pairs. `cores` is the CPU that all the c
 
 import argparse
 import asyncio
+import contextlib
+import os
 import random
 import secrets
 import statistics
@@ -14,6 +16,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
@@ -44,6 +47,7 @@ TRAFFIC = {
     "hot-flapping": Traffic(producers=20, batch=2000, hot=(0, 0.1)),
 }
 CASES = ["help", "idle", *TRAFFIC, "read", "followers", "restart"]
+"""`archived` runs only if named, since it gives the cluster an archive, which changes the other cases."""
 
 
 class Surface:
@@ -70,7 +74,7 @@ class Surface:
         by_role = {role: spent / self._seconds for role, spent in usage.cpu_s.items() if role != "node"}
         _say("idle", cores=sum(by_role.values()), **by_role, rss_mb=usage.peak_rss_bytes >> 20)
 
-    async def load(self, name: str) -> None:
+    async def load(self, name: str, quietly: bool = False) -> None:
         traffic, start, loop = TRAFFIC[name], time.time() + LEAD_IN_S, asyncio.get_running_loop()
         shares = [range(n, traffic.producers, PROCESSES) for n in range(min(PROCESSES, traffic.producers))]
         job, disk_before = (self._cluster.client, self._fleet, traffic), self._log_bytes()
@@ -81,34 +85,56 @@ class Surface:
         behind = len(await not_ready(self._cluster.client, self._cluster.names))
         _, _, counts, due, acknowledged = np.concatenate([part.acks for part in sent]).T
         events = counts[acknowledged <= start + self._seconds].sum()
-        _say(
-            name,
-            per_s=int(events / self._seconds),
-            p99_ms=1000 * np.quantile(acknowledged - due, 0.99),
-            cpu_s_per_m=sum(usage.cpu_s.values()) / events * 1e6,
-            bytes=(self._log_bytes() - disk_before) / counts.sum(),
-            behind=behind,
-        )
+        figures = {
+            "per_s": int(events / self._seconds),
+            "p99_ms": 1000 * np.quantile(acknowledged - due, 0.99),
+            "cpu_s_per_m": sum(usage.cpu_s.values()) / events * 1e6,
+            "gateway": usage.cpu_s["gateway"] / events * 1e6,
+            "bytes": (self._log_bytes() - disk_before) / counts.sum(),
+            "behind": behind,
+        }
+        if not quietly:
+            _say(name, **figures)
         await self._cluster.ready()
         await check(self._client, traffic, sent)
 
     async def read(self) -> None:
         """Needs a case before it to have filled the log."""
-        head, figures = (await self._client.call("GET", "/v1/head"))["position"], {}
-        for limit, tries in (1, 50), (1000, 30), (100_000, 3):
-            for where in "tail", "far":
-                times = []
-                for _ in range(tries):
-                    first = head - limit + 1 if where == "tail" else random.randint(1, head // 2)
-                    began = time.perf_counter()
-                    page = await self._client.request(
-                        "GET", "/v1/log", query={"from": first, "limit": limit}, expect_s=10
-                    )
-                    times.append(time.perf_counter() - began)
-                    positions = [entry["position"] for entry in msgspec.json.Decoder().decode_lines(page)]
-                    assert positions == list(range(first, first + limit))
-                figures[f"{where}_{limit}_ms"] = 1000 * statistics.median(times)
-        _say("read", **figures)
+        head = (await self._client.call("GET", "/v1/head"))["position"]
+        await self._time_reads("read tail", lambda limit: head - limit + 1)
+        await self._time_reads("read far", lambda _: random.randint(1, head // 2))
+        await self._time_reads("read cold", lambda _: random.randint(1, head // 2), cold=True)
+
+    async def archived(self) -> None:
+        """Sends text until every machine has moved a segment to the archive, then reads that one."""
+        logs = [self._cluster.folder / "data" / name / "log" for name in self._cluster.names]
+        while not all(markers := [min(log.glob("*.archived"), default=None) for log in logs]):
+            await self.load("text", quietly=True)
+        first, last = map(int, markers[0].stem.split("-")[2:])
+        await self._time_reads("read archived", lambda n: random.randint(first, last - n), cold=True)
+
+    async def _time_reads(self, case: str, choose: Callable[[int], int], cold: bool = False) -> None:
+        figures = {}
+        for limit, tries in (1, 50), (1000, 30), (100_000, 5):
+            times = []
+            for _ in range(tries):
+                if cold:
+                    self._uncache_segments()
+                first, began = choose(limit), time.perf_counter()
+                page = await self._client.request(
+                    "GET", "/v1/log", query={"from": first, "limit": limit}, expect_s=10
+                )
+                times.append(time.perf_counter() - began)
+                positions = [entry["position"] for entry in msgspec.json.Decoder().decode_lines(page)]
+                assert positions == list(range(first, first + limit))
+            figures[f"{limit}_ms"] = 1000 * statistics.median(times)
+        _say(case, **figures)
+
+    def _uncache_segments(self) -> None:
+        """Drops them from this kernel's page cache. A virtual machine's host may still have them."""
+        for path in self._cluster.folder.parent.rglob("*.segment"):
+            with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     async def followers(self) -> None:
         """From sending an operator's action until each follower has its decision."""
@@ -160,10 +186,11 @@ def _say(case: str, **figures: float) -> None:
 
 async def main(options: argparse.Namespace, folder: Path, pool: ProcessPoolExecutor) -> None:
     fleet = Fleet(options.scale, options.seed)
-    inventory = fleet.inventory()
+    inventory, archive = fleet.inventory(), folder / "archive"
+    archive.mkdir()
     async with LocalCluster(folder / "cluster") as cluster:
         began = time.time()
-        await cluster.init(inventory, None)
+        await cluster.init(inventory, None, extra=[f"--archive={archive}"] * ("archived" in options.cases))
         started = time.time()
         await cluster.start_all()
         ready_s = time.time() - started
@@ -178,7 +205,9 @@ async def main(options: argparse.Namespace, folder: Path, pool: ProcessPoolExecu
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("cases", nargs="*", default=CASES, metavar="CASE", help=", ".join(CASES))
+    parser.add_argument(
+        "cases", nargs="*", default=CASES, metavar="CASE", help=", ".join([*CASES, "archived"])
+    )
     parser.add_argument("--scale", type=float, default=1, help="1 is 40,000 services")
     parser.add_argument("--seconds", type=float, default=5)
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6))
