@@ -7,6 +7,7 @@ calls are counted until the run proper ends.
 
 import math
 from collections import Counter, defaultdict
+from dataclasses import replace
 from typing import NamedTuple
 
 import msgspec
@@ -51,7 +52,7 @@ class Trial:
             self.marks[mark.subject].append(mark)
         self.actions, self.calls, self.wrong, self.work = [], Counter(), 0, Counter()
         self.look_alikes = sum(incident.answer.startswith("hold") for incident in script.incidents)
-        self._lasting = defaultdict(list)
+        self._lasting, self._asked = defaultdict(list), Counter()
         self._think, rehearsal._reasoner.think = rehearsal._reasoner.think, self._count_call
         self._consider, self.gate.slots.consider = self.gate.slots.consider, self._count_work
 
@@ -82,7 +83,11 @@ class Trial:
                 "plan" if plan else "again" if question.asked_before else "first" if owner else "second group"
             )
             self.calls[self.story(question.need), purpose] += 1
-        return self._think(question)
+        # The draw does not depend on the position, so that every variant meets the same slow and wrong calls.
+        self._asked[question.replica, question.need] += 1
+        return self._think(
+            replace(question, reasoned_at=0, asked_before=self._asked[question.replica, question.need])
+        )
 
     def _count_work(self, need):
         """How often the gate looks at a case, in the storm or else in the whole run."""

@@ -172,6 +172,7 @@ class Rehearsal:
         times = [case.wake_at for case in cases] + [
             act.approve_by for act in self._gate.actions.live.values()
         ]
+        times += [stances.wakes_at for _, stances in self._replicas.values()]
         return min([*filter(None, times), self._timers[0][0] if self._timers else math.inf])
 
 

@@ -78,6 +78,11 @@ class Stances:
     def report_every_s(self) -> float:
         return REPORT_BUSY_S if self._open else REPORT_IDLE_S
 
+    @property
+    def wakes_at(self) -> float:
+        """The log time at which a replica's turn next comes, even if nothing else happens."""
+        return min(self._alarms.values(), default=math.inf)
+
     def resume(self, opening: api.Update) -> None:
         """Starts a session. The beliefs must have been brought up to the opening's position."""
         self._beliefs.stirred.update(seat.need for seat in self._stances)
@@ -105,7 +110,7 @@ class Stances:
             stirred.update(seat.need for seat in self._stances)
         if self._time >= self._next_alarm:
             self._next_alarm = self._time + ALARM_GRAIN_S
-            stirred.update(need for need, time in self._alarms.items() if time <= self._next_alarm)
+            stirred.update(need for need, time in self._alarms.items() if time <= self._time)
         for need in sorted(stirred):
             if seats := self._seats(need):
                 self._recheck(need, seats)
@@ -132,11 +137,13 @@ class Stances:
         if params is None or due_s is None:
             return
         since = symptoms_since(need, seen, time) if due_s == 0 else None
+        # A symptom from before the beliefs last changed is a look-alike's, and has had its plan.
+        is_new = since is not None and max(since) > basis
         if idle := [seat for seat in seats if seat not in self._stances]:
             outlook = turns.Outlook(
                 due_s,
                 held_s=standing.free_at - time,
-                warning_s=warning_s(need, seen) if since and max(since) > basis else math.inf,
+                warning_s=warning_s(need, seen) if is_new else math.inf,
                 is_explained=bool(self._look_alikes(need)),
                 asked=self._from_gate(need),
             )

@@ -38,7 +38,7 @@ class Outlook(NamedTuple):
     warning_s: float
     """If a symptom has made its premises hold, how much warning that gave. Otherwise infinite."""
     is_explained: bool
-    """A look-alike is known. Dismissing it takes four votes, and is in no hurry."""
+    """A declared fact makes it a look-alike. Dismissing it takes four votes, and is in no hurry."""
     asked: Question
 
 

@@ -1,0 +1,128 @@
+"""Who reasons, and when: the real gate and replicas in virtual time, with calls that take exactly 2 s."""
+
+import itertools
+from dataclasses import replace
+
+import msgspec
+import pytest
+
+from galewatch.cluster.config import ZONES, ReasonerSettings
+from galewatch.evidence.event import Event
+from galewatch.policy.inventory import Inventory
+from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch.policy.world import Need
+from galewatch.replay.rehearsal import Rehearsal
+from galewatch.replica.turns import turn_of
+from tests.cluster import small_inventory
+
+DRAIN, UNDRAIN = Need("drain_host", "h5"), Need("undrain_host", "h5")
+BAD, GOOD = 50, 0
+
+
+class Host(Rehearsal):
+    def __init__(self, period_s, down=(), wrong_turns=()):
+        inventory = msgspec.convert(small_inventory(), Inventory)
+        super().__init__(parse_policy(default_policy_text()), inventory, 1.8e9, ReasonerSettings(2, 2, 0))
+        self.period_s, self.asked, think = period_s, [], self._reasoner.think
+
+        def recorded(question):
+            self.asked.append(question)
+            delay_s, conclusion = think(question)
+            turn = turn_of(question.need, int(question.replica[-1]) - 1)
+            errs = turn in wrong_turns and not (question.seat.second or question.asked_before)
+            return delay_s, replace(conclusion, act=conclusion.act != errs)
+
+        self._reasoner.think = recorded
+        for zone in down:
+            del self._replicas[f"n{zone + 1}"]
+        self.reports(GOOD)
+
+    def wait(self, seconds):
+        """In small steps, each of which the log hears of, as it does of an idle leader's ticks."""
+        for _ in range(round(seconds * 10)):
+            self.time += 0.1
+            self._step()
+
+    def reports(self, *values):
+        for value in values:
+            self.wait(self.period_s)
+            self.send([Event(self.time, "hw_errors", host="h5", value=value)])
+        self.wait(0.1)
+
+    def burn_in(self, value):
+        self.send([Event(self.time, "burn_in", host="h5", value=value)])
+
+    def calls(self, need=DRAIN):
+        """The owner's, and the second group's."""
+        seconds = [bool(question.seat.second) for question in self.asked if question.need == need]
+        return seconds.count(False), seconds.count(True)
+
+    def took_s(self, need=DRAIN):
+        (act,) = [d for d in self.decisions if d.action and d.kind == need.kind]
+        return act.time - act.opened
+
+
+def test_a_healthy_host_costs_no_call():
+    host = Host(period_s=0.2)
+    host.reports(*[GOOD] * 20)
+    assert host.asked == []
+
+
+def test_a_symptom_that_gives_warning_needs_only_the_first_line():
+    host = Host(period_s=3)
+    host.reports(BAD, BAD, BAD)
+    assert host.took_s() == 0
+    assert host.calls() == (3, 0)
+
+
+def test_a_sudden_symptom_calls_on_the_second_group_only_once_it_has_fired():
+    host = Host(period_s=0.2)
+    host.reports(BAD, BAD)
+    assert host.calls() == (5, 0)
+    host.reports(BAD)
+    assert host.calls() == (5, 5)
+
+
+def test_the_reserves_join_a_split_before_the_slot_opens():
+    host = Host(period_s=6, wrong_turns=[0])
+    host.reports(BAD, BAD, BAD)
+    assert host.took_s() == 0
+    assert host.calls() == (5, 0)
+
+
+def test_an_undo_takes_two_calls_late_in_its_hold_down():
+    host = Host(period_s=1)
+    host.reports(BAD, BAD, BAD, *[GOOD] * 12)
+    assert host.calls(UNDRAIN) == (0, 0)
+    host.reports(*[GOOD] * 25)
+    assert host.took_s(UNDRAIN) < 0.2
+    assert host.calls(UNDRAIN) == (2, 0)
+
+
+def test_an_undo_is_ready_in_time_though_the_log_is_idle():
+    host = Host(period_s=1)
+    host.reports(BAD, BAD, BAD, GOOD, GOOD, GOOD)
+    host.run_until(host.time + 40)
+    assert host.took_s(UNDRAIN) < 0.2
+
+
+def test_the_end_of_a_look_alike_finds_the_votes_ready():
+    host = Host(period_s=0.2)
+    host.burn_in(1)
+    host.reports(*[BAD] * 30)
+    assert [decision.outcome for decision in host.decisions] == ["no_action"]
+    host.burn_in(0)
+    host.wait(0.3)
+    assert host.took_s() < 0.2
+    assert host.calls()[1] == 0
+
+
+@pytest.mark.parametrize("down", list(itertools.combinations(range(ZONES), 2)))
+def test_any_three_zones_see_a_look_alike_through_to_its_undo(down):
+    host = Host(period_s=3, down=down)
+    host.burn_in(1)
+    host.reports(*[BAD] * 6)
+    host.burn_in(0)
+    host.reports(BAD, *[GOOD] * 12)
+    assert [d.kind for d in host.decisions if d.action] == [DRAIN.kind, UNDRAIN.kind]
+    assert max(decision.time - decision.opened for decision in host.decisions) < 5
