@@ -275,19 +275,11 @@ class Observations:
     # Checkpoints
 
     def save(self, only: NDArray[np.bool_] | None = None) -> Observed:
-        """The columns are a copy. The rest may be the live containers."""
+        """The columns are a copy, of `only` some series. The rest is live and whole, for `restore` to sift."""
         pairs = self._table.view(np.complex128)[:, NEWEST // 2]  # Newest and changed, copied as one item.
-        if only is None or only.all():
-            every = np.packbits(np.ones(len(pairs), np.bool_)).tobytes()
-            return Observed(
-                every, _bytes_of(pairs.copy()), list(self.cells.values()), self.facts, self.deploys
-            )
+        mask, copy = (np.ones(len(pairs), np.bool_), pairs.copy()) if only is None else (only, pairs[only])
         return Observed(
-            np.packbits(only).tobytes(),
-            _bytes_of(pairs[only]),
-            [cell for cell in self.cells.values() if only[cell.series]],
-            {series: value for series, value in self.facts.items() if only[series]},
-            {series: pair for series, pair in self.deploys.items() if only[series]},
+            np.packbits(mask).tobytes(), _bytes_of(copy), list(self.cells.values()), self.facts, self.deploys
         )
 
     def restore(

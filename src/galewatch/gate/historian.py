@@ -61,7 +61,9 @@ class Historian:
 
     async def decisions(self, read: api.Read) -> list[bytes]:
         numbers = self._numbers(read.after, read.limit)
-        return self._history.decisions(numbers) or [row.decision for row in await self.rows(read)]
+        if (found := self._history.decisions(numbers)) or not numbers:
+            return found
+        return [row.decision for row in await self.rows(read)]
 
     async def rows(self, read: api.Read) -> list[api.Row]:
         numbers = self._numbers(read.after, read.limit)
