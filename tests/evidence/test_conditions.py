@@ -69,4 +69,4 @@ def test_backfill_neither_fires_nor_clears():
     rig.fail("h2")
     rig.send("hw_errors", 50, 50, 50, host="h1", age_s=3600)
     rig.send("hw_errors", 0, 0, 0, host="h2", age_s=3600)
-    assert (state(rig, "h1"), state(rig, "h2")) == ("clear", "firing")
+    assert (state(rig, "h1"), state(rig, "h2")) == ("unknown", "unknown")

@@ -1,7 +1,5 @@
 """Admissibility and compatibility, under the default policy."""
 
-import pytest
-
 from galewatch.evidence.index import SeriesIndex
 from galewatch.gate import records
 from galewatch.policy.parse import default_policy_text
@@ -102,33 +100,6 @@ def test_the_agent_never_undoes_an_operator(rig):
     rig.wait(31)
     assert rig.vote("drain_host", "h15")[-1] == "operator"
     rig.heal("h15")
-    rig.fail("h15")
-    assert rig.vote("drain_host", "h15")[-1] == "act"
-
-
-def overruled(rig):
-    rig.fail("h15")
-    rig.do("drain_host", "h15")
-    rig.request("undrain_host", "h15", override_hold_down=True)
-    rig.finish()
-    return rig
-
-
-@pytest.mark.parametrize("gap", ["silence", "new threshold"])
-def test_a_veto_outlasts_a_spell_of_not_knowing(rig, gap):
-    overruled(rig).wait(200 if gap == "silence" else 31)
-    if gap == "new threshold":
-        rig.configure(default_policy_text().replace(b"above: 10}", b"above: 11}"))
-    rig.fail("h15")
-    assert rig.vote("drain_host", "h15")[-1] == "operator"
-    rig.send("hw_errors", 0, 0, 0, 50, 50, 50, host="h15")
-    assert rig.vote("drain_host", "h15")[-1] == "act"
-
-
-def test_a_log_under_the_first_rules_replays_with_their_shorter_veto(monkeypatch):
-    monkeypatch.setattr(records, "RULES", 1)
-    rig = overruled(Rig())
-    rig.wait(200)
     rig.fail("h15")
     assert rig.vote("drain_host", "h15")[-1] == "act"
 

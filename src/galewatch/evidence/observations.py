@@ -83,7 +83,9 @@ class Watcher(Protocol):
 
 
 class Observations:
-    def __init__(self, world: World, watcher: Watcher) -> None:
+    def __init__(self, world: World, watcher: Watcher, first_rules: bool = False) -> None:
+        """`first_rules` is for a gate whose log is under rules version 1, so that it replays unchanged."""
+        self._first_rules = first_rules
         self.world = world
         self._watcher = watcher
         self._table = new_table(world.catalog.size)
@@ -175,19 +177,22 @@ class Observations:
         time: float,
         source: str,
     ) -> None:
-        # A backfilled sample says nothing of the present, even of a series that is otherwise reporting.
         stale_before = time - self.world.policy.unknown_after_s
         too_old, interval_s = ts < stale_before, ts - newest_before
         lapsed = too_old if math.isnan(newest_before) else newest_before < stale_before
         for name, condition in self._conditions[signal].items():
             cell = self.cells.get((series, name))
-            leads = leads_to(condition, value) if not too_old else None
+            leads, unknown = leads_to(condition, value), lapsed
+            if too_old:
+                # A backfilled sample fires and clears nothing. If it disagrees, fresh ones must settle it.
+                unknown |= not self._first_rules and leads not in (None, cell.state if cell else State.CLEAR)
+                leads = None
             if cell is None:
-                if not lapsed and leads is not State.FIRING:
+                if not unknown and leads is not State.FIRING:
                     continue
                 cell = Cell(series, name)
             was, was_running = cell.state, bool(cell.runs)
-            if lapsed:
+            if unknown:
                 cell.runs = {}
                 if was is not State.UNKNOWN:
                     cell.state, cell.since, cell.proof = State.UNKNOWN, position, []
@@ -214,12 +219,15 @@ class Observations:
 
     def _deploy(self, series: int, deploy: Deploy, time: float) -> None:
         service = self.world.subject_name(series, "service")
-        if service not in self.world.services:
+        if service in self.world.services:
+            self._watcher.deploy_seen(series, deploy, time)
+            self.deploys[series] = deploy, self.releases(service)[0]
+        elif self._first_rules:
             return
-        self._watcher.deploy_seen(series, deploy, time)
-        self.deploys[series] = deploy, self.releases(service)[0]
+        else:
+            self.deploys.pop(series, None)  # If the service returns, the inventory says what it runs.
         self._scalars[series * 4 + CHANGED] = deploy.position
-        for instance, condition in self._reset_by(series):
+        for instance, condition in self._reset_by(series, service):
             if cell := self.cells.get((instance, condition)):
                 self.settle(Cell(instance, condition), cell.state, deploy.position)
 
@@ -238,12 +246,13 @@ class Observations:
         """Records that a fact or deploy changed at this position by other means than an event."""
         self._scalars[series * 4 + CHANGED] = position
 
-    def _reset_by(self, deploy_series: int) -> Iterable[tuple[int, str]]:
-        service = self.world.subject_name(deploy_series, "service")
+    def _reset_by(self, deploy_series: int, service: str) -> Iterable[tuple[int, str]]:
         for name, condition in self.world.policy.conditions.items():
             if condition.reset_by_deploy:
-                for series in self.world.series_about(condition.signal, "service", service):
-                    yield series, name
+                series = self.world.series_about(condition.signal, "service", service)
+                if not self._first_rules:
+                    series += self.world.retired_series(condition.signal, deploy_series)
+                yield from ((one, name) for one in series)
 
     def _requiet(self, cell: Cell) -> None:
         row, quiet = cell.series * 4, NEVER_QUIET if cell.runs else self._quiet_range(cell.series)

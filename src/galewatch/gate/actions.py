@@ -95,6 +95,8 @@ class Dossier(msgspec.Struct, omit_defaults=True):
     """What came before `recent`: actions whose hold-down is over."""
     in_force: dict[str, Force] = {}
     restored: dict[int, str] = {}
+    pretended: dict[int, str] = {}
+    """Those of `restored` that were only shadows, with their kind."""
     vetoed: dict[str, Veto] = {}
     """Kinds that a person went against, and where. The agent takes them again only on a new symptom."""
     settled_at: int = 0
@@ -105,8 +107,8 @@ class Dossier(msgspec.Struct, omit_defaults=True):
 
 
 class Actions:
-    def __init__(self, dossiers: dict[str, Dossier], clock: Clock, world: World) -> None:
-        self.dossiers, self._clock = dossiers, clock
+    def __init__(self, dossiers: dict[str, Dossier], clock: Clock, world: World, first_rules: bool) -> None:
+        self.dossiers, self._clock, self._first_rules = dossiers, clock, first_rules
         rules = world.policy.rules.values()
         self._hold_down_s = max((rule.seconds for rule in rules if isinstance(rule, HoldDown)), default=0)
         self._memory_s = max((rule.per_s for rule in rules if isinstance(rule, Rate)), default=0)
@@ -153,6 +155,7 @@ class Actions:
             dossier.restored[act.reverts] = str(act.params["to"])
             for position in sorted(dossier.restored)[:-2]:
                 del dossier.restored[position]
+                dossier.pretended.pop(position, None)
         self.live[act.id] = act
         self.holding[act.kind].add(act.target)
         self.changed.append(act)
@@ -198,6 +201,8 @@ class Actions:
         act.finished, act.finished_position, act.finished_steady = clock.time, clock.position, clock.steady
         dossier.settled_at = clock.position
         del self.live[act.id]
+        if state == "shadow" and act.reverts is not None and not self._first_rules:
+            dossier.pretended[act.reverts] = act.kind
         if state in ("failed", "cancelled"):
             dossier.in_force.pop(act.kind, None)
             if act.reverts is not None:
@@ -218,6 +223,7 @@ class Actions:
         self.changed.append(act)
 
     def veto(self, key: str, kind: str, same_symptom: bool) -> None:
+        same_symptom &= not self._first_rules
         self.dossiers[key].vetoed[kind] = Veto(self._clock.position, same_symptom=same_symptom)
 
     def veto_on(self, key: str, kind: str) -> Veto | None:
@@ -234,6 +240,10 @@ class Actions:
                 self.retitled.add(key)
             if kind in dossier.vetoed and dossier.vetoed[kind].shadow:
                 del dossier.vetoed[kind]
+                self.retitled.add(key)
+            for position in [position for position, of in dossier.pretended.items() if of == kind]:
+                del dossier.pretended[position], dossier.restored[position]
+                dossier.settled_at = self._clock.position
                 self.retitled.add(key)
             if kind in dossier.in_force and dossier.in_force[kind].shadow:
                 del dossier.in_force[kind]

@@ -31,7 +31,6 @@ class Desk:
     def __init__(
         self,
         cluster: str,
-        rules_version: int,
         requests: dict[str, tuple[int, int]],
         clock: Clock,
         seen: Observations,
@@ -42,7 +41,7 @@ class Desk:
     ) -> None:
         self._cluster, self._requests, self._clock, self._seen = cluster, requests, clock, seen
         self._actions, self._rules, self._controls, self._outlet = actions, rules, controls, outlet
-        self._world, self._rules_version = seen.world, rules_version
+        self._world = seen.world
 
     def commit(self, need: Need, params: Params, watches: list[str], by: str = AGENT) -> Ordered:
         """Starts the action of the decision that is about to be put out."""
@@ -214,7 +213,7 @@ class Desk:
         self._veto(act.key, Need(act.kind, act.target))
 
     def _veto(self, key: str, need: Need) -> None:
-        self._actions.veto(key, need.kind, self._rules_version >= 2 and not is_refuted(need, self._seen))
+        self._actions.veto(key, need.kind, not is_refuted(need, self._seen))
 
     # Executors
 

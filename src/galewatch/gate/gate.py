@@ -127,15 +127,13 @@ class Gate:
 
     def _assemble(self, world: World, cases: list[Case]) -> None:
         memory = self.memory
-        self.world, self.clock = world, memory.clock
-        self.seen = Observations(world, self)
-        self.actions = Actions(memory.dossiers, self.clock, world)
+        self.world, self.clock, first_rules = world, memory.clock, memory.rules == 1
+        self.seen = Observations(world, self, first_rules)
+        self.actions = Actions(memory.dossiers, self.clock, world, first_rules)
         self._outlet = Outlet(memory.totals, self.clock)
         self.rules = Rules(world, self.actions, memory.controls, self.clock)
         parts = self.clock, self.seen, self.actions, self.rules
-        self._desk = Desk(
-            memory.cluster, memory.rules, memory.requests, *parts, memory.controls, self._outlet
-        )
+        self._desk = Desk(memory.cluster, memory.requests, *parts, memory.controls, self._outlet)
         self.slots = Slots(cases, *parts, memory.roster, self._outlet, self._desk.commit)
 
     def apply(self, entries: Iterable[Entry], samples: Samples | None = None) -> Output:

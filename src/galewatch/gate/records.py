@@ -14,8 +14,8 @@ FORMAT = b"\x01"
 RULES = 2
 """The version of the gate's rules. A `Configure` switches it, so an upgrade never rewrites history.
 
-Version 2 counts a second group's votes, for the actions whose policy says `second_group`. It
-also keeps a person's veto through a spell in which the symptom is unknown."""
+Version 2 counts a second group's votes, for the actions whose policy says `second_group`. `first_rules`
+marks the other differences: vetoes, shadow rollbacks, backfilled samples and retired instances."""
 
 Mode = Literal["live", "approve", "shadow"]
 Role = Literal["send", "read", "operate"]

@@ -37,8 +37,8 @@ struct skim {
 
 static bool is_quiet(const struct series *series, double ts, double value, double stale_before) {
     if (series->low <= series->high) {
-        if (ts < stale_before) return series->newest >= stale_before;
-        return !(series->newest < stale_before || value < series->low || value > series->high);
+        bool lapsed = ts < stale_before ? !(series->newest >= stale_before) : series->newest < stale_before;
+        return !(lapsed || value < series->low || value > series->high);
     }
     return __builtin_isnan(series->high) && (series->low == IGNORED || ts < stale_before);
 }

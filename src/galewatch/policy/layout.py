@@ -70,7 +70,10 @@ class Layout(Mapping[str, Service]):
             "host": ever_hosts,
             "tenant": self._tenants[ever_services],
         }
-        running = np.flatnonzero(np.isin(ever_services << 32 | ever_hosts, placed, assume_unique=True))
+        is_running = np.isin(ever_services << 32 | ever_hosts, placed, assume_unique=True)
+        running, retired = np.flatnonzero(is_running), np.flatnonzero(~is_running)
+        self.retired = Grouped(retired, ever_services[retired], len(catalog.services))
+        """The instances that have left the inventory, by service."""
         self.instances = {
             of: Grouped(running, subjects[running], catalog.subjects(of))
             for of, subjects in self.instance_subjects.items()

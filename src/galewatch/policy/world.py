@@ -114,6 +114,14 @@ class World:
         series: list[int] = self.series[signal].take(self._instances[of].of(subject)).tolist()
         return series
 
+    def retired_series(self, signal: str, deploy_series: int) -> list[int]:
+        """What `series_about` leaves out of a deployed service's series, as not in the inventory now."""
+        service = self._series_subject.item(deploy_series)
+        if self.policy.signals[signal].of == "instance":
+            series: list[int] = self.series[signal].take(self.services.retired.of(service)).tolist()
+            return series
+        return [] if self.catalog.services[service] in self.services else [self.series[signal].item(service)]
+
     def series_named(self, signal: str, service: str | None, host: str | None, tenant: str | None) -> int:
         """The series of an event that may name more than its signal needs. Slow, so only for strays."""
         declared = self.policy.signals.get(signal)

@@ -1,0 +1,82 @@
+"""Where rules version 2 decides otherwise than version 1, which old logs must still replay under."""
+
+import pytest
+
+from galewatch.gate import records
+from galewatch.policy.parse import default_policy_text
+from tests.cluster import small_inventory
+from tests.gate.rig import Rig
+
+
+@pytest.fixture(params=[1, 2])
+def version(request, monkeypatch):
+    monkeypatch.setattr(records, "RULES", request.param)
+    return request.param
+
+
+def roll_back(rig, bad, good):
+    return rig.vote("rollback_deploy", "s5", params={"from": bad, "to": good})
+
+
+@pytest.mark.parametrize("gap", ["silence", "new threshold"])
+def test_a_veto_outlasts_a_spell_of_not_knowing(version, gap):
+    rig = Rig()
+    rig.fail("h15")
+    rig.do("drain_host", "h15")
+    rig.request("undrain_host", "h15", override_hold_down=True)
+    rig.finish()
+    rig.wait(200 if gap == "silence" else 31)
+    if gap == "new threshold":
+        rig.configure(default_policy_text().replace(b"above: 10}", b"above: 11}"))
+    rig.fail("h15")
+    assert rig.vote("drain_host", "h15")[-1] == {1: "act", 2: "operator"}[version]
+    if version == 2:
+        rig.send("hw_errors", 0, 0, 0, 50, 50, 50, host="h15")
+        assert rig.vote("drain_host", "h15")[-1] == "act"
+
+
+@pytest.mark.parametrize("deployed_again", [False, True])
+def test_going_live_forgets_a_shadow_rollback(version, deployed_again):
+    rig = Rig()
+    rig.record(records.SetMode("rollback_deploy", "shadow"))
+    rig.bad_deploy("s5", "v2")
+    assert roll_back(rig, "v2", "v1") == ["act"]
+    rig.record(records.SetMode("rollback_deploy", "live"))
+    if deployed_again:
+        rig.bad_deploy("s5", "v3")
+    outcomes = roll_back(rig, "v3", "v2") if deployed_again else roll_back(rig, "v2", "v1")
+    assert outcomes == ["act"] * version
+
+
+def test_backfill_that_disagrees_suspends_a_series_until_a_fresh_run(version):
+    rig = Rig()
+    rig.fail("h5", "h15")
+    rig.send("hw_errors", 50, 50, 50, host="h5", age_s=130)
+    rig.send("hw_errors", 0, 0, 0, host="h15", age_s=130)
+    assert rig.vote("drain_host", "h5") == ["act"]
+    assert rig.vote("drain_host", "h15").count("act") == {1: 1, 2: 0}[version]
+    rig.fail("h15")
+    assert rig.vote("drain_host", "h15").count("act") == 1
+
+
+def test_a_deploy_resets_an_instance_that_is_out_of_the_inventory(version):
+    rig, without = Rig(), small_inventory()
+    without["services"][5]["hosts"].remove("h5")
+    rig.send("error_rate", 0.5, 0.5, 0.5, service="s5", host="h5")
+    rig.configure(inventory=without)
+    rig.send("deploy", None, service="s5", text="v2")
+    rig.configure(inventory=small_inventory())
+    rig.send("error_rate", 0.5, 0.5, 0.5, service="s5", host="h6")
+    assert roll_back(rig, "v2", "v1") == {1: ["act"], 2: []}[version]
+
+
+def test_a_service_deployed_while_out_of_the_inventory_returns_at_the_inventorys_version(version):
+    rig, without, returned = Rig(), small_inventory(), small_inventory()
+    del without["services"][5]
+    returned["services"][5]["version"] = "v3"
+    rig.send("deploy", None, service="s5", text="v2")
+    rig.configure(inventory=without)
+    rig.send("deploy", None, service="s5", text="v3")
+    rig.configure(inventory=returned)
+    rig.bad_deploy("s5", "v4")
+    assert roll_back(rig, "v4", {1: "v2", 2: "v3"}[version]) == ["act"]
