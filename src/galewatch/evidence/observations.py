@@ -284,7 +284,7 @@ class Observations:
     # Checkpoints
 
     def save(self, only: NDArray[np.bool_] | None = None) -> Observed:
-        """The columns are a copy, of `only` some series. The rest is live and whole, for `restore` to sift."""
+        """The columns are a copy, of `only` some series. The rest is live and whole: `restore` sifts it."""
         pairs = self._table.view(np.complex128)[:, NEWEST // 2]  # Newest and changed, copied as one item.
         mask, copy = (np.ones(len(pairs), np.bool_), pairs.copy()) if only is None else (only, pairs[only])
         return Observed(
