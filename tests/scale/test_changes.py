@@ -174,6 +174,8 @@ def test_the_leader_is_replaced_though_the_command_and_the_newcomer_crash(cluste
         cluster.kill(old)
         reasons_for_all(cluster, "n7")
     assert old not in listed(cluster)
+    again = machine(cluster, "replace", "n7", f"{old}=127.0.0.1:900")
+    assert (again.returncode, "choose a new name" in again.stderr) == (2, True)
     cluster.wait_ready()
     # With two more down, there is a majority only if the newcomer votes and the old member does not count.
     down = cluster.running[:2]

@@ -20,11 +20,12 @@ from galewatch.cli.rotate import rotate
 from galewatch.client import Client
 from galewatch.client.access import Access
 from galewatch.cluster.config import ZONES, Machine, load_cluster
-from galewatch.cluster.folder import parse_machine, write_cluster
+from galewatch.cluster.folder import parse_machine, write_cluster, write_file
 from galewatch.errors import InvalidInput
 from galewatch.gateway.machines import Listed
 
 POLL_S = 0.5
+FORMER = "former.json"
 
 Address = Annotated[str, Argument(metavar="NAME=HOST:PORT", help="The new machine.")]
 
@@ -99,7 +100,9 @@ def replace(
     token: TokenOption = None,
 ) -> None:
     """Replace a log member. The new one copies the whole log as a learner before it votes."""
-    folder, name = _signing_folder(cluster), parse_machine(address, 0, holds_log=True).name
+    folder, new = _signing_folder(cluster), parse_machine(address, 0, holds_log=True)
+    name = new.name
+    _check_name_is_new(folder, new)
 
     async def run() -> None:
         async with connect(cluster, token) as client:
@@ -145,8 +148,27 @@ def _signing_folder(cluster: Path) -> Path:
     return folder
 
 
+def _former(folder: Path) -> list[Machine]:
+    path = folder / FORMER
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=list[Machine]) if path.exists() else []
+    except msgspec.DecodeError as error:
+        raise InvalidInput(f"{path}: {error}") from None
+
+
+def _check_name_is_new(folder: Path, new: Machine) -> None:
+    """A running machine believes the folder that it was started from, and would dial the old address."""
+    for former in _former(folder):
+        if former.name == new.name and (former.host, former.port) != (new.host, new.port):
+            raise InvalidInput(
+                f"machines may still know {new.name} as {former.host}:{former.port}: choose a new name"
+            )
+
+
 def _rewrite(folder: Path, machines: dict[str, Machine]) -> None:
     cluster = load_cluster(folder)
+    if gone := [known for known in cluster.machines if known.name not in machines]:
+        write_file(folder / FORMER, msgspec.json.encode(list(dict.fromkeys(_former(folder) + gone))))
     for known in cluster.machines:
         if known.name not in machines or known.host != machines[known.name].host:
             (folder / "machines" / f"{known.name}.pem").unlink(missing_ok=True)
