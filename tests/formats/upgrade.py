@@ -1,0 +1,78 @@
+"""Upgrades a cluster from a release to this source, a machine at a time, under load and the checker.
+
+    python -m tests.formats.upgrade DIR --release c5fe87a [--workers-first]
+
+Five log members and two other machines start on the release. Exits with 1 if a promise was broken.
+"""
+
+import argparse
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+from unittest import mock
+
+from galewatch.bench.local import LocalCluster
+from galewatch.bench.ports import free_ports
+from galewatch.check.record import Fault, write_seen
+from galewatch.fleet.inventory import Fleet
+
+MEMBERS, WORKERS = ["n1", "n2", "n3", "n4", "n5"], ["n6", "n7"]
+MIXED_S = 12
+"""How long each mix of versions runs."""
+GALEWATCH = sys.executable, "-m", "galewatch"
+
+
+def check_out(release, folder):
+    folder.mkdir(parents=True)
+    source = subprocess.check_output(["git", "archive", release])
+    subprocess.run(["tar", "-x", "-C", folder], input=source, check=True)
+    if (folder / "setup.py").exists():
+        subprocess.run([sys.executable, "setup.py", "-q", "build_ext", "--inplace"], cwd=folder, check=True)
+    return mock.patch.dict(os.environ, PYTHONPATH=str(folder.resolve() / "src"))
+
+
+async def upgrade(folder, release, order, scale, seed):
+    released, record, port = check_out(release, folder / "release"), folder / "record", free_ports(160)
+    target = f"127.0.0.1:{port + 140}"
+    nodes = [f"{name}=127.0.0.1:{port + 20 * n}" for n, name in enumerate(MEMBERS + WORKERS)]
+    async with LocalCluster(folder / "cluster") as cluster:
+        cluster.names = MEMBERS + WORKERS
+        with released:
+            extra = [word for node in nodes for word in ("--node", node)]
+            await cluster.init(Fleet(scale, seed).inventory(), f"http://{target}", extra=extra)
+            await cluster.start_all()
+        options = "--seed", seed, "--scale", scale, "--duration", (len(order) + 2) * (MIXED_S + 5)
+        words = "chaos", record, "--client", cluster.client, "--target", target, *options
+        with subprocess.Popen([*GALEWATCH, *map(str, words)]) as load:
+            try:
+                for name in order:
+                    await asyncio.sleep(MIXED_S)
+                    leader, start = await cluster.leader(), time.time()
+                    os.kill(cluster.pid(name), signal.SIGTERM)
+                    os.waitid(os.P_PID, cluster.pid(name), os.WEXITED | os.WNOWAIT)
+                    cluster.kill(name)
+                    cluster.start(name)
+                    write_seen(record, "faults", [Fault("upgrade", start, time.time(), [name])])
+                    await cluster.ready(60)
+                    print(f"{name} was ready after {time.time() - start:.1f} s; {leader} had led", flush=True)
+                if load.poll() is not None or load.wait():
+                    sys.exit("the load failed, or ended before the upgrade did")
+            finally:
+                load.terminate()
+    return subprocess.call([*GALEWATCH, "check", record])
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("folder", type=Path, metavar="DIR")
+    parser.add_argument("--release", required=True, help="A commit.")
+    parser.add_argument("--workers-first", action="store_true")
+    parser.add_argument("--scale", type=float, default=0.1)
+    parser.add_argument("--seed", type=int, default=1)
+    given = parser.parse_args()
+    order = WORKERS + MEMBERS if given.workers_first else MEMBERS + WORKERS
+    sys.exit(asyncio.run(upgrade(given.folder, given.release, order, given.scale, given.seed)))
