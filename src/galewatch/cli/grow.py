@@ -29,7 +29,9 @@ FORMER = "former.json"
 
 Address = Annotated[str, Argument(metavar="NAME=HOST:PORT", help="The new machine.")]
 
-app = typer.Typer(help="List, add, remove and replace machines while the cluster runs.", no_args_is_help=True)
+app = typer.Typer(
+    help="Change the machines, or their credentials, while the cluster runs.", no_args_is_help=True
+)
 
 
 @app.command("list")

@@ -16,7 +16,7 @@ COMMANDS = {
         "up": ("machines:up", "Run every machine of a cluster on this one."),
         "node": ("machines:node", "Run one machine's processes."),
         "demo": ("demo:demo", "Watch five machines handle a fleet, and lose their leader."),
-        "machine": ("grow:app", "List, add, remove and replace machines."),
+        "machine": ("grow:app", "Add, remove and replace machines, and rotate their keys."),
     },
     "Use": {
         "send": ("send:send", "Store the events in a JSON Lines or CSV file."),
