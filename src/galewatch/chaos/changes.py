@@ -212,6 +212,7 @@ async def _insist(
     doomed, kill_after_s = blow.random.random() < 0.5, blow.random.uniform(0, kill_within_s)
     output = b""
     while time.time() < deadline:
+        stage.put_operator_behind_proxies()
         stage.network.client_called.clear()
         async with _command(stage, words) as process:
             with contextlib.suppress(TimeoutError):

@@ -33,6 +33,7 @@ class Network:
         """Of every machine and every proxy."""
         self.hosts: dict[str, str] = {}
         """Where each machine itself listens."""
+        self.proxies: dict[str, str] = {}
         self.client_called = asyncio.Event()
         """Set when a caller that is no machine reaches a proxy."""
         self._flowing: defaultdict[Direction, asyncio.Event] = defaultdict(_flowing)
@@ -53,7 +54,8 @@ class Network:
     async def attach(self, name: str) -> str:
         """Makes room for a machine, and returns the host that others know it by."""
         number = len(self.hosts)
-        self.hosts[name], proxy = str(_OWN + number), str(_PROXIES + number)
+        self.hosts[name] = str(_OWN + number)
+        self.proxies[name] = proxy = str(_PROXIES + number)
         for port in (self.port + offset for offset in Port):
             self._servers.append(await asyncio.start_server(partial(self._accept, name, port), proxy, port))
         return proxy

@@ -15,8 +15,8 @@ from galewatch.chaos.network import Network
 from galewatch.check.api import Inventory
 from galewatch.check.record import Fault, write_seen
 from galewatch.client.access import Access
-from galewatch.cluster.config import ReasonerSettings, Site, load_cluster
-from galewatch.cluster.folder import write_file
+from galewatch.cluster.config import Cluster, ReasonerSettings, Site, load_cluster
+from galewatch.cluster.folder import write_cluster, write_file
 
 IN_FLIGHT_S = 0.1
 """Time for a fault to take hold: signals to be delivered, and bytes already past a proxy to arrive."""
@@ -71,10 +71,11 @@ class Stage:
         self.start(name)
 
     def copy_settings(self, name: str) -> None:
-        cluster, own = load_cluster(self.cluster.folder), self.network.hosts[name]
-        machines = [replace(one, host=own) if one.name == name else one for one in cluster.machines]
-        settings = msgspec.json.encode(replace(cluster, machines=machines))
-        write_file(self._folder(name) / "cluster.json", settings)
+        settings = self._settings(self.network.proxies | {name: self.network.hosts[name]})
+        write_file(self._folder(name) / "cluster.json", msgspec.json.encode(settings))
+
+    def put_operator_behind_proxies(self) -> None:
+        write_cluster(self.cluster.folder, self._settings(self.network.proxies))
 
     def retire(self, name: str) -> None:
         if name in self.cluster.running:
@@ -114,6 +115,11 @@ class Stage:
         fault = Fault(kind, start, end, machines, span, detail, joins=joins, leaves=leaves)
         write_seen(self._record, "faults", [fault])
         self._announce(fault)
+
+    def _settings(self, hosts: dict[str, str]) -> Cluster:
+        """Commands rewrite the operator's folder from the log, where the founder gave its own address."""
+        cluster = load_cluster(self.cluster.folder)
+        return replace(cluster, machines=[replace(one, host=hosts[one.name]) for one in cluster.machines])
 
     def _tell_clients(self) -> None:
         """They go round the proxies, and hear of a machine that was removed only once it is gone."""
