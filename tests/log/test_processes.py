@@ -165,3 +165,24 @@ def test_the_leader_is_replaced_by_a_machine_that_the_others_were_never_told_of(
             await producer.check()
 
     asyncio.run(scene())
+
+
+def test_a_reader_stops_going_first_to_a_member_that_was_replaced(tmp_path):
+    async def scene():
+        async with Processes(tmp_path, size=3) as cluster:
+            await cluster.settled()
+            client, new = cluster.client(), free_machine("new", 0)
+            kept = [machine for machine in cluster.cluster.machines if machine.name != "n1"]
+            cluster.configure(msgspec.structs.replace(cluster.cluster, machines=[*kept, new]))
+            cluster.start("new")
+            await replace(client, "n1", new)
+            cluster.running["n1"].send_signal(signal.SIGSTOP)
+
+            async def forgotten():
+                await client.status()
+                client._shunned_until.clear()
+                return client._nearest_first() == ["new", "n2", "n3"]
+
+            await eventually(forgotten)
+
+    asyncio.run(scene())

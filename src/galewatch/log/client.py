@@ -172,6 +172,7 @@ class LogClient:
             answer = await self._router.link(name, "questions").call(method, None, timeout_s)
         except Unavailable:
             self._shunned_until[name] = _now() + _SHUN_S
+            self._router.ask_everyone()  # It may have been replaced.
             raise
         self._shunned_until.pop(name, None)
         return answer
@@ -182,7 +183,7 @@ class LogClient:
         machines = sorted(
             self._router.machines.values(), key=lambda m: (m.name != here.name, (m.zone - here.zone) % ZONES)
         )
-        names = [machine.name for machine in machines]
+        names = [machine.name for machine in machines if machine.name not in self._router.former]
         return [name for name in names if self._shunned_until.get(name, now) <= now] or names
 
 

@@ -10,7 +10,7 @@ import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from galewatch.cluster.config import Machine, Port, Site
+from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
 from galewatch.log import api
 from galewatch.wire.rpc import Link, NotSent
@@ -42,6 +42,8 @@ class Router:
     def __init__(self, site: Site) -> None:
         self.machines = {machine.name: machine for machine in site.cluster.log_machines}
         """Every machine that has been known to hold the log."""
+        self.former: set[str] = set()
+        """Those of them that have been replaced, going by the members that hear a leader."""
         self._site = site
         self._links: dict[tuple[str, str], Link] = {}
         self._route: _Route | None = None
@@ -58,9 +60,15 @@ class Router:
             self._links[name, lane] = Link(self._site, self.machines[name], Port.LOG)
         return self._links[name, lane]
 
-    def learn(self, machines: list[Machine]) -> None:
-        for machine in machines:
-            self.machines.setdefault(machine.name, api.address(self._site, machine))
+    def _learn(self, view: api.View) -> None:
+        for machine in (api.address(self._site, machine) for machine in view.members.machines):
+            if self.machines.setdefault(machine.name, machine) != machine and view.leader:
+                # An operator has corrected a learner's address.
+                self.machines[machine.name] = machine
+                for key in [key for key in self._links if key[0] == machine.name]:
+                    self._links.pop(key).close()
+        current = {m.name for one in self._views.values() if one.leader for m in one.members.machines}
+        self.former = self.machines.keys() - current if current else set()
 
     def close(self) -> None:
         for asker in self._askers.values():
@@ -72,16 +80,16 @@ class Router:
         loop = asyncio.get_running_loop()
         flight = _Flight(resend, loop.time())
         self._flights[flight] = None
-        alarm = loop.call_later(_SLOW_S, self._ask_everyone)
+        alarm = loop.call_later(_SLOW_S, self.ask_everyone)
         obstacle = None
         try:
             async with asyncio.timeout_at(deadline):
                 while True:
                     while (route := self._route) is None:
-                        self._ask_everyone()
+                        self.ask_everyone()
                         await self._routed.wait()
                     if route.through != route.leader and loop.time() - self._asked_at > _DETOUR_REVIEW_S:
-                        self._ask_everyone()
+                        self.ask_everyone()
                     reply = await self._attempt(flight, route, request)
                     if isinstance(reply, api.FromLeader):
                         return reply
@@ -135,7 +143,7 @@ class Router:
             [obstacle or "no leader answered", *waits, *silent]
         )
 
-    def _ask_everyone(self) -> None:
+    def ask_everyone(self) -> None:
         self._asked_at = asyncio.get_running_loop().time()
         if all(asker.done() for asker in self._askers.values()):
             self._views.clear()
@@ -154,13 +162,13 @@ class Router:
             else:
                 self._views[name] = view
                 self._unreachable.discard(name)
-                self.learn(view.members.machines)
+                self._learn(view)
             self._choose()
             await asyncio.sleep(_ASK_GAP_S)
             oldest = next(iter(self._flights), None)
             if oldest is None or (self._route is not None and loop.time() - oldest.started_at < _SLOW_S):
                 return
-            self._ask_everyone()
+            self.ask_everyone()
 
     def _choose(self) -> None:
         old = self._route
