@@ -1,6 +1,7 @@
 """What the checker must accept, and how it tells required actions from optional and wrong ones."""
 
 import pytest
+import zstandard
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -177,7 +178,7 @@ def test_a_record_on_disk_read_in_parallel_gets_the_same_verdict(tmp_path):
     start_record(tmp_path, record.run)
     write_seen(tmp_path, "all", record.seen)
     for number, page in enumerate(record.log):
-        write_page(tmp_path, 1 + 7 * number, page)
+        write_page(tmp_path, 1 + 7 * number, zstandard.compress(page))
     assert judge(Record.load(tmp_path), workers=2) == judge(record)
 
 

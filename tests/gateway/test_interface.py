@@ -7,6 +7,7 @@ import time
 
 import numpy as np
 import pytest
+import zstandard
 
 from galewatch.client import Client, Producer, Rejected
 from galewatch.client.access import Access
@@ -26,6 +27,14 @@ def read_back(cluster, stored):
         range(stored["first"], stored["first"] + stored["count"])
     )
     return [line["event"] for line in lines]
+
+
+def test_the_log_is_compressed_for_a_client_that_asks(cluster):
+    def page(encodings):
+        return cluster.ask("GET", "/v1/log?limit=3", headers={"Accept-Encoding": encodings})[1]
+
+    assert page("identity").count(b"\n") == 3
+    assert zstandard.decompress(page("gzip, zstd")) == page("identity") == page("gzip, zstd;q=0")
 
 
 def refusal(cluster, *request, **options):

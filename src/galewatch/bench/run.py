@@ -19,7 +19,7 @@ from galewatch.check.record import Run, start_record
 from galewatch.client.access import Access
 from galewatch.cluster.config import ZONES, ReasonerSettings
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.fleet.script import Script
+from galewatch.fleet.inventory import Fleet
 from galewatch.fleet.target import MockTarget
 
 LEAD_IN_S = 1.0
@@ -66,7 +66,7 @@ class TargetMode(msgspec.Struct, frozen=True):
 async def run_local(plan: Plan, folder: Path, mode: TargetMode, processes: int, say: Say) -> None:
     """Start a cluster in `folder`, and write `folder/record`."""
     record, workload = folder / "record", plan.workload
-    inventory = Script(workload).fleet.inventory()
+    inventory = Fleet(workload.scale, workload.seed).inventory()
     cluster = LocalCluster(folder / "cluster")
     start_record(record, Run(1, inventory, "settles" if mode.settles else "cannot_settle", cluster.names))
     async with MockTarget(record, **msgspec.structs.asdict(mode)) as target, cluster:
@@ -111,7 +111,7 @@ async def run_remote(
 ) -> None:
     """Send one shard of the load to a running cluster. The first shard also watches it, and is its target."""
     record, workload = folder / "record", plan.workload
-    inventory = Script(workload).fleet.inventory()
+    inventory = Fleet(workload.scale, workload.seed).inventory()
     names = list(Access.load(client).urls)
     avoided = tuple(names[:ZONES]) if avoid_members else ()
     if not (followed := names[len(avoided) :][:FOLLOWED_MAX]):

@@ -9,6 +9,7 @@ from typing import Any
 
 import aiohttp
 import msgspec
+import zstandard
 from yarl import URL
 
 from galewatch.check.api import (
@@ -80,11 +81,11 @@ class RecordingClient:
         return read
 
     async def page(
-        self, machine: str, start: int, limit: int, timeout_s: float = TIMEOUT_S
+        self, machine: str, start: int, limit: int, timeout_s: float = TIMEOUT_S, packed: bool = False
     ) -> tuple[Call, bytes]:
-        """Entries as they came. This one request is not written down."""
+        """Entries as they came, or `packed` with zstd. This one request is not written down."""
         url = self._urls[machine] / "log" % {"from": start, "limit": limit}
-        return await self._call(machine, url, timeout_s=timeout_s)
+        return await self._call(machine, url, timeout_s=timeout_s, packed=packed)
 
     async def decisions(self, machine: str, after: int, limit: int, wait_s: int = 0) -> DecisionsRead:
         url = self._urls[machine] / "decisions" % {"after": after, "limit": limit, "wait": wait_s}
@@ -142,14 +143,22 @@ class RecordingClient:
         timeout_s: float = TIMEOUT_S,
         method: str = "POST",
         may_refuse: bool = False,
+        packed: bool = False,
     ) -> tuple[Call, bytes]:
         """The body is empty unless the status is 200."""
         invoked = time.time()
         try:
             async with self._session.request(
-                "GET" if post is None else method, url, json=post, timeout=aiohttp.ClientTimeout(timeout_s)
+                "GET" if post is None else method,
+                url,
+                json=post,
+                timeout=aiohttp.ClientTimeout(timeout_s),
+                headers={"Accept-Encoding": "zstd"} if packed else None,
+                auto_decompress=not packed,
             ) as response:
                 status, body = response.status, await response.read()
+            if packed and status == 200 and response.headers.get("Content-Encoding") != "zstd":
+                body = zstandard.compress(body, 1)
         except (aiohttp.ClientError, TimeoutError):
             status, body = 0, b""
         if status in (401, 403) or (status == 400 and not may_refuse):

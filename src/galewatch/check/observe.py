@@ -23,7 +23,8 @@ DECISIONS_PER_READ = 1000
 PAGE_ENTRIES = 100_000
 PAGE_TIMEOUT_S = 60.0
 GIVE_UP_S = 120.0
-READERS = 10
+READERS_EACH = 2
+"""For each machine."""
 
 Read = TypeVar("Read", bound=Call)
 
@@ -83,7 +84,7 @@ class Observer:
         await self._read_to_end()
         await self._running([*running, *_action_ids(self.decisions[known:])])
         starts = iter(range(1, await self._find_head() + 1, PAGE_ENTRIES))
-        await asyncio.gather(*(self._download(starts) for _ in range(READERS)))
+        await asyncio.gather(*(self._download(starts) for _ in range(self._readers)))
         self._flush()
 
     async def reread_decisions(self, machine: str) -> None:
@@ -163,6 +164,10 @@ class Observer:
 
     # Collecting
 
+    @property
+    def _readers(self) -> int:
+        return READERS_EACH * len(self._watched)
+
     async def _read_to_end(self) -> None:
         while True:
             read = await self.insist(
@@ -182,7 +187,7 @@ class Observer:
                 if read.view and read.view.state in ("pending", "claimed"):
                     running.append(id_)
 
-        await asyncio.gather(*(reader() for _ in range(READERS)))
+        await asyncio.gather(*(reader() for _ in range(self._readers)))
         return running
 
     async def _find_head(self) -> int:
@@ -196,7 +201,7 @@ class Observer:
 
     async def _download(self, starts: Iterator[int]) -> None:
         async def fetch(start: int, machine: str) -> Call:
-            call, page = await self.client.page(machine, start, PAGE_ENTRIES, PAGE_TIMEOUT_S)
+            call, page = await self.client.page(machine, start, PAGE_ENTRIES, PAGE_TIMEOUT_S, packed=True)
             if page:
                 await asyncio.to_thread(write_page, self._record, start, page)
             return call

@@ -229,8 +229,8 @@ def write_seen(folder: Path, writer: str, observations: Iterable[Observation]) -
         file.write(msgspec.json.Encoder().encode_lines(observations))
 
 
-def write_page(folder: Path, first: int, page: bytes) -> None:
-    (folder / "log" / f"{first:014}.jsonl.zst").write_bytes(zstandard.compress(page, 1))
+def write_page(folder: Path, first: int, packed: bytes) -> None:
+    (folder / "log" / f"{first:014}.jsonl.zst").write_bytes(packed)
 
 
 def read_page(page: Page) -> bytes:

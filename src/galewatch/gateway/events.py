@@ -6,6 +6,7 @@ from itertools import repeat
 import msgspec
 import numpy as np
 import xxhash
+import zstandard
 from aiohttp import web
 
 from galewatch.client.producer import COLUMNS
@@ -118,6 +119,10 @@ async def get_log(request: web.Request) -> web.Response:
                 if position < end and len(page) < LOG_PAGE_BYTES_MAX:
                     page += await _render(backend, entry, position, end)
                     position = end
+        if "zstd" in map(str.strip, request.headers.get("Accept-Encoding", "").split(",")):
+            response = lines_response(await asyncio.to_thread(zstandard.compress, page, 1))
+            response.headers["Content-Encoding"] = "zstd"
+            return response
     return lines_response(bytes(page))
 
 
