@@ -73,10 +73,13 @@ def trace_log():
     from galewatch.log.member import Member
     from galewatch.log.requests import Requests
 
-    before(server._Process, "_on_leader")(lambda _, call: stamp("at leader", getattr(call.request, "batches", ())))
+    before(server._Process, "_on_leader")(
+        lambda _, call: stamp("at leader", getattr(call.request, "batches", ()))
+    )
     before(Member, "append")(lambda _, number, kind, payload, batches: stamp("sequenced", batches))
     before(Member, "append")(lambda _, number, kind, *rest: counts.update([f"write {kind.name}"]))
     before(Member, "barrier")(lambda *_: counts.update(["barrier"]))
+    before(Member, "tick")(lambda *_: counts.update(["tick"]))
     before(server._Process, "_on_read")(lambda *_: counts.update(["read"]))
     before(Folder, "sync")(lambda *_: counts.update(["sync"]))
 

@@ -49,8 +49,13 @@ print("ms until: p50 p99 mean-in-slowest-2%")
 for stage, step in [*zip(STAGES[1:], steps.T, strict=True), ("all", totals)]:
     print(f"{stage:12}{np.median(step):6.2f}{np.percentile(step, 99):6.2f}{step[slowest].mean():6.2f}")
 start, end = lives[:, 0].min(), lives[:, 0].max()
-print("slowest, by second:", collections.Counter((lives[slowest, 0] - start).astype(int).tolist()).most_common(8))
-counts = sum((collections.Counter(counted) for at, _, counted in lines if start < at < end), collections.Counter())
+print(
+    "slowest, by second:",
+    collections.Counter((lives[slowest, 0] - start).astype(int).tolist()).most_common(8),
+)
+counts = sum(
+    (collections.Counter(counted) for at, _, counted in lines if start < at < end), collections.Counter()
+)
 print("a second:", {name: round(count / (end - start)) for name, count in counts.most_common()})
 pauses = [
     (stop - began) * 1000

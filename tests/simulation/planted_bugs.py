@@ -65,13 +65,29 @@ BUGS = [
         "serve a read without a quorum",
         "log",
         "log/leader.py",
-        {"self._reads[0][0] <= confirmed": "True"},
+        {"self._reads[0].round <= confirmed": "True"},
+    ),
+    Bug(
+        "confirm a read by an entry from before it",
+        "log",
+        "log/leader.py",
+        {"self._round + 1, store.tail.last.index + 1": "self._round + 1, store.tail.last.index"},
+    ),
+    Bug(
+        "put off the sync of an uncommitted entry, and count it",
+        "log",
+        "log/store.py",
+        {
+            "self._records_can_wait():\n": (
+                "self.promises.doubt is None:\n            self.durable_index = self.tail.last.index\n"
+            )
+        },
     ),
     Bug(
         "serve a read before the term's first commit",
         "log",
         "log/leader.py",
-        {"if self._reads and store.commit_index >= self._opening_index:": "if self._reads:"},
+        {"if self._reads and store.commit_index >= self._opening.index:": "if self._reads:"},
     ),
     Bug(
         "keep a conflicting entry",

@@ -1,9 +1,7 @@
 """The little that the log asks of a file system, and the real thing."""
 
-import contextlib
 import errno
 import os
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Protocol
 
@@ -85,18 +83,22 @@ class Folder:
             return file.read(length)
 
     def write(self, name: str, offset: int, data: bytes | bytearray) -> None:
-        with _noticing_full():
+        try:
             descriptor = self._open(name)
-            written = 0
+            written = os.pwrite(descriptor, data, offset)
             while written < len(data):
                 written += os.pwrite(descriptor, memoryview(data)[written:], offset + written)
+        except OSError as error:
+            raise _noticing_full(error) from None
 
     def truncate(self, name: str, size: int) -> None:
         os.ftruncate(self._open(name), size)
 
     def rename(self, name: str, new_name: str) -> None:
-        with _noticing_full():
+        try:
             os.replace(self._path / name, self._path / new_name)
+        except OSError as error:
+            raise _noticing_full(error) from None
         self._close(name)
         self._close(new_name)
 
@@ -132,11 +134,5 @@ def _sync_folder(path: Path) -> None:
         os.close(descriptor)
 
 
-@contextlib.contextmanager
-def _noticing_full() -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        if error.errno in (errno.ENOSPC, errno.EDQUOT):
-            raise DiskFull(error.errno, error.strerror) from None
-        raise
+def _noticing_full(error: OSError) -> OSError:
+    return DiskFull(error.errno, error.strerror) if error.errno in (errno.ENOSPC, errno.EDQUOT) else error

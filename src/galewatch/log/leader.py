@@ -3,8 +3,8 @@
 Invariants:
 - An entry commits when a majority of voters have it on disk and it is of this term. The leader's own disk is
   one among them: it writes while it replicates, and need not be in that majority.
-- A read is answered only after this term has committed an entry, and a majority has answered a heartbeat that
-  was sent after the read arrived. No lease is involved.
+- A read is answered only after this term has committed an entry, and a majority has answered something that
+  was made after the read arrived: a heartbeat, or an entry. No lease is involved.
 - Membership changes by one voter at a time, each change after the last has committed and after this term has
   committed an entry. A leader never removes itself: it hands over first.
 """
@@ -12,6 +12,8 @@ Invariants:
 import math
 from collections import deque
 from collections.abc import Callable, Sequence
+from operator import attrgetter
+from typing import NamedTuple
 
 import msgspec
 
@@ -25,6 +27,17 @@ from galewatch.log.requests import Declined
 from galewatch.log.sequencer import Sequencer
 from galewatch.log.state import State
 
+_DURABLE, _ROUND = attrgetter("durable"), attrgetter("round")
+
+
+class _Read(NamedTuple):
+    """Either its round of heartbeats or the commit of the next entry confirms it."""
+
+    request: int
+    head: Head
+    round: int
+    next_index: int
+
 
 class Leader:
     def __init__(self, state: State) -> None:
@@ -36,8 +49,9 @@ class Leader:
         self._hurry = False
         self._waiting_since = state.now
         """Since when the uncommitted entries have seen no commit."""
-        self._reads: deque[tuple[int, int]] = deque()
-        """Each request, after the round that must be answered for it."""
+        self.flows_until = -math.inf
+        """Until then more events are expected, and with them appends that other things can ride on."""
+        self._reads: deque[_Read] = deque()
         self._round = 0
         self._round_at = -math.inf
         self._has_news = False
@@ -45,7 +59,8 @@ class Leader:
         self._heir_asked_at = -math.inf
         self._marked_at = state.now
         """When the last entry that is not events was appended."""
-        self._opening_index = self._append(Kind.TICK, b"")[0].index
+        opening, _ = self._append(Kind.TICK, b"")
+        self._opening = Head(opening.index, opening.last)
         if state.store.ledger.members is None and state.store.tail.latest_change is None:
             self._change_members(state.members)
 
@@ -57,7 +72,10 @@ class Leader:
         state.requests.answer_on_commit(request, *self._append(kind, payload, batches))
 
     def read(self, request: int) -> None:
-        self._reads.append((self._round + 1, request))
+        store = self._state.store
+        last = store.ledger.last
+        head = Head(last.index, last.last) if last.index > self._opening.index else self._opening
+        self._reads.append(_Read(request, head, self._round + 1, store.tail.last.index + 1))
 
     def replace(self, old: str, new: Machine) -> bool:
         """Starts the replacement unless it is under way. Returns whether it is complete."""
@@ -85,8 +103,8 @@ class Leader:
             self._handing_over_until = state.now + state.settings.hand_over_s
 
     def resign(self) -> None:
-        for _, request in self._reads:
-            self._state.requests.answer(request, Declined(f"{self._state.name} no longer leads"))
+        for read in self._reads:
+            self._state.requests.answer(read.request, Declined(f"{self._state.name} no longer leads"))
 
     def on_reply(self, reply: Accepted | Rejected | HeartbeatReply) -> None:
         stream = self._streams.get(reply.sender)
@@ -134,37 +152,46 @@ class Leader:
     def advance(self) -> None:
         """Acts on all the inputs since the last call at once, so that they share messages."""
         state, store = self._state, self._state.store
-        index = int(self._reached(store.durable_index, lambda stream: stream.durable))
-        if index >= self._opening_index:
-            committed = state.commit(index, index)
-            self._sequencer.committed(committed)
-            if committed:
-                self._waiting_since = state.answered_at = state.now
-            # Readers act on records and ticks. News of mere events can ride on the next append, unless a
-            # barrier is about to send somebody looking for them.
-            self._has_news |= any(entry.kind != Kind.EVENTS or bool(self._reads) for entry in committed)
-        self._replicate()
-        self._send_heartbeats()
-        if self._reads and store.commit_index >= self._opening_index:
-            confirmed = self._reached(self._round, lambda stream: stream.round)
-            while self._reads and self._reads[0][0] <= confirmed:
-                state.requests.answer(
-                    self._reads.popleft()[1], Head(store.commit_index, store.ledger.last.last)
-                )
+        flowing = state.now < self.flows_until
+        if store.commit_index < store.tail.last.index:
+            self._commit()
+        awaited = self._reads[-1].head.index if self._reads else 0
+        self._replicate(flowing, awaited)
+        self._send_heartbeats(flowing)
+        if self._reads and store.commit_index >= self._opening.index:
+            confirmed = self._reached(self._round, _ROUND)
+            while self._reads and (
+                self._reads[0].round <= confirmed or self._reads[0].next_index <= store.commit_index
+            ):
+                read = self._reads.popleft()
+                state.requests.answer(read.request, read.head)
         if state.now < self._handing_over_until:
             self._ask_heir()
 
-    def _replicate(self) -> None:
-        """Events go at once only to the quickest followers that make a majority, and to the rest in larger
-        batches, which saves them most of their syncs. Anything that somebody is waiting for goes to all."""
-        state, tail = self._state, self._state.store.tail
-        late = state.now - self._waiting_since > state.settings.hedge_s
-        everyone = self._hurry or bool(self._reads) or (late and state.store.commit_index < tail.last.index)
-        self._hurry = False
-        self._by_speed.sort(key=lambda stream: -stream.durable)
+    def _commit(self) -> None:
+        state = self._state
+        index = self._reached(state.store.durable_index, _DURABLE)
+        if index >= self._opening.index and (committed := state.commit(index, index)):
+            self._sequencer.committed(committed)
+            self._waiting_since = state.answered_at = state.now
+            # Readers act on records and ticks. News of mere events can always ride on the next append.
+            self._has_news |= any(entry.kind != Kind.EVENTS for entry in committed)
+
+    def _replicate(self, flowing: bool, awaited: int) -> None:
+        """Entries go at once only to the quickest followers that make a majority. The rest get them in
+        batches, already committed, and so need not sync each. A reader is about to look for `awaited`."""
+        state, settings = self._state, self._state.settings
+        commit, last = state.store.commit_index, state.store.tail.last.index
+        late = commit < last and state.now - self._waiting_since > settings.hedge_s
+        everyone, self._hurry = self._hurry or late, False
+        self._by_speed.sort(key=_DURABLE, reverse=True)
         quickest = self._by_speed[: state.members.majority - 1]
+        news = self._has_news and not flowing
         for stream in self._streams.values():
-            stream.pump(urgent=everyone or stream in quickest)
+            if everyone or stream in quickest:
+                stream.pump(last)
+            elif news or stream.sent < awaited or state.now - stream.sent_at >= settings.unhurried_s:
+                stream.pump(commit)
 
     def _open_streams(self, members: Members) -> None:
         state = self._state
@@ -172,10 +199,10 @@ class Leader:
         self._streams = {name: self._streams.get(name) or Stream(state, name) for name in names}
         self._by_speed = [stream for name, stream in self._streams.items() if members.votes(name)]
 
-    def _reached(self, own: float, measure: Callable[[Stream], float]) -> float:
+    def _reached(self, own: int, measure: Callable[[Stream], int]) -> int:
         """The highest value that a majority of voters have reached."""
         members, streams = self._state.members, self._streams
-        values = sorted(measure(streams[v.name]) if v.name in streams else own for v in members.voters)
+        values = sorted([measure(streams[v.name]) if v.name in streams else own for v in members.voters])
         return values[-members.majority]
 
     def _obstacle(self) -> Declined | None:
@@ -195,18 +222,23 @@ class Leader:
         state = self._state
         if state.store.commit_index == state.store.tail.last.index:
             self._waiting_since = state.now
-        if kind != Kind.EVENTS:
-            self._marked_at, self._hurry = state.now, True
+        if kind == Kind.EVENTS:
+            self.flows_until = state.now + state.settings.lull_s
+        else:
+            self._marked_at = state.now
+            self._hurry |= state.now >= self.flows_until
         return self._sequencer.append(kind, payload, batches)
 
-    def _send_heartbeats(self) -> None:
+    def _send_heartbeats(self, flowing: bool) -> None:
         """A new round asks for replies. Repeating the last one only spreads the news of a commit."""
-        state, commit = self._state, self._state.store.commit_index
-        wanted = bool(self._reads) and self._reads[-1][0] > self._round
-        if wanted or state.now - self._round_at >= state.settings.heartbeat_s:
+        state, store, commit = self._state, self._state.store, self._state.store.commit_index
+        read = self._reads[-1] if self._reads else None
+        wanted = read is not None and read.round > self._round and read.next_index > store.tail.last.index
+        gap_s = state.settings.flowing_heartbeat_s if flowing else state.settings.heartbeat_s
+        if wanted or state.now - self._round_at >= gap_s:
             self._round += 1
             self._round_at = state.now
-        elif not self._has_news:
+        elif flowing or not self._has_news:
             return
         self._has_news = False
         for name, stream in self._streams.items():
@@ -243,7 +275,7 @@ class Leader:
         store = self._state.store
         change = store.tail.latest_change
         return (
-            store.commit_index >= max(self._opening_index, change[0] if change else 0)
+            store.commit_index >= max(self._opening.index, change[0] if change else 0)
             and not self._obstacle()
         )
 

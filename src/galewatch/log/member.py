@@ -7,6 +7,7 @@ Together, members keep Raft's guarantees: one leader in a term; logs that agree 
 before it; and a committed entry is on a majority of disks and in the log of every later leader.
 """
 
+import math
 import random
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -62,11 +63,16 @@ class Member:
         self._upkeep = Upkeep(self.state, disk)
         self._role: Leader | Follower = Follower(self.state)
         self._role_term = self.state.term
-        self._ticked_at = self.state.now
+        self._tick_due_at = self.state.now + settings.beat_s
 
     @property
     def leads(self) -> bool:
         return isinstance(self._role, Leader)
+
+    @property
+    def flows_until(self) -> float:
+        """Until then it leads a flow of events, whose next round can carry other requests too."""
+        return self._role.flows_until if isinstance(self._role, Leader) else -math.inf
 
     @property
     def members(self) -> Members:
@@ -111,12 +117,12 @@ class Member:
         if isinstance(self._role, Leader):
             self._role.hand_over()
 
-    def tick(self) -> None:
-        state = self.state
+    def tick(self) -> float:
+        """Returns how soon to call it again."""
+        state, settings = self.state, self.state.settings
         self._read_clock()
         # While this process was not running it could hear nobody, which says nothing about the others.
-        stall_s = state.now - self._ticked_at - 2 * state.settings.beat_s
-        self._ticked_at = state.now
+        stall_s = state.now - self._tick_due_at - settings.beat_s
         if stall_s > 0:
             (self._role if isinstance(self._role, Leader) else self._election).excuse(stall_s)
         self._rejoin.tick()
@@ -130,6 +136,12 @@ class Member:
             self._relay.tick()
         self._upkeep.tick()
         self._settle_role()
+        calm = (
+            not self.leads and self._rejoin.done and state.now - state.leader_heard_at < settings.calm_beat_s
+        )
+        rest_s = settings.calm_beat_s if calm else settings.beat_s
+        self._tick_due_at = state.now + rest_s
+        return rest_s
 
     def receive(self, message: Message) -> None:
         self._read_clock()

@@ -16,60 +16,59 @@ class Stream:
         """The follower has this much of our log on its disk."""
         self.round = 0
         self.heard_at = state.now
+        self.sent_at = -math.inf
         self.stalled = False
         self.fit = False
         self.whole = False
         self._state = state
         self._to = to
-        self._sent = self._window_start = state.store.tail.last.index
+        self.sent = self._window_start = state.store.tail.last.index
         self._probing = False
-        self._sent_at = -math.inf
         self._snapshot_sent_at = -math.inf
 
     @property
     def answers(self) -> bool:
         return self._state.now - self.heard_at < self._state.settings.leader_silence_s
 
-    def pump(self, urgent: bool) -> None:
+    def pump(self, through: int) -> None:
+        """Sends as much as the window allows, up to that index."""
         state, tail, settings = self._state, self._state.store.tail, self._state.settings
-        if self._sent < tail.base_index:
-            self._sent, self._probing = tail.base_index, True
-        if not urgent and state.now - self._sent_at < settings.unhurried_s:
-            return
+        if self.sent < tail.base_index:
+            self.sent, self._probing = tail.base_index, True
         while (
-            not self._probing
-            and self._sent < tail.last.index
-            and tail.weight_between(self._window_start, self._sent) < settings.window_bytes
+            self.sent < through
+            and not self._probing
+            and tail.weight_between(self._window_start, self.sent) < settings.window_bytes
         ):
-            self._send(through=tail.last.index)
-        if self.durable < tail.last.index and state.now - self._sent_at >= settings.resend_s:
-            self._send(through=self._sent)  # An empty append finds out whether anything was lost.
+            self._send(through)
+        if self.durable < through and state.now - self.sent_at >= settings.resend_s:
+            self._send(through=self.sent)  # An empty append finds out whether anything was lost.
 
     def on_accepted(self, accepted: Accepted) -> None:
         self.durable = max(self.durable, accepted.durable)
         self._window_start = max(self._window_start, accepted.durable)
-        if accepted.matched >= self._sent:
-            self._sent, self._probing = accepted.matched, False
+        if accepted.matched >= self.sent:
+            self.sent, self._probing = accepted.matched, False
 
     def on_rejected(self, rejected: Rejected) -> None:
         state, tail = self._state, self._state.store.tail
-        if self._probing and rejected.previous_index != self._sent:
+        if self._probing and rejected.previous_index != self.sent:
             return
         self.durable = min(self.durable, rejected.hint.last_index)
         self._probing = True
-        self._sent = self._window_start = tail.last_that_may_match(rejected.hint).last_index
+        self.sent = self._window_start = tail.last_that_may_match(rejected.hint).last_index
         if rejected.previous_index > tail.base_index:
-            self._send(through=self._sent)
+            self._send(through=self.sent)
         elif state.now - self._snapshot_sent_at >= state.settings.snapshot_resend_s:
             self._snapshot_sent_at = state.now
             state.send(self._to, Install(state.name, state.term, state.store.snapshot))
 
     def _send(self, through: int) -> None:
         state, tail = self._state, self._state.store.tail
-        entries = tail.take(self._sent, through, state.settings.message_bytes)
+        entries = tail.take(self.sent, through, state.settings.message_bytes)
         state.send(
             self._to,
-            Append(state.name, state.term, tail.end_at(self._sent), entries, state.store.commit_index),
+            Append(state.name, state.term, tail.end_at(self.sent), entries, state.store.commit_index),
         )
-        self._sent += len(entries)
-        self._sent_at = state.now
+        self.sent += len(entries)
+        self.sent_at = state.now

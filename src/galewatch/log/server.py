@@ -1,7 +1,6 @@
 """The log process: it drives one `Member` with real sockets, files, threads and clocks."""
 
 import asyncio
-import contextlib
 import fcntl
 import gc
 import itertools
@@ -11,21 +10,25 @@ import signal
 import sys
 import time
 from collections import deque
-from concurrent.futures import ThreadPoolExecutor
-from typing import NoReturn
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import NamedTuple, NoReturn
 
+from galewatch.bell import Bell
 from galewatch.cluster.config import Machine, Port, Site
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.log import api, messages
 from galewatch.log.disk import DiskFull, Folder
-from galewatch.log.entries import Appended, Entry, Head, LogStatus
+from galewatch.log.door import Door
+from galewatch.log.entries import Appended, Entry, Head, Kind, LogStatus
 from galewatch.log.history import History
-from galewatch.log.member import Member
+from galewatch.log.member import Member, check_append
 from galewatch.log.requests import Answer, Declined, Unknown
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
 from galewatch.log.store import Job
-from galewatch.log.upkeep import Chore
+from galewatch.log.thread import DiskThread
+from galewatch.log.upkeep import Outcome
 from galewatch.wire.rpc import Link, NotSent, Server
 
 logger = logging.getLogger(__name__)
@@ -52,29 +55,15 @@ async def serve(site: Site, settings: Settings | None = None) -> NoReturn:
     raise SystemExit(0)
 
 
-class _Pacer:
-    """Lets writes in by the group.
-
-    A round of syncs and messages costs much the same however much it carries.
-    """
-
-    def __init__(self, gap_s: float) -> None:
-        self._gap_s = gap_s
-        self._next_at = 0.0
-        self._opening: asyncio.Event | None = None
-
-    async def turn(self) -> None:
-        if self._opening is None:
-            self._opening = asyncio.Event()
-            asyncio.get_running_loop().call_later(self._next_at - time.monotonic(), self._open, self._opening)
-        await self._opening.wait()
-
-    def _open(self, opening: asyncio.Event) -> None:
-        self._opening, self._next_at = None, time.monotonic() + self._gap_s
-        opening.set()
+class _Caller(NamedTuple):
+    reply: asyncio.Future[api.FromLeader]
+    deadline: float
+    wants_members: bool
 
 
 class _Process:
+    """A write passes through callbacks alone. Each task on its way would cost as much as Raft does."""
+
     def __init__(self, site: Site, disk: Folder, settings: Settings) -> None:
         cluster, witness = site.cluster, Folder(site.witness.parent)
         self._member = Member(
@@ -93,13 +82,14 @@ class _Process:
         self._links: dict[tuple[str, str], Link] = {}
         self._bulky: deque[tuple[str, messages.Message]] = deque()
         self._introduced: dict[str, Machine] = {}
-        self._pacer = _Pacer(settings.round_gap_s)
+        self._door = Door(settings)
         self._numbers = itertools.count()
-        self._waiting: dict[int, asyncio.Future[Answer]] = {}
-        self._stirred = asyncio.Event()
-        self._committed = asyncio.Event()
-        self._jobs: asyncio.Queue[Job] = asyncio.Queue()
-        self._chores: asyncio.Queue[Chore] = asyncio.Queue()
+        self._callers: dict[int, _Caller] = {}
+        self._stirred = False
+        self._commits = Bell()
+        self._commit_index, self._members = 0, self._member.members
+        self._store_thread, self._upkeep_thread = DiskThread("store"), DiskThread("upkeep")
+        self._failure: asyncio.Future[NoReturn] = self._loop.create_future()
         self._history = History(site, self._member, disk, settings)
 
     async def run(self) -> None:
@@ -116,10 +106,8 @@ class _Process:
         async with asyncio.TaskGroup() as group:
             duties = (
                 server.serve(Port.LOG),
-                self._work(),
+                self._watch_for_failure(),
                 self._beat(),
-                self._run_jobs(),
-                self._run_chores(),
                 self._introduce(),
                 self._narrate(),
                 self._history.keep_archiving(),
@@ -130,42 +118,52 @@ class _Process:
             for task in tasks:
                 task.cancel()
 
-    async def _work(self) -> NoReturn:
-        """Runs once for all the inputs of a turn of the event loop, which is what batches them."""
-        commit_index, members = 0, None
-        while True:
-            await self._stirred.wait()
-            self._stirred.clear()
-            work = self._member.take_work()
-            if members is not self._member.members:
-                members = self._member.members
-                self._drop_outdated_links()
-            if work.job is not None:
-                self._jobs.put_nowait(work.job)
-            if work.chore is not None:
-                self._chores.put_nowait(work.chore)
-            for name, message in work.messages:
-                if type(message) in _LANES:
-                    self._bulky.append((name, message))
-                else:
-                    self._send(name, message)
-            for number, answer in work.answers:
-                future = self._waiting.get(number)
-                if future is not None and not future.done():
-                    future.set_result(answer)
-            if commit_index != self._member.store.commit_index:
-                commit_index = self._member.store.commit_index
-                self._committed.set()
-                self._committed.clear()
-            await self._send_bulky()
+    async def _watch_for_failure(self) -> None:
+        await self._failure
 
-    async def _send_bulky(self) -> None:
+    def _guarded(self, callback: Callable[..., None], *arguments: object) -> None:
+        """The event loop would only log a callback's error. It must end the process, and all work."""
+        if not self._failure.done():
+            try:
+                callback(*arguments)
+            except Exception as error:
+                self._failure.set_exception(error)
+
+    def _stir(self) -> None:
+        if not self._stirred:
+            self._stirred = True
+            self._loop.call_soon(self._guarded, self._work)
+
+    def _work(self) -> None:
+        """Runs once for all the inputs of a turn of the event loop, which is what batches them."""
+        self._stirred, member = False, self._member
+        work = member.take_work()
+        if self._members is not member.members:
+            self._members = member.members
+            self._drop_outdated_links()
+        for number, answer in work.answers:
+            self._reply(number, answer)
+        for name, message in work.messages:
+            if type(message) in _LANES:
+                self._bulky.append((name, message))
+            else:
+                self._send(name, message)
+        if self._bulky:
+            self._send_bulky()
+        if work.job is not None:
+            self._start(work.job)
+        if work.chore is not None:
+            self._upkeep_thread.run(work.chore, partial(self._guarded, self._chore_ended))
+        if self._commit_index != member.store.commit_index:
+            self._commit_index = member.store.commit_index
+            self._commits.ring()
+
+    def _send_bulky(self) -> None:
         """Copying one huge entry for every follower could take longer than they wait for a heartbeat."""
         deadline = time.monotonic() + self._settings.beat_s
         while self._bulky:
             if time.monotonic() > deadline:
-                self._stirred.set()
-                await asyncio.sleep(0)
+                self._stir()
                 return
             self._send(*self._bulky.popleft())
 
@@ -175,28 +173,31 @@ class _Process:
 
     async def _beat(self) -> NoReturn:
         while True:
-            self._member.tick()
-            self._stirred.set()
-            await asyncio.sleep(self._settings.beat_s)
+            rest_s = self._member.tick()
+            self._stir()
+            now = self._loop.time()
+            for number in list(itertools.takewhile(lambda n: self._callers[n].deadline < now, self._callers)):  # noqa: B023
+                self._reply(number, Unknown("no majority of the log's members answered in time"))
+            await asyncio.sleep(rest_s)
 
-    async def _run_jobs(self) -> NoReturn:
-        thread = ThreadPoolExecutor(1, "store")
-        while True:
-            job = await self._jobs.get()
-            while job.steps:
-                try:
-                    await self._loop.run_in_executor(thread, job.run)
-                except DiskFull:
-                    self._member.job_found_disk_full()
-                    await asyncio.sleep(_FULL_DISK_RETRY_S)
+    def _start(self, job: Job) -> None:
+        self._store_thread.run(job.run, partial(self._guarded, self._job_ended, job))
+
+    def _job_ended(self, job: Job, _: None, error: Exception | None) -> None:
+        if isinstance(error, DiskFull):
+            self._member.job_found_disk_full()
+            self._loop.call_later(_FULL_DISK_RETRY_S, self._start, job)
+        elif error is not None:
+            raise error
+        else:
             self._member.job_done()
-            self._stirred.set()
+            self._work()
 
-    async def _run_chores(self) -> NoReturn:
-        thread = ThreadPoolExecutor(1, "upkeep")
-        while True:
-            self._member.chore_done(await self._loop.run_in_executor(thread, await self._chores.get()))
-            self._stirred.set()
+    def _chore_ended(self, outcome: Outcome, error: Exception | None) -> None:
+        if error is not None:
+            raise error
+        self._member.chore_done(outcome)
+        self._stir()
 
     async def _introduce(self) -> NoReturn:
         while True:
@@ -240,9 +241,9 @@ class _Process:
 
     def _on_peer(self, message: messages.Message) -> None:
         self._member.receive(message)
-        self._stirred.set()
+        self._stir()
 
-    async def _on_leader(self, call: api.ForLeader) -> api.FromLeader:
+    def _on_leader(self, call: api.ForLeader) -> Awaitable[api.FromLeader]:
         member, request = self._member, call.request
         leader = member.state.leader
         if (
@@ -251,42 +252,50 @@ class _Process:
             and not member.leads
             and (link := self._link(leader, "requests"))
         ):
-            try:
-                return await link.call(api.LEADER, api.ForLeader(request, pass_on=False), api.PATIENCE_S)
-            except NotSent as error:
-                return api.FromLeader(Declined(str(error)))
-        if isinstance(request, api.Write):
-            await self._pacer.turn()
-        self._stirred.set()
+            return _pass_on(link, request)
         if isinstance(request, api.Replace):
-            done = member.replace(request.old, request.new)
-            return api.FromLeader(done) if isinstance(done, Declined) else api.FromLeader(replaced=done)
-        number = next(self._numbers)
+            return self._replace(request)
         if isinstance(request, api.Write):
-            member.append(number, request.kind, request.payload, request.batches)
+            check_append(request.kind, request.payload, request.batches)
+        number, reply = next(self._numbers), self._loop.create_future()
+        deadline = self._loop.time() + api.PATIENCE_S
+        self._callers[number] = _Caller(reply, deadline, isinstance(request, api.ListMembers))
+        if not isinstance(request, api.Write):
+            self._door.read(partial(self._guarded, self._let_read, number), member.flows_until)
+        elif request.kind == Kind.EVENTS:
+            self._door.write(partial(self._guarded, self._let_write, number, request))
         else:
-            member.barrier(number)
-        match await self._answer(number):
-            case Appended() as appended:
-                return api.FromLeader(appended=appended)
-            case Head() if isinstance(request, api.ListMembers):
-                return api.FromLeader(members=member.store.ledger.members or member.members)
-            case Head() as head:
-                return api.FromLeader(head=head)
-            case Declined() as declined:
-                return api.FromLeader(declined)
-            case Unknown(reason):
-                raise Unavailable(reason)
+            self._door.write(partial(self._guarded, self._let_write, number, request), member.flows_until)
+        return reply
 
-    async def _answer(self, number: int) -> Answer:
-        self._waiting[number] = self._loop.create_future()
-        try:
-            async with asyncio.timeout(api.PATIENCE_S):
-                return await self._waiting[number]
-        except TimeoutError:
-            return Unknown("no majority of the log's members answered in time")
-        finally:
-            del self._waiting[number]
+    def _let_write(self, number: int, write: api.Write) -> None:
+        self._member.append(number, write.kind, write.payload, write.batches)
+        self._stir()
+
+    def _let_read(self, number: int) -> None:
+        self._member.barrier(number)
+        self._stir()
+
+    def _reply(self, number: int, answer: Answer) -> None:
+        caller, member = self._callers.pop(number, None), self._member
+        if caller is None or caller.reply.done():
+            return
+        match answer:
+            case Appended():
+                caller.reply.set_result(api.FromLeader(appended=answer))
+            case Head() if caller.wants_members:
+                caller.reply.set_result(api.FromLeader(members=member.store.ledger.members or member.members))
+            case Head():
+                caller.reply.set_result(api.FromLeader(head=answer))
+            case Declined():
+                caller.reply.set_result(api.FromLeader(answer))
+            case Unknown(reason):
+                caller.reply.set_exception(Unavailable(reason))
+
+    async def _replace(self, request: api.Replace) -> api.FromLeader:
+        self._stir()
+        done = self._member.replace(request.old, request.new)
+        return api.FromLeader(done) if isinstance(done, Declined) else api.FromLeader(replaced=done)
 
     async def _on_read(self, read: api.Read) -> list[Entry] | None:
         member, span = self._member, read.span
@@ -294,10 +303,8 @@ class _Process:
             raise InvalidInput("indexes and positions start at 1, and a count must be at least 1")
         found = member.read(span)
         if found == [] and member.state.keeping_up:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(read.wait_s):
-                    while (found := member.read(span)) == []:
-                        await self._committed.wait()
+            await self._commits.wait(lambda: member.read(span) != [], read.wait_s)
+            found = member.read(span)
         if found is None:
             raise Unavailable(
                 f"{self._site.machine.name} has yet to copy that part of the log from its peers"
@@ -323,6 +330,13 @@ class _Process:
         deadline = self._loop.time() + _HAND_OVER_PATIENCE_S
         while (member.leads or not member.state.hears_leader) and self._loop.time() < deadline:
             member.hand_over()
-            self._stirred.set()
+            self._stir()
             await asyncio.sleep(self._settings.beat_s)
         return not member.leads
+
+
+async def _pass_on(link: Link, request: api.Request) -> api.FromLeader:
+    try:
+        return await link.call(api.LEADER, api.ForLeader(request, pass_on=False), api.PATIENCE_S)
+    except NotSent as error:
+        return api.FromLeader(Declined(str(error)))

@@ -9,13 +9,21 @@ PAYLOAD_BYTES_MAX = 128 << 20
 class Settings:
     beat_s: float = 0.02
     """How often the driver calls `Member.tick`."""
+    calm_beat_s: float = 0.1
+    """The same, for a follower that has just heard its leader, and so has no election to be punctual for."""
     round_gap_s: float = 0.004
-    """The server lets writes in at most this often. One that finds the log idle does not wait."""
-    unhurried_s: float = 0.04
-    """How long events may be held back from followers that the next commit does not need."""
+    """The server lets writes in at most this often, on average."""
+    rounds_saved_max: int = 8
+    """Turns that went unused can be taken later without a wait, up to this many."""
+    lull_s: float = 0.008
+    """Events flow while they come this close together. Whatever can wait for the next of them then does."""
+    unhurried_s: float = 0.025
+    """How long entries may be held back from followers that the next commit does not need."""
     hedge_s: float = 0.006
     """If nothing commits for this long, they are needed after all."""
     heartbeat_s: float = 0.05
+    flowing_heartbeat_s: float = 0.1
+    """While events flow, every follower hears appends too."""
     leader_silence_s: float = 0.25
     """A member that has heard its leader this recently helps nobody to replace it."""
     election_s: float = 0.3

@@ -1,7 +1,8 @@
 """A member's durable state. It changes at once in memory, and reaches the disk through jobs.
 
 The driver runs one job at a time, away from the event loop, and reports back. Whatever changes meanwhile goes
-into the next job, which is all that group commit is.
+into the next job, which is all that group commit is. Entries that arrive already committed wait for the
+witness's next sync.
 
 Invariants:
 - A job writes the promises first, then the log's changes in the order they were made, then the witness.
@@ -163,8 +164,10 @@ class Store:
     def take_job(self, now: float) -> Job | None:
         if self.running is not None:
             return None
-        self._queue_records()
         job, due = self._next, now >= self._witness_due_at
+        if not due and not job.steps and self.promises_saved and self._records_can_wait():
+            return None
+        self._queue_records()
         if not self.promises_saved:
             job.steps.appendleft(partial(replace_file, self._disk, PROMISES, records.encode(self.promises)))
         if not job.steps and not (due and self._witness_unsynced):
@@ -187,6 +190,12 @@ class Store:
         for sealed in job.sealed:
             self.shelf.add(sealed)
             self.tail.forget_before(sealed.first_index)
+
+    def _records_can_wait(self) -> bool:
+        """Committed entries are on a majority of disks already. Only a disk in doubt needs them soon."""
+        few = len(self._unwritten) < self._settings.window_bytes // 16
+        committed = self.tail.last.index == self.commit_index
+        return not self._unwritten or (few and committed and self.promises.doubt is None)
 
     def _queue_records(self) -> None:
         if not self._unwritten:

@@ -28,6 +28,13 @@ _BRANCHES: list[tuple[object, str, str, Condition | None]] = [
     (Rejoin, "_start_over", "log: a rejoin started over", None),
     (Rejoin, "_admit", "log: members in doubt voted", lambda rejoin, *_: rejoin._votes_in_doubt),
     (Relay, "on_relayed", "log: entries came through a peer", lambda _, sender, advanced: advanced),
+    (Leader, "_replicate", "log: a read came while events flowed", lambda _, flowing, read: flowing and read),
+    (
+        Store,
+        "_queue_records",
+        "log: entries were written after their commit",
+        lambda store: store._unwritten and store.tail.last.index == store.commit_index,
+    ),
     (Leader, "resign", "log: a leader stepped down", None),
     (Upkeep, "discard", "log: a sealed segment was found damaged", None),
     (Upkeep, "_copied", "log: a segment was copied from a peer", lambda _, copied: copied),

@@ -50,9 +50,8 @@ class Driver:
         self._process.deliver(self._start, request, reply)
 
     def _beat(self) -> None:
-        self._member.tick()
+        self._process.call_later(self._member.tick(), self._beat)
         self._stir()
-        self._process.call_later(self._stage.settings.beat_s, self._beat)
 
     def _receive(self, message: Message) -> None:
         self._member.receive(message)

@@ -11,6 +11,7 @@ import random
 import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 from unittest import mock
 
@@ -87,6 +88,7 @@ def sandbox(timeline: Timeline, audit: Audit) -> Iterator[None]:
         "gc.freeze": lambda: None,
         "sys.setswitchinterval": lambda _: None,
         "galewatch.log.server.Folder": open_folder,
+        "galewatch.log.server.DiskThread": lambda _: SimpleNamespace(run=current().in_thread),
         "galewatch.log.server.Member": AuditedMember,
     }
     with contextlib.ExitStack() as stack:

@@ -47,6 +47,7 @@ class Stage(abc.ABC):
         # Small limits make a short run seal segments, send snapshots and fill windows.
         self.settings = Settings(
             beat_s=0.05,
+            lull_s=0.05,
             segment_entries=rng.choice([8, 24, 64, 400]),
             message_bytes=rng.choice([2048, 1 << 20]),
             window_bytes=rng.choice([16 << 10, 16 << 20]),

@@ -44,29 +44,30 @@ class Link:
         self._held: deque[tuple[str, object]] = deque(maxlen=_HELD_NOTICES_MAX)
         self._turn = asyncio.Lock()
         self._ids = itertools.count()
-        self._in_flight = 0
+        self._in_flight = self._queued = 0
 
     async def call(self, method: Method[Req, Rep], request: Req, timeout_s: float) -> Rep:
         if self._in_flight >= CALLS_IN_FLIGHT_MAX:
             raise NotSent(f"overloaded: {self._in_flight:,} calls to {self._label} are in flight")
         call_id = next(self._ids)
         call = frames.encode(Call(call_id, method.name, request))
-        connection = None
+        loop, connection = asyncio.get_running_loop(), self._connection
+        deadline = loop.time() + timeout_s
         self._in_flight += 1
         try:
-            async with asyncio.timeout(timeout_s):
-                connection = await self._writable_connection()
-                return frames.unpack(method.reply, await connection.ask(call_id, call))
-        except TimeoutError:
-            if connection is None:
-                raise NotSent(f"could not reach {self._label} within {timeout_s:.2g} s") from None
-            raise Unavailable(f"{self._label} did not answer within {timeout_s:.2g} s") from None
+            if self._queued or connection is None or not (connection.usable and connection.writable.is_set()):
+                connection = await self._queue_for_connection(timeout_s)
+            answer = connection.ask(call_id, call)
+            timer = loop.call_at(deadline, self._give_up, answer, timeout_s)
+            try:
+                return frames.unpack(method.reply, await answer)
+            finally:
+                timer.cancel()
+                connection.waiting.pop(call_id, None)
         except Malformed as error:
             raise Unavailable(f"the answer from {self._label} does not decode: {error}") from None
         finally:
             self._in_flight -= 1
-            if connection is not None:
-                connection.waiting.pop(call_id, None)
 
     def notify(self, topic: Topic[Req], message: Req) -> None:
         """Never waits. The message is dropped if the connection is congested, or the next dial fails."""
@@ -84,6 +85,20 @@ class Link:
             self._dialling.cancel()
         if self._connection is not None:
             self._connection.transport.abort()
+
+    def _give_up(self, answer: "asyncio.Future[msgspec.Raw]", timeout_s: float) -> None:
+        if not answer.done():
+            answer.set_exception(Unavailable(f"{self._label} did not answer within {timeout_s:.2g} s"))
+
+    async def _queue_for_connection(self, timeout_s: float) -> "_Dialled":
+        self._queued += 1
+        try:
+            async with asyncio.timeout(timeout_s):
+                return await self._writable_connection()
+        except TimeoutError:
+            raise NotSent(f"could not reach {self._label} within {timeout_s:.2g} s") from None
+        finally:
+            self._queued -= 1
 
     async def _writable_connection(self) -> "_Dialled":
         async with self._turn:

@@ -3,6 +3,7 @@
 import asyncio
 import hmac
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any, NoReturn
 
 import msgspec
@@ -19,7 +20,8 @@ _QUIET_BEATS_MAX = 150
 
 
 class Server:
-    """Handlers run concurrently, and start in the order that their calls arrived.
+    """Handlers run concurrently, and start in the order that their calls arrived. One that returns a future,
+    and is no coroutine, starts at once and costs no task.
 
     `Unavailable` and `InvalidInput` from a handler are raised again at the caller. Anything else ends
     `serve`.
@@ -30,7 +32,7 @@ class Server:
         self.methods: dict[str, tuple[Method[Any, Any], Callable[[Any], Awaitable[Any]]]] = {}
         self.topics: dict[str, tuple[Topic[Any], Callable[[Any], None]]] = {}
         self.connections: set[_Accepted] = set()
-        self.tasks: set[asyncio.Task[None]] = set()
+        self.answers: dict[asyncio.Future[Any], None] = {}
         self.failures: asyncio.Queue[Exception] = asyncio.Queue()
 
     def on(self, method: Method[Req, Rep], handler: Callable[[Req], Awaitable[Rep]]) -> None:
@@ -54,8 +56,8 @@ class Server:
             listener.close()
             for connection in list(self.connections):
                 connection.transport.abort()
-            for task in self.tasks:
-                task.cancel()
+            for answer in self.answers:
+                answer.cancel()
 
 
 class _Accepted(Connection):
@@ -128,19 +130,28 @@ class _Accepted(Connection):
         else:
             method, handler = self._server.methods[call.method]
             request = frames.unpack(method.request, call.body)
-            self._in_flight += 1
-            task = asyncio.create_task(self._answer(call.id, handler, request))
-            self._server.tasks.add(task)
-            task.add_done_callback(self._server.tasks.discard)
+            try:
+                answer = asyncio.ensure_future(handler(request))
+            except Exception as error:
+                self._fail(call.id, error)
+            else:
+                self._in_flight += 1
+                self._server.answers[answer] = None
+                answer.add_done_callback(partial(self._finish, call.id))
 
-    async def _answer(self, call_id: int, handler: Callable[[Any], Awaitable[Any]], request: Any) -> None:
-        try:
-            self.send(Reply(call_id, await handler(request)))
-        except Unavailable as error:
+    def _finish(self, call_id: int, answer: asyncio.Future[Any]) -> None:
+        self._in_flight -= 1
+        del self._server.answers[answer]
+        if not answer.cancelled():
+            try:
+                self.send(Reply(call_id, answer.result()))
+            except Exception as error:
+                self._fail(call_id, error)
+
+    def _fail(self, call_id: int, error: Exception) -> None:
+        if isinstance(error, Unavailable):
             self.send(Failure(call_id, "unavailable", str(error)))
-        except InvalidInput as error:
+        elif isinstance(error, InvalidInput):
             self.send(Failure(call_id, "invalid", str(error)))
-        except Exception as error:
+        else:
             self._server.failures.put_nowait(error)
-        finally:
-            self._in_flight -= 1
