@@ -1,4 +1,4 @@
-"""Stamps each request at each stage of its life. `trace.py` puts this on the path of every process."""
+"""Stamps each request at each stage of its life. `stages.py` puts this on the path of every process."""
 
 import collections
 import functools
@@ -8,6 +8,7 @@ import os
 import sys
 import threading
 import time
+from pathlib import Path
 
 stamps, counts = collections.deque(), collections.Counter()
 
@@ -102,10 +103,13 @@ def trace_log():
 
 
 def keep_writing(role):
+    before_ns = 0
     with open(f"{os.environ['TRACE_TO']}/{role}-{os.getpid()}", "w") as file:
         while True:
             time.sleep(0.25)
             taken, now = [stamps.popleft() for _ in range(len(stamps))], time.time()
+            waited_ns = int(Path("/proc/self/schedstat").read_text().split()[1])
+            counts[f"ms that {role} waited for a core"], before_ns = (waited_ns - before_ns) / 1e6, waited_ns
             print(json.dumps([now, taken, dict(counts)]), file=file, flush=True)
             counts.clear()
 
@@ -114,6 +118,28 @@ def note_collection(phase, info):
     stamps.append((f"gc {phase}", str(os.getpid()), time.time()))
 
 
+def try_rivals(rivals):
+    """Options that are not in the product. Name them in the environment: RIVALS="nice inline"."""
+    bulk = {"gate", "replicas", "executor"} & set(sys.orig_argv)
+    if {"unhinted", "nice", "idle"} & set(rivals):
+        from galewatch.node import scheduling
+
+        scheduling.hint = lambda role: None
+    if bulk and "nice" in rivals:
+        os.nice(10)
+    if bulk and "idle" in rivals:
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    if "log" in sys.orig_argv:
+        from galewatch.log import disk, server
+
+        if "fdatasync" in rivals:
+            disk.Folder.sync = lambda self, name: os.fdatasync(self._open(name))
+        if "inline" in rivals:
+            server._Process._start = lambda self, job: self._job_ended(job, job.run(), None)
+
+
+if "galewatch.node" in sys.orig_argv and "RIVALS" in os.environ:
+    try_rivals(os.environ["RIVALS"].split())
 for word, trace in ("galewatch.bench.sender", trace_sender), ("gateway", trace_gateway), ("log", trace_log):
     if word in sys.orig_argv and "TRACE_TO" in os.environ:
         trace()

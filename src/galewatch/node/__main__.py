@@ -14,6 +14,7 @@ import uvloop
 
 from galewatch.cluster.config import Site
 from galewatch.node.logs import start_logging
+from galewatch.node.scheduling import hint
 from galewatch.node.supervisor import MODULES
 
 
@@ -24,6 +25,8 @@ def _end_with_parent() -> None:
 
 
 def main(role: str, folder: str, name: str, data: str) -> None:
+    if role != "machine":
+        hint(role)
     threading.Thread(target=_end_with_parent, daemon=True).start()
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent stops its children in order.
     _, files_max = resource.getrlimit(resource.RLIMIT_NOFILE)
