@@ -34,7 +34,8 @@ def _undo_only_when_clear(need, seen, time):
 VARIANTS = {
     "shipped": {},
     "one-group": {"policy": lambda text: text.replace(b"second_group: true", b"second_group: false")},
-    "second-always": {"turns.SUDDEN_S": 1e9},
+    "all-answer-again": {"turns.Turn.answers_again_in": lambda *_: 0},
+    "blind-to-look-alikes": {"turns.Outlook.is_explained": False},
     "all-five": {"turns.FIRST_LINE": 5, "turns.CAREFUL_FIRST_LINE": 5},
     "patience-1.7": {"support.PATIENCE_S": 1.7, "slots.PATIENCE_S": 1.7},
     "no-plans": {"stances.Stances._suppose": lambda *_: None},

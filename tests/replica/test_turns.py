@@ -12,7 +12,7 @@ from galewatch.policy.inventory import Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import Need
 from galewatch.replay.rehearsal import Rehearsal
-from galewatch.replica.turns import turn_of
+from galewatch.replica.turns import Turn
 from tests.cluster import small_inventory
 
 DRAIN, UNDRAIN = Need("drain_host", "h5"), Need("undrain_host", "h5")
@@ -28,7 +28,7 @@ class Host(Rehearsal):
         def recorded(question):
             self.asked.append(question)
             delay_s, conclusion = think(question)
-            turn = turn_of(question.need, int(question.replica[-1]) - 1)
+            turn = Turn.of(question.need, question.action, int(question.replica[-1]) - 1).number
             errs = turn in wrong_turns and not (question.seat.second or question.asked_before)
             return delay_s, replace(conclusion, act=conclusion.act != errs)
 
@@ -126,3 +126,11 @@ def test_any_three_zones_see_a_look_alike_through_to_its_undo(down):
     host.reports(BAD, *[GOOD] * 12)
     assert [d.kind for d in host.decisions if d.action] == [DRAIN.kind, UNDRAIN.kind]
     assert max(decision.time - decision.opened for decision in host.decisions) < 5
+
+
+@pytest.mark.parametrize("down", list(itertools.combinations(range(ZONES), 2)))
+def test_any_three_zones_finish_a_review(down):
+    host = Host(period_s=3, down=down)
+    host.burn_in(1)
+    host.reports(*[BAD] * 30)
+    assert [decision.outcome for decision in host.decisions] == ["no_action", "no_action"]

@@ -36,18 +36,6 @@ def due_in(need: Need, seen: Observations, time: float) -> float | None:
     return None
 
 
-def warning_s(need: Need, seen: Observations) -> float:
-    """For a need whose premises hold: about how long their runs took, from the first sample to the last."""
-    policy = seen.world.policy
-    warnings = [
-        cell.interval_s * (policy.conditions[premise.condition].samples - 1)
-        for premise in policy.actions[need.kind].when
-        for one in series_of(need, premise, seen)[0]
-        if (cell := seen.cells.get((one, premise.condition)))
-    ]
-    return max(warnings, default=0.0)
-
-
 def _premise_due_in(need: Need, premise: Premise, seen: Observations, time: float) -> float | None:
     series, enough = series_of(need, premise, seen)
     samples = seen.world.policy.conditions[premise.condition].samples

@@ -20,7 +20,7 @@ from galewatch.policy.schema import Params
 from galewatch.policy.world import Need, split_key
 from galewatch.replica import turns
 from galewatch.replica.beliefs import Beliefs
-from galewatch.replica.foresight import due_in, warning_s
+from galewatch.replica.foresight import due_in
 from galewatch.replica.lineage import Belief
 from galewatch.replica.load import LoadMeter
 from galewatch.replica.reasoner import Conclusion, Question, Seat
@@ -51,6 +51,8 @@ class Stance:
     asking: Question | None = None
     proposal: Proposal | None = None
     asked: int = 0
+    recalled_at: float | None = None
+    """When it heard that the gate wants another answer."""
     supposed: Question | None = None
     """While a look-alike holds it back: the same question, supposing that the look-alike has ended."""
     plan: Conclusion | None = None
@@ -137,13 +139,11 @@ class Stances:
         if params is None or due_s is None:
             return
         since = symptoms_since(need, seen, time) if due_s == 0 else None
-        # A symptom from before the beliefs last changed is a look-alike's, and has had its plan.
-        is_new = since is not None and max(since) > basis
         if idle := [seat for seat in seats if seat not in self._stances]:
             outlook = turns.Outlook(
                 due_s,
                 held_s=standing.free_at - time,
-                warning_s=warning_s(need, seen) if is_new else math.inf,
+                has_fired=since is not None and max(since) > basis,
                 is_explained=bool(self._look_alikes(need)),
                 asked=self._from_gate(need),
             )
@@ -159,7 +159,7 @@ class Stances:
         self.urgent |= admissible and stance.proposal is not None
         if stance.proposal and second:
             return
-        if stance.proposal is None or stance.proposal.round < self._from_gate(need).round:
+        if stance.proposal is None or self._is_recalled(stance, stance.proposal):
             if stance.asking is None or (stance.proposal and stance.asking is stance.supposed):
                 stance.supposed = stance.supposed if stance.plan else None
                 self._ask(stance, self._beliefs.about(need), stance.basis)
@@ -170,12 +170,24 @@ class Stances:
         return self._asked_by_gate.get(need) or api.Question(need)
 
     def _is_called_on(self, seat: Seat, outlook: turns.Outlook) -> bool:
-        """If its turn is still to come, sets an alarm."""
-        need = seat.need
         if seat.second:
             return turns.second_joins(outlook)
-        action = self._world.policy.actions[need.kind]
-        wait_s = turns.owner_starts_in(turns.turn_of(need, self._zone), action, outlook)
+        return self._is_time(seat.need, self._turn(seat.need).starts_in(outlook))
+
+    def _is_recalled(self, stance: Stance, proposal: Proposal) -> bool:
+        need = proposal.need
+        asked = self._from_gate(need)
+        if proposal.round >= asked.round:
+            stance.recalled_at = None
+            return False
+        stance.recalled_at = stance.recalled_at or self._time
+        return self._is_time(need, self._turn(need).answers_again_in(asked, self._time - stance.recalled_at))
+
+    def _turn(self, need: Need) -> turns.Turn:
+        return turns.Turn.of(need, self._world.policy.actions[need.kind], self._zone)
+
+    def _is_time(self, need: Need, wait_s: float | None) -> bool:
+        """If that time is still to come, sets an alarm."""
         if wait_s is not None and wait_s > 0:
             self._alarms[need] = self._time + wait_s
         return wait_s is not None and wait_s <= 0
@@ -225,8 +237,7 @@ class Stances:
 
     def _suppose(self, stance: Stance) -> None:
         need = stance.seat.need
-        plans = turns.in_first_line(turns.turn_of(need, self._zone), self._world.policy.actions[need.kind])
-        if plans and (look_alikes := self._look_alikes(need)):
+        if self._turn(need).in_first_line and (look_alikes := self._look_alikes(need)):
             beliefs = [belief for belief in self._beliefs.about(need) if belief not in look_alikes]
             stance.supposed = self._ask(stance, beliefs, stance.basis + 1)
 
