@@ -180,10 +180,10 @@ BUGS = [
         {"        await self._replay(memory, update.index)\n": ""},
     ),
     Bug(
-        "count the votes of a worker whose groups moved",
+        "keep the session of a worker whose groups moved",
         "changes",
         "gate/roster.py",
-        {"return worker if worker and worker.session == session else None": "return worker"},
+        {"worker.session = new, None": "worker.session = new, None if new else worker.session"},
     ),
     Bug(
         "never give up on a silent worker",

@@ -177,9 +177,9 @@ class SystemStage(Stage):
         outages = [record.Fault("storm", EPOCH, whole_at, targets.run.log_machines)]
         if self.timeline.marks["fault: clock jump"]:
             outages.append(record.Fault("clock", EPOCH, whole_at, []))
+        check_voters(self.audit.entries)
         self._judge(record.Record(targets.run, [*targets.seen, *clients.recorder.seen, *outages], pages))
         self.replicas.check(self.audit.entries, self.gates.check(self.audit.entries).world)
-        check_voters(self.audit.entries)
         self._count_records()
 
     def _judge(self, seen: record.Record) -> None:
