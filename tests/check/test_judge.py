@@ -1,5 +1,7 @@
 """What the checker must accept, and how it tells required actions from optional and wrong ones."""
 
+from itertools import pairwise
+
 import pytest
 import zstandard
 from hypothesis import given
@@ -231,3 +233,19 @@ def test_log_time_is_judged_until_a_clock_is_set_wrong(set_wrong_after_s, broken
     scene.hardware("h0", 0)
     scene.time = scene.entries[-1]["time"] = scene.time + 5
     assert scene.judge().broken == broken
+
+
+RUNS = st.lists(st.tuples(st.sampled_from(["h0", "h1"]), st.sampled_from([0, 5, 11]), st.integers(1, 6)))
+
+
+@given(RUNS, st.integers(1, 40))
+def test_skipping_long_runs_changes_no_condition(runs, page_entries):
+    scene = Scene()
+    for host, value, count in runs:
+        scene.hardware(host, *[value] * count)
+    log = Log(scene.record(page_entries), 1, Findings())
+    for series, host in enumerate(["h0", "h1"]):
+        own = [e if e.get("event", {}).get("host") == host else {"time": e["time"]} for e in scene.entries]
+        states = pairwise([State.CLEAR, *states_by_definition(own)])
+        expected = [(position, now) for position, (was, now) in enumerate(states, 1) if now is not was]
+        assert [(c.position, c.after) for c in log.changes if c.series == series] == expected

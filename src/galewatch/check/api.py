@@ -186,7 +186,11 @@ def event_hashes(events: Sequence[Event]) -> Hashes:
 
 def line_hashes(page: bytes) -> Hashes:
     """One hash for each entry of an answer from `/v1/log`."""
-    return np.fromiter(map(xxh32_intdigest, page.splitlines()), np.uint32)
+    return hash_lines(page.splitlines())
+
+
+def hash_lines(lines: list[bytes]) -> Hashes:
+    return np.fromiter(map(xxh32_intdigest, lines), np.uint32, len(lines))
 
 
 def digest(hashes: Hashes) -> int:

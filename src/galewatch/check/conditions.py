@@ -1,25 +1,29 @@
 """Folds samples into conditions, one sample at a time, as the reference world words it.
 
-Invariant: the changes returned are those that stepping through every sample would give. A series is
-skipped for a stretch only if it is clear, no bad sample is in its run or in the stretch, and it cannot
-expire there. Nothing but its newest `ts` could then change.
+Invariant: the changes returned are those that stepping through every sample would give. A sample is skipped
+only if its series can neither expire nor be reset in the stretch, and either the last three said the same,
+or the series is clear with no bad sample in its run or in the stretch. Nothing but the series' newest `ts`
+could then change.
 """
 
 import enum
 from typing import NamedTuple
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from galewatch.check.fleet import Series
-from galewatch.check.scan import RESET
+from galewatch.check.scan import Deploy, Samples
 from galewatch.check.terms import Epoch
 
 IN_A_ROW = 3
 EXPIRY_S = 120.0
+_NEVER = -np.inf
 
 _NEITHER, _BAD, _GOOD, _RESET = range(4)
 """What a sample says. A reset is no sample: the series' service was deployed."""
+_ALL_BUT_BAD = 1 << _NEITHER | 1 << _GOOD
 
 
 class State(enum.IntEnum):
@@ -42,7 +46,17 @@ class Stretch(NamedTuple):
 
     first: int
     times: NDArray[np.float64]
-    samples: NDArray[np.void]
+    samples: Samples
+    deploys: list[Deploy]
+
+    def split(self, position: int) -> tuple["Stretch", "Stretch"]:
+        """At an entry that is no event, and which both parts keep."""
+        entries, before = position - self.first, self.samples.position < position
+        early = [deploy for deploy in self.deploys if deploy.position < position]
+        return (
+            Stretch(self.first, self.times[: entries + 1], self.samples.only(before), early),
+            Stretch(position, self.times[entries:], self.samples.only(~before), self.deploys[len(early) :]),
+        )
 
 
 class _Series:
@@ -50,23 +64,27 @@ class _Series:
 
     __slots__ = ("newest", "run", "says", "state")
 
-    def __init__(self, newest: float) -> None:
-        self.newest = newest
+    def __init__(self) -> None:
+        self.newest = _NEVER
         self.state = State.CLEAR
         self.says = _NEITHER
         self.run = 0
 
     def expired(self, time: float) -> bool:
-        return time - self.newest > EXPIRY_S and self.newest > -np.inf
+        return time - self.newest > EXPIRY_S and self.newest > _NEVER
 
 
 class Conditions:
     def __init__(self, series: Series, epoch: Epoch) -> None:
         self._series = series
-        self._newest = np.full(len(series.signal), -np.inf)
+        self._newest = np.full(len(series.signal), _NEVER)
         self._unsettled: dict[int, _Series] = {}
+        self._oldest = np.inf
+        """No series that has been heard from has an older newest sample."""
+        self._harmless = np.full(len(series.signal), _ALL_BUT_BAD, np.int8)
+        """For each series, a bit for each thing that a sample could say and change nothing."""
         self._changes: list[Change] = []
-        self._limits = np.array(epoch.terms.thresholds)[series.signal]
+        self._limits = np.array(epoch.terms.thresholds)
         self._listed = series.within(epoch.fleet)
         """Those that some inventory has had so far. One that has left still counts, in case it returns."""
 
@@ -74,48 +92,67 @@ class Conditions:
         return sorted(self._changes, key=lambda change: change.position)
 
     def enter(self, epoch: Epoch) -> None:
-        limits = np.array(epoch.terms.thresholds)[self._series.signal]
+        limits = np.array(epoch.terms.thresholds)
+        redefined = (limits != self._limits).any(axis=1)
         for number, series in self._unsettled.items():
-            if (limits[number] != self._limits[number]).any():
-                series.run = 0
+            if redefined[self._series.signal[number]]:
+                series.run = self._harmless[number] = 0
                 if series.state is State.FIRING:
-                    self._move(epoch.position, number, State.UNKNOWN, -np.inf)
-        self._limits = limits
-        self._listed |= self._series.within(epoch.fleet)
+                    self._move(epoch.position, number, State.UNKNOWN, _NEVER)
+        self._limits, self._listed = limits, self._listed | self._series.within(epoch.fleet)
 
     def fold(self, stretch: Stretch) -> None:
         samples, end = stretch.samples, float(stretch.times[-1])
-        samples = samples[self._listed[samples["series"]] | (samples["ts"] == RESET)]
-        numbers, ts = samples["series"], samples["ts"]
-        above, below = self._limits[numbers].T
-        says = np.select(
-            [ts == RESET, samples["value"] > above, samples["value"] < below], [_RESET, _BAD, _GOOD]
-        )
+        if not (listed := self._listed[samples.series]).all():
+            samples = samples.only(listed)
+        signals = self._series.signal[samples.series]
+        bad, good = samples.value > self._limits[:, 0][signals], samples.value < self._limits[:, 1][signals]
+        says = (_BAD * bad + _GOOD * good).astype(np.int8)
+        resets = [
+            (deploy.position, number, _RESET, _NEVER)
+            for deploy in stretch.deploys
+            for number in self._series.of_service(deploy.subject.id)
+        ]
+        # Every row of these counts, since it may meet an expiry or a reset.
+        touchy = {*self._silent(end, samples), *samples.series[end - samples.ts > EXPIRY_S].tolist()}
+        touchy.update(number for _, number, _, _ in resets)
+        harmless = (self._harmless[samples.series] >> says & 1).astype(np.bool_)
+        stepped = touchy.union(samples.series[~harmless].tolist())
+        for number in stepped:
+            self._unsettled.setdefault(number, _Series()).newest = float(self._newest[number])
 
-        stepped = (end - self._newest > EXPIRY_S) & (self._newest > -np.inf)
-        stepped[numbers[(says == _BAD) | (end - ts > EXPIRY_S)]] = True
-        stepped[list(self._unsettled)] = True
-        for number in np.flatnonzero(stepped).tolist():
-            if number not in self._unsettled:
-                self._unsettled[number] = _Series(float(self._newest[number]))
-
-        chosen = stepped[numbers]
-        positions = samples["position"][chosen]
-        columns = (
-            positions,
-            numbers[chosen],
-            says[chosen],
-            ts[chosen],
-            stretch.times[positions - stretch.first],
-        )
-        for position, number, said, at, time in zip(*(column.tolist() for column in columns), strict=True):
+        rows = np.flatnonzero(np.isin(samples.series, np.fromiter(stepped, np.int64), kind="table"))
+        rows = rows[~_repeats(samples.series[rows], says[rows]) | np.isin(samples.series[rows], list(touchy))]
+        columns = samples.position[rows], samples.series[rows], says[rows], samples.ts[rows]
+        for position, number, said, ts in sorted(
+            [*zip(*(each.tolist() for each in columns), strict=True), *resets]
+        ):
+            time = float(stretch.times[position - stretch.first])
             self._expire(number, time, stretch)
-            self._step(position, number, said, at, time)
-        for number, series in list(self._unsettled.items()):
+            self._step(position, number, said, ts, time)
+        for number in stepped:
             self._expire(number, end, stretch)
-            if series.state is State.CLEAR and series.says != _BAD:
-                del self._unsettled[number]
-        np.maximum.at(self._newest, numbers, ts)
+            self._settle(number)
+        # NumPy is 20 times slower here with a type that came from another process.
+        np.maximum.at(self._newest, samples.series, samples.ts.view(np.float64))
+
+    def _silent(self, end: float, samples: Samples) -> list[int]:
+        """The series that had expired by `end`, going by their samples before these."""
+        silent = []
+        if end - self._oldest > EXPIRY_S:
+            heard = self._newest > _NEVER
+            self._oldest = self._newest.min(initial=np.inf, where=heard)
+            silent = np.flatnonzero(heard & (end - self._newest > EXPIRY_S)).tolist()
+        self._oldest = samples.ts.min(initial=self._oldest)
+        return silent
+
+    def _settle(self, number: int) -> None:
+        series = self._unsettled[number]
+        if series.state is State.CLEAR and series.says != _BAD:
+            del self._unsettled[number]
+            self._harmless[number] = _ALL_BUT_BAD
+        else:
+            self._harmless[number] = 1 << series.says if series.run >= IN_A_ROW else 0
 
     def _expire(self, number: int, time: float, stretch: Stretch) -> None:
         series = self._unsettled[number]
@@ -123,7 +160,7 @@ class Conditions:
             series.run = 0
             if series.state is not State.UNKNOWN:
                 position = stretch.first + int(np.argmax(stretch.times - series.newest > EXPIRY_S))
-                self._move(position, number, State.UNKNOWN, -np.inf)
+                self._move(position, number, State.UNKNOWN, _NEVER)
 
     def _step(self, position: int, number: int, says: int, ts: float, time: float) -> None:
         series = self._unsettled[number]
@@ -145,3 +182,14 @@ class Conditions:
         if series.state is not state:
             self._changes.append(Change(position, number, series.state, state, ts))
             series.state = state
+
+
+def _repeats(series: NDArray[np.int64], says: NDArray[np.int64]) -> NDArray[np.bool_]:
+    """The rows that say what the last three of their series said."""
+    order = series.argsort(kind="stable")
+    sorted_series, sorted_says = series[order], says[order]
+    same = (sorted_series[1:] == sorted_series[:-1]) & (sorted_says[1:] == sorted_says[:-1])
+    repeats = np.zeros(len(series), np.bool_)
+    if len(same) >= IN_A_ROW:
+        repeats[order[IN_A_ROW:]] = sliding_window_view(same, IN_A_ROW).all(axis=1)
+    return repeats

@@ -12,13 +12,14 @@ from galewatch.check.one_history import check_one_history
 from galewatch.check.outages import Outages
 from galewatch.check.paged import check_paged
 from galewatch.check.promises import Findings
-from galewatch.check.record import Record
+from galewatch.check.record import Record, uncollected
 from galewatch.check.replay import Replay
 from galewatch.check.saved import check_saved
 from galewatch.check.stamps import read_stamps
 from galewatch.check.verdict import Verdict
 
 
+@uncollected()
 def judge(record: Record, workers: int = 1) -> Verdict:
     """Judges a run on a new cluster that began with the default policy. `workers` processes read the log."""
     findings = Findings()

@@ -33,8 +33,8 @@ class Log:
         self._stamps = [-np.inf]
         conditions = Conditions(self.series, self.epochs[0])
         notes: list[tuple[int, Note]] = []
-        is_event, lines, events = [np.zeros(1, np.bool_)], [np.zeros(1, np.uint32)], [np.zeros(1, np.uint32)]
-        for page in scan(self.series, record.log, workers):
+        is_event, lines, events = bytearray(1), bytearray(4), bytearray(4)  # These grow in place.
+        for page in scan(self.series.table, record.log, workers):
             if not len(page.positions):
                 continue
             if not self._extend(page, findings):
@@ -42,18 +42,19 @@ class Log:
             self._fold(page, conditions)
             self.notices += page.notices
             notes += page.notes
-            is_event.append(page.is_event)
-            lines.append(page.line_hashes)
-            events.append(page.event_hashes)
+            is_event += page.is_event.data
+            lines += page.line_hashes.data
+            events += page.event_hashes.data
         self.changes = conditions.changes()
         self.orders = Orders(notes, self.epoch_at)
         self.workers = {note.worker for _, note in notes if isinstance(note, Join)}
-        self.is_event = np.concatenate(is_event)
-        self._line_hashes = np.concatenate(lines)
-        self._event_hashes = np.concatenate(events)
+        self.is_event = np.frombuffer(is_event, np.bool_)
+        self._line_hashes = np.frombuffer(lines, np.uint32)
+        self._event_hashes = np.frombuffer(events, np.uint32)
 
     def _fold(self, page: Columns, conditions: Conditions) -> None:
-        rest = Stretch(int(page.positions[0]), page.times, page.samples)
+        deploys = [notice for notice in page.notices if isinstance(notice, Deploy)]
+        rest = Stretch(int(page.positions[0]), page.times, page.samples, deploys)
         for position, note in page.notes:
             if not isinstance(note, Configure) or note.replaces in self.configured_at:
                 continue
@@ -63,10 +64,9 @@ class Log:
                 self.epochs.append(
                     Epoch(position, fleet or self.epochs[-1].fleet, terms or self.epochs[-1].terms)
                 )
-                entries, before = position - rest.first, rest.samples["position"] < position
-                conditions.fold(Stretch(rest.first, rest.times[: entries + 1], rest.samples[before]))
+                before, rest = rest.split(position)
+                conditions.fold(before)
                 conditions.enter(self.epochs[-1])
-                rest = Stretch(position, rest.times[entries:], rest.samples[~before])
         conditions.fold(rest)
 
     def _extend(self, page: Columns, findings: Findings) -> bool:

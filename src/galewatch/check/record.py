@@ -10,7 +10,9 @@ Times are Unix times on the recorder's clock unless they are called log time. An
 means that no answer came.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+import contextlib
+import gc
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal, TypeVar
@@ -183,6 +185,18 @@ Page = bytes | Path
 """Consecutive log entries: JSON Lines in memory, or a compressed file of them."""
 
 
+@contextlib.contextmanager
+def uncollected() -> Iterator[None]:
+    """Judging builds millions of objects that all last, and the collector would walk them again and again."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
+
+
 @dataclass(frozen=True)
 class Record:
     """What the checker judges. Load one from a folder, or build one in memory."""
@@ -195,6 +209,7 @@ class Record:
         return [seen for seen in self.seen if type(seen) is kind]
 
     @classmethod
+    @uncollected()
     def load(cls, folder: Path) -> "Record":
         run = _load(folder / "run.json", msgspec.json.Decoder(Run).decode)
         decode = msgspec.json.Decoder(Observation).decode_lines

@@ -124,7 +124,7 @@ class Replay:
 
     def _change(self, change: Change) -> None:
         self._world.change(change)
-        self._after_event(self._log.series.subject_of[change.series], change.ts)
+        self._after_event(self._log.series.subject_of(change.series), change.ts)
 
     def _after_event(self, subject: Subject, ts: float) -> None:
         """A backlog is sent as one batch, scheduled at its oldest event. No event is due before its `ts`."""

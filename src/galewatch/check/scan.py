@@ -1,25 +1,38 @@
-"""Turns pages of the log into columns. This is the only per-event work, so it runs in parallel."""
+"""Turns pages of the log into columns. This is the only per-event work, so it runs in parallel.
+
+No loop here runs Python code for each event: they are all `map`s of functions written in C.
+"""
 
 import multiprocessing
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future, ProcessPoolExecutor
 from dataclasses import dataclass
-from typing import NamedTuple, get_args
+from itertools import compress, repeat
+from operator import attrgetter
+from typing import Any, NamedTuple, get_args
 
 import msgspec
 import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
-from galewatch.check.api import Event, Hashes, Note, event_hashes, line_hashes
-from galewatch.check.fleet import Series, Subject
+from galewatch.check.api import Event, Hashes, Note, event_hashes, hash_lines
+from galewatch.check.fleet import SIGNALS, SeriesTable, Subject
 from galewatch.check.record import Page, read_page
 from galewatch.errors import InvalidInput
 
-SAMPLE = np.dtype([("position", "i8"), ("series", "i4"), ("value", "f8"), ("ts", "f8")])
-RESET = -np.inf
-"""The `ts` of a row that is no sample: the series' service was deployed."""
+
+class Samples(NamedTuple):
+    """Of series that actions depend on, in log order."""
+
+    position: NDArray[np.int64]
+    series: NDArray[np.int64]
+    value: NDArray[np.float64]
+    ts: NDArray[np.float64]
+
+    def only(self, rows: NDArray[np.bool_] | NDArray[np.intp]) -> "Samples":
+        return Samples(self.position[rows], self.series[rows], self.value[rows], self.ts[rows])
 
 
 class Deploy(NamedTuple):
@@ -52,66 +65,79 @@ class Columns:
     is_event: NDArray[np.bool_]
     line_hashes: Hashes
     event_hashes: Hashes
-    samples: NDArray[np.void]
+    samples: Samples
     notices: list[Deploy | Excuse]
     notes: list[tuple[int, Note]]
 
 
 _ENTRIES = msgspec.json.Decoder(_Entry)
 _NOTE = msgspec.json.Decoder(Note)
-_NOTED = {shape.__struct_config__.tag for shape in get_args(Note)}
+_EVENT, _NOTED = 1, 2
+_TYPES = {"event": _EVENT} | {shape.__struct_config__.tag: _NOTED for shape in get_args(Note)}
+_NOTICE = len(SIGNALS)
+_SIGNALS = {name: code for code, name in enumerate(SIGNALS)} | dict.fromkeys(
+    ("deploy", "burn_in", "launch"), _NOTICE
+)
 
 
-def scan_page(series: Series, page: Page) -> Columns:
+def scan_page(table: SeriesTable, page: Page) -> Columns:
     try:
         text = read_page(page)
-        entries = _ENTRIES.decode_lines(text)
-        lines = zip(entries, text.splitlines(), strict=True)
-        notes = [(entry.position, _NOTE.decode(line)) for entry, line in lines if entry.type in _NOTED]
+        entries, lines = _ENTRIES.decode_lines(text), text.splitlines()
+        types = _codes(_TYPES, map(attrgetter("type"), entries))
+        notes = [(entries[row].position, _NOTE.decode(lines[row])) for row in np.flatnonzero(types == _NOTED)]
     except (msgspec.DecodeError, zstandard.ZstdError) as error:
         raise InvalidInput(f"{'a page of the log' if isinstance(page, bytes) else page}: {error}") from None
-    positions = np.array([entry.position for entry in entries], np.int64)
-    is_event = np.array([entry.type == "event" and entry.event is not None for entry in entries], np.bool_)
-    events = [entry.event for entry in entries if entry.type == "event" and entry.event is not None]
+    positions = np.fromiter(map(attrgetter("position"), entries), np.int64, len(entries))
+    times = np.fromiter(map(attrgetter("time"), entries), np.float64, len(entries))
+    is_event = types == _EVENT
+    events: list[Event] = list(map(attrgetter("event"), compress(entries, is_event.tobytes())))
+    if not all(events):
+        raise InvalidInput(f"the log from {positions[0]} on has an entry of type event with no event")
     hashes = np.zeros(len(entries), np.uint32)
     hashes[is_event] = event_hashes(events)
-    samples, notices = _interpret(series, positions[is_event].tolist(), events)
-    times = np.array([entry.time for entry in entries], np.float64)
-    return Columns(positions, times, is_event, line_hashes(text), hashes, samples, notices, notes)
+    signals, at = _codes(_SIGNALS, map(attrgetter("signal"), events)), positions[is_event]
+    notices = (_notice(int(at[row]), events[row]) for row in np.flatnonzero(signals == _NOTICE))
+    samples = _samples(table, at, signals, events)
+    return Columns(
+        positions, times, is_event, hash_lines(lines), hashes, samples, [*filter(None, notices)], notes
+    )
 
 
-def _interpret(
-    series: Series, positions: list[int], events: list[Event]
-) -> tuple[NDArray[np.void], list[Deploy | Excuse]]:
-    samples: list[tuple[int, int, float, float]] = []
-    notices: list[Deploy | Excuse] = []
-    for position, event in zip(positions, events, strict=True):
-        signal, value, number = event.signal, event.value, None
-        if signal == "error_rate" and event.service in series.of_service and event.host is not None:
-            number = series.of_service[event.service].get(event.host)
-        elif signal == "hw_errors" and event.host is not None:
-            number = series.of_host.get(event.host)
-        elif signal == "quota_used" and event.tenant is not None:
-            number = series.of_tenant.get(event.tenant)
-        elif signal == "deploy" and event.service in series.of_service and event.text is not None:
-            notices.append(Deploy(position, Subject("service", event.service), event.text, event.ts))
-            samples += [(position, each, np.nan, RESET) for each in series.of_service[event.service].values()]
-        elif signal == "burn_in" and event.host in series.of_host:
-            notices.append(Excuse(position, Subject("host", event.host), value == 1, event.ts))
-        elif signal == "launch" and event.tenant in series.of_tenant:
-            notices.append(Excuse(position, Subject("tenant", event.tenant), value == 1, event.ts))
-        if number is not None and value is not None:
-            samples.append((position, number, value, event.ts))
-    return np.array(samples, SAMPLE), notices
+def _codes(codes: dict[Any, int], names: Iterable[str]) -> NDArray[np.int8]:
+    return np.fromiter(map(codes.get, names, repeat(-1)), np.int8)
 
 
-def scan(series: Series, pages: Sequence[Page], workers: int) -> Iterator[Columns]:
+def _samples(
+    table: SeriesTable, positions: NDArray[np.int64], signals: NDArray[np.int8], events: list[Event]
+) -> Samples:
+    series, value, ts = np.full(len(events), -1), np.empty(len(events)), np.empty(len(events))
+    for code, fields in enumerate(SIGNALS.values()):
+        rows = signals == code
+        chosen = list(compress(events, rows.tobytes()))
+        series[rows] = table.find(code, map(attrgetter(*fields), chosen))
+        value[rows] = np.array(list(map(attrgetter("value"), chosen)), np.float64)  # None becomes NaN.
+        ts[rows] = np.fromiter(map(attrgetter("ts"), chosen), np.float64, len(chosen))
+    return Samples(positions, series, value, ts).only(series >= 0)
+
+
+def _notice(position: int, event: Event) -> Deploy | Excuse | None:
+    if event.signal == "deploy" and event.service is not None and event.text is not None:
+        return Deploy(position, Subject("service", event.service), event.text, event.ts)
+    if event.signal == "burn_in" and event.host is not None:
+        return Excuse(position, Subject("host", event.host), event.value == 1, event.ts)
+    if event.signal == "launch" and event.tenant is not None:
+        return Excuse(position, Subject("tenant", event.tenant), event.value == 1, event.ts)
+    return None
+
+
+def scan(table: SeriesTable, pages: Sequence[Page], workers: int) -> Iterator[Columns]:
     """The pages' columns in order, holding only a few pages at a time."""
     if workers <= 1:
-        yield from (scan_page(series, page) for page in pages)
+        yield from (scan_page(table, page) for page in pages)
         return
     # Spawned, because callers have threads and sockets that a forked child would inherit.
-    with ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"), _adopt, (series,)) as pool:
+    with ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"), _adopt, (table,)) as pool:
         ahead: deque[Future[Columns]] = deque()
         for page in pages:
             ahead.append(pool.submit(_scan_in_worker, page))
@@ -121,13 +147,13 @@ def scan(series: Series, pages: Sequence[Page], workers: int) -> Iterator[Column
             yield ahead.popleft().result()
 
 
-_workers_series: Series
+_workers_table: SeriesTable
 
 
-def _adopt(series: Series) -> None:
-    global _workers_series
-    _workers_series = series
+def _adopt(table: SeriesTable) -> None:
+    global _workers_table
+    _workers_table = table
 
 
 def _scan_in_worker(page: Page) -> Columns:
-    return scan_page(_workers_series, page)
+    return scan_page(_workers_table, page)

@@ -99,7 +99,7 @@ class World:
     # Evidence
 
     def change(self, change: Change) -> None:
-        subject = self._series.subject_of[change.series]
+        subject = self._series.subject_of(change.series)
         self._states[change.series] = change.after
         if self._listed[change.series]:
             self._count(change.series, change.before, -1)
@@ -109,7 +109,7 @@ class World:
         self._lift_vetoes(subject)
 
     def _count(self, number: int, state: State, step: int) -> None:
-        standing = self.of[self._series.subject_of[number]]
+        standing = self.of[self._series.subject_of(number)]
         standing.firing += step * (state is State.FIRING)
         standing.unknown += step * (state is State.UNKNOWN)
 
