@@ -184,7 +184,7 @@ class Conditions:
             series.state = state
 
 
-def _repeats(series: NDArray[np.int64], says: NDArray[np.int64]) -> NDArray[np.bool_]:
+def _repeats(series: NDArray[np.int64], says: NDArray[np.int8]) -> NDArray[np.bool_]:
     """The rows that say what the last three of their series said."""
     order = series.argsort(kind="stable")
     sorted_series, sorted_says = series[order], says[order]
