@@ -6,7 +6,7 @@ rarely needs any, does not pay for text.
 """
 
 import threading
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from functools import cached_property
 from operator import attrgetter
 from typing import Any, Literal
@@ -14,7 +14,6 @@ from typing import Any, Literal
 import msgspec
 import numpy as np
 import zstandard
-from numpy.typing import NDArray
 
 from galewatch.evidence.columns import Floats, Integers
 from galewatch.evidence.event import EXACT_BELOW, Event
@@ -22,8 +21,6 @@ from galewatch.log.entries import Entry
 from galewatch.native.library import Columns, new_columns
 from galewatch.native.planes import Packed, pack, unpack
 from galewatch.policy.catalog import STRAY, Catalog, Key
-
-_KEY_FIELDS = "signal", "service", "host", "tenant"
 
 
 class Detail(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
@@ -166,18 +163,11 @@ def _names(catalog: Catalog, series: Integers) -> list[list[Any]]:
     blocks = np.searchsorted(catalog.starts, series, side="right") - 1
     for number in np.unique(blocks[series != STRAY]).tolist():
         block, rows = catalog.blocks[number], np.flatnonzero(blocks == number)
-        subjects = (series[rows] - catalog.starts[number] + block.start).tolist()
+        subjects = series[rows] - catalog.starts[number] + block.start
         names[0, rows] = block.signal
-        if block.of == "instance":
-            names[1, rows] = _pick(catalog.services, _pick(catalog.instance_services, subjects))
-            names[2, rows] = _pick(catalog.hosts, _pick(catalog.instance_hosts, subjects))
-        else:
-            names[_KEY_FIELDS.index(block.of), rows] = _pick(catalog.names(block.of), subjects)
+        for place, column in catalog.name_columns[block.of].items():
+            names[place, rows] = column.take(subjects)
     return [column.tolist() for column in names]
-
-
-def _pick(items: list[Any], numbers: Iterable[int]) -> NDArray[np.object_]:
-    return np.fromiter(map(items.__getitem__, numbers), object)
 
 
 def _as_sent(value: Floats) -> list[Any]:
@@ -185,4 +175,4 @@ def _as_sent(value: Floats) -> list[Any]:
     objects, whole = value.astype(object), (value == np.rint(value)) & (np.abs(value) < EXACT_BELOW)
     objects[whole] = value[whole].astype(np.int64)
     objects[np.isnan(value)] = None
-    return list(objects)
+    return objects.tolist()  # type: ignore[no-any-return]

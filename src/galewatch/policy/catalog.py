@@ -66,6 +66,17 @@ class Catalog(msgspec.Struct, dict=True):
     def size(self) -> int:
         return int(self.starts[-1])
 
+    @cached_property
+    def name_columns(self) -> dict[Subject, dict[int, NDArray[np.object_]]]:
+        """For each kind of subject: the places that it fills in a `Key`, and every subject's name there."""
+        services, hosts, tenants = (np.array(n, object) for n in (self.services, self.hosts, self.tenants))
+        return {
+            "service": {1: services},
+            "host": {2: hosts},
+            "tenant": {3: tenants},
+            "instance": {1: services.take(self.instance_services), 2: hosts.take(self.instance_hosts)},
+        }
+
     def keys(self) -> Iterator[Key]:
         """Every series from number 1 on."""
         for block in self.blocks:
