@@ -42,6 +42,8 @@ Linear probing was not built. In numpy each round of probing is several calls, a
 sets the number of rounds, whereas a cuckoo table needs exactly two gathers. It builds in 0.7 s and takes 64 MB at
 2.6 million series. It is slower for a lone event, by a few of the 540 µs that such a request costs.
 
+[JSON at the top rate](json-in.md) later replaced the cuckoo table with linear probing in C.
+
 The price of hashing is that names are not compared. An unknown name passes for a known one with a chance of about
 1 in 10^13.
 

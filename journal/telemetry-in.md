@@ -22,8 +22,24 @@ core, and needs ten times the memory.
 For scale, JSON Lines takes 0.19 µs to decode and OTLP protobuf 2.8 µs. Yet in a whole cluster, remote write used only
 1.40 cores against JSON's 1.20, because most of the cost at this rate is not in the gateways.
 
-OTLP's JSON goes through the protobuf library's own converter, at 29 µs. A second set of typed structures should be
-faster, but would mean walking the same tree in two ways. It was not built. JSON has a lower size limit instead.
+## OTLP's JSON
+
+It first went through the protobuf library's own converter, which is written in Python, at 29 µs an event. Typed
+msgspec structs were put off, since they seemed to mean walking the same tree in two ways. They do not, if the structs
+are generated from the protobuf descriptors and answer to the same attributes, `WhichOneof` and `HasField`.
+
+| `benchmarks/telemetry.py --decode-only`, on a busy host | µs an event |
+|---|---|
+| `json_format.ParseDict`, then the walk | 39.6 |
+| **Mirrors of the messages, then the same walk** (chosen) | 4.7 |
+| OTLP protobuf, in the same two runs | 5.7 and 3.6 |
+
+A property test gives generated requests to both readers, with nulls, quoted numbers and unknown fields, and demands
+the same events. Of 93 variants of two sample files, all had the same outcome as before.
+
+The price is strictness. msgspec gives a field one name, and protobuf's reader also took `time_unix_nano` for
+`timeUnixNano`, which OTLP forbids. Ignoring such a field as unknown would drop samples with a 200, so it is refused
+by name. Whole numbers above 2^63 are refused too.
 
 ## A size limit on the body is not enough
 
@@ -37,7 +53,8 @@ The worst bodies that we could make within the size limits, measured on a busy h
 | 4 million empty samples, remote write | 413 | 0.3 s | 199 MB |
 | 4 million empty log records | 413 | 0.8 s | 560 MB |
 | 4 million empty resources, OTLP protobuf | Taken, with no events | 4.5 s | 277 MB |
-| 1.4 million empty resources, OTLP JSON | Taken, with no events | 6.3 s | 214 MB |
+| 1.4 million empty resources, OTLP JSON, with protobuf's reader | Taken, with no events | 6.3 s | 214 MB |
+| The same, with the mirrors | Taken, with no events | 0.8 s | 141 MB |
 
 Bodies over 256 KiB are therefore decoded on a thread, one at a time. A sender with a valid token can still slow one
 gateway down this way.
