@@ -575,6 +575,13 @@ def one_machine_voted_for_two_groups(scene):
     scene.act("drain_host", "h0", supporters=voters)
 
 
+@breaks(Check.ADMISSIBLE, "1 are unknown")
+def acted_although_a_backfill_disagreed(scene):
+    scene.fail("h0")
+    scene.hardware("h0", 0, 0, 0, age=130)
+    scene.act("drain_host", "h0")
+
+
 # Orders, pages, and changes of the policy and the inventory
 
 

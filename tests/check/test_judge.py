@@ -162,6 +162,16 @@ def test_a_cancelled_action_is_owed_again_only_once_its_symptom_has_come_back():
     assert [need.decision for need in kept(scene).needs if need.cause == "event"] == [1, 2]
 
 
+def test_an_action_that_an_operator_has_asked_for_too_needs_no_symptom_at_its_claim():
+    scene = Scene()
+    scene.fail("h0")
+    drain = scene.decide("drain_host", "h0")
+    scene.decide("drain_host", "h0", outcome="merged", operator=True)
+    scene.hardware("h0", 0, 0, 0)
+    scene.finish(drain)
+    assert kept(scene).action_states == {"done": 1}
+
+
 def test_a_person_may_resolve_as_failed_what_never_ran():
     scene = Scene("cannot_settle")
     throttle = scene.act("throttle_tenant", "t", state="unknown", operator=True)
@@ -201,8 +211,12 @@ def states_by_definition(entries):
             newest = max(event["ts"], newest or event["ts"])
             if entry["time"] - newest > 120:
                 state = State.UNKNOWN
+            elif entry["time"] - event["ts"] <= 120:
+                values.append(event["value"])
             else:
-                values.append(event["value"] if entry["time"] - event["ts"] <= 120 else 5)
+                values = []
+                if event["value"] > 10 if state is State.CLEAR else event["value"] < 1:
+                    state = State.UNKNOWN
         if len(values) >= 3 and all(value > 10 for value in values[-3:]):
             state = State.FIRING
         if len(values) >= 3 and all(value < 1 for value in values[-3:]):

@@ -169,6 +169,8 @@ class Conditions:
             self._move(position, number, State.UNKNOWN, ts)
             return
         if says != _RESET and time - ts > EXPIRY_S:
+            if (series.state, says) in ((State.CLEAR, _BAD), (State.FIRING, _GOOD)):
+                self._move(position, number, State.UNKNOWN, ts)  # A backfill disagrees with the present.
             says = _NEITHER
         series.run = series.run + 1 if says == series.says else 1
         series.says = says

@@ -37,6 +37,10 @@ class History:
         """Each acknowledged batch with its first acknowledgement, in log order."""
         self.requests = {r.decision.number: r for r in record.all(OperatorRequest) if r.decision}
         """Operators' requests, by the number of their decision."""
+        self._merges: dict[tuple[str, str], list[int]] = {}
+        for request in self.requests.values():
+            if request.decision and request.decision.outcome == "merged":
+                self._merges.setdefault((request.kind, request.target), []).append(request.decision.position)
         self.states: dict[str, ActionState] = {
             read.id: read.view
             for read in sorted(record.all(ActionRead), key=lambda r: r.invoked)
@@ -81,6 +85,11 @@ class History:
             [self.head_before(self.complete_until), *(d.position for d in self.decisions[-1:])]
         )
         """The position up to which decisions are known. The log may go on beyond it."""
+
+    def operator_asked(self, act: Decision, until: int) -> bool:
+        """Whether this action is an operator's, or an operator's request was merged into it by then."""
+        merges = self._merges.get((act.action.kind, act.action.target), []) if act.action else []
+        return act.number in self.requests or any(act.position < position <= until for position in merges)
 
     def head_before(self, time: float) -> int:
         """The highest position that some client knew to be committed before this time."""

@@ -34,7 +34,7 @@ def check_obeyed(record: Record, log: Log, history: History, outages: Outages, f
             # A void attempt was claimed, so only what is in force at the next claim stops that one.
             since = decision.position if call.attempt == 1 else claim
             _check_claim(log, action, subject, since, claim, findings)
-            if call.attempt == 1 and decision.number not in history.requests:
+            if call.attempt == 1 and not history.operator_asked(decision, claim):
                 _check_approval(log, decision, action, claim, findings)
 
 

@@ -184,9 +184,9 @@ class Replay:
         return subject
 
     def _claim(self, decision: Decision, action: Action) -> None:
-        if decision.number not in self._history.requests and (
-            subject := subject_of(action.kind, action.target)
-        ):
+        """An operator who has asked for the same action meanwhile needs no symptom."""
+        subject = subject_of(action.kind, action.target)
+        if subject and not self._history.operator_asked(decision, self._position):
             self._findings.expect(
                 Check.ADMISSIBLE_AT_CLAIM,
                 self._world.symptom(action.kind, subject),
@@ -256,7 +256,7 @@ class Replay:
         """Whether a person cancelled it, or its wait for approval ended with no other order to end it."""
         orders, position, action = self._log.orders, self._position, taken.action
         return orders.answer(action.id, False, position) is not None or (
-            not taken.by_operator
+            not self._history.operator_asked(self._history.acts[action.id][0], position)
             and self._controls.mode(action.kind) == "approve"
             and orders.answer(action.id, True, position) is None
             and not self._controls.forbids(taken.subject)
