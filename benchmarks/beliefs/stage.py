@@ -99,9 +99,10 @@ class Stage:
     def run_until(self, until_s: float, grafting: bool = True) -> None:
         while self.now < until_s:
             self.now += self._step_s
-            rows, endings, seconds = self._traffic.take(self.now)
+            pace = self.script.series.pace
+            rows, endings, beats = self._traffic.take(float(pace.beats(self.now)))
             if len(rows):
-                events = parse_lines(self._traffic.render(rows, endings, START + seconds))
+                events = parse_lines(self._traffic.render(rows, endings, START + pace.seconds(beats)))
                 self._apply(Kind.EVENTS, len(events), pack_frame([self._index.rows(events)]))
             while self._agenda and self._agenda[0][0] <= self.now:
                 heapq.heappop(self._agenda)[2]()
