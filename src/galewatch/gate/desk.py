@@ -1,5 +1,7 @@
 """The way from a decision to its action: commits, operators' own actions, claims and results."""
 
+from operator import attrgetter
+
 import msgspec
 import xxhash
 
@@ -42,6 +44,7 @@ class Desk:
         self._cluster, self._requests, self._clock, self._seen = cluster, requests, clock, seen
         self._actions, self._rules, self._controls, self._outlet = actions, rules, controls, outlet
         self._world = seen.world
+        self._lasting = {action.undoes for action in seen.world.policy.actions.values()}
 
     def commit(self, need: Need, params: Params, watches: list[str], by: str = AGENT) -> Ordered:
         """Starts the action of the decision that is about to be put out."""
@@ -57,7 +60,7 @@ class Desk:
             fence=number,
             position=clock.position,
             steady=clock.steady,
-            lasts=policy.undo_of(need.kind) is not None,
+            lasts=need.kind in self._lasting,
             undoes=declared.undoes,
             reverts=self._seen.releases(need.target)[0].position
             if declared.reverts_deploy_within_s
@@ -188,7 +191,7 @@ class Desk:
 
     def review_pending(self) -> None:
         """Applies the stop switch, holds, modes and expiry to every action that nobody has claimed."""
-        for act in sorted(self._actions.live.values(), key=lambda act: act.fence):
+        for act in sorted(self._actions.live.values(), key=attrgetter("fence")):
             if act.state != "pending":
                 if self._clock.steady - act.steady > OVERDUE_AFTER_S:
                     self._outlet.page(

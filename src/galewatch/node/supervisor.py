@@ -38,6 +38,8 @@ _ENVIRONMENT = {
     "MALLOC_TRIM_THRESHOLD_": str(16 << 20),
     "MALLOC_ARENA_MAX": "2",
 }
+# Deciding chases pointers all over the gate's heap. On huge pages it takes about a tenth less time.
+_ROLE_ENVIRONMENTS = {"gate": {"PYTHONMALLOC": "malloc", "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}}
 
 
 async def serve(site: Site) -> None:
@@ -96,8 +98,9 @@ async def _keep_running(role: str, site: Site) -> None:
 
 async def _run(role: str, site: Site) -> int:
     arguments = role, site.folder, site.machine.name, site.data
+    environment = _ENVIRONMENT | _ROLE_ENVIRONMENTS.get(role, {}) | os.environ
     process = await asyncio.create_subprocess_exec(
-        sys.executable, "-P", "-m", "galewatch.node", *arguments, stdin=PIPE, env=_ENVIRONMENT | os.environ
+        sys.executable, "-P", "-m", "galewatch.node", *arguments, stdin=PIPE, env=environment
     )
     try:
         status = await process.wait()
