@@ -1,7 +1,9 @@
 """A run of events as bare columns: what the gate folds, and what it feeds to replicas."""
 
-from collections.abc import Iterator, Sequence
+from bisect import bisect_right
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from itertools import accumulate
 
 import msgspec
 import numpy as np
@@ -51,14 +53,17 @@ class Samples:
         if not frames:
             return _NONE
         positions, series, ts, value = Frame.columns_of(frames)
-        versions: dict[int, str] = {}
-        start = 0
-        for frame in frames:
-            rows = slice(start, start := start + frame.entry.count)
-            if frame.has_details:
-                if frame.catalog_version < world.catalog.version:
-                    _adopt_strays(frame, series[rows], world)
-                versions.update(_versions(frame, series[rows], world))
+        starts = list(accumulate((frame.entry.count for frame in frames), initial=0))
+        for frame, start in zip(frames, starts, strict=False):
+            if frame.catalog_version < world.catalog.version:
+                _adopt_strays(frame, series[start : start + frame.entry.count], world)
+        versions = {}
+        if any(frame.has_details for frame in frames):
+            for row in np.flatnonzero(world.is_deploy.take(series, mode="clip")).tolist():
+                number = bisect_right(starts, row) - 1
+                detail = frames[number].details.get(row - starts[number])
+                if detail and detail.text:
+                    versions[positions.item(row)] = detail.text
         spans = [(f.entry.first + row, f.entry.time, source) for f in frames for row, source in f.sources()]
         return cls(positions, series, ts, value, spans, versions)
 
@@ -98,13 +103,6 @@ class Samples:
 
 
 _NONE = Samples(*new_columns(0), [], {})
-
-
-def _versions(frame: Frame, series: Integers, world: World) -> Iterator[tuple[int, str]]:
-    for row in np.flatnonzero(world.is_deploy.take(series, mode="clip")).tolist():
-        detail = frame.details.get(row)
-        if detail and detail.text:
-            yield frame.entry.first + row, detail.text
 
 
 def _adopt_strays(frame: Frame, series: Integers, world: World) -> None:

@@ -2,7 +2,8 @@
 
 #include <stdint.h>
 
-#define AHEAD 32
+// The table is too big for the cache, so its rows are asked for this many samples early.
+#define AHEAD 64
 
 // Notes each row's readers, one bit for each, and adds to their counts.
 // Returns -1 at a series that the table lacks.
@@ -12,7 +13,7 @@ int64_t look_up_readers(
 ) {
     for (int64_t row = 0; row < count; row++) {
         if (row + AHEAD < count && series[row + AHEAD] < table_size)
-            __builtin_prefetch(&table[series[row + AHEAD]]);
+            __builtin_prefetch(&table[series[row + AHEAD]], 0, 2);
         if (series[row] >= table_size) return -1;
         readers[row] = table[series[row]];
         for (uint32_t left = readers[row]; left; left &= left - 1) counts[__builtin_ctz(left)]++;

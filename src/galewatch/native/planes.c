@@ -34,14 +34,26 @@ static word bits_of(double number) {
     return bits;
 }
 
-static inline void weave(const struct piece *piece, word *restrict rows, int width) {
+// Compilers do not find these vectors by themselves. Each target lowers them to what it has.
+#define LANES 16
+typedef uint8_t __attribute__((vector_size(LANES), aligned(1), may_alias)) bytes;
+typedef uint32_t __attribute__((vector_size(4 * LANES))) halves;
+typedef uint64_t __attribute__((vector_size(8 * LANES), aligned(8), may_alias)) words;
+#define AS(type, vector) __builtin_convertvector(vector, type)
+
+static void weave(const struct piece *piece, word *restrict rows) {
     const uint8_t *restrict planes = piece->planes;
-    const int64_t count = piece->count;
+    const int64_t count = piece->count, width = piece->width;
     const uint64_t base = piece->base;
-    for (int64_t row = 0; row < count; row++) {
+    int64_t row = 0;
+    for (; width <= 4 && row + LANES <= count; row += LANES) {
+        halves above = {0};
+        for (int64_t weight = width; weight--;) above = above << 8 | AS(halves, *(bytes *)&planes[weight * count + row]);
+        *(words *)&rows[row] = base + AS(words, above);
+    }
+    for (; row < count; row++) {
         uint64_t above = 0;
-        for (int weight = 0; weight < width; weight++)
-            above |= (uint64_t)planes[weight * count + row] << 8 * weight;
+        for (int64_t weight = width; weight--;) above = above << 8 | planes[weight * count + row];
         rows[row] = base + above;
     }
 }
@@ -51,12 +63,7 @@ int64_t unpack(const struct piece *pieces, int64_t piece_count, word *rows) {
     for (const struct piece *piece = pieces; piece < pieces + piece_count; rows += piece++->count) {
         const int64_t count = piece->count;
         const double scale = piece->scale;
-        switch (piece->width) {  // A constant width lets the compiler use vectors.
-            case 1: weave(piece, rows, 1); break;
-            case 2: weave(piece, rows, 2); break;
-            case 3: weave(piece, rows, 3); break;
-            default: weave(piece, rows, piece->width);
-        }
+        weave(piece, rows);
         if (scale == RAW_BITS) continue;
         for (int64_t row = 0; row < count; row++) rows[row] = bits_of((int64_t)rows[row] / scale);
         for (int64_t patch = 0; patch < piece->patch_count; patch++) {
@@ -78,12 +85,16 @@ static uint8_t *split(struct piece *piece, const word *restrict rows, uint8_t *r
         least = number < least ? number : least;
         most = number > most ? number : most;
     }
-    piece->base = least, piece->width = 0, piece->planes = out;
-    for (uint64_t range = (uint64_t)most - least; range; range >>= 8, out += count) {
-        const int shift = 8 * piece->width++;
-        for (int64_t row = 0; row < count; row++) out[row] = (rows[row] - least) >> shift;
+    int64_t width = 0, row = 0;
+    for (uint64_t range = (uint64_t)most - least; range; range >>= 8) width++;
+    for (; width <= 4 && row + LANES <= count; row += LANES) {
+        halves above = AS(halves, *(words *)&rows[row]) - (uint32_t)least;
+        for (int64_t weight = 0; weight < width; weight++, above >>= 8) *(bytes *)&out[weight * count + row] = AS(bytes, above);
     }
-    return out;
+    for (; row < count; row++)
+        for (int64_t weight = 0; weight < width; weight++) out[weight * count + row] = (rows[row] - least) >> 8 * weight;
+    piece->base = least, piece->width = width, piece->planes = out;
+    return out + width * count;
 }
 
 // Whether at least seven rows in eight are integers over the piece's scale. The rest become patches.

@@ -5,7 +5,7 @@
 #include <stdint.h>
 
 // A big table misses the cache at nearly every sample, so its rows are asked for this many samples early.
-#define AHEAD 24
+#define AHEAD 48
 
 struct series {
     double low, high, newest, changed;
@@ -13,6 +13,8 @@ struct series {
 
 // With `high` NaN there is no range, and `low` is one of these.
 enum { IGNORED, DORMANT };
+
+enum { END = -1, UNKNOWN_SERIES = -2 };
 
 // From this position on: the log time, and whether samples have a source.
 struct span {
@@ -24,14 +26,15 @@ struct span {
 struct skim {
     struct series *table;
     int64_t table_size;
-    const int64_t *positions, *series;
+    const int64_t *positions;
+    const uint64_t *series;
     const double *ts, *value;
     int64_t count;
     const struct span *spans;
     int64_t span_count;
     double unknown_after_s, future_s_max;
     int64_t before;  // The position to stop short of.
-    int64_t next, span;  // The row to go on from, and the span of the row before.
+    int64_t next, span;  // Where to go on from.
     double stopped_ts, newest_before;  // Of the sample that it stopped at.
 };
 
@@ -43,26 +46,48 @@ static bool is_quiet(const struct series *series, double ts, double value, doubl
     return __builtin_isnan(series->high) && (series->low == IGNORED || ts < stale_before);
 }
 
-// Returns the row of a sample that matters, with its series' newest time already raised.
-// Or -1 at the end, or -2 at a series that the table lacks.
-int64_t skim(struct skim *state) {
-    const struct skim given = *state;
-    const uint64_t size = given.table_size;
-    int64_t row = given.next, span = given.span, found = -1;
-    for (; found < 0 && row < given.count && given.positions[row] < given.before; row++) {
-        if (row + AHEAD < given.count && (uint64_t)given.series[row + AHEAD] < size)
-            __builtin_prefetch(&given.table[given.series[row + AHEAD]], 1);
-        if ((uint64_t)given.series[row] >= size) return -2;
-        while (span + 1 < given.span_count && given.spans[span + 1].position <= given.positions[row]) span++;
-
-        struct series *series = &given.table[given.series[row]];
-        const double time = given.spans[span].time, newest = series->newest;
-        const double ts = given.ts[row] > time + given.future_s_max ? time : given.ts[row];
-        if (given.spans[span].sourced && ts <= newest) continue;
-        if (!is_quiet(series, ts, given.value[row], time - given.unknown_after_s))
-            found = row, state->stopped_ts = ts, state->newest_before = newest;
-        series->newest = newest > ts ? newest : ts;
+// The first row, from `row` on, that is at or after a position.
+static int64_t seek(const struct skim *state, int64_t row, int64_t position) {
+    int64_t end = state->count;
+    while (row < end) {
+        const int64_t middle = row + (end - row) / 2;
+        if (state->positions[middle] < position) row = middle + 1;
+        else end = middle;
     }
-    state->next = row, state->span = span;
-    return found;
+    return row;
+}
+
+// Skims up to row `end`, all within the present span.
+static int64_t skim_span(struct skim *state, int64_t end) {
+    const struct span span = state->spans[state->span];
+    const double stale_before = span.time - state->unknown_after_s, ts_max = span.time + state->future_s_max;
+    const uint64_t size = state->table_size, *numbers = state->series;
+    const double *times = state->ts, *values = state->value;
+    struct series *table = state->table;
+    for (int64_t row = state->next, last = state->count - AHEAD; row < end; row++) {
+        if (row < last && numbers[row + AHEAD] < size) __builtin_prefetch(&table[numbers[row + AHEAD]], 1);
+        if (numbers[row] >= size) return UNKNOWN_SERIES;
+        struct series *series = &table[numbers[row]];
+        const double newest = series->newest, ts = times[row] > ts_max ? span.time : times[row];
+        if (span.sourced && ts <= newest) continue;
+        const bool quiet = is_quiet(series, ts, values[row], stale_before);
+        series->newest = newest > ts ? newest : ts;
+        if (!quiet) {
+            state->next = row + 1, state->stopped_ts = ts, state->newest_before = newest;
+            return row;
+        }
+    }
+    state->next = end;
+    return END;
+}
+
+// Returns the row of a sample that matters, with its series' newest time already raised.
+int64_t skim(struct skim *state) {
+    for (;; state->span++) {
+        const bool last = state->span + 1 == state->span_count ||
+                          state->spans[state->span + 1].position >= state->before;
+        const int64_t before = last ? state->before : state->spans[state->span + 1].position;
+        const int64_t found = skim_span(state, seek(state, state->next, before));
+        if (found != END || last) return found;
+    }
 }

@@ -54,7 +54,7 @@ class Skim:
         unknown_after_s: float,
         future_s_max: float,
     ) -> None:
-        if len(columns[0]) and not spans:
+        if not spans:
             raise Malformed("samples came without their log time")
         times = np.array([(position, time, source is not None) for position, time, source in spans], _SPAN)
         self._arrays, self._spans = (table, columns, times), spans
