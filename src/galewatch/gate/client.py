@@ -56,6 +56,7 @@ class GateClient:
         others = [gate for gate in self._members if gate != self._current]
         with contextlib.suppress(NotSent):
             return await self.ask(method, request, timeout_s)
+        self._start_review()
         for gate in others:
             with contextlib.suppress(NotSent):
                 return await self._ask_while_alive(gate, method, request, timeout_s)
@@ -63,6 +64,7 @@ class GateClient:
 
     async def await_majority(self, index: int) -> None:
         """Returns once most gates have applied this entry, or all have had their time to."""
+        self._start_review()
         calls = [
             asyncio.create_task(self._link(gate).call(api.REACH, index, SILENT_AFTER_S))
             for gate in self._members
