@@ -9,7 +9,6 @@ log says. Deciding is timed apart, so that the rest can be seen.
 
 import asyncio
 import gc
-import resource
 import subprocess
 import sys
 import tempfile
@@ -32,7 +31,7 @@ from galewatch.log.entries import Entry, Head, Kind, LogStatus
 from galewatch.log.ledger import Members
 from galewatch.wire.rpc import Link, Method, Server
 
-SPENT = Method("spent", None, list[float])
+SPENT = Method("spent", None, tuple[float, float, float])
 
 
 class WithWorkers:
@@ -65,12 +64,7 @@ def be_the_gate(folder, count):
         deciding[0] += time.thread_time() - start
 
     async def spent(_):
-        return (
-            time.process_time(),
-            time.thread_time(),
-            deciding[0],
-            resource.getrusage(resource.RUSAGE_SELF).ru_minflt,
-        )
+        return time.process_time(), time.thread_time(), deciding[0]
 
     def serve(self, port):
         self.on(SPENT, spent)
@@ -86,7 +80,7 @@ def be_the_gate(folder, count):
     uvloop.run(server.serve(site))
 
 
-async def be_the_rest(site, entries, count):
+async def be_the_rest(site, gate, entries, count):
     first = next(number for number, entry in enumerate(entries) if entry.kind is Kind.EVENTS)
     times, start, waits, lost = [entry.steady - entries[first].steady for entry in entries], None, [], set()
 
@@ -144,6 +138,8 @@ async def be_the_rest(site, entries, count):
             try:
                 return await link.call(method, request, 60)
             except Unavailable:
+                if gate.poll() is not None:
+                    sys.exit("the gate has stopped")
                 await asyncio.sleep(0.05)
 
     log = Server(site)
@@ -163,11 +159,10 @@ async def be_the_rest(site, entries, count):
     await asyncio.sleep(times[-1])
     await ask(own, api.REACH, len(entries))
     behind = time.monotonic() - start - times[-1]
-    whole, main, deciding, faults = (b - a for a, b in zip(before, await ask(own, SPENT, None), strict=True))
+    whole, main, deciding = (b - a for a, b in zip(before, await ask(own, SPENT, None), strict=True))
     print(
         f"{count} workers: deciding {deciding:.1f} s, the rest of the main thread {main - deciding:.2f} s, "
         f"other threads {whole - main:.2f} s, so {(whole - deciding) / entries[-1].last * 1e9:.0f} ns an event. "
-        f"Page faults: {faults:.0f}. "
         f"Updates: {len(waits)}, median age {sorted(waits)[len(waits) // 2]:.2f} s, oldest {max(waits):.2f} s. "
         f"Ended {behind:.1f} s behind, with {len(lost)} feeds lost, "
         f"at {(await ask(own, api.STATUS, None)).hash}"
@@ -181,7 +176,7 @@ def main(log, count, port="14000"):
         write_cluster(Path(folder), Cluster(1, "lone", machines, "token", "secret", True))
         with subprocess.Popen([sys.executable, __file__, "gate", folder, count]) as gate:
             try:
-                uvloop.run(be_the_rest(Site.load(Path(folder), "n1"), entries, int(count)))
+                uvloop.run(be_the_rest(Site.load(Path(folder), "n1"), gate, entries, int(count)))
             finally:
                 gate.kill()
 

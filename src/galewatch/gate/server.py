@@ -37,6 +37,9 @@ about the same for 100 events as for 2,000."""
 READ_BYTES_MAX = 2 << 20
 THREAD_EVENTS_MIN = 40_000
 """A pass over more events than this is worth another thread."""
+BREATH_S = 0.001
+"""Between passes over a backlog. A request or a read of the log takes several turns of the loop, and must not wait out
+another pass at each."""
 ROUND_GAP_S = 0.002
 """Between rounds of updates, for each feed. So a gate answers at most 500 pulls a second in all."""
 UNDEALT_EVENTS_MAX = 1_000_000
@@ -80,7 +83,7 @@ class GateServer:
         self._bell, self._demand, self._demanded = Bell(), Bell(), 0
         self._feeds, self._errands = Feeds(self._gate), Errands(self._gate)
         self._ordered_index = self._gate.clock.index
-        self._backlog = asyncio.Queue[tuple[list[Entry], World, asyncio.Future[Samples]]](1)
+        self._backlog = asyncio.Queue[tuple[list[Entry], World, asyncio.Future[Samples]]](2)
         self._fed = Bell()
 
     async def run(self) -> None:
@@ -137,7 +140,7 @@ class GateServer:
             while self._feeds.undealt > UNDEALT_EVENTS_MAX:
                 await self._fed.wait(lambda: self._feeds.undealt <= UNDEALT_EVENTS_MAX, api.WAIT_S)
             self._publish(self._gate.apply(entries, samples if world is self._gate.world else None))
-            await asyncio.sleep(0)
+            await asyncio.sleep(BREATH_S if self._backlog.qsize() else 0)
 
     async def _keep_feeding(self) -> NoReturn:
         feeds = self._feeds
