@@ -4,11 +4,12 @@ Another process plays its log member and its zone: workers that pull a share eac
 that follow decisions and ask how far it has come. The gate is told that those workers exist, whatever the
 log says. Deciding is timed apart, so that the rest can be seen.
 
-    python lone_gate.py LOG WORKERS [PORT]
+    [REMOTE=1] python lone_gate.py LOG WORKERS [PORT]
 """
 
 import asyncio
 import gc
+import os
 import subprocess
 import sys
 import tempfile
@@ -148,13 +149,12 @@ async def be_the_rest(site, gate, entries, count):
     log.on(log_api.VIEW, view)
     log.on(log_api.LEADER, members)
     tasks, own = [asyncio.create_task(log.serve(Port.LOG))], Link(site, site.machine, Port.GATE)
-    jobs = []
+    jobs, remote = [], {"remote": True} if "REMOTE" in os.environ else {}
     for name in (f"w{number}" for number in range(count)):
         link, other = Link(site, site.machine, Port.GATE), Link(site, site.machine, Port.GATE)
-        opening = await ask(link, api.OPEN_FEED, api.Session(name, "s", first))
+        opening = await ask(link, api.OPEN_FEED, api.Session(name, "s", first, **remote))
         jobs += [worker(link, name, opening.index), executor(other, name), follower(other), pacer(other)]
     before, start = await ask(own, SPENT, None), time.monotonic()
-    print("started", flush=True)
     tasks += map(asyncio.create_task, jobs)
     await asyncio.sleep(times[-1])
     await ask(own, api.REACH, len(entries))
@@ -162,8 +162,10 @@ async def be_the_rest(site, gate, entries, count):
     whole, main, deciding = (b - a for a, b in zip(before, await ask(own, SPENT, None), strict=True))
     print(
         f"{count} workers: deciding {deciding:.1f} s, the rest of the main thread {main - deciding:.2f} s, "
-        f"other threads {whole - main:.2f} s, so {(whole - deciding) / entries[-1].last * 1e9:.0f} ns an event. "
-        f"Updates: {len(waits)}, median age {sorted(waits)[len(waits) // 2]:.2f} s, oldest {max(waits):.2f} s. "
+        f"other threads {whole - main:.2f} s, so {(whole - deciding) / entries[-1].last * 1e9:.0f} ns "
+        "an event. "
+        f"Updates: {len(waits)}, median age {sorted(waits)[len(waits) // 2]:.2f} s, "
+        f"oldest {max(waits):.2f} s. "
         f"Ended {behind:.1f} s behind, with {len(lost)} feeds lost, "
         f"at {(await ask(own, api.STATUS, None)).hash}"
     )

@@ -58,7 +58,7 @@ def zone():
 
 def test_a_feed_holds_exactly_its_groups_events_and_questions(zone):
     feeds, world, start = (
-        {name: zone.feeds.open(name, "s") for name in PAIR},
+        {name: zone.feeds.open(name, "s", remote=name == "a") for name in PAIR},
         zone.gate.world,
         len(zone.entries),
     )
@@ -70,6 +70,7 @@ def test_a_feed_holds_exactly_its_groups_events_and_questions(zone):
     for name, feed in feeds.items():
         update = feed.take()
         (share,) = map(Samples.unpack, update.samples)
+        assert isinstance(update.samples[0], bytes) == feed.remote
         wanted = whole.select(world.series_read_by(zone.groups(name))[whole.series])
         assert 0 < len(wanted.series) < len(whole.series)
         for column in "positions", "series", "ts", "value":

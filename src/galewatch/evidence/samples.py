@@ -4,9 +4,11 @@ from bisect import bisect_right
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from itertools import accumulate
+from typing import Any
 
 import msgspec
 import numpy as np
+import zstandard
 from numpy.typing import NDArray
 
 from galewatch.evidence.columns import Floats, Integers
@@ -30,6 +32,20 @@ class PackedSamples(msgspec.Struct, frozen=True, array_like=True):
     count: int
     spans: list[Span]
     versions: dict[int, str]
+
+
+Piece = PackedSamples | bytes
+"""As it is, or compressed."""
+_decoder = msgspec.msgpack.Decoder(PackedSamples)
+
+
+def compress(pieces: Sequence[PackedSamples]) -> list[bytes]:
+    """To about half, in one long step that frees the interpreter."""
+    if not pieces:
+        return []
+    encoded: list[Any] = [msgspec.msgpack.encode(piece) for piece in pieces]
+    compressed = zstandard.ZstdCompressor(level=1).multi_compress_to_buffer(encoded)
+    return [compressed[number].tobytes() for number in range(len(pieces))]
 
 
 @dataclass(frozen=True)
@@ -94,11 +110,12 @@ class Samples:
         ]
 
     @classmethod
-    def unpack(cls, packed: PackedSamples) -> "Samples":
+    def unpack(cls, piece: Piece) -> "Samples":
+        packed = _decoder.decode(zstandard.decompress(piece)) if isinstance(piece, bytes) else piece
         positions = Packed(packed.offsets.base + packed.spans[0][0], packed.offsets.planes)
         columns = new_columns(packed.count)
-        for column, piece in zip(columns, (positions, packed.series, packed.ts, packed.value), strict=True):
-            unpack([piece], [packed.count], column)
+        for column, planes in zip(columns, (positions, packed.series, packed.ts, packed.value), strict=True):
+            unpack([planes], [packed.count], column)
         return cls(*columns, packed.spans, packed.versions)
 
 

@@ -3,7 +3,7 @@
 Feeds advance together, in rounds, so that each event and each change is looked up once for all of them:
 
     cut       the gate's thread   ends an update for every feed, at the gate's present position
-    (deal)    any thread          deals out the events since the last cut, and packs each share
+    (deal)    any thread          deals out the events since the last cut, and packs or compresses each share
     deliver   the gate's thread   adds the updates to what each worker has yet to collect
 
 Invariants:
@@ -11,8 +11,9 @@ Invariants:
 - Dealing touches nothing that changes. One round is delivered before the next is cut.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import groupby
 from operator import itemgetter
@@ -21,27 +22,28 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.evidence.premises import Standing
-from galewatch.evidence.samples import PackedSamples, Samples
+from galewatch.evidence.samples import PackedSamples, Piece, Samples, compress
 from galewatch.gate.api import Question, Update
 from galewatch.gate.gate import Gate, Output
 from galewatch.native.deal import READERS_MAX, deal
-from galewatch.policy.world import Need, split_key
+from galewatch.policy.world import Need, World, split_key
 
 QUEUED_EVENTS_MAX = 2_000_000
 """A worker with more than this many waiting loses its feed, and catches up from the log."""
 QUEUED_PIECES_MAX = 5_000
 """The same, for the packed pieces that hold them."""
+ROUTES_KEPT = 100_000
 
 
 class Feed:
-    def __init__(self, feeds: "Feeds", gate: Gate, worker: str, session: str) -> None:
+    def __init__(self, feeds: "Feeds", gate: Gate, worker: str, session: str, remote: bool) -> None:
         self._feeds, self._gate, self._worker, self.session = feeds, gate, worker, session
-        self.groups = gate.memory.roster.workers[worker].groups
+        self.groups, self.remote = gate.memory.roster.workers[worker].groups, remote
         reads_all = len(self.groups) == len(gate.world.groups)
         self.series = None if reads_all else np.flatnonzero(gate.world.series_read_by(self.groups))
         self.sent_index = self._events = 0
         self._place = 0, 0, 0.0
-        self._samples: list[PackedSamples] = []
+        self._samples: list[Piece] = []
         self._standings: dict[str, Standing] = {}
         self._questions: dict[Need, Question] = {}
 
@@ -54,10 +56,10 @@ class Feed:
     def has_news(self) -> bool:
         return self._place[0] > self.sent_index
 
-    def add(self, update: Update) -> None:
+    def add(self, update: Update, events: int = 0) -> None:
         self._place = update.index, update.position, update.time
         self._samples += update.samples
-        self._events += sum(piece.count for piece in update.samples)
+        self._events += events
         self._standings.update(update.standings)
         self._questions.update((question.need, question) for question in update.questions)
 
@@ -75,14 +77,36 @@ class Feed:
         return self.collect()
 
 
+@dataclass
+class Round:
+    updates: dict[Feed, Update]
+    events: Counter[Feed] = field(default_factory=Counter)
+    """How many each update holds."""
+
+
 class _Dealer:
     """Deals to one fixed set of feeds."""
 
-    def __init__(self, feeds: Iterable[Feed], series_count: int) -> None:
-        self.feeds, self._series_count = [feed for feed in feeds if feed.groups], series_count
+    def __init__(self, feeds: Iterable[Feed], world: World) -> None:
+        self.feeds = [feed for feed in feeds if feed.groups]
+        self.world = world
+        self._hearers: dict[Need | str, tuple[Feed, ...]] = {}
 
-    def feeds_of(self, groups: list[str]) -> set[Feed]:
-        return {feed for group in groups for feed in self._by_group.get(group, ())}
+    def hearers(self, about: Need | str) -> tuple[Feed, ...]:
+        """Of a need or a target. One incident is routed many times, so the answer is kept."""
+        hearers = self._hearers.get(about)
+        if hearers is None:
+            world = self.world
+            needs = (
+                world.needs_on(*split_key(about)) if isinstance(about, str) else filter(world.knows, [about])
+            )
+            groups = (group for need in needs for group in world.deciders(need))
+            if len(self._hearers) >= ROUTES_KEPT:
+                self._hearers.clear()
+            hearers = self._hearers[about] = (
+                *{feed for group in groups for feed in self._by_group.get(group, ())},
+            )
+        return hearers
 
     @cached_property
     def _by_group(self) -> dict[str, list[Feed]]:
@@ -97,7 +121,7 @@ class _Dealer:
         """Some feeds, and for each series a bit for each of them."""
         tables, sharing = [], [feed for feed in self.feeds if feed.series is not None]
         for start in range(0, len(sharing), READERS_MAX):
-            feeds, table = sharing[start : start + READERS_MAX], np.zeros(self._series_count, np.uint32)
+            feeds, table = sharing[start : start + READERS_MAX], np.zeros(self.world.catalog.size, np.uint32)
             for bit, feed in enumerate(feeds):
                 table[feed.series] |= 1 << bit
             tables.append((feeds, table))
@@ -118,7 +142,7 @@ class Feeds:
     def __init__(self, gate: Gate) -> None:
         self._gate = gate
         self._feeds: dict[str, Feed] = {}
-        self._dealer = _Dealer([], 0)
+        self._dealer = _Dealer([], gate.world)
         self._cut_index = gate.clock.index
         self._runs: list[tuple[_Dealer, Samples]] = []
         self._targets: set[str] = set()
@@ -133,18 +157,18 @@ class Feeds:
     def have_news(self) -> bool:
         return self._gate.clock.index > self._cut_index
 
-    def open(self, worker: str, session: str) -> Feed:
-        gate, feed = self._gate, Feed(self, self._gate, worker, session)
+    def open(self, worker: str, session: str, remote: bool = False) -> Feed:
+        gate, feed = self._gate, Feed(self, self._gate, worker, session, remote)
         self._seat({**self._feeds, worker: feed})
         everything = (gate.memory.dossiers, gate.slots.cases) if feed.groups else ((), ())
-        feed.add(self._updates([feed], _Dealer([feed], 0), *everything)[feed])
+        feed.add(self._updates([feed], _Dealer([feed], gate.world), *everything)[feed])
         return feed
 
     def get(self, worker: str) -> Feed | None:
         return self._feeds.get(worker)
 
     def publish(self, output: Output) -> None:
-        if any(feed.closed for feed in self._feeds.values()):
+        if self._dealer.world is not self._gate.world or any(feed.closed for feed in self._feeds.values()):
             self._seat({name: feed for name, feed in self._feeds.items() if not feed.closed})
         if self._dealer.feeds:
             self._targets |= output.targets
@@ -152,42 +176,50 @@ class Feeds:
             self._runs += [(self._dealer, run) for run in output.samples if len(run.series)]
             self.undealt += sum(len(run.series) for run in output.samples)
 
-    def cut(self) -> Callable[[], dict[Feed, Update]]:
+    def cut(self) -> Callable[[], Round]:
         """The function that completes the updates may be called on any thread."""
         runs = self._runs
         updates = self._updates(self._feeds.values(), self._dealer, self._targets, self._needs)
         self._cut_index = self._gate.clock.index
         self._runs, self._targets, self._needs, self.undealt = [], set(), set(), 0
 
-        def complete() -> dict[Feed, Update]:
-            for dealer, its_runs in groupby(runs, itemgetter(0)):
-                for feed, share in dealer.shares([run for _, run in its_runs]):
-                    if share.count and feed in updates:
-                        updates[feed].samples.append(share)
-            return updates
+        def complete() -> Round:
+            shares = [
+                (feed, share)
+                for dealer, its_runs in groupby(runs, itemgetter(0))
+                for feed, share in dealer.shares([run for _, run in its_runs])
+                if share.count and feed in updates
+            ]
+            done, compressed = (
+                Round(updates),
+                iter(compress([share for feed, share in shares if feed.remote])),
+            )
+            for feed, share in shares:
+                updates[feed].samples.append(next(compressed) if feed.remote else share)
+                done.events[feed] += share.count
+            return done
 
         return complete
 
-    def deliver(self, updates: dict[Feed, Update]) -> None:
-        for feed, update in updates.items():
-            feed.add(update)
+    def deliver(self, done: Round) -> None:
+        for feed, update in done.updates.items():
+            feed.add(update, done.events[feed])
 
     def _seat(self, feeds: dict[str, Feed]) -> None:
-        self._feeds, self._dealer = feeds, _Dealer(feeds.values(), self._gate.world.catalog.size)
+        self._feeds, self._dealer = feeds, _Dealer(feeds.values(), self._gate.world)
 
     def _updates(
         self, feeds: Iterable[Feed], dealer: _Dealer, targets: Iterable[str], needs: Iterable[Need]
     ) -> dict[Feed, Update]:
         """Without their samples."""
-        gate, world, clock = self._gate, self._gate.world, self._gate.clock
+        gate, clock = self._gate, self._gate.clock
         updates = {feed: Update(clock.index, clock.position, clock.time, [], {}, []) for feed in feeds}
         for key in sorted(targets):
             standing = gate.actions.standing(key)
-            for need in world.needs_on(*split_key(key)):
-                for feed in dealer.feeds_of(world.deciders(need)):
-                    updates[feed].standings[key] = standing
-        for need in sorted(filter(world.knows, needs)):
+            for feed in dealer.hearers(key):
+                updates[feed].standings[key] = standing
+        for need in sorted(needs):
             question = Question.about(need, gate.slots.cases.get(need))
-            for feed in dealer.feeds_of(world.deciders(need)):
+            for feed in dealer.hearers(need):
                 updates[feed].questions.append(question)
         return updates

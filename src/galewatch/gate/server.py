@@ -38,8 +38,8 @@ READ_BYTES_MAX = 2 << 20
 THREAD_EVENTS_MIN = 40_000
 """A pass over more events than this is worth another thread."""
 BREATH_S = 0.001
-"""Between passes over a backlog. A request or a read of the log takes several turns of the loop, and must not wait out
-another pass at each."""
+"""Between passes over a backlog. A request or a read of the log takes several turns of the loop, and must
+not wait out another pass at each."""
 ROUND_GAP_S = 0.002
 """Between rounds of updates, for each feed. So a gate answers at most 500 pulls a second in all."""
 UNDEALT_EVENTS_MAX = 1_000_000
@@ -182,7 +182,7 @@ class GateServer:
 
     async def _open_feed(self, session: api.Session) -> api.Update:
         await self._check(session)
-        return self._feeds.open(session.worker, session.session).collect()
+        return self._feeds.open(session.worker, session.session, session.remote).collect()
 
     async def _pull_feed(self, session: api.Session) -> api.Update:
         feed = self._feeds.get(session.worker)

@@ -73,7 +73,8 @@ class Worker:
         while True:
             try:
                 join = Join(self._name, secrets.token_hex(6))
-                session = gate_api.Session(join.worker, join.session, (await self._gates.append(join)).index)
+                index, remote = (await self._gates.append(join)).index, not self._site.machine.holds_log
+                session = gate_api.Session(join.worker, join.session, index, remote=remote)
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(self._keep_reporting(session))
                     tasks.create_task(self._follow(session))
