@@ -108,8 +108,9 @@ class Surface:
     async def archived(self) -> None:
         """Sends text until every machine has moved a segment to the archive, then reads that one."""
         logs = [self._cluster.folder / "data" / name / "log" for name in self._cluster.names]
-        while not all(markers := [min(log.glob("*.archived"), default=None) for log in logs]):
-            await self.load("text", quietly=True)
+        async with asyncio.timeout(600):
+            while not all(markers := [min(log.glob("*.archived"), default=None) for log in logs]):
+                await self.load("text", quietly=True)
         first, last = map(int, markers[0].stem.split("-")[2:])
         await self._time_reads("read archived", lambda n: random.randint(first, last - n), cold=True)
 
