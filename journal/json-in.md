@@ -59,6 +59,9 @@ unchecked runs of 4 s, which does not tell them apart. Pieces also bound the obj
   third. Each would hold the catalog, and pacing, admission and `/metrics` all assume one.
 - **`readchunk` in place of `readany`,** which saves a copy of the body, about 2%. On aiohttp's shared empty stream
   it signals the end only once, so `iter_chunks` would spin on the second request without a body.
+- **Another HTTP server, for one event a request.** The route's own code is a quarter of such a gateway's profile. Most
+  of the rest is spread thinly over aiohttp and the socket. Three small costs went: a second SHA-256, a timer for a body
+  that had already arrived, and a look-up of the metric's labels. They were not timed apart.
 - **A quicker level of zstd for text.** An event with 200 bytes of text takes 1,560 ns: 510 to decode, 310 for columns
   and details, 240 to encode and free those, and 500 to compress. Level -3 saves 64 ns, and stores 60 bytes, not 49.
 
