@@ -29,7 +29,11 @@ int64_t deal(
     for (int64_t row = 0; row < count; row++)
         for (uint32_t left = readers[row]; left; left &= left - 1) {
             const int64_t place = next[__builtin_ctz(left)]++;
-            for (int column = 0; column < 4; column++) to[column][place] = from[column][row];
+            for (int column = 0; column < 4; column++) {
+                // The processor cannot follow four streams for each reader by itself.
+                __builtin_prefetch((void *)((uintptr_t)&to[column][place] + 128), 1);
+                to[column][place] = from[column][row];
+            }
         }
     return 0;
 }
