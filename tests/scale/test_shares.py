@@ -56,7 +56,9 @@ def zone():
     return Zone()
 
 
-def test_a_feed_holds_exactly_its_groups_events_and_questions(zone):
+@pytest.mark.parametrize("readers_to_a_pass", [1, 32])
+def test_a_feed_holds_exactly_its_groups_events_and_questions(zone, readers_to_a_pass, monkeypatch):
+    monkeypatch.setattr("galewatch.gate.feed.READERS_MAX", readers_to_a_pass)
     feeds, world, start = (
         {name: zone.feeds.open(name, "s", remote=name == "a") for name in PAIR},
         zone.gate.world,
