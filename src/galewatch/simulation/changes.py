@@ -12,6 +12,7 @@ from typing import Any
 
 import msgspec
 
+from galewatch.gate import history
 from galewatch.gate.roster import GONE_AFTER_S
 from galewatch.gateway.machines import Listed, groups_voted_for
 from galewatch.simulation.clients import INVENTORY
@@ -40,6 +41,8 @@ class Changes:
         changes = [self._add, self._remove, self._replace, self._replace, self._heal, self._restart_all]
         for change in self._rng.sample(changes, 3):
             await self._nemesis.await_recovery()
+            if timeline.chance(0.1):
+                self._lose_history()
             await stage.demand_end(change.__name__.strip("_"), change(), timeline.now + 3 * RECOVERY_S)
 
     async def _add(self) -> Host:
@@ -151,6 +154,15 @@ class Changes:
                 raise Broken(f"{host} ended on SIGTERM without an heir")
         await asyncio.sleep(self._timeline.between(0.05, 3))
         host.start()
+
+    def _lose_history(self) -> None:
+        """On every member at once, so that there is nobody to copy the decisions from."""
+        self._timeline.mark("fault: every decision history lost")
+        for host in self._stage.log_hosts:
+            assert host.checkpoints
+            host.kill("gate")
+            history.remove(host.checkpoints / "gate" / "history.sqlite")
+            host.start()
 
     async def _a_worker(self) -> Host:
         workers = [host for host in self._stage.hosts if "log" not in host.programs]
