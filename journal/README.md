@@ -53,4 +53,5 @@ are those that decided the matter at the time, and each file says how they were 
 | [The benchmark](benchmark.md) | Open-loop load that counts every stalled tick, with half the incidents on busy series | A 2 s stall shows as a p99 of 1.82 s, where counting batches hid it | 1.2 cores at 2.95 million events a second |
 | [Chaos](chaos.md) | A checker that shares no code with the gate | It found a livelock, and a mute follower that stayed ready | 6 µs an event |
 | [Simulation](simulation.md) | Run the real drivers on a simulated event loop, and the log alone too | Ten bugs: one in durability, and one that lay in no core | 4 to 10 CPU-seconds a system seed, against an aim of 0.3 to 0.5 |
+| [Membership](membership.md) | Change machines with the operator's commands while they crash, and rotate keys to shut one out | A stall every 2 s after a replacement, and a replacement that hung | A rotation takes three rolling restarts |
 | [The audit](audit.md) | Test the checker too, and offer three times the capacity | Eight gaps in the checker, a loose memory bound, and two bugs that together left a need undecided for 27 s | Pages, holds and approvals are still judged on no record |

@@ -150,11 +150,20 @@ def test_a_zone_heals_when_a_machine_stays_down_and_it_can_be_removed(cluster, t
     assert listed(cluster)["n6"]["groups"] == 0
     cluster.resume("n6")
     reasons_for_all(cluster, "n6")
+    token = cluster.json("POST", "/v1/tokens", {"name": "ada", "roles": ["send", "operate"]})["token"]
+    eventually(
+        lambda: all(
+            cluster.ask("GET", "/v1/head", on=name, token=token)[0] == 200 for name in cluster.running
+        ),
+        "every machine to know the token",
+    )
+    cluster.client.write_text(json.dumps(cluster.access | {"token": token}))
     with traffic(cluster):
         assert machine(cluster, "remove", "n6").returncode == 0
         reasons_for_all(cluster, "n5")
         cluster.kill("n6")
     assert "n6" not in cluster.access["urls"]
+    assert cluster.access["token"] == token
     assert [one["machine"]["name"] for one in json.loads(machine(cluster, "list", "--json").stdout)] == [
         f"n{n}" for n in range(1, 6)
     ]
