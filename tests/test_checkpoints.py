@@ -1,14 +1,15 @@
 """Capturing a checkpoint while its process goes on, and when that is done."""
 
 import asyncio
+import random
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import msgspec
 import pytest
 
 from galewatch import checkpoints
-from galewatch.gate import gate
-from galewatch.replica import memory
+from galewatch.capture import Captures
 from tests.gate.rig import Rig
 from tests.replica.scribe import Scribe
 
@@ -22,7 +23,7 @@ def test_a_gates_capture_is_untouched_by_what_follows(tmp_path):
     rig = Rig()
     rig.bad_deploy("s0", "v2")
     rig.send("burn_in", 1, host="h9")
-    expected, parts = rig.gate.checkpoint(), checkpoints.capture(rig.gate.state(), gate.CHECKPOINT_BULK)
+    expected, parts = rig.gate.checkpoint(), rig.gate.capture()
     rig.wait(1)
     rig.bad_deploy("s0", "v3")
     rig.send("burn_in", 0, host="h9")
@@ -31,23 +32,34 @@ def test_a_gates_capture_is_untouched_by_what_follows(tmp_path):
     assert written(tmp_path, parts) == msgspec.msgpack.decode(expected)
 
 
+def test_a_capture_that_a_thread_is_reading_shows_no_later_change():
+    captures, state = Captures(), msgspec.defstruct("State", ["items"])([[0] for _ in range(50_000)])
+    with ThreadPoolExecutor(1) as thread:
+        reading = thread.submit(b"".join, captures.take(state, ["items"]))
+        while not reading.done():
+            item = random.choice(state.items)
+            captures.spare(item)
+            item[0] += 1
+    assert msgspec.msgpack.decode(reading.result()) == {"items": [[0]] * 50_000}
+
+
 def test_a_workers_capture_is_untouched_by_what_follows(tmp_path):
     scribe = Scribe()
     scribe.failing_deploy()
     scribe.say("burn_in", 1, host="h9")
     replica = scribe.replica()
-    expected, parts = replica.checkpoint(), checkpoints.capture(replica.state(), memory.CHECKPOINT_BULK)
+    expected, parts = replica.checkpoint(), replica.capture()
     scribe.say("deploy", text="v3", service="s0")
     scribe.say("burn_in", 1, 0, 1, 0, 1, host="h9")
     scribe.catch_up(replica)
     assert written(tmp_path, parts) == msgspec.msgpack.decode(expected)
 
 
-@pytest.mark.parametrize("size", [0, 1, 7, 8, 1000, 1007, 1008, 70_000])
-def test_a_dictionary_of_any_size_is_encoded_in_slices(tmp_path, size):
+@pytest.mark.parametrize("size", [0, 1, 7, 8, 15, 16, 100, 107, 108, 70_000])
+def test_containers_of_any_size_are_encoded_in_slices(tmp_path, size):
     items = {number: [str(number)] for number in range(size)}
-    state = msgspec.defstruct("State", ["items", "after"])(items, 1)
-    assert written(tmp_path, checkpoints.capture(state, ["items"])) == {"items": items, "after": 1}
+    state = msgspec.defstruct("State", ["items", "keys"])(items, list(items))
+    assert written(tmp_path, Captures().take(state, ["items", "keys"])) == msgspec.structs.asdict(state)
 
 
 @pytest.mark.parametrize(("still_s", "times"), [(0.01, [4, 14, 24]), (0.12, [4, 34, 64]), (3, [4, 64, 124])])

@@ -18,11 +18,11 @@ from galewatch.replica import memory
 TRIES = 7
 
 
-def report(name: str, holder: gate.Gate | memory.Memory, bulk: tuple[str, ...], path: Path) -> None:
+def report(name: str, holder: gate.Gate | memory.Memory, path: Path) -> None:
     still, later = [], []
     for _ in range(TRIES):
         began = time.process_time()
-        parts = checkpoints.capture(holder.state(), bulk)
+        parts = holder.capture()
         captured = time.process_time()
         checkpoints.save(path, parts)
         still.append(1000 * (captured - began))
@@ -39,8 +39,8 @@ def main(scale: float = 1) -> None:
     stage = Stage(workload, ReasonerSettings(), step_s=0.1, keeps_log=False)
     stage.run_until(25, grafting=False)
     with tempfile.TemporaryDirectory() as folder:
-        report("gate", stage.gate, gate.CHECKPOINT_BULK, Path(folder) / "gate")
-        report("worker", stage.replicas[0].memory, memory.CHECKPOINT_BULK, Path(folder) / "worker")
+        report("gate", stage.gate, Path(folder) / "gate")
+        report("worker", stage.replicas[0].memory, Path(folder) / "worker")
 
 
 if __name__ == "__main__":

@@ -40,7 +40,9 @@ class Rig:
         batches = [Batch(count)] if kind is Kind.EVENTS else []
         place = len(self.entries) + 1, self.term, self.head + 1, count, self.time, self.steady
         self.entries.append(Entry(*place, kind, batches, [], payload))
+        before, captured = self.gate.checkpoint(), self.gate.capture()
         output = self.gate.apply(self.entries[-1:])
+        assert msgspec.msgpack.decode(b"".join(captured)) == msgspec.msgpack.decode(before), "not spared"
         self.decisions += [decision for decision, _, _ in output.decisions]
         self.acts.update(output.acts)
 

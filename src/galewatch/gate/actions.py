@@ -12,6 +12,7 @@ Invariants:
 
 import sys
 from collections import defaultdict
+from collections.abc import Callable
 from typing import Literal
 
 import msgspec
@@ -107,7 +108,16 @@ class Dossier(msgspec.Struct, omit_defaults=True):
 
 
 class Actions:
-    def __init__(self, dossiers: dict[str, Dossier], clock: Clock, world: World, first_rules: bool) -> None:
+    def __init__(
+        self,
+        dossiers: dict[str, Dossier],
+        clock: Clock,
+        world: World,
+        first_rules: bool,
+        spare: Callable[[Dossier], None],
+    ) -> None:
+        self._spare = spare
+        """Called before a dossier with no unfinished action changes, for a checkpoint's sake."""
         self.dossiers, self._clock, self._first_rules = dossiers, clock, first_rules
         rules = world.policy.rules.values()
         self._hold_down_s = max((rule.seconds for rule in rules if isinstance(rule, HoldDown)), default=0)
@@ -147,6 +157,7 @@ class Actions:
         dossier = self.dossiers.setdefault(act.key, Dossier())
         if dossier.unfinished:
             raise AssertionError(f"{act.id} would start while {dossier.unfinished.id} is unfinished")
+        self._spare(dossier)
         dossier.recent.append(act)
         dossier.vetoed.pop(act.kind, None)
         if act.lasts:
@@ -224,6 +235,7 @@ class Actions:
 
     def veto(self, key: str, kind: str, same_symptom: bool) -> None:
         same_symptom &= not self._first_rules
+        self._spare(self.dossiers[key])
         self.dossiers[key].vetoed[kind] = Veto(self._clock.position, same_symptom=same_symptom)
 
     def veto_on(self, key: str, kind: str) -> Veto | None:
@@ -233,6 +245,7 @@ class Actions:
     def forget_shadows(self, kind: str) -> None:
         """When a kind goes live, what it only pretended to do must not stand in the way of doing it."""
         for key, dossier in self.dossiers.items():
+            self._spare(dossier)
             recent = [act for act in dossier.recent if (act.kind, act.state) != (kind, "shadow")]
             past = tuple(act for act in dossier.past if (act.kind, act.shadow) != (kind, True))
             if len(recent) + len(past) < len(dossier.recent) + len(dossier.past):
@@ -266,11 +279,13 @@ class Actions:
             while (
                 dossier.recent and (act := dossier.recent[0]).finished and act.finished_steady <= recent_from
             ):
+                self._spare(dossier)
                 dossier.past += (
                     Past(sys.intern(act.kind), act.steady, act.params or None, act.state == "shadow"),
                 )
                 dossier.recent = dossier.recent[1:]
             while dossier.past and dossier.past[0].steady < past_from:
+                self._spare(dossier)
                 dossier.past = dossier.past[1:]
             if not (dossier.recent or dossier.past or dossier.in_force or dossier.restored or dossier.vetoed):
                 del self.dossiers[key]

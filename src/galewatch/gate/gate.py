@@ -14,6 +14,7 @@ from typing import Literal
 import msgspec
 import zstandard
 
+from galewatch.capture import Captures, Parts
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.evidence.observations import Cell, Deploy, Observations, Observed, State
 from galewatch.evidence.premises import is_refuted
@@ -86,8 +87,8 @@ class Checkpoint(msgspec.Struct, frozen=True):
     due: list[Need]
 
 
-CHECKPOINT_BULK = "world", "observed.columns", "observed.facts", "observed.deploys"
-"""The fields that `checkpoints.capture` may encode later."""
+_BULK = "world", "cases", "memory.dossiers", "observed.columns", "observed.facts", "observed.deploys"
+"""What a capture encodes later. Cases and dossiers are spared before they change. The rest never does."""
 
 
 @dataclass
@@ -106,7 +107,7 @@ class Output:
 
 class Gate:
     def __init__(self, checkpoint: bytes | None = None) -> None:
-        self._output = Output()
+        self._output, self._captures = Output(), Captures()
         if checkpoint is None:
             self.memory = Memory()
             self._assemble(World(Policy(1, {}, {}, {}), Inventory([], [], []), Catalog()), [])
@@ -117,24 +118,32 @@ class Gate:
             self.seen.restore(saved.observed)
             self.slots.due.update(saved.due)
 
-    def state(self) -> Checkpoint:
-        """It shares the gate's own objects, so encode or capture it before the next entry is applied."""
+    def _state(self) -> Checkpoint:
         cases, due = list(self.slots.cases.values()), sorted(self.slots.due)
         return Checkpoint(1, self.world.packed, self.memory, self.seen.save(), cases, due)
 
     def checkpoint(self) -> bytes:
-        return msgspec.msgpack.encode(self.state())
+        return msgspec.msgpack.encode(self._state())
+
+    def capture(self) -> Parts:
+        """The same checkpoint, to be read on another thread while the gate goes on."""
+        parts = self._captures.take(self._state(), _BULK)
+        for act in self.actions.live.values():  # These change in many places, and are few.
+            self._captures.spare(self.memory.dossiers[act.key])
+        return parts
 
     def _assemble(self, world: World, cases: list[Case]) -> None:
         memory = self.memory
         self.world, self.clock, first_rules = world, memory.clock, memory.rules == 1
         self.seen = Observations(world, self, first_rules)
-        self.actions = Actions(memory.dossiers, self.clock, world, first_rules)
+        self.actions = Actions(memory.dossiers, self.clock, world, first_rules, self._captures.spare)
         self._outlet = Outlet(memory.totals, self.clock)
         self.rules = Rules(world, self.actions, memory.controls, self.clock)
         parts = self.clock, self.seen, self.actions, self.rules
         self._desk = Desk(memory.cluster, memory.requests, *parts, memory.controls, self._outlet)
-        self.slots = Slots(cases, *parts, memory.roster, self._outlet, self._desk.commit)
+        self.slots = Slots(
+            cases, *parts, memory.roster, self._outlet, self._desk.commit, self._captures.spare
+        )
 
     def apply(self, entries: Iterable[Entry], samples: Samples | None = None) -> Output:
         """The caller may have read their `samples` already, if it did so under the present world."""
@@ -181,8 +190,9 @@ class Gate:
         for need in self.world.needs_reading(series):
             self.slots.due.add(need)
             # Not left to the next record, by when the symptom may have ended and come back.
-            veto = self.actions.veto_on(self.world.key_of(need), need.kind)
+            veto = self.actions.veto_on(key := self.world.key_of(need), need.kind)
             if veto and (is_deploy or is_refuted(need, self.seen)):
+                self._captures.spare(self.memory.dossiers[key])
                 veto.same_symptom = False
 
     # Control records

@@ -6,11 +6,12 @@ import logging
 from typing import NoReturn
 
 from galewatch import checkpoints
+from galewatch.capture import Parts
 from galewatch.cluster.config import ZONES, Site
 from galewatch.errors import Unavailable
 from galewatch.gate import api
 from galewatch.gate.client import GateClient
-from galewatch.gate.gate import CHECKPOINT_BULK, Gate, Output
+from galewatch.gate.gate import Gate, Output
 from galewatch.gate.historian import Historian
 from galewatch.wire.rpc import Link
 
@@ -55,10 +56,10 @@ class Keeper:
     async def keep_saving(self) -> NoReturn:
         await checkpoints.keep_saving(self._zone / ZONES, self._capture, self._store)
 
-    def _capture(self) -> tuple[int, checkpoints.Parts]:
-        return self.gate.clock.position, checkpoints.capture(self.gate.state(), CHECKPOINT_BULK)
+    def _capture(self) -> tuple[int, Parts]:
+        return self.gate.clock.position, self.gate.capture()
 
-    async def _store(self, captured: tuple[int, checkpoints.Parts]) -> None:
+    async def _store(self, captured: tuple[int, Parts]) -> None:
         """A restart never makes the decisions before its checkpoint again, so they reach the disk first."""
         position, parts = captured
         if await self.history.save() and await asyncio.to_thread(checkpoints.save, self._path, parts):

@@ -57,7 +57,10 @@ class Slots:
         roster: Roster,
         outlet: Outlet,
         commit: Commit,
+        spare: Callable[[Case], None],
     ) -> None:
+        self._spare = spare
+        """Called before a case changes, for a checkpoint that is still being encoded."""
         self._clock, self._seen, self._actions, self._rules = clock, seen, actions, rules
         self._roster, self._outlet, self._commit, self._world = roster, outlet, commit, seen.world
         self.cases = {case.need: case for case in cases}
@@ -124,7 +127,10 @@ class Slots:
         return ballot
 
     def _case(self, need: Need) -> Case:
-        return self.cases.get(need) or self.cases.setdefault(need, Case(need))
+        if case := self.cases.get(need):
+            self._spare(case)
+            return case
+        return self.cases.setdefault(need, Case(need))
 
     def wake(self, cause: str) -> None:
         self.due |= self._waiting.pop(cause, set())
@@ -151,7 +157,8 @@ class Slots:
     # The decision
 
     def consider(self, need: Need) -> None:
-        case = self.cases.get(need)
+        if case := self.cases.get(need):
+            self._spare(case)
         queued_at = case and case.wake_at
         self._consider(need, case)
         if (case := self.cases.get(need)) and case.wake_at is not None and case.wake_at != queued_at:

@@ -11,6 +11,7 @@ from typing import Literal
 import msgspec
 import numpy as np
 
+from galewatch.capture import Captures, Parts
 from galewatch.evidence.samples import Samples
 from galewatch.gate.records import Retract, unpack_record
 from galewatch.log.entries import Entry, Kind
@@ -28,11 +29,11 @@ class Checkpoint(msgspec.Struct, frozen=True):
     remembered: Remembered
 
 
-CHECKPOINT_BULK = (
+_BULK = (
     "remembered.kept",
     *(f"remembered.observed.{name}" for name in ("columns", "facts", "deploys")),
 )
-"""The fields that `checkpoints.capture` may encode later."""
+"""What a capture encodes later. Their items are only ever replaced, so none needs sparing."""
 
 
 class Memory:
@@ -103,13 +104,16 @@ class Memory:
         self.beliefs.compact(self.time)
         return self._fingerprints.compare(view, self.position)
 
-    def state(self) -> Checkpoint:
-        """It shares the beliefs' own objects, so encode or capture it before they next change."""
+    def _state(self) -> Checkpoint:
         remembered = self.beliefs.save(self._wanted)
         return Checkpoint(1, self.index, self.position, self.time, len(self._wanted), remembered)
 
     def checkpoint(self) -> bytes:
-        return msgspec.msgpack.encode(self.state())
+        return msgspec.msgpack.encode(self._state())
+
+    def capture(self) -> Parts:
+        """The same checkpoint, to be read on another thread while the beliefs go on changing."""
+        return Captures().take(self._state(), _BULK)
 
 
 def _retracts(entry: Entry) -> Retract | None:

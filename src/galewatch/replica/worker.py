@@ -14,6 +14,7 @@ import msgspec
 
 from galewatch import checkpoints
 from galewatch.bell import Bell
+from galewatch.capture import Parts
 from galewatch.cluster.config import ZONES, Port, Site
 from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
@@ -24,7 +25,7 @@ from galewatch.policy.world import World
 from galewatch.replica import api
 from galewatch.replica.deltas import Outcome
 from galewatch.replica.divergence import Comparison, View
-from galewatch.replica.memory import CHECKPOINT_BULK, Checkpoint, Memory
+from galewatch.replica.memory import Checkpoint, Memory
 from galewatch.replica.peers import TRANSFER_S, Peers, covers_any, open_checkpoint
 from galewatch.replica.reasoner import Question, Reasoner, Seat, SeededReasoner
 from galewatch.replica.stances import REPORT_IDLE_S, Stances
@@ -225,9 +226,9 @@ class Worker:
     # Checkpoints
 
     async def _keep_saving(self) -> NoReturn:
-        def capture() -> checkpoints.Parts | None:
+        def capture() -> Parts | None:
             memory = self._memory if self._waiting_for is None else None
-            return checkpoints.capture(memory.state(), CHECKPOINT_BULK) if memory and memory.groups else None
+            return memory.capture() if memory and memory.groups else None
 
         turn = (self._site.machine.zone + 0.5) / ZONES  # Between two gates' turns.
         await checkpoints.keep_saving(

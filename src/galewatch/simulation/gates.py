@@ -1,6 +1,7 @@
 """The gate's invariants.
 
 - Its state depends on the log alone, and not on chunking, restarts or the machine.
+- A capture of it shows nothing that was applied afterwards.
 - It counts a vote only from the worker that has the group now, and never from one that was replaced.
 """
 
@@ -42,8 +43,11 @@ class GateAudit:
         """Folds the log again, in other chunks and through checkpoints. Returns the gate at its end."""
         gate, rng = Gate(), self._timeline.rng
         for index in [*sorted(self._samples), entries[-1].index]:
+            before, captured = gate.checkpoint(), gate.capture()
             while (done := gate.clock.index) < index:
                 self._apply(gate, entries[done + 1 : min(index, done + rng.choice([1, 1000])) + 1])
+            if msgspec.msgpack.decode(b"".join(captured)) != msgspec.msgpack.decode(before):
+                raise Broken(f"a capture changed: it shows what came after it, by entry {index}")
             for name, memory in self._samples.get(index, ()):
                 self._timeline.marks["gate: states were compared"] += 1
                 if msgspec.msgpack.decode(memory, type=Memory) != gate.memory:
