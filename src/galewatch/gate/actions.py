@@ -6,6 +6,7 @@
 
 Invariants:
 - An attempt has one claimant, and a new attempt follows only the target's `void`.
+- Only this module changes a dossier, and it spares the dossier first: see `capture.py`.
 - A target has at most one unfinished action, and `unknown` is unfinished.
 - Budget is taken at commit, and comes back only when the undo is done or the action is known not to have run.
 """
@@ -16,6 +17,7 @@ from collections.abc import Callable
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.premises import Standing
@@ -74,13 +76,13 @@ class Past(msgspec.Struct, frozen=True, array_like=True, gc=False):
     shadow: bool
 
 
-class Force(msgspec.Struct):
+class Force(msgspec.Struct, frozen=True):
     by: str
     action: str
     shadow: bool = False
 
 
-class Veto(msgspec.Struct):
+class Veto(msgspec.Struct, frozen=True):
     position: int
     shadow: bool = False
     same_symptom: bool = False
@@ -221,7 +223,7 @@ class Actions:
             if state == "cancelled":
                 dossier.recent.pop()
         elif act.kind in dossier.in_force:
-            dossier.in_force[act.kind].shadow = state == "shadow"
+            dossier.in_force[act.kind] = replace(dossier.in_force[act.kind], shadow=state == "shadow")
         elif act.undoes in dossier.in_force:
             if state == "done" or dossier.in_force[act.undoes].shadow:
                 del dossier.in_force[act.undoes]
@@ -237,6 +239,16 @@ class Actions:
         same_symptom &= not self._first_rules
         self._spare(self.dossiers[key])
         self.dossiers[key].vetoed[kind] = Veto(self._clock.position, same_symptom=same_symptom)
+
+    def symptom_ended(self, key: str, kind: str) -> None:
+        self._spare(dossier := self.dossiers[key])
+        dossier.vetoed[kind] = replace(dossier.vetoed[kind], same_symptom=False)
+
+    def hand_over(self, key: str, kind: str, by: str) -> None:
+        """What is in force is this person's from now on."""
+        self._spare(dossier := self.dossiers[key])
+        dossier.in_force[kind] = replace(dossier.in_force[kind], by=by)
+        self.retitled.add(key)
 
     def veto_on(self, key: str, kind: str) -> Veto | None:
         dossier = self.dossiers.get(key)

@@ -144,8 +144,7 @@ class Desk:
         if repeats or (force and not (under_way and under_way.undoes == need.kind)):
             if force:
                 # The operator wants it so, whatever the symptom does next.
-                force.by = by
-                self._actions.retitled.add(key)
+                self._actions.hand_over(key, need.kind, by)
             if under_way and under_way.kind == need.kind:
                 under_way.by, under_way.approve_by = by, None
                 self._actions.changed.append(under_way)

@@ -192,8 +192,7 @@ class Gate:
             # Not left to the next record, by when the symptom may have ended and come back.
             veto = self.actions.veto_on(key := self.world.key_of(need), need.kind)
             if veto and (is_deploy or is_refuted(need, self.seen)):
-                self._captures.spare(self.memory.dossiers[key])
-                veto.same_symptom = False
+                self.actions.symptom_ended(key, need.kind)
 
     # Control records
 
