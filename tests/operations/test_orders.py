@@ -169,3 +169,35 @@ def test_status_and_decisions_as_json(cluster):
     latest = [json.loads(line)["number"] for line in ok(cluster, "decisions", "-n", 2, "--json").splitlines()]
     assert latest[0] >= numbers[0] and latest[1] == latest[0] + 1
     assert "drain_host h8" in ok(cluster, "decisions", "--after", numbers[0] - 1, "-n", 1)
+
+
+def test_an_abandoned_resume_does_not_lift_a_later_stop(cluster):
+    cluster.json("POST", "/v1/stop", on="n2")
+    with cluster.paused("gateway", "n1"):
+        assert cluster.http("POST", "/v1/resume", on="n1", timeout=0.5)[0] != 200
+        cluster.json("POST", "/v1/resume", on="n2")
+        cluster.json("POST", "/v1/stop", {"reason": "later"}, on="n2")
+    for _ in range(5):
+        assert cluster.json("GET", "/v1/controls", on="n1")["stop"]["reason"] == "later"
+    ok(cluster, "resume")
+
+
+@pytest.mark.parametrize(
+    ("tighten", "loosen"),
+    [
+        (("/v1/stop", {}), ("/v1/resume", {})),
+        (("/v1/hold", {"target": "h299"}), ("/v1/release", {"target": "h299"})),
+        (
+            ("/v1/mode", {"kind": "drain_host", "mode": "shadow"}),
+            ("/v1/mode", {"kind": "drain_host", "mode": "live"}),
+        ),
+    ],
+)
+def test_an_order_that_was_overtaken_is_stale(cluster, tighten, loosen):
+    before, (path, body) = cluster.json("GET", "/v1/head")["position"], loosen
+    cluster.json("POST", *tighten)
+    status, answer = cluster.http("POST", path, body | {"prefix": before})[:2]
+    assert (status, json.loads(answer)["error"]) == (409, "stale")
+    body = body | {"prefix": cluster.json("GET", "/v1/head")["position"]}
+    for _ in range(1 if path == "/v1/release" else 2):
+        cluster.json("POST", path, body)

@@ -42,8 +42,10 @@ def _call(
     return asyncio.run(call())
 
 
-# An order that makes the agent do less is sent to machine after machine until one answers. One that lets it
-# do more is sent once: a late copy could undo someone else's stop or hold.
+def _loosen(cluster: Path, token: str | None, path: str, order: dict[str, object]) -> Any:
+    """An order that lets the agent do more names the head, so that a late copy cannot lift a later order."""
+    head = _call(cluster, token, "GET", "/v1/head")["position"]
+    return _call(cluster, token, "POST", path, order | {"prefix": head})
 
 
 def stop(reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
@@ -54,7 +56,7 @@ def stop(reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption 
 
 def resume(reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
     """Lift the stop."""
-    _call(cluster, token, "POST", "/v1/resume", {"reason": reason})
+    _loosen(cluster, token, "/v1/resume", {"reason": reason})
     say("Resumed. Whatever still needs an action is decided again.")
 
 
@@ -80,7 +82,7 @@ def release(
     token: TokenOption = None,
 ) -> None:
     """Lift a hold."""
-    held = _call(cluster, token, "POST", "/v1/release", {"target": target, "of": of, "reason": reason})
+    held = _loosen(cluster, token, "/v1/release", {"target": target, "of": of, "reason": reason})
     say(f"The {held['of']} {target} is released.")
 
 
@@ -93,8 +95,8 @@ def mode(
     token: TokenOption = None,
 ) -> None:
     """Set how one kind of action is carried out."""
-    order = {"kind": kind, "mode": mode, "expires_s": expires, "reason": reason}
-    in_force = _call(cluster, token, "POST", "/v1/mode", order)["mode"]
+    order: dict[str, object] = {"kind": kind, "mode": mode, "expires_s": expires, "reason": reason}
+    in_force = _loosen(cluster, token, "/v1/mode", order)["mode"]
     say(
         f"{kind} is in {in_force} mode",
         "." if in_force == mode else f", and in {mode} mode once there is an actuator.",

@@ -18,6 +18,8 @@ class Controls(msgspec.Struct):
     modes: dict[str, SetMode] = {}
     tokens: dict[str, Grant] = {}
     first_token_revoked: bool = False
+    set_at: dict[str, int] = {}
+    """The position of the stop, and of each hold and mode."""
 
     def mode(self, kind: str) -> Mode:
         if not self.connected:
@@ -31,6 +33,23 @@ class Controls(msgspec.Struct):
         if self.holds and (hold := self.holds.get(target_key(of, target))):
             return "hold", f"{hold.author} put a hold on {target}"
         return None
+
+    def admits(self, order: Stop | Hold | SetMode, position: int) -> bool:
+        """False for an order that was overtaken on its way. Otherwise it notes the order's position."""
+        match order:
+            case Stop():
+                key, stays, is_repeat = "stop", order.stopped, False
+            case Hold():
+                key, stays, is_repeat = target_key(order.of, order.target), order.held, False
+            case SetMode():
+                key, stays, is_repeat = f"mode {order.kind}", True, self.modes.get(order.kind) == order
+        if order.prefix is not None and order.prefix < self.set_at.get(key, 0) and not is_repeat:
+            return False
+        if stays:
+            self.set_at[key] = position
+        else:
+            self.set_at.pop(key, None)
+        return True
 
     def hold(self, hold: Hold) -> None:
         if hold.held:

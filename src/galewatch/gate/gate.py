@@ -278,14 +278,17 @@ class Gate:
                 self.memory.roster.enlist(order, self.clock)
                 self._place()
             case records.Stop():
+                self._admit(order)
                 controls.stop = order if order.stopped else None
             case records.Hold():
                 if order.held and order.target not in self.world.targets[order.of]:
                     raise InvalidInput(f"the inventory has no {order.of} {order.target!r}")
+                self._admit(order)
                 controls.hold(order)
             case records.SetMode():
                 if order.kind not in self.world.policy.actions:
                     raise InvalidInput(f"{order.kind!r} is not one of {', '.join(self.world.policy.actions)}")
+                self._admit(order)
                 controls.modes[order.kind] = order
                 self._desk.require_approval(order.kind, order.expires_s if order.mode == "approve" else None)
             case records.Approve():
@@ -301,6 +304,10 @@ class Gate:
         self._output.ordered = True
         self._controls_changed()
         return None
+
+    def _admit(self, order: records.Stop | records.Hold | records.SetMode) -> None:
+        if self.memory.rules > 1 and not self.memory.controls.admits(order, self.clock.position):
+            raise Refusal("stale", f"someone set this after position {order.prefix}: look, and order again")
 
     def _retract(self, retraction: Retraction) -> None:
         retract(self.seen, retraction, self.clock.position)

@@ -15,7 +15,8 @@ RULES = 2
 """The version of the gate's rules. A `Configure` switches it, so an upgrade never rewrites history.
 
 Version 2 counts a second group's votes, for the actions whose policy says `second_group`. `first_rules`
-marks the other differences: vetoes, shadow rollbacks, backfilled samples and retired instances."""
+marks the other differences: vetoes, shadow rollbacks, backfilled samples and retired instances. It also
+refuses a `Switch` that was overtaken."""
 
 Mode = Literal["live", "approve", "shadow"]
 Role = Literal["send", "read", "operate"]
@@ -156,17 +157,22 @@ class Request(Order, frozen=True):
     override_hold_down: bool = False
 
 
-class Stop(Order, frozen=True):
+class Switch(Order, frozen=True, kw_only=True):
+    prefix: int | None = None
+    """Given if it lets the agent do more. It is refused if the same switch was set after this position."""
+
+
+class Stop(Switch, frozen=True):
     stopped: bool
 
 
-class Hold(Order, frozen=True):
+class Hold(Switch, frozen=True):
     of: Target
     target: str
     held: bool
 
 
-class SetMode(Order, frozen=True, tag="mode"):
+class SetMode(Switch, frozen=True, tag="mode"):
     kind: str
     mode: Mode
     expires_s: float = 900

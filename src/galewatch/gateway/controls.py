@@ -30,13 +30,18 @@ class Reasoned(msgspec.Struct, forbid_unknown_fields=True, kw_only=True):
     reason: Annotated[str, Meta(max_length=1000)] = ""
 
 
-class HoldOrder(Reasoned):
+class SwitchOrder(Reasoned, kw_only=True):
+    prefix: Annotated[int, Meta(ge=0)] | None = None
+    """The head when the order was given."""
+
+
+class HoldOrder(SwitchOrder):
     target: str
     of: Target | None = None
     """Needed only if a host, a tenant or a service share the id."""
 
 
-class ModeOrder(Reasoned):
+class ModeOrder(SwitchOrder):
     kind: str
     mode: records.Mode
     expires_s: Annotated[float, Meta(ge=1, le=APPROVAL_S_MAX)] = 900
@@ -102,6 +107,18 @@ async def _obey(request: web.Request, order: records.Order) -> None:
     log.info("%s ordered %s", order.author, fields["type"], extra={"order": fields})
 
 
+async def _switch(request: web.Request, order: records.Switch, loosens: bool) -> None:
+    """An order can wait in a stalled machine long after its sender gave up. It must not lift a later one."""
+    prefix = None
+    if loosens:
+        head = (await request.app[BACKEND].log.barrier()).position
+        # If the sender is still waiting now, whatever it orders next comes after `head`.
+        if request.transport is None or request.transport.is_closing():
+            raise Unavailable("the order's sender has gone")
+        prefix = head if order.prefix is None else min(head, order.prefix)
+    await _obey(request, msgspec.structs.replace(order, prefix=prefix))
+
+
 async def _reason(request: web.Request) -> str:
     return (await read_json(request, Reasoned)).reason if request.body_exists else ""
 
@@ -120,7 +137,8 @@ async def get_controls(request: web.Request) -> web.Response:
 async def post_stop(request: web.Request) -> web.Response:
     author = authorize(request, "operate")
     stopped = request.path == "/v1/stop"
-    await _obey(request, records.Stop(stopped, author=author, reason=await _reason(request)))
+    given = await read_json(request, SwitchOrder) if request.body_exists else SwitchOrder()
+    await _switch(request, records.Stop(stopped, **msgspec.structs.asdict(given), author=author), not stopped)
     return json_response({"stopped": stopped})
 
 
@@ -129,7 +147,8 @@ async def post_stop(request: web.Request) -> web.Response:
 async def post_hold(request: web.Request) -> web.Response:
     author, hold = authorize(request, "operate"), await read_json(request, HoldOrder)
     of, held = hold.of or _type_of(hold.target, request.app[BACKEND]), request.path == "/v1/hold"
-    await _obey(request, records.Hold(of, hold.target, held, author=author, reason=hold.reason))
+    order = records.Hold(of, hold.target, held, author=author, reason=hold.reason, prefix=hold.prefix)
+    await _switch(request, order, not held)
     return json_response({"of": of, "target": hold.target, "held": held})
 
 
@@ -145,7 +164,9 @@ def _type_of(target: str, backend: Backend) -> Target:
 @routes.post("/v1/mode")
 async def post_mode(request: web.Request) -> web.Response:
     author, order = authorize(request, "operate"), await read_json(request, ModeOrder)
-    await _obey(request, records.SetMode(**msgspec.structs.asdict(order), author=author))
+    await _switch(
+        request, records.SetMode(**msgspec.structs.asdict(order), author=author), order.mode != "shadow"
+    )
     return json_response(ControlsView.of(await settings_at_head(request.app[BACKEND])).modes.get(order.kind))
 
 

@@ -119,8 +119,8 @@ OPERATIONS = {
         "The cluster at a glance", OverviewView, limit=("integer", f"For each list, up to {LIST_LIMIT_MAX}.")
     ),
     "GET /v1/controls": _read("The stop switch, holds and modes", controls.ControlsView),
-    "POST /v1/stop": _order("Stop all actions", controls.Reasoned),
-    "POST /v1/resume": _order("Lift the stop", controls.Reasoned),
+    "POST /v1/stop": _order("Stop all actions", controls.SwitchOrder),
+    "POST /v1/resume": _order("Lift the stop", controls.SwitchOrder),
     "POST /v1/hold": _order("Keep every action off one target", controls.HoldOrder),
     "POST /v1/release": _order("Lift a hold", controls.HoldOrder),
     "POST /v1/mode": _order(

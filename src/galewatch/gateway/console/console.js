@@ -45,7 +45,9 @@ function order(title, path, body = {}) {
     event.preventDefault();
     byId("confirm-send").disabled = true;
     try {
-      await post(path, { ...body, reason: byId("reason").value });
+      const lifts = ["/v1/resume", "/v1/release"].includes(path);
+      const prefix = lifts ? (await get("/v1/head")).position : undefined;
+      await post(path, { ...body, prefix, reason: byId("reason").value });
       byId("confirm").close();
     } catch (error) {
       const certain = error.status < 500;
