@@ -40,7 +40,8 @@ The file has the same format as before, so 0.1.0 and later releases borrow each 
 
 What is left is the copy of the columns, the cells, and copies of references. The encoding is no cheaper. It takes
 turns with the main thread, a hundred items at a time, so a process whose checkpoints are slow takes fewer: it stands
-still for at most 0.5% of the time and stores for at most 5%, down to one a minute. That replaced the heuristic.
+still for at most 0.5% of the time and stores for at most 5%, down to one a minute. A gate that is over
+1 s behind the log skips up to two turns, since in a storm even turns at the interpreter are too dear.
 
 Zones now take turns, 2 s apart, so that a majority's disks should always be free. The effect of that on
 acknowledgements was not measured: the host's disk was too busy with other work.

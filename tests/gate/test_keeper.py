@@ -1,6 +1,7 @@
 """Borrowing a checkpoint, from peers that come and go."""
 
 import asyncio
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -53,6 +54,13 @@ def test_a_peer_that_comes_up_late_is_borrowed_from_and_its_checkpoint_saved_at_
     asyncio.run(run())
     assert Keeper(site, gates).gate.clock.position == rig.head
     assert late.lent == 1
+
+
+def test_a_gate_that_is_behind_saves_at_every_third_turn(tmp_path):
+    keeper = Keeper(SimpleNamespace(data=tmp_path, machine=SimpleNamespace(zone=0)), None)
+    assert [bool(keeper._capture_unless_behind()) for _ in range(6)] == [False, False, True] * 2
+    keeper.gate.clock.time = time.time() + 600
+    assert keeper._capture_unless_behind()
 
 
 def test_a_gate_starts_although_its_peer_lost_power_while_lending_a_checkpoint(tmp_path, monkeypatch):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from typing import NoReturn
 
 from galewatch import checkpoints
@@ -19,6 +20,9 @@ log = logging.getLogger(__name__)
 
 COMPARE_EVERY_S = 10.0
 DIGESTS_MAX = 5000
+BEHIND_S = 1.0
+TURNS_MISSED_MAX = 2
+"""Enough to wait out a storm. A gate that reads a long log, or has a wrong clock, still saves."""
 
 
 class Diverged(Exception):
@@ -36,6 +40,7 @@ class Keeper:
         self.gate = checkpoints.load(self.sealed_checkpoint(), Gate, "the gate's own checkpoint") or Gate()
         self.history = Historian(site, gates, self.gate)
         self.saved_position = self.gate.clock.position
+        self._turns_missed = 0
         self._ahead: Gate | None = None
         self._digests: dict[int, str] = {}
 
@@ -54,7 +59,15 @@ class Keeper:
     # Saving
 
     async def keep_saving(self) -> NoReturn:
-        await checkpoints.keep_saving(self._zone / ZONES, self._capture, self._store)
+        await checkpoints.keep_saving(self._zone / ZONES, self._capture_unless_behind, self._store)
+
+    def _capture_unless_behind(self) -> tuple[int, Parts] | None:
+        """Encoding takes turns with deciding, and a gate that is behind has none to give."""
+        if time.time() - self.gate.clock.time > BEHIND_S and self._turns_missed < TURNS_MISSED_MAX:
+            self._turns_missed += 1
+            return None
+        self._turns_missed = 0
+        return self._capture()
 
     def _capture(self) -> tuple[int, Parts]:
         return self.gate.clock.position, self.gate.capture()
