@@ -165,7 +165,7 @@ BUGS = [
         "free a budget early",
         "system",
         "gate/actions.py",
-        {"if act.lasts:": "self.holding[act.undoes or ''].discard(act.target)\n        if act.lasts:"},
+        {"if act.lasts:": "self._hold(act.undoes or '', act.target, False)\n        if act.lasts:"},
     ),
     Bug(
         "leave operators' keys out of the checkpoint",

@@ -12,7 +12,7 @@ Invariants:
 """
 
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from typing import Literal
 
@@ -127,6 +127,9 @@ class Actions:
         self.live: dict[str, Act] = {}
         self.holding: dict[str, set[str]] = defaultdict(set)
         """For each kind, the targets that count against its budgets."""
+        self.held_in_rack = Counter[tuple[str, str | None]]()
+        """How many of those each rack has, by kind and rack."""
+        self._rack_of = world.rack_of
         for key, dossier in dossiers.items():
             kinds = list(dossier.in_force)
             if act := dossier.unfinished:
@@ -134,10 +137,16 @@ class Actions:
                 kinds.append(act.kind)
             # A host that has left the inventory takes its share of the budget with it.
             for need in filter(world.knows, (Need(kind, split_key(key)[1]) for kind in kinds)):
-                self.holding[need.kind].add(need.target)
+                self._hold(need.kind, need.target, True)
         self.changed: list[Act] = []
         self.retitled: set[str] = set()
         """Targets whose standing changed though none of their actions did."""
+
+    def _hold(self, kind: str, target: str, held: bool) -> None:
+        holding = self.holding[kind]
+        if held != (target in holding):
+            (holding.add if held else holding.remove)(target)
+            self.held_in_rack[kind, self._rack_of.get(target)] += 1 if held else -1
 
     def dossier(self, key: str) -> Dossier:
         return self.dossiers.get(key) or Dossier()
@@ -170,7 +179,7 @@ class Actions:
                 del dossier.restored[position]
                 dossier.pretended.pop(position, None)
         self.live[act.id] = act
-        self.holding[act.kind].add(act.target)
+        self._hold(act.kind, act.target, True)
         self.changed.append(act)
 
     def claim(self, act: Act, incarnation: str) -> None:
@@ -227,12 +236,12 @@ class Actions:
         elif act.undoes in dossier.in_force:
             if state == "done" or dossier.in_force[act.undoes].shadow:
                 del dossier.in_force[act.undoes]
-                self.holding[act.undoes].discard(act.target)
+                self._hold(act.undoes, act.target, False)
             else:
                 # A shadow undoes nothing real, so the budget stays taken. Do not propose it over and over.
                 dossier.vetoed[act.kind] = Veto(clock.position, shadow=True)
         if act.kind not in dossier.in_force:
-            self.holding[act.kind].discard(act.target)
+            self._hold(act.kind, act.target, False)
         self.changed.append(act)
 
     def veto(self, key: str, kind: str, same_symptom: bool) -> None:
@@ -272,7 +281,7 @@ class Actions:
                 self.retitled.add(key)
             if kind in dossier.in_force and dossier.in_force[kind].shadow:
                 del dossier.in_force[kind]
-                self.holding[kind].discard(split_key(key)[1])
+                self._hold(kind, split_key(key)[1], False)
                 dossier.settled_at = self._clock.position
                 self.retitled.add(key)
 

@@ -141,16 +141,13 @@ class Rules:
 
     def budget_use(self, rule: Budget, target: str) -> tuple[str, int, int]:
         """The scope that a target falls in, how much of its budget is taken, and its limit."""
-        world, holding = self._world, self._actions.holding[rule.action]
+        world, kind = self._world, rule.action
         if rule.per == "rack":
             rack = world.rack_of[target]
-            scope, size, used = f"rack {rack}", len(world.racks[rack]), len(holding & world.racks[rack])
+            scope, size, used = f"rack {rack}", len(world.racks[rack]), self._actions.held_in_rack[kind, rack]
         else:
-            scope, size, used = (
-                FLEET,
-                len(world.targets[world.policy.actions[rule.action].target]),
-                len(holding),
-            )
+            of = world.policy.actions[kind].target
+            scope, size, used = FLEET, len(world.targets[of]), len(self._actions.holding[kind])
         return scope, used, max(rule.at_least, share_of(rule.share, size))
 
     def _keep(self, name: str, rule: Keep, need: Need) -> Block | None:

@@ -70,14 +70,14 @@ class Slots:
         """Needs whose slot or round the replicas have yet to hear of."""
         self._teller = Teller(clock, seen, actions, roster, self.changed.add)
         self._timers = sorted((case.wake_at, case.need) for case in cases if case.wake_at is not None)
-        self._awaiting: dict[str, set[Need]] = defaultdict(set)
-        """By worker: the cases that its next report may decide."""
+        self._awaiting: dict[str, dict[Need, int]] = defaultdict(dict)
+        """By worker: the cases that its next report may decide, and the prefix that each awaits."""
         self._waiting: dict[str, set[Need]] = defaultdict(set)
         for case in cases:
             if case.waits_on:
                 self._waiting[case.waits_on].add(case.need)
-            for worker in case.awaits:
-                self._awaiting[worker].add(case.need)
+            for worker, prefix in case.awaits.items():
+                self._awaiting[worker][case.need] = prefix
 
     # Inputs
 
@@ -98,9 +98,8 @@ class Slots:
     def _confirm(self, worker: str, prefix: int) -> None:
         """Marks the cases for which this report has made a vote current."""
         recent, time = self._teller.is_recent(prefix), self._clock.time
-        for need in self._awaiting[worker]:
-            case = self.cases[need]
-            if prefix >= case.awaits[worker] and (recent or case.open_s(time) >= PREFIX_PATIENCE_S):
+        for need, awaited in self._awaiting[worker].items():
+            if prefix >= awaited and (recent or self.cases[need].open_s(time) >= PREFIX_PATIENCE_S):
                 self.due.add(need)
 
     def recount(self, workers: Collection[str]) -> None:
@@ -314,11 +313,11 @@ class Slots:
     def _await_prefixes(self, case: Case, ballots: list[Ballot], prefix: int) -> None:
         case.awaits = {ballot.worker: prefix for ballot in ballots}
         for worker in case.awaits:
-            self._awaiting[worker].add(case.need)
+            self._awaiting[worker][case.need] = prefix
 
     def _stop_waiting(self, case: Case) -> None:
         if case.waits_on in self._waiting:
             self._waiting[case.waits_on].discard(case.need)
         while case.awaits:
-            self._awaiting[case.awaits.popitem()[0]].discard(case.need)
+            del self._awaiting[case.awaits.popitem()[0]][case.need]
         case.waits_on = case.wake_at = None

@@ -38,8 +38,15 @@ _ENVIRONMENT = {
     "MALLOC_TRIM_THRESHOLD_": str(16 << 20),
     "MALLOC_ARENA_MAX": "2",
 }
-# Deciding chases pointers all over the gate's heap. On huge pages it takes about a tenth less time.
-_ROLE_ENVIRONMENTS = {"gate": {"PYTHONMALLOC": "malloc", "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}}
+_ROLE_ENVIRONMENTS = {
+    "gate": {
+        # Deciding chases pointers all over the heap. On huge pages it takes up to a tenth less time.
+        "PYTHONMALLOC": "malloc",
+        "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
+        "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+        "MALLOC_TRIM_THRESHOLD_": str(128 << 20),
+    }
+}
 
 
 async def serve(site: Site) -> None:
@@ -98,7 +105,7 @@ async def _keep_running(role: str, site: Site) -> None:
 
 async def _run(role: str, site: Site) -> int:
     arguments = role, site.folder, site.machine.name, site.data
-    environment = _ENVIRONMENT | _ROLE_ENVIRONMENTS.get(role, {}) | os.environ
+    environment = _ENVIRONMENT | os.environ | _ROLE_ENVIRONMENTS.get(role, {})
     process = await asyncio.create_subprocess_exec(
         sys.executable, "-P", "-m", "galewatch.node", *arguments, stdin=PIPE, env=environment
     )
