@@ -25,7 +25,7 @@ which about doubles them:
 | Fork a writer | Only its cost was measured: 30 ms to fork, and 73 to 84 ms of page faults in the next pass over the table. At 40,000 services 6 and 8 ms, which was no gain. The simulator could not run it. |
 | Keep the world in a file of its own | Not built. It would save 14 of 23 MB written, but only a copy's worth of the pause, and needs a new format. |
 | Put off only what never changes: the world, a copy of the columns, facts and deploys | Built first. 361 ms became 275. |
-| **Put off cases and dossiers too, and encode one early if it is about to change** | Chosen. `capture.py` |
+| **Put off cases, dossiers and cells too, and encode one early if it is about to change** | Chosen. 68 ms without the cells, and 27 with them. `capture.py` |
 
 The file has the same format as before, so 0.1.0 and later releases borrow each other's checkpoints.
 
@@ -33,12 +33,12 @@ The file has the same format as before, so 0.1.0 and later releases borrow each 
 
 | the process stands still for | before | after |
 |---|---|---|
-| The gate, 40,000 services | 29 ms | 6 ms |
-| The gate, 400,000 | 368 ms | 68 ms |
-| A worker, 400,000, freshly loaded | 129 ms | 23 ms |
+| The gate, 40,000 services | 29 ms | 4 ms |
+| The gate, 400,000 | 368 ms | 27 ms |
+| A worker, 400,000, freshly loaded, before its cells were put off | 129 ms | 23 ms |
 | The same, once every service has been deployed | 272 ms | 47 ms |
 
-What is left is the copy of the columns, the cells, and copies of references. The encoding is no cheaper. It takes
+What is left is the copy of the columns, and copies of references. The encoding is no cheaper. It takes
 turns with the main thread, a hundred items at a time, so a process whose checkpoints are slow takes fewer: it stands
 still for at most 0.5% of the time and stores for at most 5%, down to one a minute. A gate that is over
 1 s behind the log skips up to two turns, since in a storm even turns at the interpreter are too dear.

@@ -47,10 +47,12 @@ def test_a_workers_capture_is_untouched_by_what_follows(tmp_path):
     scribe = Scribe()
     scribe.failing_deploy()
     scribe.say("burn_in", 1, host="h9")
+    scribe.say("hw_errors", 50, host="h9")
     replica = scribe.replica()
     expected, parts = replica.checkpoint(), replica.capture()
     scribe.say("deploy", text="v3", service="s0")
     scribe.say("burn_in", 1, 0, 1, 0, 1, host="h9")
+    scribe.say("hw_errors", 50, 50, host="h9")
     scribe.catch_up(replica)
     assert written(tmp_path, parts) == msgspec.msgpack.decode(expected)
 

@@ -19,6 +19,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from galewatch.capture import Captures
 from galewatch.evidence.samples import Samples
 from galewatch.native.skim import CHANGED, DORMANT, HIGH, IGNORED, LOW, NEVER_QUIET, NEWEST, Skim, new_table
 from galewatch.policy.schema import Condition, Threshold
@@ -72,6 +73,10 @@ class Observed(msgspec.Struct, frozen=True):
     deploys: dict[int, tuple[Deploy, Deploy]]
 
 
+OBSERVED_BULK = "columns", "cells", "facts", "deploys"
+"""The fields that a capture may encode later."""
+
+
 class Watcher(Protocol):
     def condition_moved(self, cell: Cell, was: State, position: int, interval_s: float) -> None:
         """A run began, grew or broke, or the state changed. The interval is NaN at a first sample."""
@@ -83,11 +88,11 @@ class Watcher(Protocol):
 
 
 class Observations:
-    def __init__(self, world: World, watcher: Watcher, first_rules: bool = False) -> None:
+    def __init__(self, world: World, watcher: Watcher, captures: Captures, first_rules: bool = False) -> None:
         """`first_rules` is for a gate whose log is under rules version 1, so that it replays unchanged."""
         self._first_rules = first_rules
         self.world = world
-        self._watcher = watcher
+        self._watcher, self._spare = watcher, captures.spare
         self._table = new_table(world.catalog.size)
         self._table[:, LOW : HIGH + 1] = IGNORED
         self._table[:, NEWEST] = math.nan
@@ -191,6 +196,7 @@ class Observations:
                 if not unknown and leads is not State.FIRING:
                     continue
                 cell = Cell(series, name)
+            self._spare(cell)
             was, was_running = cell.state, bool(cell.runs)
             if unknown:
                 cell.runs = {}

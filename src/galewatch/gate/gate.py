@@ -16,7 +16,7 @@ import zstandard
 
 from galewatch.capture import Captures, Parts
 from galewatch.errors import InvalidInput, Malformed
-from galewatch.evidence.observations import Cell, Deploy, Observations, Observed, State
+from galewatch.evidence.observations import OBSERVED_BULK, Cell, Deploy, Observations, Observed, State
 from galewatch.evidence.premises import is_refuted
 from galewatch.evidence.retraction import Retraction, retract
 from galewatch.evidence.samples import Samples
@@ -87,8 +87,8 @@ class Checkpoint(msgspec.Struct, frozen=True):
     due: list[Need]
 
 
-_BULK = "world", "cases", "memory.dossiers", "observed.columns", "observed.facts", "observed.deploys"
-"""What a capture encodes later. Cases and dossiers are spared before they change. The rest never does."""
+_BULK = "world", "cases", "memory.dossiers", *(f"observed.{name}" for name in OBSERVED_BULK)
+"""What a capture encodes later. Cases, dossiers and cells are spared before they change in place."""
 
 
 @dataclass
@@ -135,7 +135,7 @@ class Gate:
     def _assemble(self, world: World, cases: list[Case]) -> None:
         memory = self.memory
         self.world, self.clock, first_rules = world, memory.clock, memory.rules == 1
-        self.seen = Observations(world, self, first_rules)
+        self.seen = Observations(world, self, self._captures, first_rules)
         self.actions = Actions(memory.dossiers, self.clock, world, first_rules, self._captures.spare)
         self._outlet = Outlet(memory.totals, self.clock)
         self.rules = Rules(world, self.actions, memory.controls, self.clock)

@@ -19,7 +19,6 @@ from galewatch.cluster.config import ZONES, Machine, ReasonerSettings
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import pack_frame
 from galewatch.evidence.index import SeriesIndex
-from galewatch.evidence.observations import Observations
 from galewatch.gate import records
 from galewatch.gate.actions import Act
 from galewatch.gate.decisions import Decision, Page
@@ -178,5 +177,5 @@ class Rehearsal:
 
 def _gate_with(world: World) -> Gate:
     """A gate at the start of a log, which already knows this world's series numbers."""
-    nothing_seen = Observations(world, Beliefs(world, 0)).save()
+    nothing_seen = Beliefs(world, 0).seen.save()
     return Gate(msgspec.msgpack.encode(Checkpoint(1, world.packed, Memory(), nothing_seen, [], [])))

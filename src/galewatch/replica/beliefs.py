@@ -16,6 +16,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from galewatch.capture import Captures
 from galewatch.evidence.observations import Cell, Deploy, Observations, Observed, State
 from galewatch.evidence.premises import holds_since, series_of
 from galewatch.evidence.retraction import Retraction, retract
@@ -33,9 +34,9 @@ class Remembered(msgspec.Struct, frozen=True):
 
 class Beliefs:
     def __init__(self, world: World, zone: int) -> None:
-        self.world, self.weigher = world, Weigher(zone)
+        self.world, self.weigher, self.captures = world, Weigher(zone), Captures()
         # A cycle would keep replaced beliefs, and their world, until a full collection.
-        self.seen = Observations(world, weakref.proxy(self))
+        self.seen = Observations(world, weakref.proxy(self), self.captures)
         self.kept: dict[int, list[Belief]] = {}
         """By series: a fact's eras, or what was already failing when a service's latest deploy came.
 

@@ -11,7 +11,8 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from galewatch.capture import Captures, Parts
+from galewatch.capture import Parts
+from galewatch.evidence.observations import OBSERVED_BULK
 from galewatch.evidence.samples import Samples
 from galewatch.gate.records import Retract, unpack_record
 from galewatch.log.entries import Entry, Kind
@@ -31,9 +32,9 @@ class Checkpoint(msgspec.Struct, frozen=True):
 
 _BULK = (
     "remembered.kept",
-    *(f"remembered.observed.{name}" for name in ("columns", "facts", "deploys")),
+    *(f"remembered.observed.{name}" for name in OBSERVED_BULK),
 )
-"""What a capture encodes later. Their items are only ever replaced, so none needs sparing."""
+"""What a capture encodes later. Only cells change in place, and they are spared first."""
 
 
 class Memory:
@@ -113,7 +114,7 @@ class Memory:
 
     def capture(self) -> Parts:
         """The same checkpoint, to be read on another thread while the beliefs go on changing."""
-        return Captures().take(self._state(), _BULK)
+        return self.beliefs.captures.take(self._state(), _BULK)
 
 
 def _retracts(entry: Entry) -> Retract | None:
