@@ -48,7 +48,8 @@ static void weave(const struct piece *piece, word *restrict rows) {
     int64_t row = 0;
     for (; width <= 4 && row + LANES <= count; row += LANES) {
         halves above = {0};
-        for (int64_t weight = width; weight--;) above = above << 8 | AS(halves, *(bytes *)&planes[weight * count + row]);
+        for (int64_t weight = width; weight--;)
+            above = above << 8 | AS(halves, *(bytes *)&planes[weight * count + row]);
         *(words *)&rows[row] = base + AS(words, above);
     }
     for (; row < count; row++) {
@@ -89,10 +90,12 @@ static uint8_t *split(struct piece *piece, const word *restrict rows, uint8_t *r
     for (uint64_t range = (uint64_t)most - least; range; range >>= 8) width++;
     for (; width <= 4 && row + LANES <= count; row += LANES) {
         halves above = AS(halves, *(words *)&rows[row]) - (uint32_t)least;
-        for (int64_t weight = 0; weight < width; weight++, above >>= 8) *(bytes *)&out[weight * count + row] = AS(bytes, above);
+        for (int64_t weight = 0; weight < width; weight++, above >>= 8)
+            *(bytes *)&out[weight * count + row] = AS(bytes, above);
     }
     for (; row < count; row++)
-        for (int64_t weight = 0; weight < width; weight++) out[weight * count + row] = (rows[row] - least) >> 8 * weight;
+        for (int64_t weight = 0; weight < width; weight++)
+            out[weight * count + row] = (rows[row] - least) >> 8 * weight;
     piece->base = least, piece->width = width, piece->planes = out;
     return out + width * count;
 }
@@ -113,7 +116,8 @@ static bool scale_up(struct piece *piece, const double *restrict rows, word *res
         memcpy(piece->patches + 8 * patch_count++, &rows[row], 8);
     }
     piece->patch_count = patch_count;
-    for (int64_t patch = 0; patch < patch_count; patch++) {  // So that a patched row does not widen the range.
+    // A patched row must not widen the range.
+    for (int64_t patch = 0; patch < patch_count; patch++) {
         uint32_t row;
         memcpy(&row, piece->patched_rows + 4 * patch, 4);
         scaled[row] = scaled[first_fit];
