@@ -56,8 +56,11 @@ def zone():
     return Zone()
 
 
-@pytest.mark.parametrize("readers_to_a_pass", [1, 32])
-def test_a_feed_holds_exactly_its_groups_events_and_questions(zone, readers_to_a_pass, monkeypatch):
+@pytest.mark.parametrize(("readers_to_a_pass", "packed_from"), [(1, 0), (32, 0), (32, 1000)])
+def test_a_feed_holds_exactly_its_groups_events_and_questions(
+    zone, readers_to_a_pass, packed_from, monkeypatch
+):
+    monkeypatch.setattr("galewatch.evidence.samples.PACKED_ROWS_MIN", packed_from)
     monkeypatch.setattr("galewatch.gate.feed.READERS_MAX", readers_to_a_pass)
     feeds, world, start = (
         {name: zone.feeds.open(name, "s", remote=name == "a") for name in PAIR},

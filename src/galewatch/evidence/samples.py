@@ -3,7 +3,7 @@
 from bisect import bisect_right
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from typing import Any
 
 import msgspec
@@ -22,13 +22,17 @@ from galewatch.policy.world import World
 Span = tuple[int, float, str | None]
 """From this position on: the log time, and the batch's source."""
 
+PACKED_ROWS_MIN = 500
+"""Fewer are quicker to send as plain bytes."""
+_PLAIN_TYPES = "<u4", "<u4", "<f8", "<f8"
+
 
 class PackedSamples(msgspec.Struct, frozen=True, array_like=True):
-    offsets: Packed
+    offsets: Packed | bytes
     """From the first span's position."""
-    series: Packed
-    ts: Packed
-    value: Packed
+    series: Packed | bytes
+    ts: Packed | bytes
+    value: Packed | bytes
     count: int
     spans: list[Span]
     versions: dict[int, str]
@@ -102,8 +106,16 @@ class Samples:
 
     def pack(self, counts: Sequence[int]) -> list[PackedSamples]:
         """As consecutive pieces of so many rows."""
-        first, pieces = self.spans[0][0], [pack(column, counts) for column in self.columns]
-        pieces[0] = [Packed(positions.base - first, positions.planes) for positions in pieces[0]]
+        first, pieces = self.spans[0][0], list[Sequence[Packed | bytes]]()
+        if len(self.series) >= PACKED_ROWS_MIN:
+            pieces.append(
+                [Packed(piece.base - first, piece.planes) for piece in pack(self.positions, counts)]
+            )
+            pieces += [pack(column, counts) for column in self.columns[1:]]
+        else:
+            bounds = list(pairwise(accumulate(counts, initial=0)))
+            for column, dtype in zip((self.positions - first, *self.columns[1:]), _PLAIN_TYPES, strict=True):
+                pieces.append([column[start:stop].astype(dtype).tobytes() for start, stop in bounds])
         return [
             PackedSamples(offsets, series, ts, value, count, self.spans, self.versions)
             for offsets, series, ts, value, count in zip(*pieces, counts, strict=True)
@@ -112,10 +124,13 @@ class Samples:
     @classmethod
     def unpack(cls, piece: Piece) -> "Samples":
         packed = _decoder.decode(zstandard.decompress(piece)) if isinstance(piece, bytes) else piece
-        positions = Packed(packed.offsets.base + packed.spans[0][0], packed.offsets.planes)
-        columns = new_columns(packed.count)
-        for column, planes in zip(columns, (positions, packed.series, packed.ts, packed.value), strict=True):
-            unpack([planes], [packed.count], column)
+        columns, sent = new_columns(packed.count), (packed.offsets, packed.series, packed.ts, packed.value)
+        for column, one, dtype in zip(columns, sent, _PLAIN_TYPES, strict=True):
+            if isinstance(one, Packed):
+                unpack([one], [packed.count], column)
+            else:
+                column[:] = np.frombuffer(one, dtype)
+        np.add(columns[0], packed.spans[0][0], out=columns[0])
         return cls(*columns, packed.spans, packed.versions)
 
 
