@@ -1,8 +1,9 @@
 """Upgrades a cluster from a release to this source, a machine at a time, under load and the checker.
 
-    python -m tests.formats.upgrade DIR --release c5fe87a [--workers-first]
+    python -m tests.formats.upgrade DIR --release c5fe87a [--order n6 n7 n1 ...]
 
-Five log members and two other machines start on the release. Exits with 1 if a promise was broken.
+Five log members and two other machines start on the release. At the end a new policy switches the gate's
+rules. Exits with 1 if a promise was broken.
 """
 
 import argparse
@@ -20,7 +21,7 @@ from galewatch.bench.ports import free_ports
 from galewatch.check.record import Fault, write_seen
 from galewatch.fleet.inventory import Fleet
 
-MEMBERS, WORKERS = ["n1", "n2", "n3", "n4", "n5"], ["n6", "n7"]
+NAMES = [f"n{number}" for number in range(1, 8)]
 MIXED_S = 12
 """How long each mix of versions runs."""
 GALEWATCH = sys.executable, "-m", "galewatch"
@@ -38,9 +39,9 @@ def check_out(release, folder):
 async def upgrade(folder, release, order, scale, seed):
     released, record, port = check_out(release, folder / "release"), folder / "record", free_ports(160)
     target = f"127.0.0.1:{port + 140}"
-    nodes = [f"{name}=127.0.0.1:{port + 20 * n}" for n, name in enumerate(MEMBERS + WORKERS)]
+    nodes = [f"{name}=127.0.0.1:{port + 20 * n}" for n, name in enumerate(NAMES)]
     async with LocalCluster(folder / "cluster") as cluster:
-        cluster.names = MEMBERS + WORKERS
+        cluster.names = NAMES
         with released:
             extra = [word for node in nodes for word in ("--node", node)]
             await cluster.init(Fleet(scale, seed).inventory(), f"http://{target}", extra=extra)
@@ -59,6 +60,9 @@ async def upgrade(folder, release, order, scale, seed):
                     write_seen(record, "faults", [Fault("upgrade", start, time.time(), [name])])
                     await cluster.ready(60)
                     print(f"{name} was ready after {time.time() - start:.1f} s; {leader} had led", flush=True)
+                policy = folder / "policy.yaml"
+                policy.write_text((cluster.folder / "policy.yaml").read_text() + "# Upgraded.\n")
+                subprocess.run([*GALEWATCH, "policy", "apply", policy, "-c", cluster.folder], check=True)
                 if load.poll() is not None or load.wait():
                     sys.exit("the load failed, or ended before the upgrade did")
             finally:
@@ -70,9 +74,8 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path, metavar="DIR")
     parser.add_argument("--release", required=True, help="A commit.")
-    parser.add_argument("--workers-first", action="store_true")
+    parser.add_argument("--order", nargs=len(NAMES), choices=NAMES, default=NAMES, metavar="NAME")
     parser.add_argument("--scale", type=float, default=0.1)
     parser.add_argument("--seed", type=int, default=1)
     given = parser.parse_args()
-    order = WORKERS + MEMBERS if given.workers_first else MEMBERS + WORKERS
-    sys.exit(asyncio.run(upgrade(given.folder, given.release, order, given.scale, given.seed)))
+    sys.exit(asyncio.run(upgrade(given.folder, given.release, given.order, given.scale, given.seed)))
