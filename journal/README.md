@@ -22,6 +22,7 @@ are those that decided the matter at the time, and each file says how they were 
 | [A head start](head-start.md) | Reason before the action is admissible | With an instant log, p99 from 3.4 s to 2.1 | Calls an action from 6.8 to 10.7 |
 | [Repairing beliefs](repairing-beliefs.md) | Share beliefs about evidence, never conclusions, and let the log decide | With damaged checkpoints, wrong actions from 380 of 791 to 0 of 803 | A 208 KB view every 5 s, and no gain without damage |
 | [Lost history](lost-history.md) | A child process refolds the log, and its rows count once they end on the gate's digest | No person is needed, and deciding goes on | About 50 minutes for each day of log |
+| [Rules version 2](rules-version-2.md) | Switch five fixes on by a record in the log | Old logs replay unchanged, and five ways to a wrong action are closed | An upgraded cluster gets them only once its policy is applied again |
 | [Retraction](retraction.md) | The record carries the samples that follow the range | The gate stays a pure fold, with no three-hour refold of a day | It ends every worker's session, and a compacted fact leaves a doubt |
 
 ## Speed and scale
@@ -36,6 +37,7 @@ are those that decided the matter at the time, and each file says how they were 
 | [A compact world](compact-world.md) | Keep the inventory as arrays | 278 MB a process at 400,000 services, not 594 | A policy change decodes the inventory again |
 | [Overload](overload.md) | Stop lag from making work, and hold evidence back past 4,000,000 unfolded events | A storm at ten times the size, which never ended, is decided with a p99 of 11 to 12 s | The surplus waits with its senders |
 | [The ceiling](ceiling.md) | Sift on other threads, and keep one gate and one log | Reading and folding fell from 36% of the gate's profile to 7% of its main thread's | That storm misses its goal of 4 s. Text stays under 1,000,000 a second, where a rival took 3,700,000 |
+| [The cost of deciding](cost-of-deciding.md) | Look a need up once, and keep one gate | About 30% less time for each incident, with the same decisions | A cache of a storm's look-ups, and 5 to 10% more memory in the gate |
 | [Placement](placement.md) | Zones move groups in turn, and borrow gates | A group loses one vote at a time, and a zone outlives its log member | Borrowing adds a quarter to the other gates' feeds. 100 machines were twice as slow as 25 |
 
 ## In and out
