@@ -629,6 +629,25 @@ def acknowledged_hold_not_shown(scene):
     scene.seen.append(ControlsRead("n2", scene.time + 1, scene.time + 2, 200, ControlsView(None, [], {})))
 
 
+def abandoned_resume_arrives(scene, **fields):
+    scene.order(Stop(True))
+    scene.order(Stop(False))
+    copy = {name: scene.entries[-1][name] for name in ("stopped", "reason")}
+    scene.order(Stop(True))
+    scene.append("stop", **copy, **fields)
+
+
+@breaks(Check.LATE_ORDER)
+def abandoned_resume_lifted_a_later_stop(scene):
+    abandoned_resume_arrives(scene)
+
+
+@breaks(Check.HELD, "are stopped")
+def overtaken_resume_obeyed(scene):
+    abandoned_resume_arrives(scene, prefix=scene.head + 1)
+    scene.act("throttle_tenant", "t", operator=True)
+
+
 @breaks(Check.CLAIMED_FIRST)
 def sent_with_no_claim(scene):
     scene.fail("h0")

@@ -96,17 +96,22 @@ class _Order(msgspec.Struct, frozen=True, kw_only=True):
     reason: str = ""
 
 
-class Stop(_Order, frozen=True, tag="stop"):
+class _Switch(_Order, frozen=True, kw_only=True):
+    prefix: int | None = None
+    """In the log, of one that lets the agent do more. It is void if its switch was set after there."""
+
+
+class Stop(_Switch, frozen=True, tag="stop"):
     stopped: bool
 
 
-class Hold(_Order, frozen=True, tag="hold"):
+class Hold(_Switch, frozen=True, tag="hold"):
     of: Literal["host", "tenant", "service"]
     target: str
     held: bool
 
 
-class SetMode(_Order, frozen=True, tag="mode"):
+class SetMode(_Switch, frozen=True, tag="mode"):
     kind: str
     mode: Mode
     expires_s: float = 900.0

@@ -6,8 +6,10 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
+import msgspec
+
 from galewatch.check.api import Approve, Claim, Hold, Mode, Note, Order, Resolve, SetMode, Steps, Stop
-from galewatch.check.fleet import Subject
+from galewatch.check.fleet import Fleet, Subject
 from galewatch.check.terms import Epoch
 
 
@@ -52,23 +54,42 @@ class Orders:
         """The approvals, cancellations and resolutions of each action."""
         self.claims: dict[tuple[str, int], int] = {}
         """Where each attempt at each action was first claimed."""
+        self.lifts: list[tuple[Order, Order]] = []
+        """Each order that let the agent do more, after the one whose place it took."""
         self._controls = [Controls()]
+        self._in_force: dict[object, Ordered] = {}
         for position, note in notes:
-            if (
-                isinstance(note, Hold)
-                and note.held
-                and not epoch_at(position).fleet.knows(Subject(note.of, note.target))
-            ):
-                continue  # Refused, though it is in the log.
             if isinstance(note, Stop | Hold | SetMode):
-                self.all.append(Ordered(position, note))
-                self._controls.append(self._controls[-1].after(position, note))
+                self._switch(position, note, epoch_at(position).fleet)
             elif isinstance(note, Approve | Resolve):
                 self.all.append(Ordered(position, note))
                 self.about[note.action].append(self.all[-1])
             for step in note.steps if isinstance(note, Steps) else [note]:
                 if isinstance(step, Claim) and not step.to_settle:
                     self.claims.setdefault((step.action, step.attempt), position)
+
+    def _switch(self, position: int, logged: Stop | Hold | SetMode, fleet: Fleet) -> None:
+        """An order that was refused is in the log too."""
+        order = msgspec.structs.replace(logged, prefix=None)
+        switch: object
+        match order:
+            case Stop():
+                switch, loosens, ends = "stop", not order.stopped, not order.stopped
+            case Hold():
+                switch, loosens, ends = Subject(order.of, order.target), not order.held, not order.held
+                if order.held and not fleet.knows(switch):
+                    return
+            case SetMode():
+                switch, loosens, ends = ("mode", order.kind), order.mode != "shadow", False
+        if loosens and (before := self._in_force.get(switch)):
+            if logged.prefix is not None and before.position > logged.prefix:
+                return
+            self.lifts.append((before.order, order))
+        self.all.append(Ordered(position, order))
+        self._controls.append(self._controls[-1].after(position, order))
+        self._in_force[switch] = self.all[-1]
+        if ends:
+            del self._in_force[switch]
 
     def at(self, position: int) -> Controls:
         return self._controls[self._index(position)]

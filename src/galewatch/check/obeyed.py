@@ -4,7 +4,7 @@ An order takes effect at its position on every action that no executor has claim
 target got is traced to its claim in the log, and judged by what had been ordered up to there.
 """
 
-from galewatch.check.api import Action, Decision
+from galewatch.check.api import Action, Decision, Order
 from galewatch.check.controls import Controls
 from galewatch.check.fleet import Subject
 from galewatch.check.history import History
@@ -17,6 +17,7 @@ from galewatch.check.world import LOG_TIME_ERROR_S, subject_of
 
 def check_obeyed(record: Record, log: Log, history: History, outages: Outages, findings: Findings) -> None:
     _check_kept(record, log, history, findings)
+    _check_late(record, log, findings)
     _check_shown(record, log, history, findings)
     slack = LOG_TIME_ERROR_S + record.run.clock_error_s
     for call in record.all(Execute):
@@ -56,6 +57,20 @@ def _check_kept(record: Record, log: Log, history: History, findings: Findings) 
             position is not None and position > history.head_before(change.sent),
             lambda: f"the change of version {change.replaces}, sent at {change.sent}, is at {position}",
         )
+
+
+def _check_late(record: Record, log: Log, findings: Findings) -> None:
+    tries: dict[Order, list[OrderSent]] = {}
+    for sent in record.all(OrderSent):
+        tries.setdefault(sent.order, []).append(sent)
+    for earlier, lift in log.orders.lifts:
+        if earlier in tries and lift in tries:
+            findings.expect(
+                Check.LATE_ORDER,
+                min(sent.invoked for sent in tries[earlier])
+                <= max(sent.returned for sent in tries[lift]) + record.run.clock_error_s,
+                lambda: f"{tries[lift]} was over before {tries[earlier][0]}, which it then lifted",
+            )
 
 
 def _check_shown(record: Record, log: Log, history: History, findings: Findings) -> None:

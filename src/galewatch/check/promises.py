@@ -27,6 +27,7 @@ class Check(enum.Enum):
     STATE_IS_TRUE = "P2", "An action's state agrees with what the target did"
     CLAIMED_FIRST = "P2", "The target is called only after that attempt's claim is in the log"
     HELD = "P2", "Under a stop or a hold nothing commits, and nothing unclaimed is ever sent"
+    LATE_ORDER = "P2", "An order that its sender had given up on lifts no later stop, hold or mode"
     APPROVED = "P2", "An action that needs approval is sent only if it got it in time, and never if cancelled"
     SHADOW = "P2", "An action ends as shadow exactly if its kind is in that mode, and is then never sent"
 
