@@ -1,7 +1,8 @@
-# The final audit
+# The audits
 
-This audit was model-run, by a model that had written none of the product or of the checker. The results of its
-last runs are in [Chaos](../docs/chaos.md#results). This page has what it found on the way.
+The first audit, of 0.1.0, was model-run, by a model that had written none of the product or of the checker. The results of its
+last runs are in [Chaos](../docs/chaos.md#results). This page has what it found on the way, and then what
+[the second](#the-second-audit-people-pages-and-edits) found.
 
 ## The problem
 
@@ -25,7 +26,7 @@ every load tool waits for its answers.
 | P6: `waiting_for` says why, and a rejoin causes no election or stall | No check. Probed in the records: all 5,152 unready statuses gave a reason, and 27 rejoins beside an unharmed leader caused no election |
 | The README: look-alikes are sometimes acted on | Counted, and breaks nothing |
 
-No record judges these. They rest on the test suite and the simulator:
+No record judged these then. They rested on the test suite and the simulator:
 
 - That a worker really rechecked at the prefix that it reports. From outside, only admissibility there shows.
 - The premises at the claim, and the rule that only the count of entries applies across a change of leader.
@@ -106,3 +107,82 @@ killed all five, deleted one machine's gate and replica folders, and started it 
 peer's checkpoint, and all three were ready 3.0 s after those two started.
 
 One more fix, `b196284`, came too late for the separate machines. Two runs on one host cover it.
+
+## The second audit: people, pages and edits
+
+This one was model-run too, by a model that had again written none of the product.
+
+### The problem
+
+The first audit listed what no record judged: pages, holds, the stop switch, approvals, shadow mode, and changes of
+policy or inventory. Each had tests, but no test used two of them together, or one of them while machines failed.
+
+### How orders are judged
+
+| option | verdict |
+|---|---|
+| By the clock: no call reaches the target after a stop's answer | Rejected on paper. A claimed action may rightly call at any later time, so any slack would either hide bugs or raise false alarms |
+| By the gate's word: `blocked`, and the action's state | Rejected on paper. It trusts what is being judged |
+| By position: trace each call at the target to its claim in `/v1/log`, and apply the orders before it | Chosen. An order's answer also counts as having seen its position, so the checks of linearizability tie it to real time |
+
+For shadow mode the checker keeps only what really ran, and judges real actions among themselves. That needs no model
+of how the gate pretends, and it is what exposed the third bug below in chaos runs.
+
+### What it found
+
+Before writing a check I tried each documented order on a small cluster, to learn what the log shows. Five of the six
+bugs came from reading the manual and from such probes. All six are fixed.
+
+| | bug | found by |
+|---|---|---|
+| 1 | A new threshold lifted a person's veto: the agent drained again a host that an operator had undrained, though its symptom had never cleared | A probe |
+| 2 | After the inventory dropped a service that had had a deploy, a worker that repaired its beliefs crashed again and again, and its machine gave up | The first two chaos runs with `--orders` |
+| 3 | A shadow rollback was remembered as real. After going live the service was never rolled back, and its next rollback named the wrong version | A probe, and both of those runs |
+| 4 | A deploy did not reset an instance that was out of the inventory. Back in, it made a majority, and a rollback ran | A probe |
+| 5 | Backfilled samples that contradicted a condition left it as it was | Reading, then a probe |
+| 6 | A `resume` that had timed out in a frozen gateway lifted a stop that was acknowledged 20 s later, and a drain ran | Reading, then a probe. The checker would have passed it, and now has `LATE_ORDER` |
+
+The fifth is the reading on which the first checker had followed the gate. The reference world says that samples count
+in log order, and that a series whose newest sample is over 120 s old is unknown. If "newest" means the greatest `ts`,
+three old good samples clear a firing host. If it means the last in the log, they make it unknown. The gate did
+neither, and drained, which both readings forbid. Now such a series is unknown until fresh samples settle it.
+
+### Where I was wrong
+
+The checker raised four false alarms, each where the manual had been silent.
+
+| I had assumed | in fact |
+|---|---|
+| Every hold in the log is in force | A refused one is logged too |
+| An instance that is out of the inventory counts no samples | It goes on counting, so three bad ones in a row are not split by its return |
+| The agent's action always needs its symptom at the claim | Not once an operator has asked for the same action |
+| In `approve` mode it always needs an approval | That same request approves it |
+
+On these four the checker now follows the product, so there it is not independent. [On call](../docs/on-call.md) states
+the last two.
+
+Runs with orders count more missed actions: 29 of 4,430 in one, where runs without orders had none. I traced two in
+a smaller run. Each service failed before its deploy, across a change of the threshold. The checker starts its count
+of bad samples again at such a change, and so saw no look-alike. The replicas saw one, and had the better case.
+
+### A test that had been swapped
+
+A test of late borrowing on real processes had hung, and one with fake peers had taken its place. It was not as
+strict: it still passes when the gate's server never looks for a checkpoint. `tests/system/test_late_checkpoint.py`
+stages the case for the gate and then the replicas in 12 s, and fails when either does not look. It makes the old
+entries unreadable instead of numerous, so it does not depend on the machine's speed.
+
+### The checker's speed
+
+On the first 15 million events of a generated record with 400,000 services and 24,000 decisions, with three workers
+on a busy host, and with the same verdict byte for byte:
+
+| | CPU-seconds, main process | workers | wall |
+|---|---|---|---|
+| Before | 35 | 124 | 83 s |
+| Series found by a hash of their names, no Python code for each event, no garbage collection | 20 | 49 | 34 s |
+
+Each worker had been sent the whole inventory, one after another, at 7 s each. `numpy.maximum.at` was 18 times slower
+on an array that had been unpickled than on a view of it. On all 100 million events the main process still spent
+115 s (under the profiler) in folding conditions. Skipping the samples of failing series that can change nothing
+left the whole main process at 49 CPU-seconds.
