@@ -14,6 +14,8 @@ from galewatch.bench.ports import free_ports
 from galewatch.cluster.config import PORTS_PER_MACHINE, load_cluster
 from galewatch.cluster.folder import write_cluster
 from galewatch.gate.gate import Gate
+from galewatch.gate.records import RULES
+from galewatch.policy.parse import default_policy_text
 from galewatch.replica.memory import Checkpoint
 from tests.cluster import Cluster, samples, webhook
 from tests.formats.freeze import BATCH, digest
@@ -32,6 +34,16 @@ def test_checkpoints_decode(folder):
     assert gate.actions.holding["drain_host"] == {"h5"}
     beliefs = checkpoints.unseal((folder / "data/n1/replicas/checkpoint").read_bytes())
     assert list(msgspec.msgpack.decode(beliefs, type=Checkpoint).remembered.observed.facts.values()) == [1]
+
+
+def check_that_the_rules_switch_only_when_every_gate_can_follow(cluster):
+    policy = cluster.json("GET", "/v1/policy")
+    path, same = f"/v1/policy?replaces={policy['version']}", policy["text"].encode()
+    with cluster.paused("gate", "n5"):
+        assert not cluster.json("PUT", path, same)["changed"]
+        assert cluster.http("PUT", path, default_policy_text())[0] == 409
+    assert cluster.json("PUT", path, same)["changed"]
+    assert not cluster.json("PUT", path, same)["changed"]
 
 
 def test_the_cluster_starts_and_remembers_everything(folder):
@@ -53,6 +65,8 @@ def test_the_cluster_starts_and_remembers_everything(folder):
             cluster.send(samples("hw_errors", 50, host="h35"))
             assert cluster.ended(cluster.decided("drain_host", "h35")) == "done"
             assert [call["target"] for call in target.executed] == ["h35"]
+            if expected.get("rules", 1) < RULES:
+                check_that_the_rules_switch_only_when_every_gate_can_follow(cluster)
         finally:
             for name in cluster.running:
                 cluster.kill(name)

@@ -20,6 +20,7 @@ from galewatch.bench.local import LocalCluster
 from galewatch.bench.ports import free_ports
 from galewatch.check.record import Fault, write_seen
 from galewatch.fleet.inventory import Fleet
+from galewatch.policy.parse import default_policy_text
 
 NAMES = [f"n{number}" for number in range(1, 8)]
 MIXED_S = 12
@@ -61,8 +62,9 @@ async def upgrade(folder, release, order, scale, seed):
                     await cluster.ready(60)
                     print(f"{name} was ready after {time.time() - start:.1f} s; {leader} had led", flush=True)
                 policy = folder / "policy.yaml"
-                policy.write_text((cluster.folder / "policy.yaml").read_text() + "# Upgraded.\n")
-                subprocess.run([*GALEWATCH, "policy", "apply", policy, "-c", cluster.folder], check=True)
+                policy.write_bytes(default_policy_text())
+                words = "policy", "apply", policy, "--yes", "-c", cluster.folder
+                subprocess.run([*GALEWATCH, *words], check=True)
                 if load.poll() is not None or load.wait():
                     sys.exit("the load failed, or ended before the upgrade did")
             finally:

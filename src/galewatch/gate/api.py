@@ -105,6 +105,8 @@ class Settings(msgspec.Struct, frozen=True):
     policy_text: str
     catalog: Catalog | None
     """None if the gateway already has this version."""
+    rules: int = 1
+    """The version of the rules that is in force."""
 
 
 class Known(msgspec.Struct, frozen=True):
@@ -158,6 +160,8 @@ class GateStatus(msgspec.Struct, frozen=True):
     """Of the policy and inventory."""
     saved_position: int
     """Of its checkpoint."""
+    newest_rules: int = 1
+    """The version that it could switch to."""
 
 
 class InForce(msgspec.Struct, frozen=True):

@@ -22,6 +22,7 @@ from galewatch.gate.feed import Feeds
 from galewatch.gate.gate import Answer, Output, Retracted
 from galewatch.gate.keeper import Diverged, Keeper, Outrun
 from galewatch.gate.overview import overview
+from galewatch.gate.records import RULES
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry
 from galewatch.policy.world import World
@@ -215,6 +216,7 @@ class GateServer:
             world.policy,
             memory.policy_text,
             world.catalog if world.catalog.version != known.version else None,
+            memory.rules,
         )
 
     async def _decisions(self, read: api.Read) -> api.Decisions:
@@ -268,6 +270,7 @@ class GateServer:
             complete,
             version,
             self._keeper.saved_position,
+            RULES,
         )
 
     # Other gates

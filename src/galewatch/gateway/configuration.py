@@ -10,9 +10,11 @@ import logging
 import msgspec
 import zstandard
 from aiohttp import web
+from msgspec import UNSET
 
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate import api, records
+from galewatch.gate.desk import Refusal
 from galewatch.gateway.backend import SLOW_S, Backend
 from galewatch.gateway.controls import settings_at_head
 from galewatch.gateway.http import BACKEND, authorize, json_response, query_number, read_body
@@ -54,9 +56,13 @@ async def put_policy(request: web.Request) -> web.Response:
     text = await read_body(request, POLICY_BYTES_MAX)
     configure = await asyncio.to_thread(backend.configure, replaces, text, None, author)
     settings = await settings_at_head(backend)
-    if configure.policy_text == settings.policy_text:
+    rules = await _rules(backend, settings)
+    if (configure.policy_text, rules) == (settings.policy_text, settings.rules):
         return json_response(Applied(settings.version, changed=False))
-    return await _apply(backend, configure, "policy")
+    assert configure.policy
+    if rules < 2 and any(action.second_group is not UNSET for action in configure.policy.actions.values()):
+        raise Refusal("conflict", "second_group needs every log member to be upgraded, and running")
+    return await _apply(backend, configure, rules, "policy")
 
 
 @routes.get("/v1/inventory")
@@ -78,7 +84,7 @@ async def put_inventory(request: web.Request) -> web.Response:
         version, current = await _inventory(backend)
         if zstandard.decompress(configure.inventory) == bytes(current):
             return json_response(Applied(version, changed=False))
-        return await _apply(backend, configure, "inventory")
+        return await _apply(backend, configure, await _rules(backend, backend.settings), "inventory")
 
 
 def _replaces(request: web.Request) -> int:
@@ -87,8 +93,15 @@ def _replaces(request: web.Request) -> int:
     return version
 
 
-async def _apply(backend: Backend, configure: records.Configure, what: str) -> web.Response:
-    await backend.order(configure, patience_s=SLOW_S)
+async def _rules(backend: Backend, settings: api.Settings) -> int:
+    """A change switches to this release's rules, but never while a gate could not follow."""
+    if settings.rules >= records.RULES:
+        return settings.rules
+    return max(settings.rules, min(records.RULES, await backend.gates.rules_known_to_all()))
+
+
+async def _apply(backend: Backend, configure: records.Configure, rules: int, what: str) -> web.Response:
+    await backend.order(msgspec.structs.replace(configure, rules=rules), patience_s=SLOW_S)
     version = configure.replaces + 1
     log.info("%s replaced the %s", configure.author, what, extra={"version": version})
     return json_response(Applied(version, changed=True))
