@@ -38,6 +38,7 @@ are those that decided the matter at the time, and each file says how they were 
 | [Overload](overload.md) | Stop lag from making work, and hold evidence back past 4,000,000 unfolded events | A storm at ten times the size, which never ended, is decided with a p99 of 11 to 12 s | The surplus waits with its senders |
 | [The ceiling](ceiling.md) | Sift on other threads, and keep one gate and one log | Reading and folding fell from 36% of the gate's profile to 7% of its main thread's | That storm misses its goal of 4 s. Text stays under 1,000,000 a second, where a rival took 3,700,000 |
 | [The cost of deciding](cost-of-deciding.md) | Look a need up once, and keep one gate | About 30% less time for each incident, with the same decisions | A cache of a storm's look-ups, and 5 to 10% more memory in the gate |
+| [Native kernels](native-kernels.md) | Fold, unpack, pack and deal in C, built by a compiler from PyPI | Work other than deciding from 614 ns an event to 236-272, on a busy host | A build step, and 3 µs for each sample of a flapping series |
 | [Placement](placement.md) | Zones move groups in turn, and borrow gates | A group loses one vote at a time, and a zone outlives its log member | Borrowing adds a quarter to the other gates' feeds. 100 machines were twice as slow as 25 |
 
 ## In and out

@@ -16,7 +16,7 @@ On 4-core virtual machines with 2,600,000 series, a gate took about 3,000,000 ev
 |---|---|
 | One lookup for all feeds, in a plane of bits | Built. Feeds and their TLS were still a quarter of the core. Replaced by the next. |
 | Each feed picks and packs its share on a thread | Kept. It also halves the bytes sent. Unpacked feeds did no better in one overloaded run. |
-| Decode and sift batches on other threads, and fold only series that can change | Kept, as `gate/sieve.py`. Reading and folding fell from 36% of the profile's samples to 7% of the main thread's. |
+| Decode and sift batches on other threads, and fold only series that can change | Kept, as `gate/sieve.py`, until [C replaced it](native-kernels.md). Reading and folding fell from 36% of the profile's samples to 7% of the main thread's. |
 | Huge pages for Python's heap | No gain: 19.6 against 19.8 s on one log. |
 | Shifts in place of strided stores, to unpack columns | No gain: 2.4 against 2.8 ns on long columns, and slower on short ones. |
 | A second process that folds, and passes the gate a thinned log | Not built. By estimate it needed two more processes, and more cores than the leader's machine had left. |

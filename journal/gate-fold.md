@@ -18,6 +18,9 @@ when clear, down to the clearing one when firing, and empty in mid-run. One gath
 range. Every sample of *those* series then takes a plain, exact, sequential path, where each special case is an
 `if`. The cost of that choice is a worst case: if every series flapped at once, the fold would run at Python's speed.
 
+The filter has since become [a loop in C](native-kernels.md) that stops at each sample outside its range, so only
+that sample takes the plain path.
+
 ## Agreeing across different pieces
 
 Two things would have made the result depend on how entries were cut into runs.
