@@ -53,7 +53,7 @@ class Connection(asyncio.Protocol, abc.ABC):
         self.transport = cast(asyncio.Transport, transport)
         self.transport.set_write_buffer_limits(_CONGESTED_BYTES)
         self.writable.set()
-        self._timer = asyncio.get_running_loop().call_later(BEAT_S, self._beat)
+        self._await_beat()
 
     def data_received(self, data: bytes) -> None:
         self.quiet_beats, self.spoke_last = 0, False
@@ -80,7 +80,12 @@ class Connection(asyncio.Protocol, abc.ABC):
         self.writable.set()
         self.on_closed()
 
+    def _await_beat(self) -> None:
+        """All of a process's connections beat together, so that it wakes once for them."""
+        loop = asyncio.get_running_loop()
+        self._timer = loop.call_at((round(loop.time() / BEAT_S) + 1) * BEAT_S, self._beat)
+
     def _beat(self) -> None:
         self.quiet_beats += 1
-        self._timer = asyncio.get_running_loop().call_later(BEAT_S, self._beat)
+        self._await_beat()
         self.on_beat()
