@@ -102,6 +102,12 @@ def trace_log():
         stamp("committed", [batch for entry in entries for batch in entry.batches])
 
 
+def trace_checkpoints():
+    from galewatch import checkpoints
+
+    before(checkpoints, "save")(lambda path, *_: stamps.append(("saved", path.parent.name, time.time())))
+
+
 def keep_writing(role):
     before_ns = 0
     with open(f"{os.environ['TRACE_TO']}/{role}-{os.getpid()}", "w") as file:
@@ -109,7 +115,7 @@ def keep_writing(role):
             time.sleep(0.25)
             taken, now = [stamps.popleft() for _ in range(len(stamps))], time.time()
             waited_ns = int(Path("/proc/self/schedstat").read_text().split()[1])
-            counts[f"ms that {role} waited for a core"], before_ns = (waited_ns - before_ns) / 1e6, waited_ns
+            counts[f"{role[-8:]} wait ms"], before_ns = (waited_ns - before_ns) / 1e6, waited_ns
             print(json.dumps([now, taken, dict(counts)]), file=file, flush=True)
             counts.clear()
 
@@ -129,6 +135,10 @@ def try_rivals(rivals):
         os.nice(10)
     if bulk and "idle" in rivals:
         os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    if bulk and "unsaved" in rivals:
+        from galewatch import checkpoints
+
+        checkpoints.save = lambda *_: True
     if "log" in sys.orig_argv:
         from galewatch.log import disk, server
 
@@ -140,8 +150,9 @@ def try_rivals(rivals):
 
 if "galewatch.node" in sys.orig_argv and "RIVALS" in os.environ:
     try_rivals(os.environ["RIVALS"].split())
-for word, trace in ("galewatch.bench.sender", trace_sender), ("gateway", trace_gateway), ("log", trace_log):
+TRACES = {"galewatch.bench.sender": trace_sender, "gateway": trace_gateway, "log": trace_log}
+for word, trace in (TRACES | dict.fromkeys(["gate", "replicas"], trace_checkpoints)).items():
     if word in sys.orig_argv and "TRACE_TO" in os.environ:
         trace()
-        gc.callbacks.append(note_collection)
+        gc.callbacks += [note_collection] if word in TRACES else []
         threading.Thread(target=keep_writing, args=[word], daemon=True).start()

@@ -49,9 +49,21 @@ print("ms until: p50 p99 mean-in-slowest-2%")
 for stage, step in [*zip(STAGES[1:], steps.T, strict=True), ("all", totals)]:
     print(f"{stage:12}{np.median(step):6.2f}{np.percentile(step, 99):6.2f}{step[slowest].mean():6.2f}")
 start, end = lives[:, 0].min(), lives[:, 0].max()
+spells = collections.defaultdict(list)
+for life, step in zip(lives, steps, strict=True):
+    if step.sum() > 10:
+        spells[int((life[0] - start) * 5) / 5].append(step)
+print(f"over 10 ms: {sum(map(len, spells.values()))} of {len(lives)}; second, count, worst, mostly until:")
+for at, slow in sorted(sorted(spells.items(), key=lambda spell: -len(spell[1]))[:16]):
+    print(
+        at, len(slow), round(np.sum(slow, axis=1).max()), STAGES[1 + np.sum(slow, axis=0).argmax()], end="; "
+    )
 print(
-    "slowest, by second:",
-    collections.Counter((lives[slowest, 0] - start).astype(int).tolist()).most_common(8),
+    "\nsaves:",
+    {
+        name: sorted({round(float(at - start), 1) for at in seen[name]["saved"]})
+        for name in ("gate", "replicas")
+    },
 )
 counts = sum(
     (collections.Counter(counted) for at, _, counted in lines if start < at < end), collections.Counter()
@@ -64,4 +76,7 @@ pauses = [
     if start < began < end
 ]
 print(f"collections: {len(pauses)}, longest {max(pauses, default=0):.1f} ms")
-print(*(" ".join(line.split()) for line in run.stdout.splitlines() if "CPU-second" in line), sep="\n")
+print(
+    *(" ".join(line.split()) for line in run.stdout.splitlines() if "CPU-second" in line or "  time" in line),
+    sep="\n",
+)
