@@ -59,9 +59,10 @@ def trace_gateway():
     before(LogClient, "append")(lambda _, kind, payload, batches=(): stamp("packed", batches))
     store_rows = Intake.store_rows
 
-    async def traced(self, rows, batch, size=0):
+    async def traced(*arguments):
+        batch = arguments[-2]
         stamp("parsed", [batch])
-        stored = await store_rows(self, rows, batch, size)
+        stored = await store_rows(*arguments)
         stamp("answered", [batch])
         return stored
 

@@ -107,14 +107,14 @@ def install():
         vault = Vault(site)
         await asyncio.gather(serve(site), vault.serve())
 
-    async def store_text_first(intake, rows, batch, size=0):
+    async def store_text_first(intake, sender, rows, batch, size):
         valueless = set(np.flatnonzero(np.isnan(rows.value)).tolist())  # Deploys are among them.
         kept, moved = [], []
         for detail in rows.details:
             (kept if detail.key or detail.row in valueless else moved).append(detail)
         if moved:
             kept.append(Detail(moved[0].row, integer=await vault.store(moved)))
-        return await store_rows(intake, msgspec.structs.replace(rows, details=kept), batch, size)
+        return await store_rows(intake, sender, msgspec.structs.replace(rows, details=kept), batch, size)
 
     async def render_with_text(backend, entry, start, stop):
         if not entry.batches:

@@ -20,6 +20,7 @@ from galewatch.gateway.http import (
     BACKEND,
     INTAKE,
     authorize,
+    authorize_sender,
     json_response,
     lines_response,
     query_limit,
@@ -41,20 +42,20 @@ _lines = msgspec.json.Encoder()
 
 @routes.post("/v1/events")
 async def post_events(request: web.Request) -> web.Response:
-    authorize(request, "send")
+    sender = authorize_sender(request)
     producer, seq = request.query.get("producer"), query_number(request, "seq", 0, 1)
     if (producer is None) != (seq == 0):
         raise InvalidInput("give both producer and seq, or neither")
     if producer is not None and not (0 < len(producer) <= PRODUCER_CHARACTERS_MAX and producer.isprintable()):
         raise InvalidInput(f"producer: give 1 to {PRODUCER_CHARACTERS_MAX} printable characters")
     intake, series = request.app[INTAKE], request.app[BACKEND].series
-    with intake.room_for() as hold:
+    with intake.room_for(sender) as hold:
         body = await read_body(request, BODY_BYTES_MAX, hold)
         rows = _from_columns(body, series) if request.content_type == COLUMNS else series.rows_of_lines(body)
         if not len(rows.series):
             raise InvalidInput("the body holds no event")
         batch = Batch(len(rows.series), producer, seq, xxhash.xxh3_64_intdigest(body) if producer else 0)
-        stored = await intake.store_rows(rows, batch, len(body))
+        stored = await intake.store_rows(sender, rows, batch, len(body))
     return json_response({"first": stored.first, "count": stored.count})
 
 
@@ -84,8 +85,7 @@ class SeriesName(msgspec.Struct, forbid_unknown_fields=True, gc=False):
 @routes.post("/v1/series")
 async def post_series(request: web.Request) -> web.Response:
     """The lasting number of each series named, for sending columns; 0 for one that is not declared."""
-    authorize(request, "send")
-    with request.app[INTAKE].room_for() as hold:
+    with request.app[INTAKE].room_for(authorize_sender(request)) as hold:
         names = await read_json(request, list[SeriesName], BODY_BYTES_MAX, hold)
     found = request.app[BACKEND].series.find([(n.signal, n.service, n.host, n.tenant) for n in names])
     return json_response(found.tolist())

@@ -56,6 +56,11 @@ def authorize(request: web.Request, role: Role) -> str:
     return grant.name
 
 
+def authorize_sender(request: web.Request) -> int:
+    """Who is sending evidence, as far as sharing out an overloaded gateway goes."""
+    return hash((authorize(request, "send"), request.remote, request.query.get("producer")))
+
+
 @web.middleware
 async def as_json_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:

@@ -23,9 +23,10 @@ LAG_PROBE_EVERY_S = 0.25
 
 
 class Pace:
-    def __init__(self, backend: Backend) -> None:
+    def __init__(self, backend: Backend, bell: Bell) -> None:
+        """It rings `bell` when a frame has ended, or there may be room for another."""
         self._backend = backend
-        self._bell = Bell()
+        self._bell = bell
         self._unfolded = self._unwatched = self._index = 0
         self.gate_lags = False
         """Whether this machine's gate is more than a second behind."""
@@ -34,8 +35,9 @@ class Pace:
     def frame_gap_s(self) -> float:
         return FRAME_GAP_S * (self._machines - ZONES)
 
-    async def wait_for_room(self) -> None:
-        await self._bell.wait(lambda: self._unfolded < self._window, api.WAIT_S)
+    @property
+    def has_room(self) -> bool:
+        return self._unfolded < self._window
 
     def sending(self, events: int) -> None:
         self._unfolded += events

@@ -13,7 +13,7 @@ import msgspec
 from aiohttp import web
 from google.rpc.status_pb2 import Status  # type: ignore[import-untyped]
 
-from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors, authorize, read_body
+from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors, authorize_sender, read_body
 from galewatch.ingest.alertmanager import decode_alerts
 from galewatch.ingest.collector import Collected
 from galewatch.ingest.limits import JSON_BYTES_MAX, PROTOBUF_BYTES_MAX, TooLarge
@@ -32,11 +32,11 @@ _threads = asyncio.Semaphore(1)  # More would add memory and no speed.
 
 @routes.post("/api/v1/write")
 async def post_remote_write(request: web.Request) -> web.StreamResponse:
-    authorize(request, "send")
+    sender = authorize_sender(request)
     # Version 2 would parse as an empty request of version 1, and its samples would vanish.
     if "io.prometheus.write.v2" in request.headers.get("Content-Type", ""):
         raise web.HTTPUnsupportedMediaType(text="send remote write 1.0: prometheus.WriteRequest")
-    await _take(request, PROTOBUF_BYTES_MAX, decode_remote_write)
+    await _take(request, sender, PROTOBUF_BYTES_MAX, decode_remote_write)
     return web.Response(status=204)
 
 
@@ -52,8 +52,7 @@ async def post_logs(request: web.Request) -> web.StreamResponse:
 
 @routes.post("/v1/alerts")
 async def post_alerts(request: web.Request) -> web.StreamResponse:
-    authorize(request, "send")
-    await _take(request, JSON_BYTES_MAX, decode_alerts)
+    await _take(request, authorize_sender(request), JSON_BYTES_MAX, decode_alerts)
     return web.json_response({})
 
 
@@ -62,12 +61,11 @@ async def _otlp(request: web.Request, decode: Callable[..., Collected]) -> web.S
     as_json = request.content_type == JSON
 
     async def export(request: web.Request) -> web.Response:
-        authorize(request, "send")
+        sender = authorize_sender(request)
         if request.content_type not in (PROTOBUF, JSON):
             raise web.HTTPUnsupportedMediaType(text=f"send {PROTOBUF} or {JSON}")
-        await _take(
-            request, JSON_BYTES_MAX if as_json else PROTOBUF_BYTES_MAX, partial(decode, as_json=as_json)
-        )
+        limit = JSON_BYTES_MAX if as_json else PROTOBUF_BYTES_MAX
+        await _take(request, sender, limit, partial(decode, as_json=as_json))
         return web.Response(body=b"{}" if as_json else b"", content_type=request.content_type)
 
     response = await as_json_errors(request, export)
@@ -79,10 +77,12 @@ async def _otlp(request: web.Request, decode: Callable[..., Collected]) -> web.S
     return response
 
 
-async def _take(request: web.Request, limit: int, decode: Callable[[bytes, Policy], Collected]) -> None:
+async def _take(
+    request: web.Request, sender: int, limit: int, decode: Callable[[bytes, Policy], Collected]
+) -> None:
     """Stores a request's events. If any of it is wrong, none is stored."""
     backend, intake = request.app[BACKEND], request.app[INTAKE]
-    with intake.room_for() as hold:
+    with intake.room_for(sender) as hold:
         body = await read_body(request, limit, hold)
         try:
             if len(body) <= DECODE_IN_LINE_BYTES_MAX:
@@ -92,10 +92,12 @@ async def _take(request: web.Request, limit: int, decode: Callable[[bytes, Polic
                     collected = await asyncio.to_thread(decode, body, backend.settings.policy)
         except TooLarge as error:
             raise web.HTTPRequestEntityTooLarge(limit, len(body), text=str(error)) from None
-    with intake.room_for(collected.size):
+    with intake.room_for(sender, collected.size):
         await asyncio.gather(
             *(
-                intake.store_rows(backend.series.rows(events, source), Batch(len(events)), collected.size)
+                intake.store_rows(
+                    sender, backend.series.rows(events, source), Batch(len(events)), collected.size
+                )
                 for source, events in collected.by_source.items()
             )
         )

@@ -1,0 +1,116 @@
+"""Who goes first when evidence comes faster than the gates fold it."""
+
+import asyncio
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from galewatch.errors import Unavailable
+from galewatch.evidence.frame import Rows
+from galewatch.gateway import pace
+from galewatch.gateway.intake import HELD_BYTES_EACH, HELD_BYTES_MAX, HELD_BYTES_RESERVED, Intake
+from galewatch.gateway.shares import RESERVED_EVENTS, Shares
+from galewatch.log.entries import Appended, Batch, Stored
+
+FLOOD, MODEST = 1, 2
+
+
+def reserved(shares, second, demands):
+    """How many events each sender got from the reserve, sending in a hundred even turns."""
+    got = dict.fromkeys(demands, 0)
+    for turn in range(100):
+        for sender, events in demands.items():
+            got[sender] += events // 100 * shares.take(sender, events // 100, second + turn / 100)
+    return got
+
+
+def test_a_flood_gets_none_of_the_reserve_and_senders_of_all_modest_sizes_get_all_they_ask():
+    shares, modest = Shares(), {MODEST: 12_000} | dict.fromkeys(range(10, 210), 100)
+    reserved(shares, 1, {FLOOD: 1_000_000} | modest)
+    assert reserved(shares, 2, {FLOOD: 1_000_000} | modest) == {FLOOD: 0} | modest
+
+
+def test_a_flood_under_ever_new_names_gets_no_more_than_the_reserve():
+    shares = Shares()
+    assert sum(1000 * shares.take(name, 1000, 1.5) for name in range(1000)) == RESERVED_EVENTS
+
+
+def test_a_sender_that_has_calmed_down_is_modest_again():
+    shares = Shares()
+    reserved(shares, 1, {FLOOD: 1_000_000})
+    assert not shares.is_modest(FLOOD, 2.5)
+    assert shares.is_modest(FLOOD, 3.5)
+
+
+def test_a_flood_that_is_turned_away_does_not_become_modest():
+    shares = Shares()
+    reserved(shares, 1, {FLOOD: 1_000_000})
+    for second in 2, 3, 4:
+        assert not shares.is_modest(FLOOD, second)
+        shares.refuse(FLOOD)
+
+
+def test_a_new_flood_leaves_what_the_modest_were_taking():
+    shares = Shares()
+    reserved(shares, 1, {MODEST: 12_000})
+    for _ in range(100):
+        shares.take(FLOOD, 1000, 2)
+    assert reserved(shares, 2, {MODEST: 12_000}) == {MODEST: 12_000}
+
+
+class StuckGates:
+    """A backend whose log takes anything, and whose gates fold nothing until they are let go."""
+
+    configured = False
+
+    def __init__(self):
+        self.let_go = asyncio.Event()
+        self.log = SimpleNamespace(append=self._append)
+        self.gates = SimpleNamespace(await_majority=self._wait, ask_any=self._wait)
+
+    async def _append(self, kind, payload, batches, resend):
+        return Appended(1, [Stored(1, batch.count) for batch in batches])
+
+    async def _wait(self, *_):
+        await self.let_go.wait()
+
+
+def store(intake, sender, count):
+    rows = Rows(np.ones(count, np.int64), np.zeros(count), np.zeros(count), [], 1)
+    return asyncio.create_task(intake.store_rows(sender, rows, Batch(count), count))
+
+
+@pytest.fixture
+def one_period(monkeypatch):
+    monkeypatch.setattr("galewatch.gateway.shares.PERIOD_S", 1e12)
+
+
+def test_a_modest_sender_passes_a_flood_that_waits_for_the_gates(one_period):
+    async def scene():
+        backend = StuckGates()
+        intake = Intake(backend)
+        running = asyncio.create_task(intake.run())
+        await store(intake, FLOOD, pace.UNFOLDED_EVENTS_MAX // 5)
+        waiting = store(intake, FLOOD, 10)
+        await store(intake, MODEST, 10)
+        assert not waiting.done()
+        backend.let_go.set()
+        await waiting
+        running.cancel()
+
+    asyncio.run(asyncio.wait_for(scene(), 60))
+
+
+def test_a_flood_cannot_take_the_room_that_a_modest_sender_needs(one_period):
+    async def scene():
+        intake = Intake(StuckGates())
+        store(intake, FLOOD, RESERVED_EVENTS + 1)
+        await asyncio.sleep(0)
+        with intake.room_for(FLOOD, HELD_BYTES_MAX - HELD_BYTES_EACH):
+            with pytest.raises(Unavailable, match="overloaded"), intake.room_for(FLOOD, 1):
+                pass
+            with intake.room_for(MODEST, 1 << 20) as grow_to, pytest.raises(Unavailable):
+                grow_to(HELD_BYTES_RESERVED)
+
+    asyncio.run(scene())
