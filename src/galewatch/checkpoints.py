@@ -10,7 +10,7 @@ import os
 import time
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
-from typing import NoReturn, TypeVar
+from typing import BinaryIO, NoReturn, TypeVar
 
 import msgspec
 import zstandard
@@ -22,6 +22,8 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
+_SYNC_BYTES = 256 << 10
+"""The log may share the disk, and its syncs queue behind ours."""
 EVERY_S = 10.0
 STILL_SHARE_MAX = 0.005
 """A process whose captures are slow takes fewer, so that they stay out of the slowest 1% of its answers."""
@@ -90,15 +92,29 @@ def save(path: Path, contents: bytes | Parts) -> bool:
     draft = path.with_suffix(".draft")
     try:
         with draft.open("wb") as file:
-            file.writelines(_sealed([contents] if isinstance(contents, bytes) else contents))
-            file.flush()
-            os.fsync(file.fileno())
+            _write_durably(file, _sealed([contents] if isinstance(contents, bytes) else contents))
         draft.replace(path)
     except OSError as error:
         log.warning("keeping the last checkpoint, since %s cannot be written: %s", draft, error)
         draft.unlink(missing_ok=True)
         return False
     return True
+
+
+def _write_durably(file: BinaryIO, pieces: Iterator[bytes]) -> None:
+    unsynced = bytearray()
+
+    def sync_some() -> None:
+        file.write(unsynced[:_SYNC_BYTES])
+        del unsynced[:_SYNC_BYTES]
+        file.flush()
+        os.fsync(file.fileno())
+
+    for piece in pieces:
+        unsynced += piece
+        while len(unsynced) > _SYNC_BYTES:
+            sync_some()
+    sync_some()
 
 
 def read_sealed(path: Path) -> bytes:
