@@ -161,7 +161,7 @@ def _names(catalog: Catalog, series: Integers) -> list[list[Any]]:
     """`Catalog.keys_of` as four columns, with no Python step for each event."""
     names = np.full((4, len(series)), None, object)
     blocks = np.searchsorted(catalog.starts, series, side="right") - 1
-    for number in np.unique(blocks[series != STRAY]).tolist():
+    for number in set(blocks[series != STRAY].tolist()):
         block, rows = catalog.blocks[number], np.flatnonzero(blocks == number)
         subjects = series[rows] - catalog.starts[number] + block.start
         names[0, rows] = block.signal

@@ -32,6 +32,11 @@ FOUNDING_TURN_S = 1.5
 LOG_PAGES_AT_ONCE = 4
 
 
+def _prepare(catalog: Catalog) -> SeriesIndex:
+    catalog.name_columns  # noqa: B018 - Or the first read of the log would make them, while evidence waited.
+    return SeriesIndex(catalog)
+
+
 class Backend:
     def __init__(self, site: Site) -> None:
         self.site = site
@@ -125,7 +130,7 @@ class Backend:
                 continue
             if settings is not None:
                 if settings.catalog is not None:
-                    self._index = await asyncio.to_thread(SeriesIndex, settings.catalog)
+                    self._index = await asyncio.to_thread(_prepare, settings.catalog)
                 self._settings, known = settings, api.Known(settings.index, settings.version)
                 self._bell.ring()
 
