@@ -149,7 +149,7 @@ neither, and drained, which both readings forbid. Now such a series is unknown u
 
 ### Where I was wrong
 
-The checker raised four false alarms, each where the manual had been silent.
+The checker raised five false alarms, each where the manual had been silent.
 
 | I had assumed | in fact |
 |---|---|
@@ -157,9 +157,10 @@ The checker raised four false alarms, each where the manual had been silent.
 | An instance that is out of the inventory counts no samples | It goes on counting, so three bad ones in a row are not split by its return |
 | The agent's action always needs its symptom at the claim | Not once an operator has asked for the same action |
 | In `approve` mode it always needs an approval | That same request approves it |
+| An attempt's first claim wins | Not if the kind went into `approve` mode just before it. The call must then follow a claim made after the approval |
 
-On these four the checker now follows the product, so there it is not independent. [On call](../docs/on-call.md) states
-the last two.
+On these five the checker now follows the product, so there it is not independent. [On call](../docs/on-call.md) states
+the third and the fourth.
 
 Runs with orders count more missed actions: 29 of 4,430 in one, where runs without orders had none. I traced two in
 a smaller run. Each service failed before its deploy, across a change of the threshold. The checker starts its count

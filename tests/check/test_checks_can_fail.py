@@ -700,6 +700,14 @@ def sent_without_approval(scene):
     scene.finish(waiting_drain(scene))
 
 
+@breaks(Check.CLAIMED_FIRST)
+def sent_on_a_claim_that_came_before_the_approval(scene):
+    drain = waiting_drain(scene)
+    scene.finish(drain)
+    scene.order(Approve(drain.action.id, True))
+    scene.claim(drain)
+
+
 @breaks(Check.APPROVED, "2.0 s too late")
 def approved_after_it_expired(scene):
     drain = waiting_drain(scene)

@@ -157,6 +157,7 @@ def test_a_cancelled_action_is_owed_again_only_once_its_symptom_has_come_back():
     scene.wait(20)
     scene.hardware("h0", 0, 0, 0, 11, 11, 11)
     second = scene.decide("drain_host", "h0")
+    scene.claim(second)  # Too early, so it loses.
     scene.order(Approve(second.action.id, True))
     scene.finish(second)
     assert [need.decision for need in kept(scene).needs if need.cause == "event"] == [1, 2]

@@ -52,8 +52,8 @@ class Orders:
         self.all: list[Ordered] = []
         self.about: dict[str, list[Ordered]] = defaultdict(list)
         """The approvals, cancellations and resolutions of each action."""
-        self.claims: dict[tuple[str, int], int] = {}
-        """Where each attempt at each action was first claimed."""
+        self.claims: dict[tuple[str, int], list[int]] = {}
+        """Where executors tried to claim each attempt at each action."""
         self.lifts: list[tuple[Order, Order]] = []
         """Each order that let the agent do more, after the one whose place it took."""
         self._controls = [Controls()]
@@ -66,7 +66,7 @@ class Orders:
                 self.about[note.action].append(self.all[-1])
             for step in note.steps if isinstance(note, Steps) else [note]:
                 if isinstance(step, Claim) and not step.to_settle:
-                    self.claims.setdefault((step.action, step.attempt), position)
+                    self.claims.setdefault((step.action, step.attempt), []).append(position)
 
     def _switch(self, position: int, logged: Stop | Hold | SetMode, fleet: Fleet) -> None:
         """An order that was refused is in the log too."""

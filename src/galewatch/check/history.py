@@ -3,7 +3,7 @@
 from bisect import bisect_left, bisect_right
 from itertools import accumulate
 
-from galewatch.check.api import ActionState, Decision
+from galewatch.check.api import Action, ActionState, Decision
 from galewatch.check.log import Log
 from galewatch.check.promises import Check, Findings
 from galewatch.check.record import (
@@ -47,9 +47,6 @@ class History:
             if read.view
         }
 
-        self.sent = {(call.id, call.attempt) for call in record.all(Execute)}
-        """The attempts that reached the target."""
-
         reads = record.all(DecisionsRead)
         sightings = [(read.returned, read.machine, d) for read in reads for d in read.decisions]
         sightings += [(r.returned, r.machine, r.decision) for r in record.all(OperatorRequest) if r.decision]
@@ -63,6 +60,14 @@ class History:
             )
         self.decisions = [self.decision[number] for number in sorted(self.decision)]
         self.acts = {d.action.id: (d, d.action) for d in self.decisions if d.outcome == "act" and d.action}
+
+        self.claims: dict[tuple[str, int], int] = {}
+        """The claim that won each attempt that reached the target. One made before its approval loses."""
+        for call in record.all(Execute):
+            if (tries := log.orders.claims.get((call.id, call.attempt))) and call.id in self.acts:
+                decision, action = self.acts[call.id]
+                timely = (at for at in tries if not self.awaits_approval(log, decision, action, at))
+                self.claims[call.id, call.attempt] = next(timely, tries[0])
 
         heads = [(answer.returned, answer.first + answer.count - 1) for answer, _ in self.acknowledged]
         heads += [(read.returned, read.start + read.count - 1) for read in record.all(LogRead) if read.count]
@@ -90,6 +95,13 @@ class History:
         """Whether this action is an operator's, or an operator's request was merged into it by then."""
         merges = self._merges.get((act.action.kind, act.action.target), []) if act.action else []
         return act.number in self.requests or any(act.position < position <= until for position in merges)
+
+    def awaits_approval(self, log: Log, act: Decision, action: Action, position: int) -> bool:
+        return (
+            log.orders.at(position).mode(action.kind) == "approve"
+            and log.orders.answer(action.id, True, position) is None
+            and not self.operator_asked(act, position)
+        )
 
     def head_before(self, time: float) -> int:
         """The highest position that some client knew to be committed before this time."""

@@ -23,7 +23,7 @@ def check_obeyed(record: Record, log: Log, history: History, outages: Outages, f
     for call in record.all(Execute):
         if call.id not in history.acts or call.time >= history.complete_until - record.run.clock_error_s:
             continue
-        claim = log.orders.claims.get((call.id, call.attempt))
+        claim = history.claims.get((call.id, call.attempt))
         findings.expect(
             Check.CLAIMED_FIRST,
             claim is not None

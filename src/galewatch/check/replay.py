@@ -84,9 +84,8 @@ class Replay:
         for position, order in self._log.orders.all:
             if isinstance(order, Stop | Hold | SetMode):
                 self._at(position, _Step.ORDER, partial(self._obey, order))
-        for (id_, attempt), position in self._log.orders.claims.items():
-            if (id_, attempt) in self._history.sent and id_ in self._history.acts:
-                self._at(position, _Step.PREFIX, partial(self._claim, *self._history.acts[id_]))
+        for (id_, _), position in self._history.claims.items():
+            self._at(position, _Step.PREFIX, partial(self._claim, *self._history.acts[id_]))
         for decision in self._history.decisions:
             self._at(decision.position, _Step.DECISION, partial(self._decide, decision))
         for decision, action in self._history.acts.values():
@@ -256,9 +255,7 @@ class Replay:
         """Whether a person cancelled it, or its wait for approval ended with no other order to end it."""
         orders, position, action = self._log.orders, self._position, taken.action
         return orders.answer(action.id, False, position) is not None or (
-            not self._history.operator_asked(self._history.acts[action.id][0], position)
-            and self._controls.mode(action.kind) == "approve"
-            and orders.answer(action.id, True, position) is None
+            self._history.awaits_approval(self._log, *self._history.acts[action.id], position)
             and not self._controls.forbids(taken.subject)
             and self._log.epoch_at(position).position != position
         )
