@@ -39,15 +39,18 @@ early by a prefetch, in place of two.
 
 ## In the cluster
 
-`beside_etcd.py top`, on 16 cores of an otherwise idle AMD EPYC virtual machine. One run each, of 5 or 6 s.
+`beside_etcd.py top`, on 16 cores of an otherwise idle AMD EPYC virtual machine. One run each, of 5 or 6 s
+unless it says otherwise. The later rows include other changes, to the gate and the log.
 
 | | million events/s | CPU-seconds a million | of which gateways |
 |---|---|---|---|
 | 0.1.0, median of three | 3.44 | 2.9 | 1.3 to 1.45 |
 | With the kernel, and the interpreter's hash | 4.45 | 2.56 | 0.98 |
 | With its own hash, the gate's fold in C, and 40 flooding producers, not 20 | 5.38 | 1.88 | 0.88 |
+| A later commit, for 20 s | 6.21 | 1.58 | 0.78 |
 | Columns, with the kernel alone | 5.46 | 2.14 | 0.28 |
 | Columns, with the rest | 10.23 | 1.08 | 0.22 |
+| Columns, on that later commit, for 20 s | 10.75 | 1.00 | 0.23 |
 
 The gateways still fill their cores. Of one's time, 44% is the call to msgspec, 9% freeing its objects, 12% the
 kernel, and 6% packing. Pieces of 24, 64 and 160 KiB gave 6.5 and 6.6, 6.4, and 7.4 and 6.4 million events/s, in
@@ -72,12 +75,14 @@ etcd had been tried with at most 1,024 puts in flight, for 5 s.
 | puts in flight | 5 or 6 s | 20 s |
 |---|---|---|
 | 1,024 | 2.34 | 1.05 |
-| 2,048 | 2.51, and 0.67 on another virtual machine | |
+| 2,048 | 2.51, and 0.67 on another virtual machine | 0.90, on a third |
 | 4,096 | 1.34, on that other one | 1.01 |
 
 These are millions of events a second. A sweep up to 8,192 ended in etcd's "too many requests". More puts in flight
 gain it little, and the machine and the run's length matter far more. It writes about 1 kB an event over its five
-members, to one disk, so the disk is the likely cause of both. That was not confirmed.
+members, to one disk, which may be why it cannot hold its rate. And 0.67 and 0.90 were each the first run on a new virtual
+machine, at three to five times its usual CPU an event, so its first run should be thrown away. Neither cause was
+confirmed. The figure to beat is its best, 2.51.
 
 ## Reading the log
 
