@@ -22,7 +22,7 @@ are those that decided the matter at the time, and each file says how they were 
 | [A head start](head-start.md) | Reason before the action is admissible | With an instant log, p99 from 3.4 s to 2.1 | Calls an action from 6.8 to 10.7 |
 | [Repairing beliefs](repairing-beliefs.md) | Share beliefs about evidence, never conclusions, and let the log decide | With damaged checkpoints, wrong actions from 380 of 791 to 0 of 803 | A 208 KB view every 5 s, and no gain without damage |
 | [Lost history](lost-history.md) | A child process refolds the log, and its rows count once they end on the gate's digest | No person is needed, and deciding goes on | About 50 minutes for each day of log |
-| [Rules version 2](rules-version-2.md) | Switch five fixes on by a record in the log | Old logs replay unchanged, and five ways to a wrong action are closed | An upgraded cluster gets them only once its policy is applied again |
+| [Rules version 2](rules-version-2.md) | Switch six fixes on by a record in the log | Old logs replay unchanged, and six ways to a wrong action are closed | An upgraded cluster gets them only once its policy is applied again |
 | [Retraction](retraction.md) | The record carries the samples that follow the range | The gate stays a pure fold, with no three-hour refold of a day | It ends every worker's session, and a compacted fact leaves a doubt |
 
 ## Speed and scale

@@ -31,7 +31,7 @@ Every change had to give the same digest of decisions as the released gate, on t
 | The heap on huge pages | Kept, for the gate only. 7 to 28% less in five pairs on a busy host, nothing in two more, and within the noise on separate machines. It costs 5 to 10% more memory. |
 | Reason about an undo later in its hold-down | Kept: [the head start](head-start.md). Those votes were 13% of all considering, and came in the storm's peak. |
 | Skip the premises when a vote arrives on an idle case | Not built: 2% by the profile, for a second way through the slot's logic. |
-| Decode votes without their traces | Not built: 2% by the profile, for a second set of record types. |
+| Decode votes without their traces | Built, and dropped. It saved 3 µs a decision (0.046 to 0.033 s for 4,251), for a second set of record types. |
 | Compile the gate with mypyc | Not built. It needs Python's headers, which a first run cannot assume, and it would not shorten a cache miss. |
 | Shard the gate by target | Not built. Budgets, the exclusive rule and the one sequence join every host and service. Only tenants, 23% of a storm, stand apart. |
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Decisions are a function of the log, and a released log must replay to the same decisions for ever. A model-run
-[audit](audit.md) that gave orders and edited the inventory under faults then found five ways to a wrong action.
+[audit](audit.md) that gave orders and edited the inventory under faults then found six ways to a wrong action.
 Fixing any of them changes that function.
 
 | what happened under version 1 | under version 2 |
@@ -13,6 +13,7 @@ Fixing any of them changes that function.
 | A deploy did not reset an instance that was out of the inventory. It came back firing, and counted against the new version. | It resets those too. |
 | Three backfilled healthy samples left a host firing, and it was drained. | An old sample that disagrees makes the series unknown. |
 | A `resume` waited in a frozen gateway, and lifted a stop that was given 20 s later. | It is dropped, or refused as stale. |
+| An approval that came within a second after its expiry, or just after an outage, was accepted. | It is refused. |
 
 Each is an interaction of two features that had been tested apart.
 

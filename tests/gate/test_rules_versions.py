@@ -80,3 +80,16 @@ def test_a_service_deployed_while_out_of_the_inventory_returns_at_the_inventorys
     rig.configure(inventory=returned)
     rig.bad_deploy("s5", "v4")
     assert roll_back(rig, "v4", {1: "v2", 2: "v3"}[version]) == ["act"]
+
+
+def test_an_approval_just_after_its_expiry_is_refused(version):
+    rig = Rig()
+    rig.record(records.SetMode("drain_host", "approve", 8))
+    rig.fail("h5")
+    rig.vote("drain_host", "h5")
+    rig.time += 8.1
+    answer = rig.record(records.Approve(rig.last_act().id, True))
+    rig.wait(1)
+    assert (answer.error, rig.last_act().state) == {1: (None, "pending"), 2: ("conflict", "cancelled")}[
+        version
+    ]

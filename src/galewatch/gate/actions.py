@@ -32,7 +32,7 @@ Ending = Literal["done", "failed", "cancelled", "shadow"]
 _UNTOUCHED = Standing()
 
 
-class Act(msgspec.Struct, kw_only=True):
+class Act(msgspec.Struct, kw_only=True, gc=False):
     id: str
     kind: str
     of: Target
@@ -76,7 +76,7 @@ class Past(msgspec.Struct, frozen=True, array_like=True, gc=False):
     shadow: bool
 
 
-class Force(msgspec.Struct, frozen=True):
+class Force(msgspec.Struct, frozen=True, gc=False):
     by: str
     action: str
     shadow: bool = False
@@ -89,7 +89,7 @@ class Veto(msgspec.Struct, frozen=True):
     """The symptom has not been seen to end since. If it fires anew after a silence, it is still the same."""
 
 
-class Dossier(msgspec.Struct, omit_defaults=True):
+class Dossier(msgspec.Struct, omit_defaults=True, gc=False):
     """One target's past, for as long as any rule or premise can ask about it."""
 
     recent: list[Act] = []
@@ -120,7 +120,7 @@ class Actions:
     ) -> None:
         self._spare = spare
         """Called before a dossier with no unfinished action changes, for a checkpoint's sake."""
-        self.dossiers, self._clock, self._first_rules = dossiers, clock, first_rules
+        self.dossiers, self._clock, self.first_rules = dossiers, clock, first_rules
         rules = world.policy.rules.values()
         self._hold_down_s = max((rule.seconds for rule in rules if isinstance(rule, HoldDown)), default=0)
         self._memory_s = max((rule.per_s for rule in rules if isinstance(rule, Rate)), default=0)
@@ -223,7 +223,7 @@ class Actions:
         act.finished, act.finished_position, act.finished_steady = clock.time, clock.position, clock.steady
         dossier.settled_at = clock.position
         del self.live[act.id]
-        if state == "shadow" and act.reverts is not None and not self._first_rules:
+        if state == "shadow" and act.reverts is not None and not self.first_rules:
             dossier.pretended[act.reverts] = act.kind
         if state in ("failed", "cancelled"):
             dossier.in_force.pop(act.kind, None)
@@ -245,7 +245,7 @@ class Actions:
         self.changed.append(act)
 
     def veto(self, key: str, kind: str, same_symptom: bool) -> None:
-        same_symptom &= not self._first_rules
+        same_symptom &= not self.first_rules
         self._spare(self.dossiers[key])
         self.dossiers[key].vetoed[kind] = Veto(self._clock.position, same_symptom=same_symptom)
 

@@ -9,7 +9,7 @@ from galewatch.gate.support import Ballot, Mood
 from galewatch.policy.world import Need
 
 
-class Case(msgspec.Struct):
+class Case(msgspec.Struct, gc=False):
     need: Need
     ballots: dict[int, Ballot] = {}
     """By zone, and from `ZONES` on for the second group."""

@@ -65,7 +65,7 @@ class Page(msgspec.Struct):
     delivered: bool = False
 
 
-class Slot(msgspec.Struct, frozen=True, array_like=True):
+class Slot(msgspec.Struct, frozen=True, array_like=True, gc=False):
     name: str
     opened: float
 

@@ -171,6 +171,8 @@ class Desk:
 
     def approve(self, approve: Approve) -> None:
         act = self._live(approve.action, "pending")
+        if approve.approved and self._has_expired(act) and not self._actions.first_rules:
+            raise Refusal("conflict", f"the time to approve {act.id} has run out")
         if approve.approved:
             act.approve_by, act.note = None, f"approved by {approve.author}"
             self._actions.changed.append(act)
@@ -201,8 +203,11 @@ class Desk:
                 self._actions.end(act, "cancelled", objection[1])
             elif self._controls.mode(act.kind) == "shadow":
                 self._actions.end(act, "cancelled", f"{act.kind} is now in shadow mode")
-            elif act.approve_by is not None and self._clock.time > act.approve_by:
+            elif self._has_expired(act):
                 self._decline(act, "nobody approved it in time")
+
+    def _has_expired(self, act: Act) -> bool:
+        return act.approve_by is not None and self._clock.time > act.approve_by
 
     def require_approval(self, kind: str, expires_s: float | None) -> None:
         for act in self._actions.live.values():

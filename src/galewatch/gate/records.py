@@ -16,7 +16,7 @@ RULES = 2
 
 Version 2 counts a second group's votes, for the actions whose policy says `second_group`. `first_rules`
 marks the other differences: vetoes, shadow rollbacks, backfilled samples and retired instances. It also
-refuses a `Switch` that was overtaken."""
+refuses a `Switch` that was overtaken, and an approval that has expired."""
 
 Mode = Literal["live", "approve", "shadow"]
 Role = Literal["send", "read", "operate"]

@@ -17,7 +17,7 @@ import statistics
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Collection
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
@@ -42,6 +42,8 @@ REVIEW_FIRST_S = {"no_action": 60.0, "escalated": 10.0}
 REVIEW_LAST_S = 3600.0
 _MARKS_S = PREFIX_PATIENCE_S, PATIENCE_S, ESCALATE_AFTER_S
 """How long a slot has been open when the same votes may count differently, in rising order."""
+_NOTHING: list[Any] = []
+"""Shared, since each new list is one more for the garbage collector to visit."""
 
 Commit = Callable[[Need, Params, list[str]], Ordered]
 
@@ -91,7 +93,7 @@ class Slots:
                     ballot.ayes += proposal.act
                     ballot.noes += not proposal.act
                 ballot.call, ballot.position = proposal.call, self._clock.position
-                ballot.latest = msgspec.structs.replace(proposal, trace=[], lineage=[])
+                ballot.latest = msgspec.structs.replace(proposal, trace=_NOTHING, lineage=_NOTHING)
         if self._clock.is_fresh(worker.prefix):
             self._confirm(worker.machine.name, worker.prefix)
 
