@@ -3,6 +3,7 @@
     PYTHONPATH=src python experiments/head_start/compare.py [--scenario storm] [--seeds N] [--why] [NAME ...]
 
 A name is one of `VARIANTS`, or a setting such as `turns.FIRST_LINE=3`. Join several with `+`.
+With the source of release 0.1.0 on the path, `shipped` measures that release.
 """
 
 import argparse
@@ -19,7 +20,7 @@ from galewatch.evidence.premises import symptoms_since
 from galewatch.policy.parse import default_policy_text
 from galewatch.replica import foresight
 
-LATE_S, FAST_PERIOD_S = 1.95, 0.25
+AT_ONCE_S, LATE_S, FAST_PERIOD_S = 0.1, 1.95, 0.25
 
 
 def _admissible_only(need, seen, time):
@@ -46,7 +47,7 @@ VARIANTS = {
 }
 
 
-def run(name, seed, scenario, correlation):
+def run(name, seed, scenario, correlation, duration_s):
     policy_text = default_policy_text()
     for part in name.split("+"):
         key, _, value = part.partition("=")
@@ -59,7 +60,7 @@ def run(name, seed, scenario, correlation):
                 f"galewatch.{'gate' if module in ('support', 'slots') else 'replica'}.{module}"
             )
             setattr(getattr(owner, inner[0]) if inner else owner, attribute, setting)
-    return Trial(policy_text, seed, scenario, correlation).run()
+    return Trial(policy_text, seed, scenario, correlation, duration_s).run()
 
 
 def p99(actions):
@@ -77,7 +78,8 @@ def row(name, results):
         name,
         len(actions),
         f"{np.mean([action.took_s > LATE_S for action in actions]):.2%}",
-        f"{np.mean([action.took_s > 1.5 for action in actions]):.2%}",
+        f"{np.mean([action.took_s <= AT_ONCE_S for action in actions]):.0%}",
+        f"{np.mean([action.took_s <= AT_ONCE_S for action in actions if action.story != 'undo']):.0%}",
         f"{p99(actions):.1f} ({max(map(p99, runs)):.1f})",
         f"{p99([action for action in actions if action.at_peak]):.1f}",
         f"{p99([a for a in actions if a.period_s <= FAST_PERIOD_S and a.story != 'undo']):.1f}",
@@ -113,18 +115,19 @@ if __name__ == "__main__":
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--scenario", choices=["ordinary", "storm", "two-down"], default="ordinary")
     parser.add_argument("--correlation", type=float, default=0)
+    parser.add_argument("--duration", type=float, default=120)
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--why", action="store_true", help="break late actions and calls down by cause")
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.seeds)
     print(
-        "| start | actions | over 1.95 s | over 1.5 s | p99 s (worst run) | at peak | fast series "
-        "| calls an action | wrong | cases considered |\n" + "|---" * 10 + "|"
+        "| start | actions | over 1.95 s | within 0.1 s | ... but for undos | p99 s (worst run) | at peak | fast series "
+        "| calls an action | wrong | cases considered |\n" + "|---" * 11 + "|"
     )
     with multiprocessing.Pool(options.processes, maxtasksperchild=1) as pool:
         jobs = {
             name: pool.starmap_async(
-                run, [(name, s, options.scenario, options.correlation) for s in seeds], 1
+                run, [(name, s, options.scenario, options.correlation, options.duration) for s in seeds], 1
             )
             for name in options.names
         }

@@ -24,7 +24,7 @@ from galewatch.policy.parse import parse_policy
 from galewatch.policy.world import Need
 from galewatch.replay.rehearsal import Rehearsal
 
-START, STEP_S, RUN_S, REQUIRED_S = 1.8e9, 0.1, 120, 15
+START, STEP_S, REQUIRED_S = 1.8e9, 0.1, 15
 STORM = Burst(40)
 
 
@@ -37,8 +37,10 @@ class Action(NamedTuple):
 
 
 class Trial:
-    def __init__(self, policy_text, seed, scenario, correlation):
-        self.script = script = Script(Workload(seed, bursts=(STORM,) if scenario == "storm" else ()))
+    def __init__(self, policy_text, seed, scenario, correlation, duration_s):
+        self.script = script = Script(
+            Workload(seed, duration_s=duration_s, bursts=(STORM,) if scenario == "storm" else ())
+        )
         inventory = parse_inventory(msgspec.json.encode(script.fleet.inventory()))
         settings = ReasonerSettings(seed=seed, correlation=correlation)
         self.rehearsal = rehearsal = Rehearsal(parse_policy(policy_text), inventory, START, settings)
@@ -71,7 +73,7 @@ class Trial:
         return "healthy deploy" if need.kind == "rollback_deploy" else "blip"
 
     def _count_call(self, question):
-        if self.now <= RUN_S:
+        if self.now <= self.script.workload.duration_s:
             plan = (
                 question.basis
                 != self.rehearsal._replicas[f"n{question.replica[-1]}"][1]
@@ -107,7 +109,7 @@ class Trial:
         if decision.outcome == "blocked" or decision.reason == "its premises no longer hold":
             return
         since = max(decision.opened - START, fact.time_s if fact else 0)
-        if since <= RUN_S:
+        if since <= self.script.workload.duration_s:
             took_s = round(self.now - since, 1) if decision.action else math.inf
             period_s = self.script.series.period[self.script.series.of(subject)[0]]
             at_peak = bool(self.script.workload.bursts) and STORM.start_s <= since <= STORM.end_s

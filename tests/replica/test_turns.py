@@ -69,7 +69,7 @@ def test_a_healthy_host_costs_no_call():
 
 
 def test_a_symptom_that_gives_warning_needs_only_the_first_line():
-    host = Host(period_s=3)
+    host = Host(period_s=4)
     host.reports(BAD, BAD, BAD)
     assert host.took_s() == 0
     assert host.calls() == (3, 0)

@@ -23,7 +23,7 @@ CAREFUL_FIRST_LINE = 3
 """For an action that has look-alikes, so that two errors alone seldom carry it."""
 HOLD_DOWN_LEADS_S = 16.0, 16.0, 11.0, 6.0, 3.0
 """By turn: how long before the end of a hold-down a replica starts."""
-SYMPTOM_LEADS_S = math.inf, math.inf, math.inf, 1.4, 1.0
+SYMPTOM_LEADS_S = math.inf, math.inf, math.inf, 3.0, 1.0
 """By turn: a replica starts ahead only of a symptom that is due this soon."""
 SECOND_ANSWER_AFTER_S = 3.0
 """When the votes agree and are merely too few, how long the reserves wait for the first line's."""
