@@ -93,3 +93,20 @@ def test_an_approval_just_after_its_expiry_is_refused(version):
     assert (answer.error, rig.last_act().state) == {1: (None, "pending"), 2: ("conflict", "cancelled")}[
         version
     ]
+
+
+def test_a_vote_that_comes_after_the_commit_begins_no_case(version):
+    rig = Rig()
+    rig.fail("h5")
+    assert rig.vote("drain_host", "h5", "yyy") == ["act"]
+    assert len(rig.gate.slots.cases) == {1: 1, 2: 0}[version]
+
+
+def test_a_slot_with_one_vote_sleeps_until_it_must_escalate(version):
+    rig = Rig()
+    rig.fail("h5")
+    rig.vote("drain_host", "h5", "y")
+    (case,) = rig.gate.slots.cases.values()
+    assert case.wake_at - rig.time == pytest.approx({1: 0.25, 2: 13}[version], abs=0.002)
+    rig.wait(13.01)
+    assert rig.outcomes("drain_host", "h5") == ["escalated"]

@@ -14,9 +14,9 @@ FORMAT = b"\x01"
 RULES = 2
 """The version of the gate's rules. A `Configure` switches it, so an upgrade never rewrites history.
 
-Version 2 counts a second group's votes, for the actions whose policy says `second_group`. `first_rules`
-marks the other differences: vetoes, shadow rollbacks, backfilled samples and retired instances. It also
-refuses a `Switch` that was overtaken, and an approval that has expired."""
+Version 2 counts a second group's votes, for the actions whose policy says `second_group`, and refuses a
+`Switch` that was overtaken. `first_rules` marks each other difference, and tests/gate/test_rules_versions.py
+shows them."""
 
 Mode = Literal["live", "approve", "shadow"]
 Role = Literal["send", "read", "operate"]

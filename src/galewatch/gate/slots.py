@@ -88,7 +88,7 @@ class Slots:
             if withdrawal.need in self.cases and (ballot := self._ballot(withdrawal, worker)):
                 ballot.latest = None
         for proposal in report.proposals:
-            if ballot := self._ballot(proposal, worker):
+            if not self._is_late(proposal) and (ballot := self._ballot(proposal, worker)):
                 if ballot.call != proposal.call:
                     ballot.ayes += proposal.act
                     ballot.noes += not proposal.act
@@ -96,6 +96,14 @@ class Slots:
                 ballot.latest = msgspec.structs.replace(proposal, trace=_NOTHING, lineage=_NOTHING)
         if self._clock.is_fresh(worker.prefix):
             self._confirm(worker.machine.name, worker.prefix)
+
+    def _is_late(self, proposal: Proposal) -> bool:
+        """Reasoning from before an action's outcome will never count, so it need not begin a case."""
+        if proposal.need in self.cases or self._actions.first_rules:
+            return False
+        brief = self._world.brief(proposal.need)
+        dossier = self._actions.dossiers.get(brief.key) if brief else None
+        return dossier is not None and (bool(dossier.unfinished) or proposal.reasoned_at < dossier.settled_at)
 
     def _confirm(self, worker: str, prefix: int) -> None:
         """Marks the cases for which this report has made a vote current."""
@@ -241,6 +249,8 @@ class Slots:
                 [b for side in (ayes, noes) if len(side) >= 2 for b in side if b.worker not in current],
                 found.since,
             )
+        if len(ayes) + len(noes) < 2 and not self._actions.first_rules:
+            return self._wake_in(case, ESCALATE_AFTER_S - open_s)  # Until then, only a vote changes anything.
         return self._wake_in(case, _MARKS_S[bisect_right(_MARKS_S, open_s)] - open_s)
 
     # Transitions
