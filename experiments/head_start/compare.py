@@ -121,8 +121,8 @@ if __name__ == "__main__":
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.seeds)
     print(
-        "| start | actions | over 1.95 s | within 0.1 s | ... but for undos | p99 s (worst run) | at peak | fast series "
-        "| calls an action | wrong | cases considered |\n" + "|---" * 11 + "|"
+        "| start | actions | over 1.95 s | within 0.1 s | ... but for undos | p99 s (worst run) "
+        "| at peak | fast series | calls an action | wrong | cases considered |\n" + "|---" * 11 + "|"
     )
     with multiprocessing.Pool(options.processes, maxtasksperchild=1) as pool:
         jobs = {
