@@ -15,8 +15,9 @@ from galewatch.errors import Unavailable
 from galewatch.gate import api
 from galewatch.gateway.backend import Backend
 
-UNFOLDED_EVENTS_MAX = 4_000_000
-"""Shared among all gateways. It takes a gate under a second."""
+UNFOLDED_EVENTS_MAX = 1_500_000
+"""Shared among all gateways. It takes a gate half a second in a storm. A wait at the sender delays a decision
+once. A wait before the gate delays its votes as well, and calls more replicas and executors to work."""
 FRAME_GAP_S = 0.0015
 """For each machine beyond five, so that the leader sees under 700 frames a second however many there are."""
 LAG_PROBE_EVERY_S = 0.25
