@@ -37,6 +37,7 @@ class Courier:
         self._producer = producer
         self._machines = deque(urls)
         self._usual_wait_s = 0.0
+        """It rises at once and falls slowly, so that an overloaded cluster is not sent each batch twice."""
 
     def follow(self, urls: Mapping[str, str]) -> None:
         """The machines have changed. Start again from the first of these."""
@@ -57,7 +58,10 @@ class Courier:
                     if (answer := task.result()).status == 200:
                         if answer.machine in self._machines:
                             self._machines.rotate(-self._machines.index(answer.machine))
-                        self._usual_wait_s += (answer.returned - answer.invoked - self._usual_wait_s) / 16
+                        wait_s = answer.returned - answer.invoked
+                        self._usual_wait_s = max(
+                            wait_s, self._usual_wait_s + (wait_s - self._usual_wait_s) / 16
+                        )
                         return
                 if done:
                     await asyncio.sleep(min(PAUSE_MAX_S, PAUSE_AFTER_REFUSAL_S * len(answers)))
