@@ -20,6 +20,7 @@ are those that decided the matter at the time, and each file says how they were 
 | [The gate's fold](gate-fold.md) | Filter by quiet ranges, and step through what is left | One exact path, behind a filter of 85 million events a CPU-second against 8 million for sorting | Python's speed if every series flaps at once |
 | [The support rule](support-rule.md) | Ask again on a split, and take any majority after 3.3 s | Modelled p99 from 4.53 s to 3.50 | 6% more calls, and wrong actions from 0.33% to 0.37% |
 | [A head start](head-start.md) | Reason before the action is admissible | With an instant log, p99 from 3.4 s to 2.1 | Calls an action from 6.8 to 10.7 |
+| [A second group](head-start.md#the-last-1-a-second-group) | Five more replicas join when a symptom fires before the votes are in | With an instant log, actions over 1.95 s from 1.44% to 0.48% | 10% more calls in a storm |
 | [Repairing beliefs](repairing-beliefs.md) | Share beliefs about evidence, never conclusions, and let the log decide | With damaged checkpoints, wrong actions from 380 of 791 to 0 of 803 | A 208 KB view every 5 s, and no gain without damage |
 | [Lost history](lost-history.md) | A child process refolds the log, and its rows count once they end on the gate's digest | No person is needed, and deciding goes on | About 50 minutes for each day of log |
 | [Rules version 2](rules-version-2.md) | Switch six fixes on by a record in the log | Old logs replay unchanged, and six ways to a wrong action are closed | An upgraded cluster gets them only once its policy is applied again |

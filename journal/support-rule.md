@@ -41,6 +41,15 @@ Two wrong actions seen in live runs were both carried three to two, which sugges
 patience and eagerness it hardly matters: 3.51 s and 0.35% without it, and with a head start 5 wrong of 2,563
 against 4. It stayed.
 
+## With a second group
+
+Splits are over half of the decisions that still take over 1.95 s, so a patience of 1.7 s was tried, with the real
+gate and replicas (`experiments/head_start/compare.py shipped patience-1.7`, 18 seeds). It took those decisions from
+0.51% to 0.48%, and wrong actions from 9 to 11 of 5,757. That was too little for a change to what the gate decides.
+
+A second group's votes join the same tally. The rule wants two *machines* among the supporters, where it used to
+want two replicas, because one worker may run a replica of each group on the same beliefs.
+
 ## Dismissals
 
 A wrong dismissal is a missed action, since its review comes a minute later. At a lead of three, the first three
