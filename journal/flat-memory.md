@@ -32,5 +32,34 @@ I stopped the first soak at minute 20 and started another on the change.
 ## The result
 
 A machine grew by 8.7%, which meets the goal. Its gate and its replicas each grew by 18%, which does not, if the goal is
-read for each process. The table predicts about 16 MB for the replicas, and they grew by 28. I did not find the rest.
-Checkpoint buffers and the allocator are guesses.
+read for each process. The table predicts about 16 MB for the replicas, and they grew by 28.
+
+## Where the rest is
+
+Three more soaks, of 25 to 42 minutes, sampled each process's allocator once a minute. One machine also traced its
+allocations, one ran a full collection each minute, and one called `malloc_trim`.
+
+| cause | size | |
+|---|---|---|
+| A cycle: the closure that listed a proposal's reasons called itself | 7,500 objects a minute in a worker, and a saw-tooth of up to 6 MB | Fixed |
+| A cycle: replaced beliefs kept their table and their world until a full collection | Not met in a soak | Fixed |
+| Free pages that glibc keeps | From minute 15 to 39, 6.7 to 11.7 MB in a worker and 17 to 23 MB in the gate | Left |
+| State that is still filling: standings, dossiers, deploys and facts | From minute 20 to 40, about 7 MB traced in a worker and 9 MB in the gate | Bounded by an hour of actions, or by the inventory |
+
+No other leak showed. A line of NumPy seemed to leak 120 bytes at a time, but 10,000 calls of it alone kept nothing.
+
+Trimming once a minute kept a worker's free pages at 2 MB, and its resident size 6 to 10 MB lower. It was not adopted:
+the supervisor tells glibc to keep such pages, because faulting them in again costs the fold time.
+
+The processes are smaller now, mostly through the [compact world](compact-world.md), but they grow as fast as before.
+One untraced machine, in MB:
+
+| minute | 15 | 22 to 24 | 31 | 39 |
+|---|---|---|---|---|
+| The gate of 0.1.0 | 174 | 182 | 187 | |
+| After the fixes | 158 | 167 | 175 | 182 |
+| A worker of 0.1.0 | 154 | 161 | 165 | |
+| After the fixes | 119 | 126 | 130 | 134 |
+
+So 10% for each process is still missed: they grew by 15% and 13% in 24 minutes. The third soak, with checkpoints
+encoded in slices and the gate on huge pages, stood at 171 and 123 MB at minute 22.
