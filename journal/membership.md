@@ -21,7 +21,7 @@ None of the losers was built.
 ## What was found
 
 No run lost evidence, repeated an action or let a replaced replica vote. The bugs were all around the change and not
-in it, and reading the code found them before any run did. The checker passes a cluster that is merely slow.
+in it, and all but the last were found by reading the code. The checker passes a cluster that is merely slow.
 
 **A worker never forgot a replaced member.** It reads the log from its own zone's member first, and its list of
 members only grew. With the old machine frozen, as one without power would seem, a read took 0.66 s and a status
@@ -36,6 +36,10 @@ n1. The folder now remembers former machines, and `replace` refuses.
 `cluster.json`, and could not have been run again. They are now renamed into place.
 
 **`add` wrote the first token back into `client.json`**, even after it had been revoked and replaced there.
+
+**A rolling upgrade from 0.1.0 silenced workers.** A faster feed had changed the shape of its samples under the same
+wire version. Five machines passed, since each feeds itself, and the first run with a worker upgraded before its gate
+did not. The old shape is back, and three orders of seven machines have passed since.
 
 ## A wrong guess
 
