@@ -130,8 +130,8 @@ of how the gate pretends, and it is what exposed the third bug below in chaos ru
 
 ### What it found
 
-Before writing a check I tried each documented order on a small cluster, to learn what the log shows. Five of the six
-bugs came from reading the manual and from such probes. All six are fixed.
+Before writing a check I tried each documented order on a small cluster, to learn what the log shows. Five of the seven
+bugs came from reading the manual and from such probes. All seven are fixed.
 
 | | bug | found by |
 |---|---|---|
@@ -141,6 +141,7 @@ bugs came from reading the manual and from such probes. All six are fixed.
 | 4 | A deploy did not reset an instance that was out of the inventory. Back in, it made a majority, and a rollback ran | A probe |
 | 5 | Backfilled samples that contradicted a condition left it as it was | Reading, then a probe |
 | 6 | A `resume` that had timed out in a frozen gateway lifted a stop that was acknowledged 20 s later, and a drain ran | Reading, then a probe. The checker would have passed it, and now has `LATE_ORDER` |
+| 7 | An approval that came 0.53 s after its expiry was accepted, since only a sweep once a second looked at expiries | A chaos run, seed 214 |
 
 The fifth is the reading on which the first checker had followed the gate. The reference world says that samples count
 in log order, and that a series whose newest sample is over 120 s old is unknown. If "newest" means the greatest `ts`,
@@ -162,8 +163,8 @@ The checker raised five false alarms, each where the manual had been silent.
 On these five the checker now follows the product, so there it is not independent. [On call](../docs/on-call.md) states
 the third and the fourth.
 
-Runs with orders count more missed actions: 29 of 4,430 in one, where runs without orders had none. I traced two in
-a smaller run. Each service failed before its deploy, across a change of the threshold. The checker starts its count
+Runs with orders count more missed actions: 29 of 4,430 in one, where runs without orders had none. I traced six in
+smaller runs. Each service failed before its deploy, across a change of the threshold. The checker starts its count
 of bad samples again at such a change, and so saw no look-alike. The replicas saw one, and had the better case.
 
 ### A test that had been swapped

@@ -695,7 +695,7 @@ def second_attempt_under_a_hold(scene):
     scene.change(Execute, attempt=2)
 
 
-@breaks(Check.APPROVED, "approved at None")
+@breaks(Check.APPROVED, "inf s too late")
 def sent_without_approval(scene):
     scene.finish(waiting_drain(scene))
 
@@ -727,7 +727,8 @@ def sent_after_it_was_cancelled(scene):
 @breaks(Check.ADMISSIBLE, "operator")
 def proposed_again_after_it_expired(scene):
     drain = waiting_drain(scene)
-    scene.wait(10)
+    scene.wait(11)
+    scene.order(Approve(drain.action.id, True))
     scene.finish(drain, "cancelled")
     scene.decide("drain_host", "h0")
 

@@ -98,13 +98,13 @@ class Orders:
         """All that were in force at some position from `first` to `last`."""
         return map(self._controls.__getitem__, range(self._index(first), self._index(last) + 1))
 
-    def answer(self, action: str, approved: bool, until: int) -> int | None:
-        """The first position, up to `until`, at which a person approved this action, or cancelled it."""
+    def answer(self, action: str, approved: bool, until: int, since: int = 0) -> int | None:
+        """The first position in that span at which a person approved this action, or cancelled it."""
         return next(
             (
                 position
                 for position, order in self.about.get(action, [])
-                if isinstance(order, Approve) and order.approved == approved and position <= until
+                if isinstance(order, Approve) and order.approved == approved and since <= position <= until
             ),
             None,
         )

@@ -2,6 +2,7 @@
 
 from bisect import bisect_left, bisect_right
 from itertools import accumulate
+from math import inf
 
 from galewatch.check.api import Action, ActionState, Decision
 from galewatch.check.log import Log
@@ -96,12 +97,18 @@ class History:
         merges = self._merges.get((act.action.kind, act.action.target), []) if act.action else []
         return act.number in self.requests or any(act.position < position <= until for position in merges)
 
+    def approval_late_s(self, log: Log, act: Decision, action: Action, position: int) -> float | None:
+        """How long after its expiry this action was approved, up to there. None if it needs no approval."""
+        controls = log.orders.at(position)
+        if controls.mode(action.kind) != "approve" or self.operator_asked(act, position):
+            return None
+        set_at, mode = controls.modes[action.kind]
+        since = max(set_at, act.position)
+        approved = log.orders.answer(action.id, True, position, since)
+        return inf if approved is None else log.time_at(approved) - log.time_at(since) - mode.expires_s
+
     def awaits_approval(self, log: Log, act: Decision, action: Action, position: int) -> bool:
-        return (
-            log.orders.at(position).mode(action.kind) == "approve"
-            and log.orders.answer(action.id, True, position) is None
-            and not self.operator_asked(act, position)
-        )
+        return (self.approval_late_s(log, act, action, position) or 0) > 0
 
     def head_before(self, time: float) -> int:
         """The highest position that some client knew to be committed before this time."""

@@ -4,7 +4,7 @@ An order takes effect at its position on every action that no executor has claim
 target got is traced to its claim in the log, and judged by what had been ordered up to there.
 """
 
-from galewatch.check.api import Action, Decision, Order
+from galewatch.check.api import Action, Order
 from galewatch.check.controls import Controls
 from galewatch.check.fleet import Subject
 from galewatch.check.history import History
@@ -35,8 +35,15 @@ def check_obeyed(record: Record, log: Log, history: History, outages: Outages, f
             # A void attempt was claimed, so only what is in force at the next claim stops that one.
             since = decision.position if call.attempt == 1 else claim
             _check_claim(log, action, subject, since, claim, findings)
-            if call.attempt == 1 and not history.operator_asked(decision, claim):
-                _check_approval(log, decision, action, claim, findings)
+            if (
+                call.attempt == 1
+                and (late_s := history.approval_late_s(log, decision, action, claim)) is not None
+            ):
+                findings.expect(
+                    Check.APPROVED,
+                    late_s <= LOG_TIME_ERROR_S,
+                    lambda: f"{decision.label} was claimed at {claim}, and approved {late_s:.1f} s too late",
+                )
 
 
 def _check_kept(record: Record, log: Log, history: History, findings: Findings) -> None:
@@ -112,18 +119,3 @@ def _check_claim(
         findings.expect(
             Check.APPROVED, False, lambda: f"{action} was cancelled at {cancelled}, and claimed at {claim}"
         )
-
-
-def _check_approval(log: Log, decision: Decision, action: Action, claim: int, findings: Findings) -> None:
-    if log.orders.at(claim).mode(action.kind) != "approve":
-        return
-    approved = log.orders.answer(action.id, True, claim)
-    late_s = 0.0
-    if approved is not None and log.orders.at(approved).mode(action.kind) == "approve":
-        set_at, order = log.orders.at(approved).modes[action.kind]
-        late_s = log.time_at(approved) - log.time_at(max(set_at, decision.position)) - order.expires_s
-    findings.expect(
-        Check.APPROVED,
-        approved is not None and late_s <= LOG_TIME_ERROR_S,
-        lambda: f"{decision.label} was claimed at {claim}; approved at {approved}, {late_s:.1f} s too late",
-    )
