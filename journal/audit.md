@@ -161,7 +161,8 @@ The checker raised five false alarms, each where the manual had been silent.
 | An attempt's first claim wins | Not if the kind went into `approve` mode just before it. The call must then follow a claim made after the approval |
 
 On these five the checker now follows the product, so there it is not independent. [On call](../docs/on-call.md) states
-the third and the fourth.
+the third and the fourth. A sixth false alarm was a plain slip: the checker missed an approval's expiry that fell on
+the very entry that changed the inventory.
 
 Runs with orders count more missed actions: 29 of 4,430 in one, where runs without orders had none. I traced six in
 smaller runs. Each service failed before its deploy, across a change of the threshold. The checker starts its count

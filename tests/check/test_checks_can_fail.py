@@ -729,7 +729,8 @@ def proposed_again_after_it_expired(scene):
     drain = waiting_drain(scene)
     scene.wait(11)
     scene.order(Approve(drain.action.id, True))
-    scene.finish(drain, "cancelled")
+    scene.configure(terms=Terms(hold_down_s=40))
+    scene.read_action(ActionState(drain.action.id, "cancelled", 1, scene.time, scene.head))
     scene.decide("drain_host", "h0")
 
 

@@ -252,13 +252,16 @@ class Replay:
         self._review_at(self._time + self._world.terms.hold_down_s, taken.subject, "hold_down")
 
     def _turned_down(self, taken: Taken) -> bool:
-        """Whether a person cancelled it, or its wait for approval ended with no other order to end it."""
-        orders, position, action = self._log.orders, self._position, taken.action
-        return orders.answer(action.id, False, position) is not None or (
-            self._history.awaits_approval(self._log, *self._history.acts[action.id], position)
-            and not self._controls.forbids(taken.subject)
-            and self._log.epoch_at(position).position != position
-        )
+        """Whether a person cancelled it, or its time for approval ran out with no stop or hold to end it."""
+        log, position, (decision, action) = self._log, self._position, self._history.acts[taken.action.id]
+        if log.orders.answer(action.id, False, position) is not None:
+            return True
+        if self._controls.forbids(taken.subject) or not self._history.awaits_approval(
+            log, decision, action, position
+        ):
+            return False
+        set_at, mode = self._controls.modes[action.kind]
+        return self._time - log.time_at(max(set_at, decision.position)) > mode.expires_s
 
     # Needs
 
