@@ -40,3 +40,27 @@ and in duplicate timers.
 
 The window waits for three gates and not for the gateway's own. Otherwise clients would drift to the zone with the
 fastest gate, and leave too few zones fresh enough to vote. That was reasoned, not measured.
+
+## Letting modest senders pass
+
+Held back in order of arrival, the fleet's evidence waited behind a flood. Each gateway now reserves 50,000 events a
+second for the senders that want least. They go first, ignore the window, and are not refused when the gate lags.
+
+Two rules failed on paper or in a unit test before they were measured. Judging by events taken makes a flood that is
+refused unread look modest, so a refusal now carries its demand forward. Max-min shares gave each flooder a part of the
+reserve that it was then denied, and left an ordinary producer too little.
+
+`experiments/overload/measure.py --cores 0 1 2 3 --seed 21 --flood-s 40`, once each, on a host with a load average of
+60 to 70. Both runs were stopped before the checker had read the log back, so neither was judged.
+
+| | in order of arrival | with the reserve |
+|---|---|---|
+| Capacity, events/s | 1.8 million | 1.6 million |
+| The fleet's slowest acknowledgement, in the flood's first half | 26.6 s | 3.3 s |
+| In its second half, with the leader killed | 23.0 s | 3.1 s |
+| In the next 20 s | 4.5 s | 6.5 s |
+| Status answers that said ready, in the first half | 97% | 100% |
+
+In the second run the flooders fell behind their schedule, and were still sending in the next 20 s. The rest of the
+wait is probably for the gateways' cores, which no order of queues helps. That run also had a window that shrank while
+the gates took over 0.6 s to fold it. The gates kept up without it, so it was dropped.
