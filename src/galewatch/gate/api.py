@@ -9,7 +9,7 @@ from galewatch.gate.actions import Act
 from galewatch.gate.cases import Case
 from galewatch.gate.controls import Controls
 from galewatch.gate.decisions import Page
-from galewatch.gate.gate import Answer, Retracted
+from galewatch.gate.memory import Answer, Retracted
 from galewatch.gate.support import Mood
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.schema import Policy, Target

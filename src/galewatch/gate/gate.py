@@ -18,16 +18,14 @@ from galewatch.capture import Captures, Parts
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.evidence.observations import OBSERVED_BULK, Cell, Deploy, Observations, Observed, State
 from galewatch.evidence.premises import is_refuted
-from galewatch.evidence.retraction import Retraction, retract
 from galewatch.evidence.samples import Samples
 from galewatch.gate import records
-from galewatch.gate.actions import Act, Actions, Dossier
+from galewatch.gate.actions import Act, Actions
 from galewatch.gate.cases import Case
-from galewatch.gate.clock import Clock
-from galewatch.gate.controls import Controls
-from galewatch.gate.decisions import Decision, Outlet, Totals
+from galewatch.gate.decisions import Decision, Outlet
 from galewatch.gate.desk import Desk, Refusal
-from galewatch.gate.roster import Roster
+from galewatch.gate.memory import Answer, Memory
+from galewatch.gate.orders import obey
 from galewatch.gate.rules import Rules, wakes
 from galewatch.gate.slots import Slots
 from galewatch.log.entries import Entry, Kind
@@ -36,46 +34,11 @@ from galewatch.policy.inventory import Inventory
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import Need, World, split_key
 
-ANSWERS_MAX = 1024
-RETRACTIONS_MAX = 256
 REVIEW_EVERY_S = 1.0
 PLACE_EVERY_S = 5.0
 SWEEP_EVERY_S = 60.0
 BLIND_SHARE = 0.1
 """A person is paged when more than this share of the series that ever reported have gone silent."""
-
-
-class Answer(msgspec.Struct, frozen=True):
-    """What became of an operator's record."""
-
-    decision: int | None = None
-    error: str | None = None
-    message: str = ""
-    position: int = 0
-
-
-class Retracted(msgspec.Struct, frozen=True):
-    position: int
-    retraction: Retraction
-
-
-class Memory(msgspec.Struct):
-    """All of the gate's state, but for the world, the observations and the cases."""
-
-    cluster: str = ""
-    rules: int = 1
-    policy_text: str = ""
-    clock: Clock = msgspec.field(default_factory=Clock)
-    roster: Roster = msgspec.field(default_factory=Roster)
-    controls: Controls = msgspec.field(default_factory=Controls)
-    totals: Totals = msgspec.field(default_factory=Totals)
-    dossiers: dict[str, Dossier] = {}
-    requests: dict[str, tuple[int, int]] = {}
-    answers: dict[int, Answer] = {}
-    retractions: list[Retracted] = []
-    chores_steady: float = 0
-    silent_series: int = 0
-    voting: list[str] = []
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
@@ -246,7 +209,7 @@ class Gate:
             case records.Paged():
                 self._outlet.delivered(record.keys)
             case records.Connect():
-                self.memory.controls.connected = self._output.ordered = True
+                self.memory.controls.connected = True
                 self._controls_changed()
 
     def _hear(self, report: records.Report) -> None:
@@ -257,68 +220,25 @@ class Gate:
             if not was_voting and worker.is_voting(self.clock):
                 self.slots.recount([report.worker])
 
-    def _answer(self, order: records.Order) -> None:
+    def _answer(self, order: records.Request | records.Configure | records.Control) -> None:
         try:
             answer = Answer(self._obey(order), position=self.clock.position)
         except InvalidInput as error:
             answer = Answer(None, error.code if isinstance(error, Refusal) else "invalid", str(error))
-        answers = self.memory.answers
-        answers[self.clock.position] = answer
-        if len(answers) > ANSWERS_MAX:
-            del answers[next(iter(answers))]
+        self.memory.note_answer(answer)
 
-    def _obey(self, order: records.Order) -> int | None:
-        controls = self.memory.controls
-        match order:
-            case records.Request():
-                return self._desk.request(order)
-            case records.Configure():
-                self._configure(order)
-            case records.Enlist():
-                self.memory.roster.enlist(order, self.clock)
-                self._place()
-            case records.Stop():
-                self._admit(order)
-                controls.stop = order if order.stopped else None
-            case records.Hold():
-                if order.held and order.target not in self.world.targets[order.of]:
-                    raise InvalidInput(f"the inventory has no {order.of} {order.target!r}")
-                self._admit(order)
-                controls.hold(order)
-            case records.SetMode():
-                if order.kind not in self.world.policy.actions:
-                    raise InvalidInput(f"{order.kind!r} is not one of {', '.join(self.world.policy.actions)}")
-                self._admit(order)
-                controls.modes[order.kind] = order
-                self._desk.require_approval(order.kind, order.expires_s if order.mode == "approve" else None)
-            case records.Approve():
-                self._desk.approve(order)
-            case records.Resolve():
-                self._desk.resolve(order)
-            case records.Retract():
-                self._retract(order.retraction)
-            case records.Grant():
-                controls.grant(order)
-            case records.Revoke():
-                controls.revoke(order)
-        self._output.ordered = True
+    def _obey(self, order: records.Request | records.Configure | records.Control) -> int | None:
+        if isinstance(order, records.Request):
+            return self._desk.request(order)
+        if isinstance(order, records.Configure):
+            self._configure(order)
+        else:
+            obey(order, self.memory, self.seen, self._desk)
         self._controls_changed()
         return None
 
-    def _admit(self, order: records.Stop | records.Hold | records.SetMode) -> None:
-        if self.memory.rules > 1 and not self.memory.controls.admits(order, self.clock.position):
-            raise Refusal("stale", f"someone set this after position {order.prefix}: look, and order again")
-
-    def _retract(self, retraction: Retraction) -> None:
-        retract(self.seen, retraction, self.clock.position)
-        recent = self.memory.retractions
-        recent.append(Retracted(self.clock.position, msgspec.structs.replace(retraction, sequels={})))
-        del recent[:-RETRACTIONS_MAX]
-        # No vote counts again until its worker has read this record from the log, and rechecked.
-        for worker in self.memory.roster.workers.values():
-            worker.session = None
-
     def _controls_changed(self) -> None:
+        self._output.ordered = True
         for kind in self.world.policy.actions:
             if self.memory.controls.mode(kind) != "shadow":
                 self.actions.forget_shadows(kind)
@@ -347,8 +267,7 @@ class Gate:
         self.actions.retitled.update(memory.dossiers)
         memory.roster.enlist(records.Enlist(configure.founders), self.clock)
         # Votes were cast under the old policy. Each worker starts over, and asks itself again.
-        for worker in memory.roster.workers.values():
-            worker.session = None
+        memory.roster.end_sessions()
         self._place()
 
     def _place(self) -> None:

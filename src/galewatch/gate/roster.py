@@ -67,6 +67,10 @@ class Roster(msgspec.Struct):
         if worker and worker.session != join.session:
             worker.session, worker.seq, worker.prefix, worker.heard_steady = join.session, 0, 0, clock.steady
 
+    def end_sessions(self) -> None:
+        for worker in self.workers.values():
+            worker.session = None
+
     def hear(self, report: Report, clock: Clock) -> Worker | None:
         """The report's worker, unless the report is a repeat or comes from a session that has ended."""
         worker = self.workers.get(report.worker)

@@ -19,8 +19,9 @@ from galewatch.gate import api
 from galewatch.gate.client import GateClient
 from galewatch.gate.errands import Errands
 from galewatch.gate.feed import Feeds
-from galewatch.gate.gate import Answer, Output, Retracted
+from galewatch.gate.gate import Output
 from galewatch.gate.keeper import Diverged, Keeper, Outrun
+from galewatch.gate.memory import Answer, Retracted
 from galewatch.gate.overview import overview
 from galewatch.gate.records import RULES
 from galewatch.log.client import LogClient

@@ -15,7 +15,7 @@ from galewatch.evidence.index import SeriesIndex
 from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
 from galewatch.gate.desk import Refusal
-from galewatch.gate.gate import Answer
+from galewatch.gate.memory import Answer
 from galewatch.gateway.polls import DecisionPolls
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Stored

@@ -23,7 +23,8 @@ from galewatch.gate import records
 from galewatch.gate.actions import Act
 from galewatch.gate.decisions import Decision, Page
 from galewatch.gate.feed import Feed, Feeds
-from galewatch.gate.gate import Answer, Checkpoint, Gate, Memory
+from galewatch.gate.gate import Checkpoint, Gate
+from galewatch.gate.memory import Answer, Memory
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import Inventory

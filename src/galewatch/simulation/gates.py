@@ -12,7 +12,8 @@ from unittest import mock
 import msgspec
 
 from galewatch.evidence.samples import Samples
-from galewatch.gate.gate import Gate, Memory, Output
+from galewatch.gate.gate import Gate, Output
+from galewatch.gate.memory import Memory
 from galewatch.gate.records import Report, unpack_record
 from galewatch.log.entries import Entry
 from galewatch.simulation.process import current
