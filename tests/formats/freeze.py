@@ -14,6 +14,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from galewatch.gate.records import RULES
 from tests.cluster import running_cluster, samples, webhook
 from tests.programs import eventually
 
@@ -57,6 +58,7 @@ def fill(cluster):
         "decisions": decisions,
         "stored": stored,
         "request": request,
+        "rules": RULES,
     }
 
 

@@ -145,6 +145,22 @@ def test_each_side_needs_a_certificate_from_the_clusters_authority(tmp_path):
     asyncio.run(scene())
 
 
+def test_a_bad_certificate_is_not_tried_again_at_once(tmp_path, monkeypatch):
+    handshakes, dialling = [], link_module.tls.dialling
+    monkeypatch.setattr(link_module.tls, "dialling", lambda site: handshakes.append(site) or dialling(site))
+    monkeypatch.setattr(link_module, "_DISTRUST_S", 3600)
+
+    async def scene():
+        async with Service(make_site(tmp_path / "ours", tls=True)) as service:
+            link = Link(make_site(tmp_path / "old", tls=True), service.site.machine, Port.HTTP)
+            for _ in range(5):
+                with pytest.raises(NotSent, match="certificate verify failed"):
+                    await link.call(ECHO, b"x", PATIENCE_S)
+
+    asyncio.run(scene())
+    assert len(handshakes) == 1
+
+
 HELLO = frames.encode(frames.Hello(frames.VERSION, "test", "secret"))
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import ssl
 import time
 from collections import deque
 
@@ -17,6 +18,8 @@ from galewatch.wire.methods import Method, Rep, Req, Topic
 _DIAL_TIMEOUT_S = 1.5
 """A fresh attempt finds a healed network sooner than the kernel's backed-off retransmissions do."""
 _REDIAL_GAP_S = 0.05
+_DISTRUST_S = 1.0
+"""A certificate is as bad a moment later, and each handshake costs the other side a millisecond or more."""
 _UNANSWERED_BEATS_MAX = 5
 _IDLE_BEATS = 25
 """A connection that nobody is using is tried this often, which also keeps the other side from closing it."""
@@ -41,6 +44,7 @@ class Link:
         self._connection: _Dialled | None = None
         self._dialling: asyncio.Task[str | None] | None = None
         self._redial_at = 0.0
+        self._distrust, self._distrusted_until = "", 0.0
         self._held: deque[tuple[str, object]] = deque(maxlen=_HELD_NOTICES_MAX)
         self._turn = asyncio.Lock()
         self._ids = itertools.count()
@@ -127,6 +131,8 @@ class Link:
         cluster = self._site.cluster
         connection = None
         try:
+            if time.monotonic() < self._distrusted_until:
+                return self._distrust
             async with asyncio.timeout(_DIAL_TIMEOUT_S):
                 _, connection = await asyncio.get_running_loop().create_connection(
                     lambda: _Dialled(self._label),
@@ -144,6 +150,9 @@ class Link:
             return refusal
         except TimeoutError:
             return None
+        except ssl.SSLCertVerificationError as error:
+            self._distrust, self._distrusted_until = str(error), time.monotonic() + _DISTRUST_S
+            return self._distrust
         except OSError as error:
             return str(error) or type(error).__name__
         finally:
