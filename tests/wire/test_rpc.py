@@ -12,6 +12,7 @@ from galewatch.cluster.certificates import make_authority, make_identity
 from galewatch.cluster.config import Cluster, Machine, Port, Site
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.wire import connection, frames
+from galewatch.wire import link as link_module
 from galewatch.wire.rpc import Link, Method, NotSent, Server, Topic
 from tests.programs import free_port
 
