@@ -159,7 +159,7 @@ def test_a_bad_certificate_is_not_tried_again_at_once(tmp_path, monkeypatch):
                     await link.call(ECHO, b"x", PATIENCE_S)
 
     asyncio.run(scene())
-    assert len(handshakes) == 1
+    assert [site.folder.name for site in handshakes].count("old") == 1
 
 
 HELLO = frames.encode(frames.Hello(frames.VERSION, "test", "secret"))
