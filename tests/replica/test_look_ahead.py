@@ -1,4 +1,4 @@
-"""A worker that is reading a long log, when a peer with a checkpoint comes up."""
+"""A worker that is reading a long log, when a peer with a checkpoint comes up or the inventory grows."""
 
 import asyncio
 from types import SimpleNamespace
@@ -40,9 +40,8 @@ def test_it_stops_reading_and_takes_the_checkpoint(tmp_path, monkeypatch):
             raise CaughtUp
         if method is gate_api.ASSIGNMENT:
             return gate_api.Assignment(1, scribe.world.packed, scribe.world.groups, [here, there])
-        return (
-            [] if method is gate_api.RETRACTIONS else SimpleNamespace(index=scribe.head, position=scribe.head)
-        )
+        status = SimpleNamespace(index=scribe.head, position=scribe.head, version=1)
+        return [] if method is gate_api.RETRACTIONS else status
 
     async def ask_peer(method, *_):
         if read_from.count(11) < 2:
@@ -65,3 +64,28 @@ def test_it_stops_reading_and_takes_the_checkpoint(tmp_path, monkeypatch):
     assert behind._memory.position == scribe.head
     assert held(behind._memory, "fact") == held(behind._memory, "fact", target="h2") == [1]
     assert read_from.count(stated) == 1, "a look that found nothing must not start the reading over"
+
+
+def test_it_starts_over_if_the_inventory_grew_after_its_assignment(tmp_path, monkeypatch):
+    assigned, scribe = Scribe(hosts=40).world, Scribe(hosts=80)
+    scribe.say("launch", 1, tenant="t3")
+    assert scribe.series("launch", tenant="t3") >= assigned.catalog.size
+    here = Machine("n0", "127.0.0.1", 7000, 0, True)
+
+    async def entries(first, *_):
+        return scribe.entries[first - 1 :]
+
+    async def ask_gate(method, *_):
+        if method is gate_api.ASSIGNMENT:
+            return gate_api.Assignment(1, assigned.packed, assigned.groups, [here])
+        return SimpleNamespace(index=scribe.head, position=scribe.head, version=2)
+
+    monkeypatch.setattr(worker, "LogClient", lambda _: SimpleNamespace(entries=entries))
+    monkeypatch.setattr(worker, "GateClient", lambda *_: SimpleNamespace(ask=ask_gate))
+    cluster = SimpleNamespace(divergence_max=16)
+    behind = worker.Worker(
+        SimpleNamespace(machine=here, data=tmp_path, cluster=cluster, locate=lambda m: m), None
+    )
+    with pytest.raises(Unavailable, match="inventory"):
+        asyncio.run(behind._follow(gate_api.Session("n0", "s")))
+    assert behind._memory.index == 0

@@ -92,13 +92,13 @@ class Worker:
     async def _follow(self, session: gate_api.Session) -> NoReturn:
         memory = await self._take_assignment(session)
         self._waiting_for = "its replicas to read the log"
-        head = await self._gates.ask(gate_api.STATUS, None)
+        head = await self._head(memory)
         while checkpoints.is_far_behind(memory.position, head.position):
             try:
                 await asyncio.wait_for(self._replay(memory, head.index), checkpoints.LOOK_AHEAD_EVERY_S)
             except TimeoutError:
                 memory = await self._look_ahead(memory)
-            head = await self._gates.ask(gate_api.STATUS, None)
+            head = await self._head(memory)
         stances = self._stances = self._stances or await self._first_stances(memory, head.index)
         index = max(session.index, memory.index, memory.whole_from)
         update = await self._gates.ask(
@@ -114,6 +114,13 @@ class Worker:
             pull = msgspec.structs.replace(session, index=update.index)
             update = await self._gates.ask(gate_api.PULL_FEED, pull, TRANSFER_S)
             stances.absorb(update)
+
+    async def _head(self, memory: Memory) -> gate_api.GateStatus:
+        """How far the log may be read. A newer world's events could name series that this one lacks."""
+        head = await self._gates.ask(gate_api.STATUS, None)
+        if head.version > memory.world.catalog.version:
+            raise Unavailable("the policy or the inventory has changed")
+        return head
 
     async def _take_assignment(self, session: gate_api.Session) -> Memory:
         old, zone = self._memory, self._site.machine.zone
