@@ -54,7 +54,9 @@ def test_a_graft_repairs_forgetting_in_the_receivers_own_weights_and_only_once()
     }
 
 
-@pytest.mark.parametrize("hosts", [None, ("h1", "h2", "h3")], ids=["retired", "moved"])
+@pytest.mark.parametrize(
+    "hosts", [None, ("h1", "h2", "h3"), ("h0", "h1", "h2", "h3", "h4")], ids=["retired", "moved", "grown"]
+)
 def test_beliefs_about_a_service_are_still_repaired_after_the_inventory_changes_it(hosts):
     log = eventful()
     before, old = log.replica(), log.world

@@ -10,7 +10,7 @@ Invariant: memory grows with the inventory, never with the log.
 import heapq
 import math
 import weakref
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import msgspec
 import numpy as np
@@ -20,7 +20,7 @@ from galewatch.capture import Captures
 from galewatch.evidence.observations import Cell, Deploy, Observations, Observed, State
 from galewatch.evidence.premises import holds_since, series_of
 from galewatch.evidence.retraction import Retraction, retract
-from galewatch.policy.schema import Premise
+from galewatch.policy.schema import Premise, share_of
 from galewatch.policy.world import Need, World
 from galewatch.replica.lineage import Belief, Weigher
 
@@ -130,13 +130,21 @@ class Beliefs:
         grounds = [self._deployed(series, deploy), *symptoms]
         return self.weigher.derived("failing_before_deploy", condition, claim, symptoms[0].signal, grounds)
 
-    def instances(self, series: int, condition: str) -> tuple[list[int], int]:
-        """The series of a condition that a deploy series' rollback is about, and how many must fire."""
+    def are_enough(self, series: int, condition: str, firing: Collection[int]) -> bool:
+        """Whether these series made a condition hold for the service of a deploy series.
+
+        An instance that joined the catalog after all of them may have come after the deploy, and is left out.
+        """
+        if not firing:
+            return False
+        starts = self.world.catalog.starts
+        joined_later = starts[starts > max(firing)].min(initial=starts[-1])
         for need in self.world.needs_reading(series):
             for premise in self.world.policy.actions[need.kind].when:
                 if premise.condition == condition:
-                    return series_of(need, premise, self.seen)
-        return [], 1
+                    older = [one for one in series_of(need, premise, self.seen)[0] if one < joined_later]
+                    return len(firing) > share_of(premise.on_more_than, len(older))
+        return True
 
     # What perception reports
 
@@ -202,8 +210,8 @@ class Beliefs:
                 proof = retraction.proof_left(symptom.series, proof, condition, State.FIRING)
             if proof and proof[-1] < deploy.position:
                 proofs[symptom.series] = proof
-        _, enough = self.instances(series, belief.name)
-        return self.failing_before(series, deploy, belief.name, proofs) if len(proofs) >= enough else None
+        stands = self.are_enough(series, belief.name, proofs)
+        return self.failing_before(series, deploy, belief.name, proofs) if stands else None
 
     def compact(self, time: float) -> None:
         """One small step: forgets what was failing before deploys that are too old to roll back."""

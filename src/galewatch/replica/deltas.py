@@ -117,10 +117,9 @@ def _was_failing(belief: Belief, series: int, deploy: Deploy, excerpt: Excerpt, 
     """An instance may have left the inventory since, or the whole service. What it reported still counts."""
     world, symptoms = beliefs.world, belief.rests_on[1:]
     condition, service = world.policy.conditions.get(belief.name), world.subject_name(series, "service")
-    _, enough = beliefs.instances(series, belief.name)
     return (
         condition is not None
-        and len({symptom.series for symptom in symptoms}) >= enough
+        and beliefs.are_enough(series, belief.name, {symptom.series for symptom in symptoms})
         and all(
             0 <= symptom.series < world.catalog.size
             and world.signal_of(symptom.series) == condition.signal
@@ -176,9 +175,8 @@ def _install(beliefs: Beliefs, delta: Delta) -> None:
     latest, before = delta.deploys
     service = beliefs.world.subject_name(series, "service")
     if not before.position and service in beliefs.world.services:
-        before = seen.releases(service)[
-            0
-        ]  # The log has no event for the inventory's version, so use our own.
+        # The log has no event for the inventory's version, so use our own.
+        before, _ = seen.releases(service)
     seen.deploys[series] = latest, before
     failing = [
         beliefs.failing_before(series, latest, belief.name, {s.series: s.cited for s in belief.rests_on[1:]})
