@@ -61,3 +61,11 @@ def test_every_host_size_has_a_sudden_incident_to_interrupt(cores):
     incident = script.incidents[0]
     assert (incident.story, incident.start_s) == ("bad deploy", 20)
     assert script.series.period[script.series.of(incident.subject)[0]] < 0.5
+
+
+def test_a_vote_on_an_earlier_question_is_marked():
+    scene, now = decided_scene(executions=1)
+    for vote in scene.spotlight.votes:
+        vote.basis = 7 if vote.act else 3
+    (marked,) = [line for line in draw(scene, now, 24).splitlines() if "Before the evidence changed" in line]
+    assert "n3" in marked

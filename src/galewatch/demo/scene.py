@@ -14,6 +14,8 @@ class Vote(msgspec.Struct):
     act: bool
     summary: str
     trace: list[str]
+    basis: int = 0
+    """Votes with a lower one answered an earlier question."""
 
 
 class Why(msgspec.Struct):

@@ -62,9 +62,10 @@ def spotlight(scene: Scene, why: Why | None, lines_each: int) -> Panel:
     votes.add_column(no_wrap=True)
     votes.add_column(no_wrap=True)
     votes.add_column(no_wrap=True, overflow="ellipsis", ratio=1)
+    basis = max((vote.basis for vote in why.votes), default=0)
     for vote in why.last_votes:
         lines = [
-            Text(vote.summary),
+            Text(vote.summary if vote.basis == basis else f"Before the evidence changed: {vote.summary}"),
             *(Text(f"  {step}", "dim") for step in _abridge(vote.trace, lines_each - 1)),
         ]
         votes.add_row(
