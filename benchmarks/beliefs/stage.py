@@ -72,7 +72,7 @@ class Stage:
         self.append(records.Configure(0, "stage", records.RULES, policy, "", inventory, machines))
         self.append(records.Connect())
         world = self.world = self.gate.world
-        self._index = SeriesIndex(world.catalog)
+        self._index = SeriesIndex(world.catalog, world.policy.signals)
         for zone in range(zones):
             self.replicas.append(Replica(self, zone, Memory(world, zone, world.groups)))
 

@@ -16,7 +16,7 @@ from tests.cluster import small_inventory
 CATALOG = Catalog().extended(
     parse_policy(default_policy_text()), msgspec.convert(small_inventory(), Inventory)
 )
-INDEX = SeriesIndex(CATALOG)
+INDEX = SeriesIndex(CATALOG, {})
 
 finite = st.floats(allow_nan=False, allow_infinity=False)
 decimals = st.integers(-(10**6), 10**6).map(lambda number: number / 1000)

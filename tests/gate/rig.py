@@ -54,9 +54,12 @@ class Rig:
         self.time, self.steady = self.time + seconds, self.steady + seconds
         self.append(Kind.TICK)
 
+    def index(self):
+        return SeriesIndex(self.gate.world.catalog, self.gate.world.policy.signals)
+
     def send(self, signal, *values, index=None, source=None, age_s=0.0, text=None, **subject):
         events = [Event(self.time - age_s, signal, value=value, text=text, **subject) for value in values]
-        rows = (index or SeriesIndex(self.gate.world.catalog)).rows(events, source)
+        rows = (index or self.index()).rows(events, source)
         self.append(Kind.EVENTS, pack_frame([rows]), len(events))
 
     def fail(self, *hosts):

@@ -3,6 +3,8 @@
 import gc
 import weakref
 
+from galewatch.evidence.frame import Frame
+from galewatch.policy.parse import default_policy_text
 from galewatch.policy.world import RECALLED_PER_GROUP, Need
 from tests.cluster import small_inventory
 
@@ -27,3 +29,13 @@ def test_looking_up_every_need_keeps_only_a_storms_worth(rig):
     assert len(world._briefs) <= RECALLED_PER_GROUP * len(world.groups) < len(needs)
     assert [world.brief(need) for need in needs] == first
     assert world.brief(Need("drain_host", "nobody")) is None
+
+
+def test_an_event_that_names_too_much_counts_after_its_signal_changes_subject(rig):
+    rig.configure(default_policy_text().replace(b"hw_errors: {of: host}", b"hw_errors: {of: instance}"))
+    rig.configure(default_policy_text())
+    rig.send("hw_errors", 50, 50, 50, service="s5", host="h5")
+    rig.send("hw_errors", 50, 50, 50, host="h15", tenant="t3")
+    assert rig.vote("drain_host", "h5") == rig.vote("drain_host", "h15") == ["act"]
+    (event,) = Frame(rig.entries[-6]).events(rig.gate.world.catalog, 0, 1)
+    assert (event.service, event.host) == ("s5", "h5")

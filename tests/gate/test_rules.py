@@ -1,6 +1,5 @@
 """Admissibility and compatibility, under the default policy."""
 
-from galewatch.evidence.index import SeriesIndex
 from galewatch.gate import records
 from galewatch.policy.parse import default_policy_text
 from tests.cluster import small_inventory
@@ -125,7 +124,7 @@ rules: {one_at_a_time: {type: budget, action: clean_disk, per: fleet, share: 0, 
 
 
 def test_events_packed_under_the_last_inventory_count_for_a_new_host(rig):
-    old = SeriesIndex(rig.gate.world.catalog)
+    old = rig.index()
     rig.fail("h5")
     rig.configure(default_policy_text(), small_inventory(50))
     rig.send("hw_errors", 50, 50, 50, host="h45", index=old)

@@ -25,7 +25,7 @@ class Scribe:
         policy = parse_policy(files("galewatch.policy").joinpath("default.yaml").read_bytes())
         inventory = parse_inventory(msgspec.json.encode(small_inventory(hosts)))
         self.world = World(policy, inventory, Catalog().extended(policy, inventory))
-        self._index = SeriesIndex(self.world.catalog)
+        self._index = SeriesIndex(self.world.catalog, policy.signals)
         self.entries, self.retractions, self.readings, self.time = [], [], [], 1e9
 
     @property

@@ -1,6 +1,6 @@
 """From events, which name their series, to `Rows`, which number them."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from functools import partial
 from itertools import starmap
 
@@ -11,6 +11,7 @@ from galewatch.evidence.event import EXACT_BELOW, Event, parse_pieces
 from galewatch.evidence.frame import Detail, Rows
 from galewatch.native.events import ODD, WORDED, SeriesTable
 from galewatch.policy.catalog import Catalog, Key
+from galewatch.policy.schema import Signal
 
 _DOUBLE_MAX = 1e308
 
@@ -18,10 +19,15 @@ _DOUBLE_MAX = 1e308
 class SeriesIndex:
     """Finds series a whole batch at a time."""
 
-    def __init__(self, catalog: Catalog) -> None:
+    def __init__(self, catalog: Catalog, signals: Mapping[str, Signal]) -> None:
         self.catalog = catalog
         self._table = SeriesTable(Event, _named(catalog.keys()), catalog.size - 1)
         self._subjects = {block.signal: block.of for block in catalog.blocks}
+        self._subjects |= {name: signal.of for name, signal in signals.items()}
+        superseded = [False] + [block.of != self._subjects[block.signal] for block in catalog.blocks]
+        sizes = np.diff(catalog.starts, prepend=0)
+        self._superseded = np.repeat(superseded, sizes) if any(superseded) else None
+        """The series of signals that the policy now declares of another subject. No condition reads them."""
 
     def find(self, keys: Iterable[Key]) -> Integers:
         series: Integers = self._table.columns(list(_named(keys)))[0][0]
@@ -38,6 +44,8 @@ class SeriesIndex:
         parts, details, first = [np.empty((3, 0), np.int64)], [], 0
         for events in pieces:
             columns, marked = self._table.columns(events)
+            if self._superseded is not None:
+                columns[3, self._superseded[columns[0]]], marked = ODD, True
             if marked:
                 details += self._details(events, columns, first)
             parts.append(columns[:3])

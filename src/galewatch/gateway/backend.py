@@ -22,6 +22,7 @@ from galewatch.log.entries import Stored
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import parse_policy
+from galewatch.policy.schema import Policy
 from galewatch.wire.rpc import Link
 
 log = logging.getLogger(__name__)
@@ -32,9 +33,9 @@ FOUNDING_TURN_S = 1.5
 LOG_PAGES_AT_ONCE = 4
 
 
-def _prepare(catalog: Catalog) -> SeriesIndex:
+def _prepare(catalog: Catalog, policy: Policy) -> SeriesIndex:
     catalog.name_columns  # noqa: B018 - Or the first read of the log would make them, while evidence waited.
-    return SeriesIndex(catalog)
+    return SeriesIndex(catalog, policy.signals)
 
 
 class Backend:
@@ -46,7 +47,7 @@ class Backend:
         self.replicas = Link(site, site.machine, Port.REPLICAS)
         self.log_readers = asyncio.Semaphore(LOG_PAGES_AT_ONCE)
         self._settings: api.Settings | None = None
-        self._index = SeriesIndex(Catalog())
+        self._index = SeriesIndex(Catalog(), {})
         self._bell = Bell()
 
     @property
@@ -130,7 +131,7 @@ class Backend:
                 continue
             if settings is not None:
                 if settings.catalog is not None:
-                    self._index = await asyncio.to_thread(_prepare, settings.catalog)
+                    self._index = await asyncio.to_thread(_prepare, settings.catalog, settings.policy)
                 self._settings, known = settings, api.Known(settings.index, settings.version)
                 self._bell.ring()
 
