@@ -15,12 +15,11 @@ import msgspec
 import numpy as np
 import zstandard
 
-from galewatch.evidence.columns import Floats, Integers
 from galewatch.evidence.event import EXACT_BELOW, Event
 from galewatch.log.entries import Entry
-from galewatch.native.library import Columns, new_columns
+from galewatch.native.library import Columns, Floats, Integers, new_columns
 from galewatch.native.planes import Packed, pack, unpack
-from galewatch.policy.catalog import STRAY, Catalog, Key
+from galewatch.policy.catalog import Catalog, Key
 
 
 class Detail(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
@@ -145,7 +144,7 @@ class Frame:
         """Rows `start` to `stop`, as they were sent."""
         series, ts, value = self.columns
         series, ts, value = series[start:stop], ts[start:stop], value[start:stop]
-        events = list(map(Event, ts.tolist(), *_names(catalog, series), _as_sent(value)))
+        events = list(map(Event, ts.tolist(), *catalog.names_of(series), _as_sent(value)))
         for row, detail in self.details.items():
             if start <= row < stop:
                 event = events[row - start]
@@ -155,19 +154,6 @@ class Frame:
                 if detail.integer is not None:
                     event.value = int(detail.integer)
         return events
-
-
-def _names(catalog: Catalog, series: Integers) -> list[list[Any]]:
-    """`Catalog.keys_of` as four columns, with no Python step for each event."""
-    names = np.full((4, len(series)), None, object)
-    blocks = np.searchsorted(catalog.starts, series, side="right") - 1
-    for number in set(blocks[series != STRAY].tolist()):
-        block, rows = catalog.blocks[number], np.flatnonzero(blocks == number)
-        subjects = series[rows] - catalog.starts[number] + block.start
-        names[0, rows] = block.signal
-        for place, column in catalog.name_columns[block.of].items():
-            names[place, rows] = column.take(subjects)
-    return [column.tolist() for column in names]
 
 
 def _as_sent(value: Floats) -> list[Any]:

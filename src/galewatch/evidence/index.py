@@ -6,10 +6,10 @@ from itertools import starmap
 
 import numpy as np
 
-from galewatch.evidence.columns import Integers
 from galewatch.evidence.event import EXACT_BELOW, Event, parse_pieces
 from galewatch.evidence.frame import Detail, Rows
 from galewatch.native.events import ODD, WORDED, SeriesTable
+from galewatch.native.library import Integers
 from galewatch.policy.catalog import Catalog, Key
 from galewatch.policy.schema import Signal
 

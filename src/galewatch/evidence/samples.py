@@ -11,10 +11,9 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
-from galewatch.evidence.columns import Floats, Integers
 from galewatch.evidence.frame import Frame
 from galewatch.log.entries import Entry, Kind
-from galewatch.native.library import Columns, new_columns
+from galewatch.native.library import Columns, Floats, Integers, new_columns
 from galewatch.native.planes import Packed, pack, unpack
 from galewatch.policy.catalog import STRAY
 from galewatch.policy.world import World

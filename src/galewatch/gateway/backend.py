@@ -22,7 +22,6 @@ from galewatch.log.entries import Stored
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import parse_policy
-from galewatch.policy.schema import Policy
 from galewatch.wire.rpc import Link
 
 log = logging.getLogger(__name__)
@@ -31,11 +30,6 @@ SLOW_S = 60.0
 """For calls whose cost grows with the inventory."""
 FOUNDING_TURN_S = 1.5
 LOG_PAGES_AT_ONCE = 4
-
-
-def _prepare(catalog: Catalog, policy: Policy) -> SeriesIndex:
-    catalog.name_columns  # noqa: B018 - Or the first read of the log would make them, while evidence waited.
-    return SeriesIndex(catalog, policy.signals)
 
 
 class Backend:
@@ -131,7 +125,9 @@ class Backend:
                 continue
             if settings is not None:
                 if settings.catalog is not None:
-                    self._index = await asyncio.to_thread(_prepare, settings.catalog, settings.policy)
+                    self._index = await asyncio.to_thread(
+                        SeriesIndex, settings.catalog, settings.policy.signals
+                    )
                 self._settings, known = settings, api.Known(settings.index, settings.version)
                 self._bell.ring()
 

@@ -10,7 +10,9 @@ from numpy.typing import NDArray
 
 from galewatch.native import sources
 
-Columns = tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.float64], NDArray[np.float64]]
+Floats = NDArray[np.float64]
+Integers = NDArray[np.int64]
+Columns = tuple[Integers, Integers, Floats, Floats]
 """Samples' positions, series, times and values."""
 
 

@@ -7,6 +7,7 @@ every frame ever stored. Number 0 is every event that belongs to no known series
 from collections.abc import Iterable, Iterator
 from functools import cached_property
 from itertools import chain, count
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -21,6 +22,7 @@ Key = tuple[str, str | None, str | None, str | None]
 Numbers = NDArray[np.int64]
 
 STRAY = 0
+_NAMED_AT_ONCE = 4096
 
 
 class Block(msgspec.Struct, frozen=True, array_like=True):
@@ -67,7 +69,7 @@ class Catalog(msgspec.Struct, dict=True):
         return int(self.starts[-1])
 
     @cached_property
-    def name_columns(self) -> dict[Subject, dict[int, NDArray[np.object_]]]:
+    def _name_columns(self) -> dict[Subject, dict[int, NDArray[np.object_]]]:
         """For each kind of subject: the places that it fills in a `Key`, and every subject's name there."""
         services, hosts, tenants = (np.array(n, object) for n in (self.services, self.hosts, self.tenants))
         return {
@@ -77,29 +79,27 @@ class Catalog(msgspec.Struct, dict=True):
             "instance": {1: services.take(self.instance_services), 2: hosts.take(self.instance_hosts)},
         }
 
+    def names_of(self, series: Numbers) -> list[list[Any]]:
+        """The four parts of their keys, as columns, with no Python step for each. A stray's are all None."""
+        names = np.full((4, len(series)), None, object)
+        blocks = np.searchsorted(self.starts, series, side="right") - 1
+        for number in set(blocks[series != STRAY].tolist()):
+            block, rows = self.blocks[number], np.flatnonzero(blocks == number)
+            subjects = series[rows] - self.starts[number] + block.start
+            names[0, rows] = block.signal
+            for place, column in self._name_columns[block.of].items():
+                names[place, rows] = column.take(subjects)
+        return [column.tolist() for column in names]
+
+    def keys_of(self, series: Numbers) -> list[Key | None]:
+        return [None if key[0] is None else key for key in zip(*self.names_of(series), strict=True)]
+
     def keys(self) -> Iterator[Key]:
         """Every series from number 1 on."""
-        for block in self.blocks:
-            for subject in range(block.start, block.stop):
-                yield self._key(block, subject)
-
-    def keys_of(self, series: NDArray[np.int64]) -> list[Key | None]:
-        blocks = np.searchsorted(self.starts, series, side="right") - 1
-        offsets = series - self.starts[blocks]
-        return [
-            self._key(self.blocks[block], self.blocks[block].start + offset) if block >= 0 else None
-            for block, offset in zip(blocks.tolist(), offsets.tolist(), strict=True)
-        ]
-
-    def _key(self, block: Block, subject: int) -> Key:
-        if block.of == "instance":
-            service, host = self.instance_services[subject], self.instance_hosts[subject]
-            return block.signal, self.services[service], self.hosts[host], None
-        if block.of == "host":
-            return block.signal, None, self.hosts[subject], None
-        if block.of == "tenant":
-            return block.signal, None, None, self.tenants[subject]
-        return block.signal, self.services[subject], None, None
+        for first in range(1, self.size, _NAMED_AT_ONCE):
+            yield from zip(
+                *self.names_of(np.arange(first, min(first + _NAMED_AT_ONCE, self.size))), strict=True
+            )
 
     def extended(self, policy: Policy, inventory: Inventory) -> "Catalog":
         """The next version: this one, plus whatever the policy and inventory name for the first time."""

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from galewatch.evidence.columns import Integers
 from galewatch.evidence.samples import Samples
+from galewatch.native.library import Integers
 from galewatch.policy.world import World
 
 WINDOW_S = 30.0
