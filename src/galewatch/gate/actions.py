@@ -6,7 +6,7 @@
 
 Invariants:
 - An attempt has one claimant, and a new attempt follows only the target's `void`.
-- Only this module changes a dossier, and it spares the dossier first: see `capture.py`.
+- Only this module changes a dossier, but for its unfinished action. It spares it first: see `capture.py`.
 - A target has at most one unfinished action, and `unknown` is unfinished.
 - Budget is taken at commit, and comes back only when the undo is done or the action is known not to have run.
 """

@@ -3,7 +3,7 @@ carries, so requests share rounds wherever that keeps no events waiting.
 
 - Events start a round at once, unless rounds have been coming faster than `round_gap_s` for a while.
 - While events flow, anything else waits for the next of them, or for the flow to pause.
-- Requests go in in the order that they came.
+- Writes go in in the order that they came.
 """
 
 import asyncio
