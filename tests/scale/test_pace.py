@@ -3,7 +3,7 @@
 import asyncio
 from types import SimpleNamespace
 
-from galewatch.gate import api
+from galewatch.bell import Bell
 from galewatch.gateway.pace import UNFOLDED_EVENTS_MAX, Pace
 
 MACHINES = 20
@@ -15,23 +15,22 @@ async def turns():
         await asyncio.sleep(0)
 
 
-def test_the_window_slides(monkeypatch):
-    monkeypatch.setattr(api, "WAIT_S", 3600)
-
+def test_the_window_slides():
     async def scene():
         folded = {index: asyncio.Event() for index in range(1, 5)}
         gates = SimpleNamespace(await_majority=lambda index: folded[index].wait(), ask_any=lambda *_: turns())
         settings = SimpleNamespace(machines=range(MACHINES))
-        pace = Pace(SimpleNamespace(configured=True, settings=settings, gates=gates))
+        bell = Bell()
+        pace = Pace(SimpleNamespace(configured=True, settings=settings, gates=gates), bell)
         running = asyncio.create_task(pace.run())
         for index in folded:
-            await pace.wait_for_room()
+            assert pace.has_room
             pace.sending(QUARTER)
             pace.sent(QUARTER, index)
             await turns()
 
         for reopen in folded[1].set, lambda: pace.sent(QUARTER, None):
-            waiting = asyncio.create_task(pace.wait_for_room())
+            waiting = asyncio.create_task(bell.wait(lambda: pace.has_room, 3600))
             await turns()
             assert not waiting.done()
             reopen()
