@@ -30,6 +30,8 @@ _said: dict[str, dict[str, list[object]]] = defaultdict(lambda: defaultdict(list
 
 
 def top(options: argparse.Namespace) -> None:
+    """etcd's first run on a fresh host is slow, so one that does not count goes first."""
+    _etcd(options, seconds=5, processes=ETCD_PROCESSES, in_flight=max(options.in_flight) // ETCD_PROCESSES)
     tries = {
         count: _etcd(options, processes=ETCD_PROCESSES, in_flight=count // ETCD_PROCESSES)
         for count in options.in_flight
