@@ -51,8 +51,8 @@ def trace_gateway():
     from galewatch.gateway.intake import Intake
     from galewatch.log.client import LogClient
 
-    @before(events, "authorize")
-    def _(request, role):
+    @before(events, "authorize_sender")
+    def _(request):
         if "producer" in request.query:
             stamps.append(("handled", f"{request.query['producer']}/{request.query['seq']}", time.time()))
 
