@@ -9,8 +9,8 @@ are those that decided the matter at the time, and each file says how they were 
 | entry | decision | gained | cost |
 |---|---|---|---|
 | [One log](one-log.md) | One five-member log, whose leader sees only opaque frames | One order and one place to check conflicts, on a data path of about 140 MB/s where the largest burst needs 60 | The leader is the ceiling for text. For numeric events [the gate](ceiling.md) gives out first |
-| [Rounds](log-rounds.md) | A round at most every 4 ms, and two followers fed lazily | Lazy feeding took five members from 0.78-0.85 cores to 0.61-0.71 | The gap took the median commit from 3.0-4.1 ms to 4.5-6.0 |
-| [The life of a request](life-of-a-request.md) | Let records and reads ride on rounds of events, and hint the scheduler | Acknowledgement p99 from 13.2 ms to 9.1-9.9, and the log's CPU down 40% | Records and reads wait up to 8 ms, and two of five disks up to 0.3 s |
+| [Rounds](log-rounds.md) | A round at most every 4 ms, and two followers fed lazily. The next entry made that gap an average | Lazy feeding took five members from 0.78-0.85 cores to 0.61-0.71 | The gap took the median commit from 3.0-4.1 ms to 4.5-6.0 |
+| [The life of a request](life-of-a-request.md) | Let records and reads ride on rounds of events, and hint the scheduler | The log's CPU down 40%. With other changes, acknowledgement p99 from 13.2 ms to 9.1-9.9 | Records and reads wait up to 8 ms, and two of five disks up to 0.3 s |
 | [Doubting the disk](doubting-the-disk.md) | A witness file outside the data folder, and peers asked at every start | A lost or restored disk is told from a torn write, with no second sync | A power cut can set the witness back 250 ms |
 | [Identical segments](identical-segments.md) | Every member seals the same bytes under the same name | Catching up, repair and archiving are all "copy a file and check it" | Sizes are part of the format, and a start with 100,000 segments takes 0.84 s |
 
@@ -18,10 +18,10 @@ are those that decided the matter at the time, and each file says how they were 
 
 | entry | decision | gained | cost |
 |---|---|---|---|
-| [The gate's fold](gate-fold.md) | Filter by quiet ranges, and step through what is left | One exact path, behind a filter of 85 million events a CPU-second against 8 million for sorting | Python's speed if every series flaps at once |
+| [The gate's fold](gate-fold.md) | Filter by quiet ranges, and step through what is left. The filter is now [in C](native-kernels.md) | One exact path, behind a filter of 85 million events a CPU-second against 8 million for sorting | Python's speed if every series flaps at once |
 | [The support rule](support-rule.md) | Ask again on a split, and take any majority after 3.3 s | Modelled p99 from 4.53 s to 3.50 | 6% more calls, and wrong actions from 0.33% to 0.37% |
 | [A head start](head-start.md) | Reason before the action is admissible | With an instant log, p99 from 3.4 s to 2.1 | Calls an action from 6.8 to 10.7 |
-| [A second group](head-start.md#the-last-1-a-second-group) | Five more replicas join when a symptom fires before the votes are in | With an instant log, actions over 1.95 s from 1.44% to 0.48% | 10% more calls in a storm |
+| [A second group](head-start.md#the-last-1-a-second-group) | Five more replicas join when a symptom fires before the votes are in, and the owner's start later | With an instant log, actions over 1.95 s from 1.44% to 0.48% | 10% more calls in a storm, though 5% fewer otherwise |
 | [Repairing beliefs](repairing-beliefs.md) | Share beliefs about evidence, never conclusions, and let the log decide | With damaged checkpoints, wrong actions from 380 of 791 to 0 of 803 | A 208 KB view every 5 s, and no gain without damage |
 | [Lost history](lost-history.md) | A child process refolds the log, and its rows count once they end on the gate's digest | No person is needed, and deciding goes on | About 50 minutes for each day of log |
 | [Rules version 2](rules-version-2.md) | Switch six fixes on by a record in the log | Old logs replay unchanged, and six ways to a wrong action are closed | An upgraded cluster gets them only once its policy is applied again |
@@ -39,15 +39,15 @@ are those that decided the matter at the time, and each file says how they were 
 | [A compact world](compact-world.md) | Keep the inventory as arrays | 278 MB a process at 400,000 services, not 594 | A policy change decodes the inventory again |
 | [Overload](overload.md) | Stop lag from making work, and hold evidence back past 4,000,000 unfolded events | A storm at ten times the size, which never ended, is decided with a p99 of 11 to 12 s | The surplus waits with its senders |
 | [The ceiling](ceiling.md) | Sift on other threads, and keep one gate and one log | Reading and folding fell from 36% of the gate's profile to 7% of its main thread's | That storm misses its goal of 4 s. Text stays under 1,000,000 a second, where a rival took 3,700,000 |
-| [The cost of deciding](cost-of-deciding.md) | Look a need up once, and keep one gate | About 30% less time for each incident, with the same decisions | A cache of a storm's look-ups, and 5 to 10% more memory in the gate |
-| [Native kernels](native-kernels.md) | Fold, unpack, pack and deal in C, built by a compiler from PyPI | Work other than deciding from 614 ns an event to 236-272, on a busy host | A build step, and 3 µs for each sample of a flapping series |
+| [The cost of deciding](cost-of-deciding.md) | Look a need up once, and keep one gate | About a third less time to replay a storm, with the same decisions | A cache of a storm's look-ups, and 5 to 10% more memory in the gate |
+| [Native kernels](native-kernels.md) | Fold, unpack, pack and deal in C, built by a compiler from PyPI | Work other than deciding from 614 ns an event to 236-272 on a busy host, against an aim of 50 | A build step, and 3 µs for each sample of a flapping series |
 | [Placement](placement.md) | Zones move groups in turn, and borrow gates | A group loses one vote at a time, and a zone outlives its log member | Borrowing adds a quarter to the other gates' feeds. 100 machines were twice as slow as 25 |
 
 ## In and out
 
 | entry | decision | gained | cost |
 |---|---|---|---|
-| [Telemetry](telemetry-in.md) | Decode remote write with the protobuf library, and keep no table of series | 3.76 µs an event against 10.05 by hand, with no state | A table would take 2.28 µs, for 103 MB a gateway |
+| [Telemetry](telemetry-in.md) | Decode remote write with the protobuf library and no table of series, and OTLP's JSON with msgspec | 3.76 µs an event against 10.05 by hand, and 4.7 against 39.6 | A table would take 2.28 µs, for 103 MB a gateway. `snake_case` JSON is refused |
 | [Acting once](acting-once.md) | Claim in the log, call once, and settle with the target | At most once always, and exactly once if the target can settle | A dead machine delays its share by half a second |
 | [Kubernetes](kubernetes-actuator.md) | Record the attempt in a label, in the same write as the change | A paused executor's write fails, and `rollout undo` keeps the record | 63 characters, and a second cordon cannot be seen |
 | [Trying a policy](policy-replay.md) | Replay both policies through the real gate and replicas | 348 days of a fault trace in 4 to 8 CPU-seconds | Twice the time of one replay, and blind to facts from before the window |
@@ -59,7 +59,7 @@ are those that decided the matter at the time, and each file says how they were 
 |---|---|---|---|
 | [The baseline](baseline.md) | Tag the first whole system, and measure it before tuning | It showed that 4.4 s of a 4.46 s p99 was the reasoner | Its first figures are single runs on a busy host |
 | [The benchmark](benchmark.md) | Open-loop load that counts every stalled tick, with half the incidents on busy series | A 2 s stall shows as a p99 of 1.82 s, where counting batches hid it | 1.2 cores at 2.95 million events a second |
-| [Chaos](chaos.md) | A checker that shares no code with the gate | It found a livelock, and a mute follower that stayed ready | 6 µs an event |
+| [Chaos](chaos.md) | A checker that shares no code with the gate | It found a livelock, and a mute follower that stayed ready | 6 µs an event to judge, [since halved](audit.md#the-checkers-speed) |
 | [Simulation](simulation.md) | Run the real drivers on a simulated event loop, and the log alone too | Ten bugs: one in durability, and one that lay in no core | 4 to 10 CPU-seconds a system seed, against an aim of 0.3 to 0.5 |
-| [Membership](membership.md) | Change machines with the operator's commands while they crash, and rotate keys to shut one out | A stall every 2 s after a replacement, and a replacement that hung | A rotation takes three rolling restarts |
+| [Membership](membership.md) | Change machines with the operator's commands while they crash, and rotate keys to shut one out | Five bugs fixed, among them a stall every 2 s after a replacement, and a replacement that hung | A rotation takes three rolling restarts |
 | [The audit](audit.md) | Test the checker too, offer three times the capacity, and give orders while machines fail | Eight gaps in the checker, a loose memory bound, two bugs that left a need undecided for 27 s, and seven more around orders, edits and backfills | Retractions, tokens and the rules among shadow actions are judged on no record |
