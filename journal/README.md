@@ -2,7 +2,8 @@
 
 One file for each design decision: the problem, the options, the measurements and the wrong guesses. The figures
 are those that decided the matter at the time, and each file says how they were taken. For today's, see
-[Performance](../docs/performance.md).
+[Performance](../docs/performance.md). *Northgale* is [the benchmark's fleet](../docs/benchmark.md#the-fleet) of 40,000
+services, and the *reference world* is that fleet under the default policy.
 
 ## The log
 

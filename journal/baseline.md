@@ -1,7 +1,7 @@
 # The baseline
 
 The tag `baseline` is commit `31ee452` (`31ee452371194929a3c5409049c999670d458a56`). It is the first commit at which the main job ran end to end
-at the Today row with every promise kept, the five failure tests passed on real processes, and `make demo` ran in a
+at 40,000 services with every promise kept, the five failure tests passed on real processes, and `make demo` ran in a
 fresh clone. One blemish: there `make test` passes 504 tests and cannot import three, which use a YAML library
 that the package did not declare.
 

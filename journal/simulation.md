@@ -14,7 +14,7 @@ A simulator with its own drivers would copy all that, test the copy, and fall be
 | Own driver for the log alone (**kept**, `log`) | `Member` and its store | 0.12 to 0.17 s |
 | The product's `serve` functions on a simulated event loop (**kept**, `system`) | everything above the socket | 4 to 10 s |
 
-The times are from a busy host and from rented cores. The aim was 0.3 to 0.5 s a seed, and `system` misses it by
+The times are from a busy host and from other virtual machines. The aim was 0.3 to 0.5 s a seed, and `system` misses it by
 far. A profile showed no hot spot: a run of 29 s made 17,000 calls between processes and 48,000 socket writes,
 and the gates' own work was 7% of it. So there are two scopes. The log's rare interleavings get many cheap seeds,
 and messages that are repeated and reordered, which TCP never does. The whole system gets fewer.

@@ -1,4 +1,4 @@
-"""How soon a machine is ready again, under the Today load: `python -m benchmarks.beliefs.restarts FOLDER`.
+"""How soon a machine is ready again, under ordinary load: `python -m benchmarks.beliefs.restarts FOLDER`.
 
 The log reaches 10 million entries by the load alone, and 100 million with healthy latency samples added.
 On the way, every machine is wiped in turn, and a `burn_in` from the log's start must still prevent a drain.

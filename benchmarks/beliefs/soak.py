@@ -1,4 +1,4 @@
-"""Resident memory of real processes under the Today load: `python -m benchmarks.beliefs.soak FOLDER`.
+"""Resident memory of real processes under ordinary load: `python -m benchmarks.beliefs.soak FOLDER`.
 
 Prints a JSON line a minute, and then compares the last minute with the one a quarter of the way in.
 """

@@ -1,6 +1,6 @@
 """Memory and checkpoint size over seven days of log time: `python -m benchmarks.beliefs.week`.
 
-A two-hundredth of the Today fleet, with as many incidents for each service. Each line is the mean of a
+A two-hundredth of the usual fleet, with as many incidents for each service. Each line is the mean of a
 day's hourly samples. Memory is the size of all that can be reached from the gate, or from a replica.
 """
 
