@@ -44,6 +44,7 @@ def check_that_the_rules_switch_only_when_every_gate_can_follow(cluster):
         assert cluster.http("PUT", path, default_policy_text())[0] == 409
     assert cluster.json("PUT", path, same)["changed"]
     assert not cluster.json("PUT", path, same)["changed"]
+    assert (policy["rules"], cluster.json("GET", "/v1/policy")["rules"]) == (1, RULES)
 
 
 def test_the_cluster_starts_and_remembers_everything(folder):

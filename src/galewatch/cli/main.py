@@ -3,8 +3,10 @@
 Only the command that runs is imported. All of them together take a second, which `stop` should not wait for.
 """
 
+import importlib.metadata
 import pkgutil
 import sys
+from typing import Annotated
 
 import typer
 
@@ -55,6 +57,18 @@ COMMANDS = {
 """By panel of the help: each command's function or group in this package, and its line in the list."""
 
 
+def _say_version(asked: bool) -> None:
+    if asked:
+        typer.echo(importlib.metadata.version("galewatch"))
+        raise typer.Exit
+
+
+def _options(
+    _: Annotated[bool, typer.Option("--version", callback=_say_version, help="Show the version.")] = False,
+) -> None:
+    pass
+
+
 def application(chosen: str | None) -> typer.Typer:
     """Every command but the chosen one is only a line in the help."""
     app = typer.Typer(
@@ -63,6 +77,7 @@ def application(chosen: str | None) -> typer.Typer:
         add_completion=False,
         pretty_exceptions_enable=False,
     )
+    app.callback()(_options)
     for panel, commands in COMMANDS.items():
         for name, (place, summary) in commands.items():
             command = pkgutil.resolve_name(f"galewatch.cli.{place}") if name == chosen else lambda: None

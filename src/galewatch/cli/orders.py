@@ -96,7 +96,10 @@ def mode(
 ) -> None:
     """Set how one kind of action is carried out."""
     order: dict[str, object] = {"kind": kind, "mode": mode, "expires_s": expires, "reason": reason}
-    in_force = _loosen(cluster, token, "/v1/mode", order)["mode"]
+    if mode == "shadow":
+        in_force = _call(cluster, token, "POST", "/v1/mode", order, repeatable=True)["mode"]
+    else:
+        in_force = _loosen(cluster, token, "/v1/mode", order)["mode"]
     say(
         f"{kind} is in {in_force} mode",
         "." if in_force == mode else f", and in {mode} mode once there is an actuator.",

@@ -36,6 +36,8 @@ routes = web.RouteTableDef()
 class PolicyText(msgspec.Struct):
     version: int
     text: str
+    rules: int
+    """The version of the gate's rules that is in force."""
 
 
 class Applied(msgspec.Struct):
@@ -47,7 +49,7 @@ class Applied(msgspec.Struct):
 async def get_policy(request: web.Request) -> web.Response:
     authorize(request, "read")
     settings = await settings_at_head(request.app[BACKEND])
-    return json_response(PolicyText(settings.version, settings.policy_text))
+    return json_response(PolicyText(settings.version, settings.policy_text, settings.rules))
 
 
 @routes.put("/v1/policy")
