@@ -110,3 +110,32 @@ def test_a_slot_with_one_vote_sleeps_until_it_must_escalate(version):
     assert case.wake_at - rig.time == pytest.approx({1: 0.25, 2: 13}[version], abs=0.002)
     rig.wait(13.01)
     assert rig.outcomes("drain_host", "h5") == ["escalated"]
+
+
+def pending_drain():
+    rig = Rig()
+    rig.fail("h5")
+    rig.vote("drain_host", "h5")
+    return rig, rig.last_act()
+
+
+@pytest.mark.parametrize("outcome", ["unsent", "void"])
+@pytest.mark.parametrize(("mode", "state"), [("shadow", "cancelled"), ("approve", "pending")])
+def test_a_second_claim_obeys_a_mode_that_was_set_during_the_first(version, outcome, mode, state):
+    rig, act = pending_drain()
+    rig.claim(act)
+    rig.record(records.SetMode("drain_host", mode))
+    rig.result(act, outcome)
+    rig.claim(act)
+    assert act.state == {1: "claimed", 2: state}[version]
+
+
+def test_an_action_that_is_made_to_wait_pages_and_needs_only_one_approval(version):
+    rig, act = pending_drain()
+    rig.record(records.SetMode("drain_host", "approve"))
+    assert list(rig.gate.memory.totals.pages) == {1: [], 2: [f"approve {act.id}"]}[version]
+    rig.record(records.Approve(act.id, True))
+    rig.claim(act)
+    rig.result(act, "unsent")
+    rig.claim(act)
+    assert act.state == "claimed"

@@ -57,6 +57,7 @@ class Act(msgspec.Struct, kw_only=True, gc=False):
     settling: bool = False
     never_ran: Literal["refused", "unsent"] | None = None
     approve_by: float | None = None
+    approved: bool = False
     note: str = ""
     finished: float | None = None
     finished_position: int | None = None

@@ -73,8 +73,7 @@ class Desk:
         if mode == "shadow":
             self._actions.end(act, "shadow")
         elif mode == "approve" and by == AGENT:
-            act.approve_by = clock.time + self._controls.modes[need.kind].expires_s
-            self._outlet.page(f"approve {act.id}", f"Approve {act.kind} of {act.target}", action=act.id)
+            self._ask_approval(act)
         return Ordered(act.id, act.kind, act.target, params)
 
     # Operators
@@ -175,6 +174,7 @@ class Desk:
             raise Refusal("conflict", f"the time to approve {act.id} has run out")
         if approve.approved:
             act.approve_by, act.note = None, f"approved by {approve.author}"
+            act.approved = not self._actions.first_rules
             self._actions.changed.append(act)
         else:
             self._decline(act, f"cancelled by {approve.author}")
@@ -206,13 +206,20 @@ class Desk:
             elif self._has_expired(act):
                 self._decline(act, "nobody approved it in time")
 
+    def _ask_approval(self, act: Act) -> None:
+        act.approve_by = self._clock.time + self._controls.modes[act.kind].expires_s
+        self._outlet.page(f"approve {act.id}", f"Approve {act.kind} of {act.target}", action=act.id)
+
     def _has_expired(self, act: Act) -> bool:
         return act.approve_by is not None and self._clock.time > act.approve_by
 
     def require_approval(self, kind: str, expires_s: float | None) -> None:
         for act in self._actions.live.values():
             if act.kind == kind and act.state == "pending" and act.by == AGENT:
-                act.approve_by = expires_s and self._clock.time + expires_s
+                if expires_s and not self._actions.first_rules:
+                    self._ask_approval(act)
+                else:
+                    act.approve_by = expires_s and self._clock.time + expires_s
                 self._actions.changed.append(act)
 
     def _decline(self, act: Act, note: str) -> None:
@@ -242,6 +249,8 @@ class Desk:
         need = Need(act.kind, act.target)
         if not self._world.knows(need):
             return "its kind or target is no longer declared"
+        if self._controls.mode(act.kind) == "shadow" and not self._actions.first_rules:
+            return f"{act.kind} is now in shadow mode"
         if (act.reverts is None) != (self._world.policy.actions[act.kind].reverts_deploy_within_s is None):
             return "the policy now declares it otherwise"
         if act.reverts is not None and self._seen.releases(act.target)[0].position != act.reverts:
@@ -261,7 +270,12 @@ class Desk:
         if result.outcome == "unknown" and not act.settling and result.incarnation != act.claimant:
             return  # It is about a claim that has since been given back.
         self._actions.report(act, result)
-        if act.state == "unknown":
+        if act.state == "pending":
+            # The mode may have changed while it was claimed.
+            unapproved = self._controls.mode(act.kind) == "approve" and act.by == AGENT and not act.approved
+            if unapproved and not self._actions.first_rules:
+                self._ask_approval(act)
+        elif act.state == "unknown":
             summary = f"Find out whether {act.kind} of {act.target} ran, and resolve it"
             self._outlet.page(f"unknown {act.id}", summary, action=act.id)
         elif act.state == "failed":
