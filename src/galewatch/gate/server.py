@@ -60,7 +60,8 @@ async def serve(site: Site) -> NoReturn:
             while True:
                 await keeper.borrow_if_behind()
                 try:
-                    await GateServer(site, log_client, keeper).run()
+                    # A task of its own: after a failed task group, Python 3.11.2's timeouts cancel theirs.
+                    await asyncio.create_task(GateServer(site, log_client, keeper).run())
                 except* Outrun as outrun:
                     log.info("starting over: %s", outrun.exceptions[0])
         except* (sqlite3.DatabaseError, Diverged) as errors:

@@ -73,19 +73,24 @@ class Worker:
     async def _keep_in_session(self) -> NoReturn:
         while True:
             try:
-                join = Join(self._name, secrets.token_hex(6))
-                index, remote = (await self._gates.append(join)).index, not self._site.machine.holds_log
-                session = gate_api.Session(join.worker, join.session, index, remote=remote)
-                async with asyncio.TaskGroup() as tasks:
-                    tasks.create_task(self._keep_reporting(session))
-                    tasks.create_task(self._follow(session))
-                    tasks.create_task(self._keep_comparing())
+                # A task group that fails leaves its task marked as being cancelled. Up to Python 3.11.2, the
+                # next timeout in that task would end it in silence. So each session has a task of its own.
+                await asyncio.create_task(self._run_session())
             except* Unavailable as errors:
                 cause = f"a session with the gate ({errors.exceptions[0]})"
                 if cause != self._waiting_for:
                     log.info("the replicas are waiting for %s", cause)
                 self._waiting_for = cause
                 await asyncio.sleep(0.2)
+
+    async def _run_session(self) -> None:
+        join = Join(self._name, secrets.token_hex(6))
+        index, remote = (await self._gates.append(join)).index, not self._site.machine.holds_log
+        session = gate_api.Session(join.worker, join.session, index, remote=remote)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_reporting(session))
+            tasks.create_task(self._follow(session))
+            tasks.create_task(self._keep_comparing())
 
     # Catching up
 
