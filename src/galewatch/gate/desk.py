@@ -270,6 +270,9 @@ class Desk:
         if result.outcome == "unknown" and not act.settling and result.incarnation != act.claimant:
             return  # It is about a claim that has since been given back.
         self._actions.report(act, result)
+        self._follow_up(act)
+
+    def _follow_up(self, act: Act) -> None:
         if act.state == "pending":
             # The mode may have changed while it was claimed.
             unapproved = self._controls.mode(act.kind) == "approve" and act.by == AGENT and not act.approved
