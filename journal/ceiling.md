@@ -4,10 +4,10 @@
 
 The design expected the one leader to be the ceiling, and ten times Northgale to be a matter of adding machines.
 For numeric events both were wrong. At 10,100,000 events a second, 1.7 times the largest burst, the leader's log
-process used 0.64 of a core. The gate gave out, and at ten times Northgale it still does: p99 time to decision in a
-storm is 11 to 12 s against a goal of 4.
+process used 0.64 of a core. The gate gave out: in 0.1.0, p99 time to decision in a storm at ten times Northgale
+was 11 to 12 s against a goal of 4. It is still the limit, and the result now depends on the speed of one core.
 
-## The gate's core
+## The gate's core, in 0.1.0
 
 On 4-core virtual machines with 2,600,000 series, a gate took about 3,000,000 events a second. Each cost some 200 ns:
 80 for the feeds, 48 to fold, 42 to decode and 30 to step through. A random read of the series table alone took 22 ns.
@@ -29,9 +29,67 @@ The sieve's test compares checkpoints with a plain gate's after every batch. It 
 name series from an inventory that the gate has not reached. Removing each of the sieve's conditions in turn also
 showed that one, about samples with a source, was never needed.
 
-What is left is deciding: several proposals, counts, a claim and a result for each of 12,000 incidents, all in
-Python, with no one hot spot. Threads cannot help that. It needs the gate sharded by target, or a faster language.
-Neither was tried.
+What was left was deciding: several proposals, counts, a claim and a result for each of 12,000 incidents, all in
+Python, with no one hot spot. Threads cannot help that. [Its cost](cost-of-deciding.md) was cut later. Sharding the gate
+by target was not tried.
+
+## After the kernels
+
+Every run is the storm at ten times, on 25 virtual machines, with seed 1. Each row is one run, and no promise was
+broken. Rows with the same letter share their machines.
+
+| change | machines | run | p99 at peak | ack p99 | missed |
+|---|---|---|---|---|---|
+| The fold, packing and feeds in C, and cheaper deciding | A | 60 s | 9.4 s | 6.0 s | 36 |
+| A second group's votes, later undos, huge pages, tighter kernels, and Debian's Python | B | 60 s | 6.3 s | 4.8 s | 0 |
+| The same, with the leader losing power | B | 60 s | 6.3 s | 4.3 s | 0 |
+| A [window](overload.md) of 1,200,000 events, not 4,000,000 | B | 30 s | 5.7 s | 4.1 s | 0 |
+| A window of 1,500,000, senders that back off at once, and fair shares at the gateways | B | 30 s | 4.2 s | 2.6 s | 0 |
+| The same, and late votes begin no case | C | 30 s | 11.5 s | 10.1 s | 18 |
+
+**Lag makes its own work.** Alone on one of B's machines, a gate applied the whole storm's log in about 8 s. In place,
+the gates needed about 13. A count of that log's records showed three duplicate claims for each claim, because an executor's
+turn is shorter than the gate's lag. It also showed up to 160 batches a second stored twice and skipped, because the
+load generator's patience rose too slowly. So part of the fifth row's gain is a better-behaved sender, and the three
+changes in it were not measured apart.
+
+**The machines matter more than any of it.** C was one of three clusters run side by side. There the load generator,
+unchanged, used 27 to 33% of a core for work that took 13 to 19% on B. The last row is taken to be slower cores, but
+the same commit was never run on both. Nine runs on those three clusters tried five switches in combination:
+
+| switches | p99 at peak, by cluster |
+|---|---|
+| None | 11.5 s (first) |
+| Longer turns for executors, uncompressed feeds, fewer and larger passes | 10.9 s (first) |
+| No second group, uncompressed feeds, no garbage collection in the gate | 9.3 s (first) |
+| No garbage collection, larger passes | 10.6 s (second) |
+| No second group, longer turns | 8.3 s (second) |
+| Longer turns, uncompressed feeds, no garbage collection | 8.8 s (second) |
+| Uncompressed feeds, no garbage collection | 9.4 s (third) |
+| No second group, larger passes | 9.3 s (third) |
+| No second group, longer turns, no garbage collection | 9.7 s (third) |
+
+Leaving out the second group helped on two clusters and not on the third. None was adopted on that evidence.
+
+Cheaper guesses were tried by running a gate's server flat out over 7 s of a recorded storm, on six idle machines.
+It took 8.4 s, of which deciding was about 5.
+
+| guess | result |
+|---|---|
+| The threads that decode and deal save most of their 4 s | Wrong. With no threads it took 8.8 s on one set of machines, and a tenth to a quarter longer on two others. They slow the main thread. |
+| An interpreter built with profile-guided optimisation is a quarter faster | 6% |
+| Pinning the main thread, a 5 ms switch interval, reads of 0.5 or 8 MB | Within the noise |
+| Keeping large arrays on the heap | A sixth of the page faults, and 4% off the main thread. Kept. |
+
+Trying Debian's interpreter found a bug. On Python 3.11.2, a timeout after a failed task group cancels its task, and six
+of one cluster's 20 workers stopped joining for good. One run on 15 machines was void: ten machines left over from an
+earlier cluster kept dialling it, and its log processes ran at a whole core each.
+
+## Measuring it
+
+Reading back and checking 100,000,000 events took 72 s and 237 s, so runs had been kept to 38 s. The log now travels
+as zstd pages, and the checker's workers start together: 15 s and 60 s. The generator sent 6 to 13 ms late at p99 on
+A and B, and at most 31 ms on the slow clusters.
 
 ## The rival
 

@@ -29,7 +29,7 @@ fresh, so an overload turned into escalations. All runs are the storm at ten tim
 |---|---|---|
 | Refuse with 503 once this zone's gate is 1 s behind | Slots escalated. The run was not checked. | |
 | A window of 3,000,000 events not yet folded by three gates, reopened in one piece | 27, 58, 60, 61 | 21 to 28 s |
-| A sliding window of 4,000,000 (chosen) | 65 | 28 s |
+| A sliding window of 4,000,000 (chosen at first) | 65 | 28 s |
 | A sliding window of 7,000,000, in three variants | 255, 301, 382 | Infinite |
 | 4,000,000, and a case recounted only when a vote becomes current | 0, 0, 21 | 11 to 12 s |
 
@@ -37,6 +37,9 @@ After the second row the guess was that the window was too small, since the prof
 with time to spare. It was wrong: a larger window only let the gates fall up to 12 s behind. Replaying that log
 through a gate, away from the cluster, showed the cause in one profile: 1.3 ms a decision, much of it in recounts
 and in duplicate timers.
+
+The window was later cut to 1,500,000. A wait at the sender delays a decision once, but a wait before the gate
+delays its votes too. [The ceiling](ceiling.md#after-the-kernels) has those runs.
 
 The window waits for three gates and not for the gateway's own. Otherwise clients would drift to the zone with the
 fastest gate, and leave too few zones fresh enough to vote. That was reasoned, not measured.

@@ -21,5 +21,5 @@ Borrowing a gate adds a quarter to the other gates' feeds. At ten times Northgal
 losing the leader's machine (p99 12.1 to 13.1 s) was therefore slower than losing its whole zone (9.6 to 10.9 s).
 That is the likely cause, and was not isolated.
 
-Feeds also make machines a cost. Each worker is one more pass over all events at its gate, and 100 machines were
-twice as slow in a storm as 25. A relay in each zone would take that off the gate.
+Feeds also made machines a cost. In 0.1.0 each worker was one more pass over all events at its gate, and 100 machines
+were twice as slow in a storm as 25. Now [one pass](native-kernels.md) deals to up to 32 workers.
