@@ -20,7 +20,7 @@ from galewatch.cluster.config import ZONES, ReasonerSettings
 from galewatch.fleet.workload import Workload
 from galewatch.gate import support
 from galewatch.gate.teller import Teller
-from galewatch.replica import stances
+from galewatch.replica import turns
 from galewatch.replica.beliefs import Beliefs
 
 STEP_S = 0.05
@@ -50,12 +50,18 @@ def run(workload, forgets=False, zones=ZONES, grafting=True, damage=False, corre
         if zones == 1:
             for rule in "carries_action", "carries_dismissal":
                 patches.enter_context(patch.object(support.Tally, rule, lambda tally, *_: tally.lead > 0))
-            current = Teller.current  # It skips a lone ballot, so show it the ballot twice and count it once.
+            # The gate waits for two ballots, so show it the one twice, and count it once.
+            sides, current = Teller.sides, Teller.current
             patches.enter_context(
-                patch.object(Teller, "current", lambda self, one, *rest: current(self, one * 2, *rest)[:1])
+                patch.object(Teller, "sides", lambda *given: [side * 2 for side in sides(*given)])
             )
+            patches.enter_context(patch.object(Teller, "current", lambda *given: current(*given)[:1]))
             patches.enter_context(patch.object(support, "LEAD_TO_DISMISS", 1))
-            patches.enter_context(patch.object(stances, "FIRST_LINE", ZONES))
+            patches.enter_context(
+                patch.multiple(
+                    turns, FIRST_LINE=ZONES, CAREFUL_FIRST_LINE=ZONES, second_joins=lambda _: False
+                )
+            )
         stage = Stage(workload, ReasonerSettings(correlation=correlation), STEP_S, zones)
         decisions, answers = defaultdict(list), defaultdict(dict)
         stage.on_decision = lambda decision: decisions[decision.kind, decision.subject].append(decision)
