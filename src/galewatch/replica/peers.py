@@ -79,7 +79,8 @@ class Peers:
         kept, deploys = checkpoint.remembered.kept, checkpoint.remembered.observed.deploys
         lasting = sorted(kept.keys() | deploys.keys())
         chosen = random.sample(lasting, min(len(lasting), SPOT_CHECKS))
-        deltas = [Delta(series, 0, deploys.get(series), kept.get(series, [])) for series in chosen]
+        # Only facts and deploys. A belief about symptoms may have been formed under another threshold.
+        deltas = [Delta(s, 0, deploys[s], []) if s in deploys else Delta(s, 0, None, kept[s]) for s in chosen]
         excerpt = await self._read(memory, deltas, checkpoint.position)
         if all(excerpt.lacks(d.cited) or is_borne_out(d, excerpt, memory.beliefs) for d in deltas):
             memory.adopt(checkpoint)
