@@ -805,6 +805,17 @@ def need_forgotten_on_going_live(scene):
 
 
 @breaks(Check.NEED_DECIDED)
+def need_forgotten_since_a_stop_that_followed_its_dismissal_in_shadow_mode(scene):
+    scene.order(SetMode("drain_host", "shadow"))
+    scene.fail("h0")
+    scene.decide("drain_host", "h0", outcome="no_action")
+    scene.order(Stop(True))
+    scene.order(Stop(False))
+    scene.order(SetMode("drain_host", "live"))
+    scene.wait(20)
+
+
+@breaks(Check.NEED_DECIDED)
 def nothing_decided_in_shadow_mode(scene):
     scene.order(SetMode("drain_host", "shadow"))
     need_ignored(scene)
@@ -830,6 +841,16 @@ def acted_on_a_condition_since_redefined(scene):
     scene.fail("h0")
     scene.configure(terms=Terms(hw_errors=(5, 1)))
     scene.act("drain_host", "h0")
+
+
+@breaks(Check.ADMISSIBLE)
+def undrained_a_host_that_was_failing_again_when_its_condition_was_redefined(scene):
+    scene.fail("h0")
+    scene.act("drain_host", "h0")
+    scene.hardware("h0", 0, 0, 0, 50, 50)
+    scene.configure(terms=Terms(hw_errors=(5, 1)))
+    scene.wait(31)
+    scene.act("undrain_host", "h0")
 
 
 @breaks(Check.COMPATIBLE, "hold-down")

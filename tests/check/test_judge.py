@@ -163,6 +163,18 @@ def test_a_cancelled_action_is_owed_again_only_once_its_symptom_has_come_back():
     assert [need.decision for need in kept(scene).needs if need.cause == "event"] == [1, 2]
 
 
+def test_a_dismissal_in_shadow_mode_still_stands_on_going_live():
+    scene = Scene()
+    scene.order(SetMode("drain_host", "shadow"))
+    scene.order(Stop(True))
+    scene.fail("h0")
+    scene.order(Stop(False))
+    scene.decide("drain_host", "h0", outcome="no_action")
+    scene.order(SetMode("drain_host", "live"))
+    scene.wait(20)
+    assert [need.target for need in kept(scene).missed] == ["h0"]
+
+
 def test_an_action_that_an_operator_has_asked_for_too_needs_no_symptom_at_its_claim():
     scene = Scene()
     scene.fail("h0")

@@ -96,8 +96,9 @@ class Conditions:
         redefined = (limits != self._limits).any(axis=1)
         for number, series in self._unsettled.items():
             if redefined[self._series.signal[number]]:
+                suspect = series.state is State.FIRING or (series.run > 0 and series.says == _BAD)
                 series.run = self._harmless[number] = 0
-                if series.state is State.FIRING:
+                if suspect:
                     self._move(epoch.position, number, State.UNKNOWN, _NEVER)
         self._limits, self._listed = limits, self._listed | self._series.within(epoch.fleet)
 

@@ -71,7 +71,8 @@ def _check_needs(log: Log, history: History, needs: list[Need], outages: Outages
         if need.required and not need.disturbed and start + DECIDE_S < outages.log_time_right_until:
             findings.expect(
                 Check.NEED_DECIDED,
-                any(
+                need.declined
+                or any(
                     decision.position >= need.position
                     and decision.time <= start + DECIDE_S + LOG_TIME_ERROR_S
                     for decision in (*about[need.target], *about[None])

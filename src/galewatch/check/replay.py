@@ -72,6 +72,8 @@ class Replay:
         self._at_limit: dict[tuple[str, Subject], Need] = {}
         self._rehearsed: set[Subject] = set()
         """Those that have had an action in shadow mode, which the gate may take to be in force."""
+        self._veiled: dict[tuple[str, Subject], bool] = {}
+        """What would be a need but for shadow mode, and whether it has been declined meanwhile."""
         self._run()
 
     def _run(self) -> None:
@@ -163,6 +165,8 @@ class Replay:
         elif decision.outcome == "escalated":
             for need in self._open.values():
                 need.escalated |= need.target == decision.about
+        if decision.outcome in ("no_action", "escalated"):
+            self._veiled |= {key: True for key in self._veiled if key[1].id == decision.about}
 
     def _admit(self, check: Check, decision: Decision, action: Action) -> Subject | None:
         subject = subject_of(action.kind, action.target)
@@ -282,9 +286,12 @@ class Replay:
             if obstacle is None:
                 self._admissible.add(subject)
                 obstacle = self._controls.forbids(subject) or world.conflict(kind, subject, time)
+            declined = self._veiled.pop(key, False)
             if self._controls.mode(kind) == "shadow" and not (
                 obstacle is None and (fresh or key in self._open)
             ):
+                if obstacle is None and not look_alike:
+                    self._veiled[key] = declined
                 obstacle = "an action that never ran may have blocked it, or stand in its place"
             if obstacle is None and look_alike:
                 self.look_alikes.add((subject, world.of[subject].incident))
@@ -296,7 +303,7 @@ class Replay:
                     if key in open_:
                         self._close(open_.pop(key))
                 elif key not in open_:
-                    open_[key] = Need(kind, subject.id, self._position, cause, since)
+                    open_[key] = Need(kind, subject.id, self._position, cause, since, declined=declined)
                     stretches.append(open_[key])
             if key in self._taken_early and (look_alike or not world.symptom(kind, subject)):
                 self._close(self._taken_early.pop(key))

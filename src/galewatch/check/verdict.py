@@ -32,6 +32,8 @@ class Need(msgspec.Struct):
     escalated: bool = False
     disturbed: bool = False
     """No majority was known to be connected for part of its first 15 s."""
+    declined: bool = False
+    """It was right already while its kind was in shadow mode, and was dismissed or escalated then."""
 
     @property
     def time_to_decision(self) -> float:
