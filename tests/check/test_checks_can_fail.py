@@ -804,6 +804,30 @@ def need_forgotten_on_going_live(scene):
     scene.wait(20)
 
 
+def failing_in_shadow_mode(scene):
+    scene.order(SetMode("drain_host", "shadow"))
+    scene.order(Stop(True))
+    scene.fail("h0")
+    scene.order(Stop(False))
+
+
+@breaks(Check.NEED_DECIDED)
+def need_forgotten_since_a_shadow_action_that_followed_its_escalation(scene):
+    failing_in_shadow_mode(scene)
+    scene.decide("drain_host", "h0", outcome="escalated")
+    scene.act("drain_host", "h0", state="shadow")
+    scene.order(SetMode("drain_host", "live"))
+    scene.wait(20)
+
+
+@breaks(Check.NEED_DECIDED)
+def need_forgotten_though_only_another_kind_was_dismissed(scene):
+    failing_in_shadow_mode(scene)
+    scene.decide("undrain_host", "h0", outcome="no_action")
+    scene.order(SetMode("drain_host", "live"))
+    scene.wait(20)
+
+
 @breaks(Check.NEED_DECIDED)
 def need_forgotten_since_a_stop_that_followed_its_dismissal_in_shadow_mode(scene):
     scene.order(SetMode("drain_host", "shadow"))

@@ -165,8 +165,9 @@ class Replay:
         elif decision.outcome == "escalated":
             for need in self._open.values():
                 need.escalated |= need.target == decision.about
-        if decision.outcome in ("no_action", "escalated"):
-            self._veiled |= {key: True for key in self._veiled if key[1].id == decision.about}
+        for kind, subject in self._veiled:
+            if (kind, subject.id) == (decision.kind, decision.about):
+                self._veiled[kind, subject] = decision.outcome in ("no_action", "escalated")
 
     def _admit(self, check: Check, decision: Decision, action: Action) -> Subject | None:
         subject = subject_of(action.kind, action.target)
