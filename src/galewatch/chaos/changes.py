@@ -249,11 +249,12 @@ async def _placed(stage: Stage, failure: str, wanted: Callable[[dict[str, Listed
     deadline = time.time() + REJOIN_S
     async with Client(stage.cluster.client, patience_s=REJOIN_S) as client:
         while True:
+            groups = stage.groups  # Before the read, which an edit may overtake.
             listed = msgspec.convert(await client.call("GET", "/v1/machines", expect_s=2), list[Listed])
             voted = groups_voted_for(listed)
-            whole = set(voted) == {stage.groups}
+            whole = set(voted) == {groups}
             if whole and wanted({one.machine.name: one for one in listed}):
                 return
-            if time.time() > deadline or max(voted) > stage.groups:
+            if time.time() > deadline or max(voted) > groups:
                 raise Unavailable(f"{failure}: {listed}")
             await asyncio.sleep(LOOK_EVERY_S)

@@ -38,10 +38,16 @@ CHOICES: dict[str, list[Any]] = {
 
 class OnCall:
     def __init__(
-        self, observer: Observer, operator: Operator, pager: MockPager, target: MockTarget, seed: int
+        self,
+        observer: Observer,
+        operator: Operator,
+        pager: MockPager,
+        target: MockTarget,
+        seed: int,
+        edited: Callable[[Inventory], None],
     ) -> None:
         self._observer, self._operator, self._pager, self._target = observer, operator, pager, target
-        self._random = Random(seed)
+        self._random, self._edited = Random(seed), edited
         self._serials = itertools.count(1)
         self._terms = Terms()
         self._first = operator.inventory
@@ -149,7 +155,8 @@ class OnCall:
         busy = {decision.about for decision in self._observer.decisions[-40:]}
         inventory = _reshuffled(self._operator.inventory, self._first, busy, self._random)
         await self._operator.adopt(inventory)
-        await self._put("inventory", version, inventory, inventory=inventory)
+        if await self._put("inventory", version, inventory, inventory=inventory):
+            self._edited(inventory)
 
     async def _put(self, what: str, version: int, content: object, **recorded: Any) -> bool:
         client, sent = self._observer.client, time.time()

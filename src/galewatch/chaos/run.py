@@ -96,7 +96,7 @@ async def run_local(plan: Plan, kinds: Sequence[str], announce: Callable[[Fault]
             except* Unavailable as errors:
                 stopped = str(errors.exceptions[0])
 
-        await _record(plan, inventory, cluster.client, target, pager, hurt)
+        await _record(plan, inventory, cluster.client, target, pager, hurt, stage.adopt)
     if stopped:
         raise NoRecovery(stopped)
 
@@ -111,7 +111,7 @@ async def run_remote(plan: Plan, client: Path, host: str, port: int) -> None:
         plan.target(host, port) as target,
         MockPager(plan.record, plan.seed, host, port + 1 if plan.orders else 0) as pager,
     ):
-        await _record(plan, inventory, client, target, pager, lambda *_: asyncio.sleep(0))
+        await _record(plan, inventory, client, target, pager, lambda *_: asyncio.sleep(0), lambda _: None)
 
 
 async def _record(
@@ -121,6 +121,7 @@ async def _record(
     target: MockTarget,
     pager: MockPager,
     hurt: Callable[[Observer, float], Awaitable[None]],
+    edited: Callable[[Inventory], None],
 ) -> None:
     async with (
         Load(plan.workload, client, plan.record, processes=2) as load,
@@ -130,7 +131,8 @@ async def _record(
         operator = Operator(observer, inventory, plan.seed)
         work = [load.run(start), operator.run(start + plan.duration_s), hurt(observer, start)]
         if plan.orders:
-            work.append(OnCall(observer, operator, pager, target, plan.seed).run(start + plan.duration_s))
+            on_call = OnCall(observer, operator, pager, target, plan.seed, edited)
+            work.append(on_call.run(start + plan.duration_s))
         tasks = [asyncio.ensure_future(each) for each in work]
         try:
             await asyncio.gather(*tasks)

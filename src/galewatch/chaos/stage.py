@@ -40,12 +40,16 @@ class Stage:
     async def found(
         self, inventory: Inventory, actuator: str, pager: str, reasoner: ReasonerSettings
     ) -> None:
-        self.groups = len({service.group for service in inventory.services})
+        self.adopt(inventory)
         nodes = [word for _ in self.cluster.names for word in ("--node", (await self.new_machine())[1])]
         await self.cluster.init(inventory, actuator, reasoner, [*nodes, "--pager", pager])
         for name in self.cluster.names:
             self.install(name)
         await self.cluster.ready()
+
+    def adopt(self, inventory: Inventory) -> None:
+        """An edit may retire the last service of a group."""
+        self.groups = len({service.group for service in inventory.services})
 
     @property
     def workers(self) -> list[str]:
