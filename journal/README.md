@@ -25,7 +25,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [A second group](head-start.md#the-last-1-a-second-group) | Five more replicas join when a symptom fires before the votes are in, and the owner's start later | With an instant log, actions over 1.95 s from 1.44% to 0.48% | 10% more calls in a storm, though 5% fewer otherwise |
 | [Repairing beliefs](repairing-beliefs.md) | Share beliefs about evidence, never conclusions, and let the log decide | With damaged checkpoints, wrong actions from 380 of 791 to 0 of 803 | A 208 KB view every 5 s, and no gain without damage |
 | [Lost history](lost-history.md) | A child process refolds the log, and its rows count once they end on the gate's digest | No person is needed, and deciding goes on | About 50 minutes for each day of log |
-| [Rules version 2](rules-version-2.md) | Switch seven fixes on by a record in the log | Old logs replay unchanged, and seven ways to a wrong action are closed | An upgraded cluster gets them only once its policy is applied again |
+| [Rules version 2](rules-version-2.md) | Switch eight fixes on by a record in the log | Old logs replay unchanged, and eight ways to a wrong action are closed | An upgraded cluster gets them only once its policy is applied again |
 | [Retraction](retraction.md) | The record carries the samples that follow the range | The gate stays a pure fold, with no three-hour refold of a day | It ends every worker's session, and a compacted fact leaves a doubt |
 
 ## Speed and scale

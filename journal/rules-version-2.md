@@ -3,7 +3,7 @@
 ## The problem
 
 Decisions are a function of the log, and a released log must replay to the same decisions for ever. A model-run
-[audit](audit.md) that gave orders and edited the inventory under faults then found seven ways to a wrong action.
+[audit](audit.md) that gave orders and edited the inventory under faults then found eight ways to a wrong action.
 Fixing any of them changes that function.
 
 | what happened under version 1 | under version 2 |
@@ -15,6 +15,7 @@ Fixing any of them changes that function.
 | A `resume` waited in a frozen gateway, and lifted a stop that was given 20 s later. | It is dropped, or refused as stale. |
 | An approval that came within a second after its expiry, or just after an outage, was accepted. | It is refused. |
 | An attempt came to nothing after its kind was put in shadow or approve mode, and the next claim ignored the mode. | The claim is cancelled, or waits for approval and pages. |
+| A person cancelled an undo, and later asked for it in shadow mode. On going live the agent took it. | A shadow lifts no veto. |
 
 Each is an interaction of two features that had been tested apart.
 

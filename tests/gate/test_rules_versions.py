@@ -139,3 +139,16 @@ def test_an_action_that_is_made_to_wait_pages_and_needs_only_one_approval(versio
     rig.result(act, "unsent")
     rig.claim(act)
     assert act.state == "claimed"
+
+
+def test_a_persons_shadow_action_does_not_lift_a_veto(version):
+    rig, drain = pending_drain()
+    rig.finish(drain)
+    rig.heal("h5")
+    rig.wait(31)
+    assert rig.vote("undrain_host", "h5")[-1] == "act"
+    rig.record(records.Approve(rig.last_act().id, False))
+    rig.record(records.SetMode("undrain_host", "shadow"))
+    assert rig.request("undrain_host", "h5").outcome == "act"
+    rig.record(records.SetMode("undrain_host", "live"))
+    assert rig.vote("undrain_host", "h5")[-1] == {1: "act", 2: "operator"}[version]

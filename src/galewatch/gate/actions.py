@@ -20,7 +20,7 @@ import msgspec
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
-from galewatch.evidence.premises import Standing
+from galewatch.evidence.premises import AGENT, Standing
 from galewatch.gate.clock import Clock
 from galewatch.gate.records import Result
 from galewatch.policy.schema import HoldDown, Params, Policy, Rate, Target
@@ -165,13 +165,15 @@ class Actions:
             dict(dossier.restored),
         )
 
-    def begin(self, act: Act) -> None:
+    def begin(self, act: Act, shadow: bool) -> None:
         dossier = self.dossiers.setdefault(act.key, Dossier())
         if dossier.unfinished:
             raise AssertionError(f"{act.id} would start while {dossier.unfinished.id} is unfinished")
         self._spare(dossier)
         dossier.recent.append(act)
-        dossier.vetoed.pop(act.kind, None)
+        # The agent acts only once a veto has lapsed. A person overrules one, but not by pretending.
+        if not shadow or act.by == AGENT or self.first_rules:
+            dossier.vetoed.pop(act.kind, None)
         if act.lasts:
             dossier.in_force[act.kind] = Force(act.by, act.id)
         if act.reverts is not None:
@@ -240,7 +242,7 @@ class Actions:
                 self._hold(act.undoes, act.target, False)
             else:
                 # A shadow undoes nothing real, so the budget stays taken. Do not propose it over and over.
-                dossier.vetoed[act.kind] = Veto(clock.position, shadow=True)
+                dossier.vetoed.setdefault(act.kind, Veto(clock.position, shadow=True))
         if act.kind not in dossier.in_force:
             self._hold(act.kind, act.target, False)
         self.changed.append(act)

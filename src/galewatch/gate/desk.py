@@ -69,7 +69,7 @@ class Desk:
         )
         undone = self._actions.dossier(act.key).in_force.get(declared.undoes or "")
         mode = "shadow" if undone and undone.shadow else self._controls.mode(need.kind)
-        self._actions.begin(act)
+        self._actions.begin(act, mode == "shadow")
         if mode == "shadow":
             self._actions.end(act, "shadow")
         elif mode == "approve" and by == AGENT:
