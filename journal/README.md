@@ -35,7 +35,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [Frames](frames.md) | Parse once, look names up by hash, and pack decimals as columns | About 90 bytes an event become 4.7 to 5.2 | An unknown name passes for a known one about once in 10^13 |
 | [JSON at the top rate](json-in.md) | Keep msgspec, and turn its events into columns in one pass in C | A gateway's cost from about 1.4 µs an event to 0.9 | One kernel looks into Python's objects |
 | [The cost of a request](cost-of-a-request.md) | Cut wake-ups, and stop where more would delay decisions | Events a CPU-second from 15,500-18,600 to 25,600-26,600 | 8% left unsaved, and followers' p99 from 32 ms to 39 |
-| [Flat memory](flat-memory.md) | Shrink a finished action to what a rate rule asks | An hour of actions in 15.9 MB, not 40.5. A machine grew 8.7% from minute 15 to 60 | Its gate and its replicas each still grow by over 10%, as bounded state fills and the allocator keeps pages |
+| [Flat memory](flat-memory.md) | Shrink a finished action to what a rate rule asks | An hour of actions in 15.9 MB, not 40.5. A machine of 0.1.0 grew 8.7% from minute 15 to 60 | 0.2.0's is smaller but grows 11.7%, which misses the goal of 10%, as bounded state fills and the allocator keeps pages |
 | [Checkpoints](checkpoints.md) | Copy references, encode on a thread, and encode an item early if it is about to change | At 400,000 services the gate stands still for 27 ms, not 368 | Every change to a case, dossier or cell must announce itself |
 | [A compact world](compact-world.md) | Keep the inventory as arrays | 278 MB a process at 400,000 services, not 594 | A policy change decodes the inventory again |
 | [Overload](overload.md) | Stop lag from making work, hold evidence back past a window of unfolded events, and let modest senders pass | A storm at ten times the size, which never ended, was decided with a p99 of 11 to 12 s. Beside a flood, the fleet's slowest acknowledgement from 27 s to 6.5 | The surplus waits with its senders |

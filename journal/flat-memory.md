@@ -63,3 +63,11 @@ One untraced machine, in MB:
 
 So 10% for each process is still missed: they grew by 15% and 13% in 24 minutes. The third soak, with checkpoints
 encoded in slices and the gate on huge pages, stood at 171 and 123 MB at minute 22.
+
+## A full hour on 0.2.0
+
+At `41f7316` a machine went from 652 to 728 MB, or 11.7%, so the goal is now missed for the whole machine too. It ends
+79 MB smaller than 0.1.0's, but it starts 90 MB smaller, and grows by 76 MB where that grew by 65. The difference is the
+gate: 48 MB against 33. Its heap is now on [huge pages](cost-of-deciding.md) and keeps more freed ones, which may be why.
+That was not isolated. It was one run, on four cores that other jobs shared, and orders, a retraction and reads were
+tried on it in its first three minutes.
