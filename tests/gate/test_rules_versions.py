@@ -151,4 +151,5 @@ def test_a_persons_shadow_action_does_not_lift_a_veto(version):
     rig.record(records.SetMode("undrain_host", "shadow"))
     assert rig.request("undrain_host", "h5").outcome == "act"
     rig.record(records.SetMode("undrain_host", "live"))
-    assert rig.vote("undrain_host", "h5")[-1] == {1: "act", 2: "operator"}[version]
+    before = rig.outcomes("undrain_host", "h5")
+    assert rig.vote("undrain_host", "h5") == before + {1: ["act"], 2: []}[version]
