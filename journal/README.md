@@ -39,7 +39,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [Checkpoints](checkpoints.md) | Copy references, encode on a thread, and encode an item early if it is about to change | At 400,000 services the gate stands still for 27 ms, not 368 | Every change to a case, dossier or cell must announce itself |
 | [A compact world](compact-world.md) | Keep the inventory as arrays | 278 MB a process at 400,000 services, not 594 | A policy change decodes the inventory again |
 | [Overload](overload.md) | Stop lag from making work, hold evidence back past a window of unfolded events, and let modest senders pass | A storm at ten times the size, which never ended, was decided with a p99 of 11 to 12 s. Beside a flood, the fleet's slowest acknowledgement from 27 s to 6.5 | The surplus waits with its senders |
-| [The ceiling](ceiling.md) | Keep one gate and one log, and make the gate cheaper | With the next two entries and a smaller window, that storm's p99 fell to 4.2 s in its best run | It misses its goal of 4 s, and took 11.5 on slower machines. Text stayed under 1,000,000 a second, where a rival took 3,700,000 |
+| [The ceiling](ceiling.md) | Keep one gate and one log, and make the gate cheaper | With the next two entries and a smaller window, that storm's p99 fell to between 3.4 and 4.9 s | It missed its goal of 4 s in two runs of three, and took 11.5 on slower machines. Text stayed under 1,000,000 a second, where a rival took 3,700,000 |
 | [The cost of deciding](cost-of-deciding.md) | Look a need up once, and keep one gate | About a third less time to replay a storm, with the same decisions | A cache of a storm's look-ups, and 5 to 10% more memory in the gate |
 | [Native kernels](native-kernels.md) | Fold, unpack, pack and deal in C, built by a compiler from PyPI | Work other than deciding from 614 ns an event to 236-272 on a busy host, against an aim of 50 | A build step, and 3 µs for each sample of a flapping series |
 | [Placement](placement.md) | Zones move groups in turn, and borrow gates | A group loses one vote at a time, and a zone outlives its log member | Borrowing adds a quarter to the other gates' feeds. In 0.1.0, 100 machines were twice as slow as 25 |

@@ -85,6 +85,20 @@ Trying Debian's interpreter found a bug. On Python 3.11.2, a timeout after a fai
 of one cluster's 20 workers stopped joining for good. One run on 15 machines was void: ten machines left over from an
 earlier cluster kept dialling it, and its log processes ran at a whole core each.
 
+## The last measurement
+
+Commit `7db5414` had two sets of machines, each rented once. [Scale](../docs/scale.md) has every run. On the first,
+p99 in three storms was 3.4 to 4.9 s, and 5.3 to 8.3 s with the leader losing power. Both goals were missed.
+
+Cores were timed directly this time, with a short Python loop. It took 25 to 27 ms on the first set's log members. On
+the second set's it mostly took either about 30 or about 58 ms, and a storm on 50 machines, with four slow members,
+gave 12.5 s. So the load generator's CPU share, which the section above relies on, is a poor gauge: on the first set the load
+machines took 25 to 53 ms beside those fast members.
+
+Two results are unexplained. Fifty machines did not stay ready at 5,700,000 events a second, where twenty held
+6,800,000. And a flood of text took 270,000 a second on 15 machines, a third of what 0.1.0 took on 25 others. Those 15
+had carried an artificial delay until a minute before, and that it was gone was not checked with a probe.
+
 ## Measuring it
 
 Reading back and checking 100,000,000 events took 72 s and 237 s, so runs had been kept to 38 s. The log now travels
@@ -93,7 +107,8 @@ A and B, and at most 31 ms on the slow clusters.
 
 ## The rival
 
-With text the leader is the ceiling, at under 1,000,000 events a second of 200 digits each. Three rivals were
+This comparison was made on 0.1.0, on 25 machines. With text the leader is the ceiling,
+at under 1,000,000 events a second of 200 digits each. Three rivals were
 considered.
 
 | rival | what it takes off the leader | built |
@@ -106,7 +121,7 @@ It took 3,700,000 to 3,960,000 events a second against 790,000 to 960,000, with 
 0.43 s), and the checker read every text back. Its first two runs stored nothing, because a type that it patched had
 changed.
 
-It was not adopted. It does nothing for the gate, which is what misses the goal. One log carries the numeric burst with
-1.7 times to spare. And its 128 lines leave out what makes the log trustworthy: nothing repairs, scrubs or archives
+It was not adopted. It does nothing for the gate, which is what misses the goal. One log carried the numeric burst with
+1.7 times to spare (1.47 in the last measurement, on mixed cores, where the gates gave out and the log did not). And its 128 lines leave out what makes the log trustworthy: nothing repairs, scrubs or archives
 its three copies, and a pointer in the log names machines that may be removed. A fleet whose evidence is mostly text
 should reopen this.

@@ -17,9 +17,11 @@ before it votes. These choices came from reading the first version and from test
 
 ## What it costs
 
-Borrowing a gate adds a quarter to the other gates' feeds. At ten times Northgale, where the gates are the limit,
+Borrowing a gate adds a quarter to the other gates' feeds. In 0.1.0 at ten times Northgale, where the gates are the limit,
 losing the leader's machine (p99 12.1 to 13.1 s) was therefore slower than losing its whole zone (9.6 to 10.9 s).
-That is the likely cause, and was not isolated.
+That is the likely cause, and was not isolated. At `7db5414` the two overlap: 5.3 to 8.3 s, and 5.0 to 6.6 s.
 
 Feeds also made machines a cost. In 0.1.0 each worker was one more pass over all events at its gate, and 100 machines
 were twice as slow in a storm as 25. Now [one pass](native-kernels.md) deals to up to 32 workers.
+On mostly slow cores, 50 machines then gave a p99 of 12.5 s and 100 gave 16.6 s, in one run each and on different
+log members. A log member's memory still grows with machines: 2.3 GB on 25, and 3.9 GB on 100.
