@@ -1,0 +1,132 @@
+# Earlier fault runs
+
+What the chaos runs and the simulator gave on earlier commits, as it was recorded then. The figures for the present code
+are in [Chaos](../docs/chaos.md#results) and [Simulation](../docs/simulation.md#results).
+
+## Chaos
+
+These come from a model-run audit, by a model that wrote none of the product. All runs use 40,000 services at
+60,000 events/s, and the reasoner at a p99 of 8 s. Power loss dropped unsynced writes.
+
+| | one host | one host | five machines and a client |
+|---|---|---|---|
+| code of commit | `502d029` | `b196284` | `502d029` |
+| hardware | 32-core Xeon VM, shared and busy | The same | 4-core VMs over TLS, and an 8-core client |
+| load | 6 runs, 42 minutes, 215 million events | 2 runs, 10 minutes, 45 million events | 470 s, 36 million events |
+| faults | 365 | 93 | 19 |
+| promises broken | 0 | 0 | 0 |
+| required actions | 57,019: 2 missed, 12 escalated | 12,961: none missed, 1 escalated | 12,068: none missed, 2 escalated |
+| look-alikes acted on | 8 of 6,079 | 2 of 1,445 | 2 of 1,148 |
+
+`b196284` differs only in how a starting gate waits for a peer's checkpoint. The two missed actions were in a
+hold-down that one outage had prolonged, and their symptoms ended during the next.
+
+The runs on one host were `galewatch chaos DIR --seed N --duration S`. In the first column, each kind of fault came
+up 9 to 20 times. A `kill all` and its `stay down` count as two, as do a `forget` and its `split`.
+
+| commit | seconds | seeds |
+|---|---|---|
+| `502d029` | 540 | 101, 104 with `--no-settle`, 105 with `--overload 10` |
+| `502d029` | 300 | 107 with `--no-settle`, 108, 109 |
+| `b196284` | 300 | 110, 111 with `--no-settle` |
+
+With `--no-settle`, 5 to 6% of actions ended `unknown`. In the first column a machine came back 71 times with a wiped,
+rolled-back or damaged disk, and was ready within 19 s each time. In the 27 of those where no fault touched the
+leader or a single link, there was no election, and no gap in acknowledgements over 0.4 s.
+
+The five machines were recorded as in [A cluster elsewhere](../docs/chaos.md#a-cluster-elsewhere).
+
+| fault | acknowledgements |
+|---|---|
+| The leader's disk at 10 operations a second for 22 s | No gap over 0.6 s. Another machine took the lead |
+| The leader's disk full for 18 s | No gap over 0.6 s. Another machine took the lead |
+| All five disks full for 14 s | Stopped, and `waiting_for` said why. Resumed within 1 s of space returning |
+| Power loss of one machine (twice, once with a wipe), and of two | No gap over 0.6 s |
+| Power loss of three, and of all five (three times, twice with only three back) | Resumed within 3 s of the restart |
+| Five partitions that left a majority: two from three, one way, one link | No gap over 0.6 s |
+| A partition that left no majority | Resumed within 1 s of healing |
+| Two clocks an hour ahead and two an hour behind, through two of the partitions and a power loss | No further gap. Log time stayed within 0.5 s |
+
+### While machines change
+
+Five runs of 8 to 10 minutes each, on the same shared host, at commits up to `3066d0d`. Seed 3 ran with
+`--changes`, and the others named changes and a few faults with `--fault`.
+
+| seed | `--scale` | added | removed | replaced | healed | rolling restarts | commands killed | other faults |
+|---|---|---|---|---|---|---|---|---|
+| 3 | 0.05 | 3 | 2 | 3 | 2 | 2 | 4 | 64 |
+| 6 | 0.5 | 6 | 4 | 5 | 4 | 5 | 11 | 43 |
+| 7, with `--no-settle` | 0.05 | 5 | 4 | 4 | 4 | 0 | 6 | 37 |
+| 8, with `--orders` | 0.05 | 10 | 9 | 9 | 0 | 0 | 14 | 36 |
+| 9 | 0.2 | 5 | 4 | 4 | 4 | 4 | 6 | 24 |
+
+No promise was broken in their 37 million events. Of 11,628 required actions none was escalated, and two were missed,
+both under `--orders`. A local run has no TLS, so it never rotates credentials: `tests/scale/test_rotation.py` does.
+
+### Three times the capacity
+
+    PYTHONPATH=src python experiments/overload/measure.py run --cores 27 28 29 30 31 --seed 21
+
+This pins all five machines to five cores of the same host, and measures what they can store: 1.09 million
+events/s. On top of the fleet's usual load, it then floods them open-loop up to three times that for 60 s. The
+leader is killed 20 s in, and started again 10 s later. One run, at commit `7adad36`:
+
+| | before | in the flood | from 25 s after it |
+|---|---|---|---|
+| Events/s offered | 60,000 | 3.3 million | 60,000 |
+| Events/s stored | 60,000 | 1.0 to 1.7 million | 60,000 |
+| The fleet's slowest acknowledgement | 0.1 s | 48 s | 0.2 s |
+| Resident memory of the largest machine | 650 MB | Up to 1,465 MB | 1,220 MB, and level |
+| Machines that say they are ready | 5 | As few as none | 5, with one dip to 4 |
+
+No promise was broken, and the cluster recovered unaided: acknowledgements took under 1 s from 10 s after the
+flood. Of 1,991 required actions 11 were escalated, and one of those was missed. That commit gave senders no fair share, so in
+the flood an incident waited with its evidence, and its decision came up to 48 s after the event was due.
+
+## Simulation
+
+At commit `e60031b`, 120,000 `log` seeds and 3,000 `system` seeds, each from 5,000,000, all passed.
+
+At commit `3066d0d`, 120 `changes` seeds from 3,000 all passed, at 11.5 CPU-seconds each.
+
+The counts below are from a larger run at commit `83154e2`, on 480 cores of virtual machines, split into ranges of seeds:
+
+    galewatch simulate log --first 3000000 --seeds 120000
+    galewatch simulate system --first 3000000 --seeds 9000
+
+| | `log` | `system` |
+|---|---|---|
+| Seeds | 120,000 | 9,000 |
+| Simulated time | 357 hours | 100 hours |
+| Faults | 2,748,088 | 176,110 |
+| Committed entries | 14,768,249 | 8,701,466 |
+| Actions decided | | 108,053 |
+| CPU a seed | 0.14 s | 4.6 s |
+| Seeds that failed | 1 | 3 |
+
+No seed lost an acknowledged entry, ran an action twice or committed a conflict. One failure was a stall in the
+product. All four are fixed:
+
+| seed | cause |
+|---|---|
+| `system` 3004884 | A starting gate waited 30 s for the checkpoint of a peer that had lost power. Fixed in the product |
+| `log` 3029366 | The simulator's one reader chose a frozen machine nine times running. Fixed |
+| `system` 3005680 | The simulator gave a machine a folder that left it out, which `node` refuses. Fixed |
+| `system` 3003937 | The simulator's clients waited on a machine that it had retired and switched off. Fixed |
+
+How many of those seeds reached some of the rare branches:
+
+| branch | `log` | `system` |
+|---|---|---|
+| Only a majority was healed | 110,986 | 8,755 |
+| Uncommitted entries were overwritten | 46,779 | 3,760 |
+| A snapshot was installed | 56,658 | 4,307 |
+| A peer exposed a rollback | 7,298 | 384 |
+| Members in doubt had to vote | 20 | 0 |
+| A replacement finished | 49,603 | 3,107 |
+| An attempt was voided | | 3,326 |
+| An action ended as `unknown` | | 3,394 |
+| A slot was escalated | | 16 |
+| A worker was offered a peer's checkpoint | | 4,808 |
+| A belief was grafted or dropped | | 540 |
+| A retraction was applied | | 3,122 |
