@@ -15,9 +15,8 @@ def run_of(series, random):
 def test_each_reader_gets_its_rows_in_order(seed):
     random = np.random.default_rng(seed)
     table = np.bitwise_and.reduce(random.integers(0, 2**32, (1 + seed % 6, 50), np.uint32))
-    runs = [run_of(random.integers(0, 50, count), random) for count in random.integers(0, 100, 1 + seed % 3)]
-    dealt, counts = deal(runs, table)
-    whole = [np.concatenate(column) for column in zip(*runs, strict=True)]
+    whole = run_of(random.integers(0, 50, 15 * seed), random)
+    dealt, counts = deal(whole, table)
     rows = [np.flatnonzero(table[whole[1]] >> reader & 1) for reader in range(READERS_MAX)]
     assert counts == list(map(len, rows))
     for column, source in zip(dealt, whole, strict=True):
@@ -27,4 +26,4 @@ def test_each_reader_gets_its_rows_in_order(seed):
 @pytest.mark.parametrize("series", [-1, 50, 2**62])
 def test_a_series_outside_the_table_is_refused(series):
     with pytest.raises(Malformed, match="beyond the catalog"):
-        deal([run_of(np.array([0] * 40 + [series]), np.random.default_rng(0))], np.ones(50, np.uint32))
+        deal(run_of(np.array([0] * 40 + [series]), np.random.default_rng(0)), np.ones(50, np.uint32))

@@ -37,8 +37,6 @@ class PackedSamples(msgspec.Struct, frozen=True, array_like=True):
     versions: dict[int, str]
 
 
-Piece = PackedSamples | bytes
-"""As it is, or compressed."""
 _decoder = msgspec.msgpack.Decoder(PackedSamples)
 
 
@@ -86,12 +84,6 @@ class Samples:
         spans = [(f.entry.first + row, f.entry.time, source) for f in frames for row, source in f.sources()]
         return cls(positions, series, ts, value, spans, versions)
 
-    @classmethod
-    def gather(cls, columns: Columns, runs: Sequence["Samples"]) -> "Samples":
-        """From rows that came out of these runs."""
-        versions = {position: version for run in runs for position, version in run.versions.items()}
-        return cls(*columns, [span for run in runs for span in run.spans], versions)
-
     def with_ts_capped(self, ahead_s: float) -> "Samples":
         if self.ts.max(initial=0) <= self.spans[0][1] + ahead_s:
             return self
@@ -121,7 +113,8 @@ class Samples:
         ]
 
     @classmethod
-    def unpack(cls, piece: Piece) -> "Samples":
+    def unpack(cls, piece: PackedSamples | bytes) -> "Samples":
+        """Of a piece as it is, or compressed."""
         packed = _decoder.decode(zstandard.decompress(piece)) if isinstance(piece, bytes) else piece
         columns, sent = new_columns(packed.count), (packed.offsets, packed.series, packed.ts, packed.value)
         for column, one, dtype in zip(columns, sent, _PLAIN_TYPES, strict=True):

@@ -4,7 +4,7 @@ import msgspec
 
 from galewatch.cluster.config import Machine
 from galewatch.evidence.premises import Standing
-from galewatch.evidence.samples import Piece
+from galewatch.evidence.samples import PackedSamples
 from galewatch.gate.actions import Act
 from galewatch.gate.cases import Case
 from galewatch.gate.controls import Controls
@@ -49,7 +49,8 @@ class Update(msgspec.Struct, frozen=True):
     index: int
     position: int
     time: float
-    samples: list[Piece]
+    samples: list[PackedSamples]
+    """Empty for a remote worker."""
     standings: dict[str, Standing]
     questions: list[Question]
 
@@ -60,7 +61,7 @@ class Session(msgspec.Struct, frozen=True):
     index: int = 0
     version: int = 0
     remote: bool = False
-    """Its gate is on another machine, so samples are worth compressing."""
+    """Its machine has no log member, so it takes its events from a feeder."""
 
 
 ASSIGNMENT: Method[Session, Assignment] = Method("assignment", Session, Assignment)

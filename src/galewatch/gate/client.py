@@ -12,7 +12,7 @@ import time
 import xxhash
 
 from galewatch.cluster.config import ZONES, Machine, Port, Site
-from galewatch.errors import Unavailable
+from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate import api, records
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Appended, Kind
@@ -29,7 +29,7 @@ _CHECKPOINT_S = 30.0
 class GateClient:
     def __init__(self, site: Site, log: LogClient) -> None:
         self._site, self._log = site, log
-        self._links: dict[Machine, Link] = {}
+        self._links: dict[tuple[Machine, Port], Link] = {}
         self._members = self._nearest_first(site.cluster.log_machines)
         self._current = self._members[0]
         self._review: asyncio.Task[None] | None = None
@@ -62,17 +62,21 @@ class GateClient:
                 return await self._ask_while_alive(gate, method, request, timeout_s)
         raise Unavailable("no gate can be reached")
 
-    async def await_majority(self, index: int) -> None:
-        """Returns once most gates have applied this entry, or all have had their time to."""
+    def beside_gate(self, port: Port) -> Link:
+        """Another process of the member whose gate this machine uses now."""
+        return self._link(self._current, port)
+
+    async def await_majority(self, index: int, port: Port) -> None:
+        """Returns once most members' gates or feeders are past this entry, or all have had their time."""
         self._start_review()
         calls = [
-            asyncio.create_task(self._link(gate).call(api.REACH, index, SILENT_AFTER_S))
+            asyncio.create_task(self._link(gate, port).call(api.REACH, index, SILENT_AFTER_S))
             for gate in self._members
         ]
         reached = 0
         try:
             for call in asyncio.as_completed(calls):
-                with contextlib.suppress(Unavailable):
+                with contextlib.suppress(Unavailable, InvalidInput):  # A member of 0.1.0 has no feeder.
                     await call
                     if (reached := reached + 1) > ZONES // 2:
                         return
@@ -158,10 +162,10 @@ class GateClient:
 
         return sorted(map(self._site.locate, members), key=distance)
 
-    def _link(self, gate: Machine) -> Link:
-        if gate not in self._links:
-            self._links[gate] = Link(self._site, gate, Port.GATE)
-        return self._links[gate]
+    def _link(self, member: Machine, port: Port = Port.GATE) -> Link:
+        if (member, port) not in self._links:
+            self._links[member, port] = Link(self._site, member, port)
+        return self._links[member, port]
 
 
 def _abandon(call: "asyncio.Task[Rep]") -> None:

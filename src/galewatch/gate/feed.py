@@ -1,31 +1,25 @@
-"""Each worker's share of the gate's output: its groups' events, and what was decided about their targets.
+"""What each worker hears from the gate: what was decided about its groups' targets, and how far that is.
 
-Feeds advance together, in rounds, so that each event and each change is looked up once for all of them:
+A worker on the gate's own machine reasons for all groups or none, so it gets the gate's events too. Any other
+takes its share of them from a feeder (`replica/feeder.py`). Feeds advance together, in rounds:
 
     cut       the gate's thread   ends an update for every feed, at the gate's present position
-    (deal)    any thread          deals out the events since the last cut, and packs or compresses each share
+    (pack)    any thread          packs the events since the last cut
     deliver   the gate's thread   adds the updates to what each worker has yet to collect
 
 Invariants:
-- A feed's updates hold each of its events after its opening exactly once, in order, or the feed is closed.
-- Dealing touches nothing that changes. One round is delivered before the next is cut.
+- A feed's updates hold each change after its opening, and each event once and in order, or it is closed.
+- Packing touches nothing that changes. One round is delivered before the next is cut.
 """
 
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass, field
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 from functools import cached_property
-from itertools import groupby
-from operator import itemgetter
-
-import numpy as np
-from numpy.typing import NDArray
 
 from galewatch.evidence.premises import Standing
-from galewatch.evidence.samples import PackedSamples, Piece, Samples, compress
+from galewatch.evidence.samples import PackedSamples, Samples
 from galewatch.gate.api import Question, Update
 from galewatch.gate.gate import Gate, Output
-from galewatch.native.deal import READERS_MAX, deal
 from galewatch.policy.world import Need, World, split_key
 
 QUEUED_EVENTS_MAX = 2_000_000
@@ -39,11 +33,9 @@ class Feed:
     def __init__(self, feeds: "Feeds", gate: Gate, worker: str, session: str, remote: bool) -> None:
         self._feeds, self._gate, self._worker, self.session = feeds, gate, worker, session
         self.groups, self.remote = gate.memory.roster.workers[worker].groups, remote
-        reads_all = len(self.groups) == len(gate.world.groups)
-        self.series = None if reads_all else np.flatnonzero(gate.world.series_read_by(self.groups))
         self.sent_index = self._events = 0
         self._place = 0, 0, 0.0
-        self._samples: list[Piece] = []
+        self._samples: list[PackedSamples] = []
         self._standings: dict[str, Standing] = {}
         self._questions: dict[Need, Question] = {}
 
@@ -56,10 +48,10 @@ class Feed:
     def has_news(self) -> bool:
         return self._place[0] > self.sent_index
 
-    def add(self, update: Update, events: int = 0) -> None:
+    def add(self, update: Update) -> None:
         self._place = update.index, update.position, update.time
         self._samples += update.samples
-        self._events += events
+        self._events += sum(piece.count for piece in update.samples)
         self._standings.update(update.standings)
         self._questions.update((question.need, question) for question in update.questions)
 
@@ -77,18 +69,15 @@ class Feed:
         return self.collect()
 
 
-@dataclass
-class Round:
-    updates: dict[Feed, Update]
-    events: Counter[Feed] = field(default_factory=Counter)
-    """How many each update holds."""
+Round = dict[Feed, Update]
 
 
-class _Dealer:
-    """Deals to one fixed set of feeds."""
+class _Audience:
+    """One fixed set of feeds."""
 
     def __init__(self, feeds: Iterable[Feed], world: World) -> None:
         self.feeds = [feed for feed in feeds if feed.groups]
+        self.readers = [feed for feed in self.feeds if not feed.remote]
         self.world = world
         self._hearers: dict[Need | str, tuple[Feed, ...]] = {}
 
@@ -116,25 +105,6 @@ class _Dealer:
                 by_group[group].append(feed)
         return by_group
 
-    @cached_property
-    def _tables(self) -> list[tuple[list[Feed], NDArray[np.uint32]]]:
-        """Some feeds, and for each series a bit for each of them."""
-        tables, sharing = [], [feed for feed in self.feeds if feed.series is not None]
-        for start in range(0, len(sharing), READERS_MAX):
-            feeds, table = sharing[start : start + READERS_MAX], np.zeros(self.world.catalog.size, np.uint32)
-            for bit, feed in enumerate(feeds):
-                table[feed.series] |= 1 << bit
-            tables.append((feeds, table))
-        return tables
-
-    def shares(self, runs: list[Samples]) -> Iterator[tuple[Feed, PackedSamples]]:
-        for feeds, table in self._tables:
-            columns, counts = deal([run.columns for run in runs], table)
-            yield from zip(feeds, Samples.gather(columns, runs).pack(counts[: len(feeds)]), strict=True)
-        if reading_all := [feed for feed in self.feeds if feed.series is None]:
-            wholes = [whole for run in runs for whole in run.pack([len(run.series)])]
-            yield from ((feed, whole) for feed in reading_all for whole in wholes)
-
 
 class Feeds:
     """All of one gate's feeds."""
@@ -142,12 +112,12 @@ class Feeds:
     def __init__(self, gate: Gate) -> None:
         self._gate = gate
         self._feeds: dict[str, Feed] = {}
-        self._dealer = _Dealer([], gate.world)
+        self._audience = _Audience([], gate.world)
         self._cut_index = gate.clock.index
-        self._runs: list[tuple[_Dealer, Samples]] = []
+        self._runs: list[tuple[list[Feed], Samples]] = []
         self._targets: set[str] = set()
         self._needs: set[Need] = set()
-        self.undealt = 0
+        self.unpacked = 0
         """Events since the last cut."""
 
     def __len__(self) -> int:
@@ -161,65 +131,57 @@ class Feeds:
         gate, feed = self._gate, Feed(self, self._gate, worker, session, remote)
         self._seat({**self._feeds, worker: feed})
         everything = (gate.memory.dossiers, gate.slots.cases) if feed.groups else ((), ())
-        feed.add(self._updates([feed], _Dealer([feed], gate.world), *everything)[feed])
+        feed.add(self._updates([feed], _Audience([feed], gate.world), *everything)[feed])
         return feed
 
     def get(self, worker: str) -> Feed | None:
         return self._feeds.get(worker)
 
     def publish(self, output: Output) -> None:
-        if self._dealer.world is not self._gate.world or any(feed.closed for feed in self._feeds.values()):
+        if self._audience.world is not self._gate.world or any(feed.closed for feed in self._feeds.values()):
             self._seat({name: feed for name, feed in self._feeds.items() if not feed.closed})
-        if self._dealer.feeds:
+        if self._audience.feeds:
             self._targets |= output.targets
             self._needs |= output.needs
-            self._runs += [(self._dealer, run) for run in output.samples if len(run.series)]
-            self.undealt += sum(len(run.series) for run in output.samples)
+        if readers := self._audience.readers:
+            self._runs += [(readers, run) for run in output.samples if len(run.series)]
+            self.unpacked += sum(len(run.series) for run in output.samples)
 
     def cut(self) -> Callable[[], Round]:
         """The function that completes the updates may be called on any thread."""
         runs = self._runs
-        updates = self._updates(self._feeds.values(), self._dealer, self._targets, self._needs)
+        updates = self._updates(self._feeds.values(), self._audience, self._targets, self._needs)
         self._cut_index = self._gate.clock.index
-        self._runs, self._targets, self._needs, self.undealt = [], set(), set(), 0
+        self._runs, self._targets, self._needs, self.unpacked = [], set(), set(), 0
 
         def complete() -> Round:
-            shares = [
-                (feed, share)
-                for dealer, its_runs in groupby(runs, itemgetter(0))
-                for feed, share in dealer.shares([run for _, run in its_runs])
-                if share.count and feed in updates
-            ]
-            done, compressed = (
-                Round(updates),
-                iter(compress([share for feed, share in shares if feed.remote])),
-            )
-            for feed, share in shares:
-                updates[feed].samples.append(next(compressed) if feed.remote else share)
-                done.events[feed] += share.count
-            return done
+            for readers, run in runs:
+                packed = run.pack([len(run.series)])
+                for feed in updates.keys() & readers:
+                    updates[feed].samples.extend(packed)
+            return updates
 
         return complete
 
     def deliver(self, done: Round) -> None:
-        for feed, update in done.updates.items():
-            feed.add(update, done.events[feed])
+        for feed, update in done.items():
+            feed.add(update)
 
     def _seat(self, feeds: dict[str, Feed]) -> None:
-        self._feeds, self._dealer = feeds, _Dealer(feeds.values(), self._gate.world)
+        self._feeds, self._audience = feeds, _Audience(feeds.values(), self._gate.world)
 
     def _updates(
-        self, feeds: Iterable[Feed], dealer: _Dealer, targets: Iterable[str], needs: Iterable[Need]
+        self, feeds: Iterable[Feed], audience: _Audience, targets: Iterable[str], needs: Iterable[Need]
     ) -> dict[Feed, Update]:
         """Without their samples."""
         gate, clock = self._gate, self._gate.clock
         updates = {feed: Update(clock.index, clock.position, clock.time, [], {}, []) for feed in feeds}
         for key in sorted(targets):
             standing = gate.actions.standing(key)
-            for feed in dealer.hearers(key):
+            for feed in audience.hearers(key):
                 updates[feed].standings[key] = standing
         for need in sorted(needs):
             question = Question.about(need, gate.slots.cases.get(need))
-            for feed in dealer.hearers(need):
+            for feed in audience.hearers(need):
                 updates[feed].questions.append(question)
         return updates

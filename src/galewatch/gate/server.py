@@ -5,12 +5,12 @@ import logging
 import shutil
 import sqlite3
 import sys
-from collections.abc import Callable
 from functools import partial
-from typing import NoReturn, TypeVar
+from typing import NoReturn
 
 import msgspec
 
+from galewatch import passes
 from galewatch.bell import Bell
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
@@ -29,25 +29,17 @@ from galewatch.log.entries import Entry
 from galewatch.policy.world import World
 from galewatch.wire.rpc import Server
 
-T = TypeVar("T")
-
 log = logging.getLogger(__name__)
 
-LINGER_S = 0.025
-"""A pause between reads of the log's tail, unless a request is waiting. Each pass over the columns costs
-about the same for 100 events as for 2,000."""
-READ_BYTES_MAX = 2 << 20
-THREAD_EVENTS_MIN = 40_000
-"""A pass over more events than this is worth another thread."""
 BREATH_S = 0.001
 """Between passes over a backlog. A request or a read of the log takes several turns of the loop, and must
 not wait out another pass at each."""
 ROUND_GAP_S = 0.002
 """Between rounds of updates, for each feed. So a gate answers at most 500 pulls a second in all."""
-UNDEALT_EVENTS_MAX = 1_000_000
-"""The gate applies no more until so many have been dealt to the feeds."""
+UNPACKED_EVENTS_MAX = 1_000_000
+"""The gate applies no more until so many have been packed for the feeds."""
 SWITCH_INTERVAL_S = 0.0003
-"""Such a thread needs the interpreter for a moment between long steps that do not."""
+"""A pass on another thread needs the interpreter for a moment between long steps that do not."""
 
 
 async def serve(site: Site) -> NoReturn:
@@ -68,16 +60,6 @@ async def serve(site: Site) -> NoReturn:
             log.error("rebuilding the gate from its peers and the log: %s", errors.exceptions[0])
             shutil.rmtree(site.data / "gate")
             await asyncio.sleep(1)
-
-
-def _begin(work: Callable[[], T], events: int) -> asyncio.Future[T]:
-    """On another thread, if that is worth it."""
-    loop = asyncio.get_running_loop()
-    if events > THREAD_EVENTS_MIN:
-        return loop.run_in_executor(None, work)
-    done: asyncio.Future[T] = loop.create_future()
-    done.set_result(work())
-    return done
 
 
 class GateServer:
@@ -123,25 +105,27 @@ class GateServer:
         index = self._gate.clock.index
         while True:
             try:
-                entries = await self._log.entries(index + 1, api.WAIT_S, READ_BYTES_MAX)
+                entries = await self._log.entries(index + 1, api.WAIT_S, passes.READ_BYTES_MAX)
             except Unavailable:
                 await asyncio.sleep(0.1)
                 continue
             index += len(entries)
             world, events = self._gate.world, sum(entry.count for entry in entries)
-            await self._backlog.put((entries, world, _begin(partial(Samples.read, entries, world), events)))
-            if sum(len(entry.payload) for entry in entries) < READ_BYTES_MAX / 2:
-                await (asyncio.sleep(LINGER_S) if events > THREAD_EVENTS_MIN else self._linger(index))
+            reading = passes.begin(partial(Samples.read, entries, world), events)
+            await self._backlog.put((entries, world, reading))
+            if sum(len(entry.payload) for entry in entries) < passes.READ_BYTES_MAX / 2:
+                await (asyncio.sleep(passes.LINGER_S) if passes.is_long(events) else self._linger(index))
 
     async def _linger(self, index: int) -> None:
-        await self._demand.wait(lambda: self._demanded > index, LINGER_S)
+        """Unless a request is waiting."""
+        await self._demand.wait(lambda: self._demanded > index, passes.LINGER_S)
 
     async def _keep_applying(self) -> NoReturn:
         while True:
             entries, world, reading = await self._backlog.get()
             samples = await reading
-            while self._feeds.undealt > UNDEALT_EVENTS_MAX:
-                await self._fed.wait(lambda: self._feeds.undealt <= UNDEALT_EVENTS_MAX, api.WAIT_S)
+            while self._feeds.unpacked > UNPACKED_EVENTS_MAX:
+                await self._fed.wait(lambda: self._feeds.unpacked <= UNPACKED_EVENTS_MAX, api.WAIT_S)
             self._publish(self._gate.apply(entries, samples if world is self._gate.world else None))
             await asyncio.sleep(BREATH_S if self._backlog.qsize() else 0)
 
@@ -149,8 +133,8 @@ class GateServer:
         feeds = self._feeds
         while True:
             await self._bell.wait(lambda: feeds.have_news, api.WAIT_S)
-            events, updates = feeds.undealt, feeds.cut()
-            feeds.deliver(await _begin(updates, events))
+            events, updates = feeds.unpacked, feeds.cut()
+            feeds.deliver(await passes.begin(updates, events))
             self._fed.ring()
             await asyncio.sleep(ROUND_GAP_S * len(feeds))
 

@@ -2,15 +2,15 @@
 
 Gateways can take evidence several times faster than a gate folds it. A gate that is 2 s behind feeds its
 replicas too late for any vote to be fresh, so an overload would stop every decision. Instead each gateway has
-a window of events that a majority of the gates have yet to fold. The surplus then waits with its senders, and
-decisions go on at the rate that the gates can keep.
+a window of events that a majority of the gates have yet to fold, or of the feeders to deal. The surplus then
+waits with its senders, and decisions go on at the rate that the gates can keep.
 """
 
 import asyncio
 from typing import NoReturn
 
 from galewatch.bell import Bell
-from galewatch.cluster.config import ZONES
+from galewatch.cluster.config import ZONES, Port
 from galewatch.errors import Unavailable
 from galewatch.gate import api
 from galewatch.gateway.backend import Backend
@@ -71,7 +71,9 @@ class Pace:
                     self._unwatched = 0
 
     async def _reopen(self, events: int, index: int) -> None:
-        await self._backend.gates.await_majority(index)
+        await self._backend.gates.await_majority(index, Port.GATE)
+        if self._machines > ZONES:
+            await self._backend.gates.await_majority(index, Port.REPLICAS)
         self._unfolded -= events
         self._bell.ring()
 

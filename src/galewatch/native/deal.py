@@ -1,6 +1,5 @@
 """Deals samples to their readers."""
 
-from collections.abc import Sequence
 from ctypes import c_int64, c_void_p
 
 import numpy as np
@@ -16,15 +15,13 @@ _deal = kernel("deal", c_void_p, c_int64, c_void_p, c_void_p, c_void_p)
 _Four = c_void_p * 4
 
 
-def deal(runs: Sequence[Columns], table: NDArray[np.uint32]) -> tuple[Columns, list[int]]:
+def deal(run: Columns, table: NDArray[np.uint32]) -> tuple[Columns, list[int]]:
     """The first reader's rows in order, then the second's, and so on, with how many each has.
     The table has a bit for each reader of each series."""
-    at, counts = address(table, np.uint32, len(table)), np.zeros(READERS_MAX, np.int64)
-    looked_up = [(_Four(*addresses(run)), np.empty(len(run[0]), np.uint32)) for run in runs]
-    for run, readers in looked_up:
-        if _look_up(at, len(table), run[1], len(readers), readers.ctypes.data, counts.ctypes.data) < 0:
-            raise Malformed(f"a sample names a series beyond the catalog's {len(table)}")
+    at, rows = address(table, np.uint32, len(table)), _Four(*addresses(run))
+    readers, counts = np.empty(len(run[0]), np.uint32), np.zeros(READERS_MAX, np.int64)
+    if _look_up(at, len(table), rows[1], len(readers), readers.ctypes.data, counts.ctypes.data) < 0:
+        raise Malformed(f"a sample names a series beyond the catalog's {len(table)}")
     dealt, places = new_columns(int(counts.sum())), counts.cumsum() - counts
-    for run, readers in looked_up:
-        _deal(readers.ctypes.data, len(readers), run, _Four(*addresses(dealt)), places.ctypes.data)
+    _deal(readers.ctypes.data, len(readers), rows, _Four(*addresses(dealt)), places.ctypes.data)
     return dealt, counts.tolist()

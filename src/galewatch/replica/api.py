@@ -1,4 +1,4 @@
-"""What the other processes may ask of a worker."""
+"""What the other processes may ask of a worker, and of the feeder beside it."""
 
 import msgspec
 
@@ -23,3 +23,33 @@ STATUS: Method[int, WorkerStatus] = Method("status", int, WorkerStatus)
 COMPARE: Method[View, Comparison | None] = Method("compare", View, Comparison | None)
 CHECKPOINT: Method[bytes, bytes] = Method("checkpoint", bytes, bytes)
 """Given a bit for each series wanted: the worker's last checkpoint, or nothing if it has none of them."""
+
+# The feeder. It also answers the gate's `REACH`, for how far it has dealt.
+
+
+class Subscription(msgspec.Struct, frozen=True):
+    worker: str
+    session: str
+    version: int
+    groups: list[str]
+    index: int
+    """Where to start, unless the feeder is already under way."""
+
+
+class Pull(msgspec.Struct, frozen=True):
+    worker: str
+    session: str
+    after: int
+    to: int
+
+
+class Dealt(msgspec.Struct, frozen=True):
+    index: int
+    """Where the pieces end. It is short of what was asked if the feeder is behind."""
+    pieces: list[bytes]
+
+
+SUBSCRIBE: Method[Subscription, int] = Method("subscribe", Subscription, int)
+"""Answers the index after which the share starts."""
+PULL_SHARE: Method[Pull, Dealt] = Method("pull_share", Pull, Dealt)
+"""What it answers is gone from the share, so a worker that loses an answer must subscribe anew."""

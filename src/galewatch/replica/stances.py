@@ -93,10 +93,10 @@ class Stances:
         self.absorb(opening)
         self.urgent = True
 
-    def absorb(self, update: api.Update) -> None:
+    def absorb(self, update: api.Update, events: list[Samples] | None = None) -> None:
+        """`events` are the update's, if they came apart from it."""
         stirred = self._beliefs.stirred
-        for packed in update.samples:
-            samples = Samples.unpack(packed)
+        for samples in map(Samples.unpack, update.samples) if events is None else events:
             self._beliefs.seen.fold(samples)
             self._load.count(samples)
         for key, standing in update.standings.items():

@@ -1,7 +1,8 @@
 """The replicas' process: one zone's replica of each group placed on this machine.
 
 A session joins, rebuilds its beliefs in silence, and then follows the gate's feed and reports. Any gap in
-the feed ends the session, and the next one closes the gap from the log before it says anything.
+the feed ends the session, and the next one closes the gap from the log before it says anything. On a machine
+without a log member, the feed's events come from the feeder on its gate's machine.
 """
 
 import asyncio
@@ -25,10 +26,12 @@ from galewatch.policy.world import World
 from galewatch.replica import api
 from galewatch.replica.deltas import Outcome
 from galewatch.replica.divergence import Comparison, View
+from galewatch.replica.feeder import Feeder
 from galewatch.replica.memory import Checkpoint, Memory
 from galewatch.replica.peers import TRANSFER_S, Peers, covers_any, open_checkpoint
 from galewatch.replica.reasoner import Question, Reasoner, Seat, SeededReasoner
 from galewatch.replica.stances import REPORT_IDLE_S, Stances
+from galewatch.replica.subscriber import Subscriber
 from galewatch.wire.rpc import Server
 
 log = logging.getLogger(__name__)
@@ -66,7 +69,9 @@ class Worker:
         server.on(api.STATUS, self._status)
         server.on(api.COMPARE, self._compare)
         server.on(api.CHECKPOINT, lambda wanted: asyncio.to_thread(self._share, wanted))
+        feeder = Feeder(self._log, lambda: self._memory.world if self._memory else None)
         async with self._tasks:
+            self._tasks.create_task(feeder.run(server))
             for job in server.serve(Port.REPLICAS), self._keep_in_session(), self._keep_saving():
                 self._tasks.create_task(job)
 
@@ -106,10 +111,15 @@ class Worker:
             head = await self._head(memory)
         stances = self._stances = self._stances or await self._first_stances(memory, head.index)
         index = max(session.index, memory.index, memory.whole_from)
+        subscriber = self._subscriber(session, memory, index)
+        if subscriber:
+            index = max(index, await subscriber.subscribe())
         update = await self._gates.ask(
             gate_api.OPEN_FEED, msgspec.structs.replace(session, index=index), TRANSFER_S
         )
         await self._replay(memory, update.index)
+        if subscriber:
+            subscriber.start_after(update)
         stances.resume(update)
         self._waiting_for = None
         while True:
@@ -118,7 +128,14 @@ class Worker:
             self._bell.ring()
             pull = msgspec.structs.replace(session, index=update.index)
             update = await self._gates.ask(gate_api.PULL_FEED, pull, TRANSFER_S)
-            stances.absorb(update)
+            stances.absorb(update, await subscriber.events_to(update) if subscriber else None)
+
+    def _subscriber(self, session: gate_api.Session, memory: Memory, index: int) -> Subscriber | None:
+        if not (session.remote and memory.groups):
+            return None
+        version = memory.world.catalog.version
+        wanted = api.Subscription(session.worker, session.session, version, memory.groups, index)
+        return Subscriber(self._gates.beside_gate(Port.REPLICAS), wanted)
 
     async def _head(self, memory: Memory) -> gate_api.GateStatus:
         """How far the log may be read. A newer world's events could name series that this one lacks."""

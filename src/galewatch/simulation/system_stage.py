@@ -70,7 +70,7 @@ def system_stage(timeline: Timeline) -> Iterator["SystemStage"]:
         stack.enter_context(mock.patch.object(worker, "COMPARE_EVERY_S", rng.choice([0.5, 2.0])))
         # Nor would its few events ever be packed, read ahead, or dealt while the gate goes on.
         stack.enter_context(mock.patch("galewatch.evidence.samples.PACKED_ROWS_MIN", 10))
-        stack.enter_context(mock.patch("galewatch.gate.server.THREAD_EVENTS_MIN", rng.choice([0, 20, 10**6])))
+        stack.enter_context(mock.patch("galewatch.passes.THREAD_EVENTS_MIN", rng.choice([0, 20, 10**6])))
         yield stage
 
 
