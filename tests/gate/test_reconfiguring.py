@@ -5,7 +5,7 @@ import weakref
 
 from galewatch.evidence.frame import Frame
 from galewatch.policy.parse import default_policy_text
-from galewatch.policy.world import RECALLED_PER_GROUP, Need
+from galewatch.policy.world import BRIEFS_PER_GROUP, Need
 from tests.cluster import small_inventory
 
 
@@ -26,7 +26,7 @@ def test_looking_up_every_need_keeps_only_a_storms_worth(rig):
         need for of, names in world.targets.items() for name in names for need in world.needs_on(of, name)
     ]
     first = [world.brief(need) for need in needs]
-    assert len(world._briefs) <= RECALLED_PER_GROUP * len(world.groups) < len(needs)
+    assert len(world._briefs) <= BRIEFS_PER_GROUP * len(world.groups) < len(needs)
     assert [world.brief(need) for need in needs] == first
     assert world.brief(Need("drain_host", "nobody")) is None
 

@@ -47,4 +47,4 @@ def test_a_world_matches_its_inventory_and_instances_keep_their_numbers(seed, mo
         assert world.targets["tenant"] == {t.id: catalog.tenants.index(t.id) for t in inventory.tenants}
         for host in catalog.hosts:
             running = [service for service, on in ever if on == host and (service, on) in now]
-            assert list(world.related("host", host, "service")) == running
+            assert list(world.named("service", world.related("host", host, "service"))) == running

@@ -1,9 +1,12 @@
-"""A gateway's window closes when the gates fall behind, and reopens as they catch up."""
+"""A gateway's window closes when the gates or the feeders fall behind, and reopens as they catch up."""
 
 import asyncio
 from types import SimpleNamespace
 
+import pytest
+
 from galewatch.bell import Bell
+from galewatch.cluster.config import Port
 from galewatch.gateway.pace import UNFOLDED_EVENTS_MAX, Pace
 
 MACHINES = 20
@@ -15,10 +18,14 @@ async def turns():
         await asyncio.sleep(0)
 
 
-def test_the_window_slides():
+@pytest.mark.parametrize("slow", [Port.GATE, Port.REPLICAS])
+def test_the_window_slides(slow):
     async def scene():
         folded = {index: asyncio.Event() for index in range(1, 5)}
-        gates = SimpleNamespace(await_majority=lambda index: folded[index].wait(), ask_any=lambda *_: turns())
+        gates = SimpleNamespace(
+            await_majority=lambda index, port: folded[index].wait() if port is slow else asyncio.sleep(0),
+            ask_any=lambda *_: turns(),
+        )
         settings = SimpleNamespace(machines=range(MACHINES))
         bell = Bell()
         pace = Pace(SimpleNamespace(configured=True, settings=settings, gates=gates), bell)

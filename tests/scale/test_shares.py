@@ -1,6 +1,5 @@
 """With several workers in a zone, each hears all of its own share, and nothing else."""
 
-import numpy as np
 import pytest
 
 from galewatch.cluster.config import Machine
@@ -56,69 +55,51 @@ def zone():
     return Zone()
 
 
-@pytest.mark.parametrize(("readers_to_a_pass", "packed_from"), [(1, 0), (32, 0), (32, 1000)])
-def test_a_feed_holds_exactly_its_groups_events_and_questions(
-    zone, readers_to_a_pass, packed_from, monkeypatch
-):
-    monkeypatch.setattr("galewatch.evidence.samples.PACKED_ROWS_MIN", packed_from)
-    monkeypatch.setattr("galewatch.gate.feed.READERS_MAX", readers_to_a_pass)
-    feeds, world, start = (
-        {name: zone.feeds.open(name, "s", remote=name == "a") for name in PAIR},
-        zone.gate.world,
-        len(zone.entries),
-    )
-    for number in range(40):
-        zone.send("latency_ms", 0.1 * number, 1e300, np.pi, service=f"s{number}", host=f"h{number}")
+def positions(update):
+    return [at for piece in update.samples for at in Samples.unpack(piece).positions]
+
+
+def test_a_remote_feed_holds_its_groups_questions_and_no_events(zone):
+    feeds, world = {name: zone.feeds.open(name, "s", remote=True) for name in PAIR}, zone.gate.world
     zone.fail(*HOSTS)
     zone.wait(0.1)
-    whole = Samples.read([entry for entry in zone.entries[start:] if entry.batches], world)
+    needs = [Need("drain_host", host) for host in HOSTS]
     for name, feed in feeds.items():
         update = feed.take()
-        (share,) = map(Samples.unpack, update.samples)
-        assert isinstance(update.samples[0], bytes) == feed.remote
-        wanted = whole.select(world.series_read_by(zone.groups(name))[whole.series])
-        assert 0 < len(wanted.series) < len(whole.series)
-        for column in "positions", "series", "ts", "value":
-            assert getattr(share, column).tolist() == getattr(wanted, column).tolist()
-        needs = [Need("drain_host", host) for host in HOSTS]
-        assert {q.need for q in update.questions} == {
-            n for n in needs if set(world.deciders(n)) & set(zone.groups(name))
-        }
+        own = {need for need in needs if set(world.deciders(need)) & set(zone.groups(name))}
+        assert {question.need for question in update.questions} == own != set()
+        assert (update.position, update.samples) == (zone.head, [])
 
 
 def test_an_update_ends_where_it_was_cut(zone):
-    feed = zone.feeds.open("a", "s")
+    feed = zone.feeds.open("n1", "s")
     zone.fail(*HOSTS)
     complete, head = zone.feeds.cut(), zone.head
     zone.fail(*HOSTS)
     zone.feeds.deliver(complete())
     first, second = feed.collect(), feed.take()
-    assert Samples.unpack(first.samples[0]).positions.max() <= first.position == head
-    assert Samples.unpack(second.samples[0]).positions.min() > head
+    assert max(positions(first)) == first.position == head
+    assert min(positions(second)) == head + 1
 
 
 def test_a_feed_opened_between_rounds_gets_only_what_follows(zone):
-    early = zone.feeds.open("a", "s")
-    start = zone.head
+    early, start = zone.feeds.open("n1", "s"), zone.head
     zone.fail(*HOSTS)
-    middle, late = zone.head, zone.feeds.open("b", "s")
+    middle, late = zone.head, zone.feeds.open("n2", "s")
     opening = late.collect()
     zone.fail(*HOSTS)
     assert (opening.position, opening.samples) == (middle, [])
-    whole = Samples.read(zone.entries, zone.gate.world)
     for feed, after in (early, start), (late, middle):
-        wanted = zone.gate.world.series_read_by(feed.groups)[whole.series] & (whole.positions > after)
-        got = [at for piece in feed.take().samples for at in Samples.unpack(piece).positions]
-        assert got == whole.positions[wanted].tolist() != []
+        assert positions(feed.take()) == list(range(after + 1, zone.head + 1))
 
 
 def test_a_worker_that_stops_collecting_loses_its_feed_and_no_other_does(zone, monkeypatch):
     monkeypatch.setattr("galewatch.gate.feed.QUEUED_EVENTS_MAX", 100)
-    idle, busy = (zone.feeds.open(name, "s") for name in PAIR)
+    idle, busy = (zone.feeds.open(name, "s") for name in ("n1", "n2"))
     for _ in range(40):
         zone.fail(*HOSTS)
         assert busy.take().position == zone.head
-    assert idle.closed and zone.feeds.get("a") is None and not busy.closed
+    assert idle.closed and zone.feeds.get("n1") is None and not busy.closed
 
 
 def test_an_action_is_offered_to_one_executor_in_each_zone(zone):

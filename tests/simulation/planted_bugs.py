@@ -165,7 +165,7 @@ BUGS = [
         "free a budget early",
         "system",
         "gate/actions.py",
-        {"if act.lasts:": "self._hold(act.undoes or '', act.target, False)\n        if act.lasts:"},
+        {"if act.lasts:": "self.holdings.set(act.undoes or '', act.target, False)\n        if act.lasts:"},
     ),
     Bug(
         "leave operators' keys out of the checkpoint",
@@ -178,6 +178,18 @@ BUGS = [
         "system",
         "replica/worker.py",
         {"        await self._replay(memory, update.index)\n": ""},
+    ),
+    Bug(
+        "fold a share's events ahead of the gate",
+        "changes",
+        "replica/subscriber.py",
+        {"[self._position, update.position]": "[self._position, 2**62]"},
+    ),
+    Bug(
+        "drop the rest of a share's pass",
+        "changes",
+        "replica/subscriber.py",
+        {"if stop < len(run.positions):": "if False:"},
     ),
     Bug(
         "keep the session of a worker whose groups moved",

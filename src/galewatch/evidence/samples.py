@@ -76,7 +76,7 @@ class Samples:
                 _adopt_strays(frame, series[start : start + frame.entry.count], world)
         versions = {}
         if any(frame.has_details for frame in frames):
-            for row in np.flatnonzero(world.is_deploy.take(series, mode="clip")).tolist():
+            for row in world.deploys_among(series).tolist():
                 number = bisect_right(starts, row) - 1
                 detail = frames[number].details.get(row - starts[number])
                 if detail and detail.text:

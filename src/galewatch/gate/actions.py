@@ -12,7 +12,6 @@ Invariants:
 """
 
 import sys
-from collections import Counter, defaultdict
 from collections.abc import Callable
 from typing import Literal
 
@@ -22,6 +21,7 @@ from msgspec.structs import replace
 from galewatch.errors import InvalidInput
 from galewatch.evidence.premises import AGENT, Standing
 from galewatch.gate.clock import Clock
+from galewatch.gate.holdings import Holdings
 from galewatch.gate.records import Result
 from galewatch.policy.schema import HoldDown, Params, Policy, Rate, Target
 from galewatch.policy.world import Need, World, split_key, target_key
@@ -126,11 +126,7 @@ class Actions:
         self._hold_down_s = max((rule.seconds for rule in rules if isinstance(rule, HoldDown)), default=0)
         self._memory_s = max((rule.per_s for rule in rules if isinstance(rule, Rate)), default=0)
         self.live: dict[str, Act] = {}
-        self.holding: dict[str, set[str]] = defaultdict(set)
-        """For each kind, the targets that count against its budgets."""
-        self.held_in_rack = Counter[tuple[str, str | None]]()
-        """How many of those each rack has, by kind and rack."""
-        self._rack_of = world.rack_of
+        self.holdings = Holdings(world)
         for key, dossier in dossiers.items():
             kinds = list(dossier.in_force)
             if act := dossier.unfinished:
@@ -138,16 +134,10 @@ class Actions:
                 kinds.append(act.kind)
             # A host that has left the inventory takes its share of the budget with it.
             for need in filter(world.knows, (Need(kind, split_key(key)[1]) for kind in kinds)):
-                self._hold(need.kind, need.target, True)
+                self.holdings.set(need.kind, need.target, True)
         self.changed: list[Act] = []
         self.retitled: set[str] = set()
         """Targets whose standing changed though none of their actions did."""
-
-    def _hold(self, kind: str, target: str, held: bool) -> None:
-        holding = self.holding[kind]
-        if held != (target in holding):
-            (holding.add if held else holding.remove)(target)
-            self.held_in_rack[kind, self._rack_of.get(target)] += 1 if held else -1
 
     def dossier(self, key: str) -> Dossier:
         return self.dossiers.get(key) or Dossier()
@@ -182,7 +172,7 @@ class Actions:
                 del dossier.restored[position]
                 dossier.pretended.pop(position, None)
         self.live[act.id] = act
-        self._hold(act.kind, act.target, True)
+        self.holdings.set(act.kind, act.target, True)
         self.changed.append(act)
 
     def claim(self, act: Act, incarnation: str) -> None:
@@ -239,12 +229,12 @@ class Actions:
         elif act.undoes in dossier.in_force:
             if state == "done" or dossier.in_force[act.undoes].shadow:
                 del dossier.in_force[act.undoes]
-                self._hold(act.undoes, act.target, False)
+                self.holdings.set(act.undoes, act.target, False)
             else:
                 # A shadow undoes nothing real, so the budget stays taken. Do not propose it over and over.
                 dossier.vetoed.setdefault(act.kind, Veto(clock.position, shadow=True))
         if act.kind not in dossier.in_force:
-            self._hold(act.kind, act.target, False)
+            self.holdings.set(act.kind, act.target, False)
         self.changed.append(act)
 
     def veto(self, key: str, kind: str, same_symptom: bool) -> None:
@@ -284,7 +274,7 @@ class Actions:
                 self.retitled.add(key)
             if kind in dossier.in_force and dossier.in_force[kind].shadow:
                 del dossier.in_force[kind]
-                self._hold(kind, split_key(key)[1], False)
+                self.holdings.set(kind, split_key(key)[1], False)
                 dossier.settled_at = self._clock.position
                 self.retitled.add(key)
 

@@ -12,7 +12,7 @@ def overview(gate: Gate) -> Overview:
         BudgetUse(name, *gate.rules.budget_use(rule, target)): None
         for name, rule in gate.world.policy.rules.items()
         if isinstance(rule, Budget)
-        for target in sorted(gate.actions.holding[rule.action])
+        for target in sorted(gate.actions.holdings.targets[rule.action])
         if gate.world.knows(Need(rule.action, target))
     }
     return Overview(

@@ -84,10 +84,6 @@ class Roster(msgspec.Struct):
         worker = self.workers.get(name)
         return worker if worker and worker.session == session else None
 
-    def is_voting(self, name: str, session: str, clock: Clock) -> bool:
-        worker = self.workers.get(name)
-        return worker is not None and worker.session == session and worker.is_voting(clock)
-
     def replicas_voting(self, group: str, clock: Clock) -> int:
         return sum(group in worker.groups and worker.is_voting(clock) for worker in self.workers.values())
 

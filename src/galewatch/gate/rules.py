@@ -32,14 +32,14 @@ def wakes(act: Act, world: World) -> Iterator[str]:
         yield f"{kind} {FLEET}"
         if act.of == "host":
             yield f"{kind} rack {world.rack_of.get(act.target)}"
-            for service in world.related("host", act.target, "service"):
+            for service in world.named("service", world.related("host", act.target, "service")):
                 yield f"{kind} service {service}"
 
 
 class Rules:
     def __init__(self, world: World, actions: Actions, controls: Controls, clock: Clock) -> None:
         self._world, self._actions, self._controls, self._clock = world, actions, controls, clock
-        rules = world.policy.rules.items()
+        self._holdings, rules = actions.holdings, world.policy.rules.items()
         self._of_target = [(name, rule) for name, rule in rules if isinstance(rule, HoldDown | Rate)]
         self._of_others = {
             kind: [
@@ -123,9 +123,8 @@ class Rules:
         declared = self._world.policy.actions
         rival = rule.actions[rule.actions[0] == need.kind]
         of, rival_of = declared[need.kind].target, declared[rival].target
-        holding = self._actions.holding[rival]
-        for other in self._world.related(of, need.target, rival_of):
-            if other in holding and (of, other) != (rival_of, need.target):
+        for other in self._holdings.near(rival, of, need.target):
+            if (of, other) != (rival_of, need.target):
                 act = self._actions.dossier(target_key(rival_of, other)).unfinished
                 if act and act.kind == rival:
                     reason = f"{rival} of {other} ({act.id}) is still {act.state}"
@@ -134,7 +133,7 @@ class Rules:
 
     def _budget(self, name: str, rule: Budget, need: Need) -> Block | None:
         scope, used, limit = self.budget_use(rule, need.target)
-        if used - (need.target in self._actions.holding[need.kind]) < limit:
+        if used - (need.target in self._holdings.targets[need.kind]) < limit:
             return None
         reason = f"{scope} has {used} under {need.kind}, and allows {limit}"
         return Block(name, reason, f"{need.kind} {scope}", page=f"{name} {scope}" if rule.page else None)
@@ -144,21 +143,14 @@ class Rules:
         world, kind = self._world, rule.action
         if rule.per == "rack":
             rack = world.rack_of[target]
-            scope, size, used = f"rack {rack}", len(world.racks[rack]), self._actions.held_in_rack[kind, rack]
+            scope, size, used = f"rack {rack}", len(world.racks[rack]), self._holdings.in_rack[kind, rack]
         else:
             of = world.policy.actions[kind].target
-            scope, size, used = FLEET, len(world.targets[of]), len(self._actions.holding[kind])
+            scope, size, used = FLEET, len(world.targets[of]), len(self._holdings.targets[kind])
         return scope, used, max(rule.at_least, share_of(rule.share, size))
 
     def _keep(self, name: str, rule: Keep, need: Need) -> Block | None:
-        holding = self._actions.holding[need.kind]
-        for service in self._world.related("host", need.target, "service"):
-            lacking = rule.hosts
-            for host in self._world.services.hosts_of(service):
-                lacking -= host != need.target and host not in holding
-                if not lacking:
-                    break
-            else:
-                reason = f"{service} would be left with too few hosts"
-                return Block(name, reason, f"{need.kind} service {service}")
-        return None
+        service = self._holdings.short_of_hosts(need.kind, need.target, rule.hosts)
+        if service is None:
+            return None
+        return Block(name, f"{service} would be left with too few hosts", f"{need.kind} service {service}")

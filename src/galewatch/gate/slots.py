@@ -145,7 +145,8 @@ class Slots:
         self.due |= self._waiting.pop(cause, set())
 
     def take_due(self) -> list[Need]:
-        """In an order that every member shares."""
+        """In an order that every member shares. They are considered before anything else is heard."""
+        self._teller.begin_count()
         while self._timers and self._timers[0][0] <= self._clock.time:
             wake_at, need = heapq.heappop(self._timers)
             if need in self.cases and self.cases[need].wake_at == wake_at:

@@ -6,6 +6,7 @@ carry a decision. `support.py` says how many it takes.
 """
 
 from collections.abc import Callable
+from typing import NamedTuple
 
 from galewatch.cluster.config import ZONES
 from galewatch.evidence.observations import Observations
@@ -25,6 +26,16 @@ PREFIX_PATIENCE_S = 0.25
 """Votes that have not been confirmed by then may be a dead machine's, so the other replicas are called on."""
 
 
+class _Voice(NamedTuple):
+    """What a worker's ballots are worth at one position."""
+
+    session: str | None
+    """None unless it is voting."""
+    prefix: int = 0
+    is_fresh: bool = False
+    is_recent: bool = False
+
+
 class Teller:
     def __init__(
         self,
@@ -36,6 +47,18 @@ class Teller:
     ) -> None:
         self._clock, self._seen, self._actions, self._roster = clock, seen, actions, roster
         self._world, self._changed = seen.world, changed
+        self._voices: dict[str, _Voice] = {}
+
+    def begin_count(self) -> None:
+        """Call it whenever the clock or the roster has changed."""
+        self._voices.clear()
+
+    def _ask_roster(self, name: str) -> _Voice:
+        worker, clock, voice = self._roster.workers.get(name), self._clock, _Voice(None)
+        if worker and worker.is_voting(clock):
+            prefix = worker.prefix
+            voice = _Voice(worker.session, prefix, clock.is_fresh(prefix), self.is_recent(prefix))
+        return self._voices.setdefault(name, voice)
 
     def canvass(self, case: Case, ayes: list[Ballot], noes: list[Ballot]) -> bool:
         """Tells the replicas whether more answers are needed. Returns whether only fresh prefixes are."""
@@ -67,15 +90,15 @@ class Teller:
         if brief is None:
             return ayes, noes
         dossier = self._actions.dossiers.get(brief.key)
-        settled_at, voting = dossier.settled_at if dossier else 0, self._roster.is_voting
+        settled_at, voices = dossier.settled_at if dossier else 0, self._voices
         for ballot in case.ballots.values():
             latest = ballot.latest
             # Reasoning from before the target's last outcome does not count.
             if not latest or latest.reasoned_at < settled_at:
                 continue
-            if not voting(ballot.worker, ballot.session, self._clock):
+            if ballot.session != (voices.get(ballot.worker) or self._ask_roster(ballot.worker)).session:
                 continue
-            if latest.act and (params is None or self._equivalent(latest, params)):
+            if latest.act and (params is None or latest.params == params or self._is_close(latest, params)):
                 ayes.append(ballot)
             elif not latest.act and latest.round >= case.review_round:
                 noes.append(ballot)
@@ -85,7 +108,7 @@ class Teller:
         return self._clock.age_s(prefix) <= PREFIX_PREFERRED_S
 
     def current(self, ballots: list[Ballot], found: Grounds, open_s: float) -> list[Ballot]:
-        """Those whose prefix is fresh, and includes the last change to everything that they rely on."""
+        """Of one side, those whose prefix is fresh and includes the last change to all that they rely on."""
         # An open slot makes every worker report at once, so at first only a recent prefix is taken.
         choosy = open_s < PREFIX_PATIENCE_S
         current, watches, changed_at = [], None, 0
@@ -94,18 +117,12 @@ class Teller:
             if ballot.latest.watches != watches:
                 watches = ballot.latest.watches
                 changed_at = max(found.since, last_change(ballot.latest.need, watches, self._seen))
-            prefix = self._roster.workers[ballot.worker].prefix
-            if (
-                prefix >= changed_at
-                and self._clock.is_fresh(prefix)
-                and (not choosy or self.is_recent(prefix))
-            ):
+            _, prefix, is_fresh, is_recent = self._voices[ballot.worker]
+            if prefix >= changed_at and is_fresh and (is_recent or not choosy):
                 current.append(ballot)
         return current
 
-    def _equivalent(self, proposal: Proposal, params: Params) -> bool:
-        if proposal.params == params:
-            return True
+    def _is_close(self, proposal: Proposal, params: Params) -> bool:
         declared = self._world.policy.actions[proposal.need.kind].params
 
         def close(name: str) -> bool:

@@ -1,7 +1,7 @@
 """A policy and an inventory, compiled for look-up. Immutable: a change makes a new `World`."""
 
 from collections.abc import Collection, Iterator
-from typing import NamedTuple, TypeVar, cast
+from typing import NamedTuple, cast
 
 import msgspec
 import numpy as np
@@ -13,11 +13,8 @@ from galewatch.policy.inventory import Inventory, PackedInventory
 from galewatch.policy.layout import Layout
 from galewatch.policy.schema import Policy, Premise, Target, share_of
 
-K = TypeVar("K")
-V = TypeVar("V")
-
-RECALLED_PER_GROUP = 4
-"""Look-ups that are kept for reuse: enough for a storm."""
+BRIEFS_PER_GROUP = 4
+"""How many are kept for reuse: enough for a storm."""
 
 
 class Need(NamedTuple):
@@ -72,7 +69,6 @@ class World:
             for signal in policy.signals
         }
         self._briefs: dict[Need, Brief] = {}
-        self._related: dict[tuple[Target, str, Target], list[str]] = {}
 
     @classmethod
     def unpack(cls, packed: bytes) -> "World":
@@ -93,6 +89,12 @@ class World:
     def signal_of(self, series: int) -> str | None:
         """None for a series whose signal the policy no longer declares."""
         return self._signal_names[self.series_signal.item(series)]
+
+    def deploys_among(self, series: Numbers) -> Numbers:
+        """Their rows. Deploy series lie together, and comparing is far cheaper than looking up."""
+        low, high = self._deploy_bounds
+        rows = np.flatnonzero((series >= low) & (series <= high))
+        return rows[self.is_deploy.take(series.take(rows))]
 
     def subject_name(self, series: int, of: Target) -> str:
         """The host, tenant or service that a series is about."""
@@ -157,14 +159,10 @@ class World:
             about = self.series_about(self.policy.conditions[premise.condition].signal, action.target, target)
             premises.append((premise, about, share_of(premise.on_more_than, len(about)) + 1))
         deciders = [self.groups[numbers.item(subject)] for numbers in self._deciders(kind)]
-        brief = Brief(target_key(action.target, target), deciders, premises)
-        return self._recall(self._briefs, need, brief)
-
-    def _recall(self, recalled: dict[K, V], key: K, value: V) -> V:
-        if len(recalled) >= RECALLED_PER_GROUP * len(self.groups):
-            recalled.clear()
-        recalled[key] = value
-        return value
+        if len(self._briefs) >= BRIEFS_PER_GROUP * len(self.groups):
+            self._briefs.clear()
+        brief = self._briefs[need] = Brief(target_key(action.target, target), deciders, premises)
+        return brief
 
     def key_of(self, need: Need) -> str:
         return target_key(self.policy.actions[need.kind].target, need.target)
@@ -184,16 +182,20 @@ class World:
             return []
         return [Need(kind, target) for kind, action in self.policy.actions.items() if action.target == of]
 
-    def related(self, of: Target, target: str, to: Target) -> Collection[str]:
-        """The targets of type `to` that share a service with this one."""
-        if (related := self._related.get((of, target, to))) is not None:
-            return related
+    def related(self, of: Target, target: str, to: Target) -> Numbers:
+        """The catalog numbers of the targets of type `to` that share a service with this one. They repeat if
+        they share several instances."""
         subject = self.targets[of].get(target)
         if of == to or subject is None:
-            return [target] if of == to else []
-        numbers = dict.fromkeys(self._instance_subjects[to].take(self._instances[of].of(subject)).tolist())
-        names = self.catalog.names(to)
-        return self._recall(self._related, (of, target, to), [names[number] for number in numbers])
+            return np.array([] if subject is None else [subject], np.int64)
+        return self._instance_subjects[to].take(self._instances[of].of(subject))
+
+    def named(self, of: Target, numbers: Numbers) -> Iterator[str]:
+        return map(self.catalog.names(of).__getitem__, numbers.tolist())
+
+    def host_counts(self) -> Numbers:
+        """By service."""
+        return np.diff(self._instances["service"].starts)
 
     # Groups
 
@@ -253,6 +255,8 @@ class World:
         self.is_deploy = np.zeros(catalog.size, np.bool_)
         if self.deploy_signal:
             self.is_deploy[self.series[self.deploy_signal]] = True
+        deploys = np.flatnonzero(self.is_deploy)
+        self._deploy_bounds = deploys.min(initial=catalog.size), deploys.max(initial=0)
 
     def _choose_owners(self, kind: str, turn: int) -> Numbers:
         """A service's own group; for a host or tenant, one of the groups that have a service there.

@@ -16,6 +16,7 @@ from galewatch.replica import deltas
 from galewatch.replica.beliefs import Beliefs
 from galewatch.replica.memory import Memory
 from galewatch.replica.peers import Peers
+from galewatch.replica.shares import Share
 from galewatch.simulation.timeline import Timeline
 
 Condition = Callable[..., object]
@@ -47,6 +48,7 @@ _BRANCHES: list[tuple[object, str, str, Condition | None]] = [
         "replicas: a peer's checkpoint was offered",
         lambda peers, *rest: rest[-1] != peers._site.machine.name,
     ),
+    (Share, "take", "replicas: events came from a feeder", None),
     (deltas, "_install", "replicas: a belief was grafted or dropped", None),
     (Beliefs, "retract", "replicas: a retraction was applied", None),
 ]

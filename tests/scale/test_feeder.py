@@ -1,0 +1,174 @@
+"""A real feeder and real subscribers, over a log that the test writes."""
+
+import asyncio
+import random
+from types import SimpleNamespace
+
+import msgspec
+import numpy as np
+import pytest
+
+from galewatch.errors import InvalidInput, Unavailable
+from galewatch.evidence.samples import Samples
+from galewatch.gate import api as gate_api
+from galewatch.replica import api
+from galewatch.replica.feeder import Feeder
+from galewatch.replica.subscriber import Subscriber
+from tests.cluster import small_inventory
+from tests.gate.rig import Rig
+
+
+class Scene(Rig):
+    machine = SimpleNamespace(name="n1")
+
+    def __init__(self, seed=0):
+        super().__init__()
+        self.random, self.world, self._handlers = random.Random(seed), self.gate.world, {}
+
+    def play(self, script):
+        async def main():
+            async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
+                feeder = Feeder(SimpleNamespace(entries=self._read), lambda: self.world)
+                running = tasks.create_task(feeder.run(self))
+                await asyncio.sleep(0)
+                await script()
+                running.cancel()
+
+        asyncio.run(main())
+
+    async def _read(self, first, *_):
+        await asyncio.sleep(0)
+        return self.entries[first - 1 :][: self.random.randint(1, 9)]
+
+    def on(self, method, handler):
+        self._handlers[method] = handler
+
+    async def call(self, method, request, _=None):
+        if method not in self._handlers:
+            raise InvalidInput("no such method")
+        return method.reply.decode(msgspec.msgpack.encode(await self._handlers[method](request)))
+
+    def update(self):
+        return gate_api.Update(len(self.entries), self.head, self.time, [], {}, [])
+
+    async def subscribe(self, worker, groups, session="s"):
+        wanted = api.Subscription(worker, session, self.gate.world.catalog.version, groups, len(self.entries))
+        subscriber = Subscriber(self, wanted)
+        assert await subscriber.subscribe() <= len(self.entries)
+        subscriber.start_after(self.update())
+        return subscriber
+
+    def chatter(self):
+        for number in self.random.choices(range(40), k=self.random.randint(0, 6)):
+            self.send("latency_ms", 0.1 * number, 1e300, np.pi, service=f"s{number}", host=f"h{number}")
+            self.send("deploy", None, service=f"s{number}", text=f"v{self.head}")
+            self.wait(0.01)
+
+
+@pytest.fixture(autouse=True)
+def no_lingering(monkeypatch):
+    monkeypatch.setattr("galewatch.passes.LINGER_S", 0)
+
+
+def rows(runs):
+    return [
+        (*row, run.versions.get(row[0]))
+        for run in runs
+        for row in zip(*(column.tolist() for column in run.columns), strict=True)
+    ]
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_each_worker_gets_exactly_its_events_up_to_each_update_whenever_it_joins(seed, monkeypatch):
+    monkeypatch.setattr("galewatch.evidence.samples.PACKED_ROWS_MIN", [0, 1000][seed % 2])
+    monkeypatch.setattr("galewatch.replica.shares.READERS_MAX", [1, 32][seed // 2 % 2])
+    monkeypatch.setattr("galewatch.passes.THREAD_EVENTS_MIN", [0, 10**6][seed // 4])
+    scene = Scene(seed)
+
+    async def script():
+        workers, compared = {}, 0
+        for turn in range(60):
+            name = scene.random.choice("abc")
+            if name not in workers or scene.random.random() < 0.1:
+                groups = scene.random.sample(scene.world.groups, 2)
+                workers[name] = await scene.subscribe(name, groups, str(turn)), groups, len(scene.entries)
+            subscriber, groups, after = workers[name]
+            scene.chatter()
+            update = scene.update()
+            scene.chatter()
+            whole = Samples.read(scene.entries[after : update.index], scene.world)
+            wanted = whole.select(scene.world.series_read_by(groups)[whole.series])
+            assert repr(rows(await subscriber.events_to(update))) == repr(rows([wanted]))
+            workers[name], compared = (subscriber, groups, update.index), compared + len(wanted.series)
+        assert compared > 300
+
+    scene.play(script)
+
+
+@pytest.mark.parametrize(("limit", "value"), [("QUEUED_BYTES_MAX", 5000), ("QUEUED_S_MAX", 0.5)])
+def test_a_worker_that_stops_pulling_loses_its_share_and_no_other_does(limit, value, monkeypatch):
+    monkeypatch.setattr(f"galewatch.replica.shares.{limit}", value)
+    scene = Scene()
+
+    async def script():
+        idle, busy = [await scene.subscribe(name, scene.world.groups) for name in "ab"]
+        for _ in range(60):
+            scene.chatter()
+            await busy.events_to(scene.update())
+        with pytest.raises(Unavailable, match="closed"):
+            await idle.events_to(scene.update())
+
+    scene.play(script)
+
+
+def test_a_new_session_closes_the_old_one_s_share():
+    scene = Scene()
+
+    async def script():
+        old, _ = [await scene.subscribe("a", scene.world.groups, session) for session in ("old", "new")]
+        scene.fail("h1")
+        with pytest.raises(Unavailable, match="closed"):
+            await old.events_to(scene.update())
+
+    scene.play(script)
+
+
+def test_a_larger_inventory_closes_the_shares_until_the_feeder_has_it():
+    scene = Scene()
+
+    async def script():
+        subscriber = await scene.subscribe("a", scene.world.groups)
+        scene.configure(inventory=small_inventory(80))
+        scene.fail("h70")
+        with pytest.raises(Unavailable, match="closed"):
+            await subscriber.events_to(scene.update())
+        with pytest.raises(Unavailable, match="another version"):
+            await scene.subscribe("a", scene.world.groups)
+        scene.world = scene.gate.world
+        subscriber = await scene.subscribe("a", scene.world.groups)
+        scene.fail("h70")
+        assert len(rows(await subscriber.events_to(scene.update()))) == 3
+
+    scene.play(script)
+
+
+def test_gateways_wait_for_a_feeder_only_while_it_has_shares():
+    scene = Scene()
+
+    async def script():
+        await scene.call(gate_api.REACH, 10**6)
+        await scene.subscribe("a", scene.world.groups)
+        reaching = asyncio.create_task(scene.call(gate_api.REACH, len(scene.entries) + 1))
+        for _ in range(20):
+            await asyncio.sleep(0)
+        assert not reaching.done()
+        scene.fail("h1")
+        await reaching
+
+    scene.play(script)
+
+
+def test_a_member_without_a_feeder_is_named():
+    scene = Scene()
+    with pytest.raises(Unavailable, match="n1 must be upgraded"):
+        asyncio.run(scene.subscribe("a", scene.world.groups))
