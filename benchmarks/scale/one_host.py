@@ -2,7 +2,8 @@
 
     python benchmarks/scale/one_host.py FOLDER [--machines 15] [--scale 10] [--seed 1] [--fault leader]
 
-Besides the benchmark's figures, it prints the cores that each kind of process used during the storm.
+With `--flood RATE` it runs the throughput scenario instead. Besides the benchmark's figures, it prints the
+cores that each kind of process used in the storm, or in the flood's first ten seconds.
 Ten times Northgale needs about 24 cores and 30 GB.
 """
 
@@ -62,7 +63,12 @@ async def watch_storm(cluster, record, start, fault):
 async def run(options):
     reasoner = ReasonerSettings(seed=options.seed)
     plan = make_plan(
-        Scenario.STORM, seed=options.seed, scale=options.scale, reasoner=None, duration_s=options.duration
+        Scenario.THROUGHPUT if options.flood else Scenario.STORM,
+        seed=options.seed,
+        scale=options.scale,
+        reasoner=None,
+        duration_s=options.duration,
+        events_per_s=options.flood,
     )
     port = free_ports(options.machines * PORTS_PER_MACHINE + 1)
     cluster = LocalCluster(options.folder / "cluster")
@@ -78,7 +84,7 @@ async def run(options):
         write_cluster(cluster.folder, msgspec.structs.replace(load_cluster(cluster.folder), tls=True))
         await cluster.start_all()
         start = time.time() + 3 + 1.2 * options.scale
-        storm_start = start + plan.workload.bursts[0].start_s
+        storm_start = start + sum(burst.start_s for burst in plan.workload.bursts)
         print(f"The storm starts at {storm_start:.1f}.", flush=True)
         used, _ = await asyncio.gather(
             watch_storm(cluster, options.folder / "record", storm_start, options.fault),
@@ -105,6 +111,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration", type=float, default=30)
     parser.add_argument("--fault", choices=["leader", "zone"], help="What to kill in the storm.")
+    parser.add_argument("--flood", type=float, metavar="RATE", help="Events a second.")
     parser.add_argument("--no-check", action="store_true", help="Leave that to `galewatch bench-report`.")
     options = parser.parse_args()
     options.folder = options.folder.resolve()

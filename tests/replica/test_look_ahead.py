@@ -60,7 +60,7 @@ def test_it_stops_reading_and_takes_the_checkpoint(tmp_path, monkeypatch):
         SimpleNamespace(machine=here, data=tmp_path, cluster=cluster, locate=lambda m: m), None
     )
     with pytest.raises(CaughtUp):
-        asyncio.run(asyncio.wait_for(behind._follow(gate_api.Session("n0", "s")), 20))
+        asyncio.run(asyncio.wait_for(behind._follow(gate_api.Session("n0", "s"), None), 20))
     assert behind._memory.position == scribe.head
     assert held(behind._memory, "fact") == held(behind._memory, "fact", target="h2") == [1]
     assert read_from.count(stated) == 1, "a look that found nothing must not start the reading over"
@@ -87,5 +87,5 @@ def test_it_starts_over_if_the_inventory_grew_after_its_assignment(tmp_path, mon
         SimpleNamespace(machine=here, data=tmp_path, cluster=cluster, locate=lambda m: m), None
     )
     with pytest.raises(Unavailable, match="inventory"):
-        asyncio.run(behind._follow(gate_api.Session("n0", "s")))
+        asyncio.run(behind._follow(gate_api.Session("n0", "s"), None))
     assert behind._memory.index == 0

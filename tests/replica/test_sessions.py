@@ -24,7 +24,7 @@ class Rebuffed(Worker):
             raise EOFError
         return SimpleNamespace(index=1)
 
-    async def _follow(self, _):
+    async def _follow(self, *_):
         raise Unavailable("n6's session has ended")
 
     async def _keep_reporting(self, _):

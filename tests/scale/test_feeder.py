@@ -18,21 +18,39 @@ from tests.cluster import small_inventory
 from tests.gate.rig import Rig
 
 
-class Scene(Rig):
-    machine = SimpleNamespace(name="n1")
+class Member:
+    """A feeder's server, and a link to it."""
 
-    def __init__(self, seed=0):
+    def __init__(self):
+        self.handlers, self.down, self.pulls = {}, False, 0
+
+    def on(self, method, handler):
+        self.handlers[method] = handler
+
+    async def call(self, method, request, _=None):
+        if self.down:
+            raise Unavailable("down")
+        if method not in self.handlers:
+            raise InvalidInput("no such method")
+        self.pulls += method is api.PULL_SHARE
+        return method.reply.decode(msgspec.msgpack.encode(await self.handlers[method](request)))
+
+
+class Scene(Rig):
+    def __init__(self, seed=0, members=1):
         super().__init__()
-        self.random, self.world, self._handlers = random.Random(seed), self.gate.world, {}
+        self.random, self.world = random.Random(seed), self.gate.world
+        self.members = [Member() for _ in range(members)]
 
     def play(self, script):
         async def main():
             async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
-                feeder = Feeder(SimpleNamespace(entries=self._read), lambda: self.world)
-                running = tasks.create_task(feeder.run(self))
+                log = SimpleNamespace(entries=self._read)
+                running = [tasks.create_task(Feeder(log, lambda: self.world).run(m)) for m in self.members]
                 await asyncio.sleep(0)
                 await script()
-                running.cancel()
+                for task in running:
+                    task.cancel()
 
         asyncio.run(main())
 
@@ -40,20 +58,12 @@ class Scene(Rig):
         await asyncio.sleep(0)
         return self.entries[first - 1 :][: self.random.randint(1, 9)]
 
-    def on(self, method, handler):
-        self._handlers[method] = handler
-
-    async def call(self, method, request, _=None):
-        if method not in self._handlers:
-            raise InvalidInput("no such method")
-        return method.reply.decode(msgspec.msgpack.encode(await self._handlers[method](request)))
-
     def update(self):
         return gate_api.Update(len(self.entries), self.head, self.time, [], {}, [])
 
     async def subscribe(self, worker, groups, session="s"):
         wanted = api.Subscription(worker, session, self.gate.world.catalog.version, groups, len(self.entries))
-        subscriber = Subscriber(self, wanted)
+        subscriber = Subscriber(self.members, wanted)
         assert await subscriber.subscribe() <= len(self.entries)
         subscriber.start_after(self.update())
         return subscriber
@@ -142,7 +152,7 @@ def test_a_larger_inventory_closes_the_shares_until_the_feeder_has_it():
         scene.fail("h70")
         with pytest.raises(Unavailable, match="closed"):
             await subscriber.events_to(scene.update())
-        with pytest.raises(Unavailable, match="another version"):
+        with pytest.raises(Unavailable, match="no log member can feed"):
             await scene.subscribe("a", scene.world.groups)
         scene.world = scene.gate.world
         subscriber = await scene.subscribe("a", scene.world.groups)
@@ -152,13 +162,26 @@ def test_a_larger_inventory_closes_the_shares_until_the_feeder_has_it():
     scene.play(script)
 
 
+def test_a_feeder_that_is_behind_takes_no_newcomer(monkeypatch):
+    monkeypatch.setattr(gate_api, "WAIT_S", 0.05)
+    scene = Scene()
+
+    async def script():
+        await scene.subscribe("a", scene.world.groups)
+        ahead = api.Subscription("b", "s", 1, scene.world.groups, len(scene.entries) + 1)
+        with pytest.raises(Unavailable, match="catching up"):
+            await scene.members[0].call(api.SUBSCRIBE, ahead)
+
+    scene.play(script)
+
+
 def test_gateways_wait_for_a_feeder_only_while_it_has_shares():
     scene = Scene()
 
     async def script():
-        await scene.call(gate_api.REACH, 10**6)
+        await scene.members[0].call(gate_api.REACH, 10**6)
         await scene.subscribe("a", scene.world.groups)
-        reaching = asyncio.create_task(scene.call(gate_api.REACH, len(scene.entries) + 1))
+        reaching = asyncio.create_task(scene.members[0].call(gate_api.REACH, len(scene.entries) + 1))
         for _ in range(20):
             await asyncio.sleep(0)
         assert not reaching.done()
@@ -168,7 +191,23 @@ def test_gateways_wait_for_a_feeder_only_while_it_has_shares():
     scene.play(script)
 
 
-def test_a_member_without_a_feeder_is_named():
-    scene = Scene()
-    with pytest.raises(Unavailable, match="n1 must be upgraded"):
-        asyncio.run(scene.subscribe("a", scene.world.groups))
+@pytest.mark.parametrize("seed", range(5))
+def test_a_worker_borrows_a_feeder_and_goes_home_with_no_event_lost_or_repeated(seed, monkeypatch):
+    monkeypatch.setattr("galewatch.replica.subscriber.GO_HOME_EVERY_S", 0)
+    scene = Scene(seed, members=3)
+    home, old_release, away = scene.members
+
+    async def script():
+        await scene.subscribe("neighbour", scene.world.groups)
+        home.down, old_release.handlers, start, got = True, {}, len(scene.entries), []
+        subscriber = await scene.subscribe("a", scene.world.groups)
+        going = asyncio.create_task(subscriber.go_home())
+        for turn in range(20):
+            scene.chatter()
+            update, home.down = scene.update(), turn < 5
+            scene.chatter()
+            got += await subscriber.events_to(update)
+        assert going.done() and home.pulls and away.pulls
+        assert repr(rows(got)) == repr(rows([Samples.read(scene.entries[start : update.index], scene.world)]))
+
+    scene.play(script)

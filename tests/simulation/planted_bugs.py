@@ -180,16 +180,10 @@ BUGS = [
         {"        await self._replay(memory, update.index)\n": ""},
     ),
     Bug(
-        "fold a share's events ahead of the gate",
-        "changes",
-        "replica/subscriber.py",
-        {"[self._position, update.position]": "[self._position, 2**62]"},
-    ),
-    Bug(
         "drop the rest of a share's pass",
         "changes",
         "replica/subscriber.py",
-        {"if stop < len(run.positions):": "if False:"},
+        {"[late] if len(late.series) else []": "[]"},
     ),
     Bug(
         "keep the session of a worker whose groups moved",

@@ -95,6 +95,10 @@ class Samples:
         columns = self.positions[rows], self.series[rows], self.ts[rows], self.value[rows]
         return Samples(*columns, self.spans, self.versions)
 
+    def split_after(self, position: int) -> tuple["Samples", "Samples"]:
+        row = self.positions.searchsorted(position, "right")
+        return self.select(slice(row)), self.select(slice(row, None))
+
     def pack(self, counts: Sequence[int]) -> list[PackedSamples]:
         """As consecutive pieces of so many rows."""
         first, pieces = self.spans[0][0], list[Sequence[Packed | bytes]]()

@@ -62,9 +62,9 @@ class GateClient:
                 return await self._ask_while_alive(gate, method, request, timeout_s)
         raise Unavailable("no gate can be reached")
 
-    def beside_gate(self, port: Port) -> Link:
-        """Another process of the member whose gate this machine uses now."""
-        return self._link(self._current, port)
+    def beside_gates(self, port: Port) -> list[Link]:
+        """Another process of each member, starting with the one whose gate this machine uses now."""
+        return [self._link(member, port) for member in dict.fromkeys([self._current, *self._members])]
 
     async def await_majority(self, index: int, port: Port) -> None:
         """Returns once most members' gates or feeders are past this entry, or all have had their time."""

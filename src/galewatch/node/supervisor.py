@@ -40,8 +40,7 @@ _ENVIRONMENT = {
 }
 _ROLE_ENVIRONMENTS = {
     "gate": {
-        # Deciding chases pointers all over the heap. On huge pages it takes up to a tenth less time.
-        "PYTHONMALLOC": "malloc",
+        # The fold and the large dictionaries are read at random, which is quicker on huge pages.
         "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
         "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
         "MALLOC_TRIM_THRESHOLD_": str(128 << 20),

@@ -44,6 +44,8 @@ class Feeder:
             tasks.create_task(self._keep_delivering())
 
     async def _subscribe(self, wanted: api.Subscription) -> int:
+        # One that has been paused must catch up, or lose its old shares, before anyone else waits for it.
+        await self._reach(wanted.index)
         world = self._world()
         if world is None or world.catalog.version != wanted.version:
             raise Unavailable("the feeder has another version of the policy and inventory")

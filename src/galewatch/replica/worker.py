@@ -2,7 +2,7 @@
 
 A session joins, rebuilds its beliefs in silence, and then follows the gate's feed and reports. Any gap in
 the feed ends the session, and the next one closes the gap from the log before it says anything. On a machine
-without a log member, the feed's events come from the feeder on its gate's machine.
+without a log member, the feed's events come from a member's feeder.
 """
 
 import asyncio
@@ -94,12 +94,12 @@ class Worker:
         session = gate_api.Session(join.worker, join.session, index, remote=remote)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_reporting(session))
-            tasks.create_task(self._follow(session))
+            tasks.create_task(self._follow(session, tasks))
             tasks.create_task(self._keep_comparing())
 
     # Catching up
 
-    async def _follow(self, session: gate_api.Session) -> NoReturn:
+    async def _follow(self, session: gate_api.Session, tasks: asyncio.TaskGroup) -> NoReturn:
         memory = await self._take_assignment(session)
         self._waiting_for = "its replicas to read the log"
         head = await self._head(memory)
@@ -120,6 +120,7 @@ class Worker:
         await self._replay(memory, update.index)
         if subscriber:
             subscriber.start_after(update)
+            tasks.create_task(subscriber.go_home())
         stances.resume(update)
         self._waiting_for = None
         while True:
@@ -135,7 +136,7 @@ class Worker:
             return None
         version = memory.world.catalog.version
         wanted = api.Subscription(session.worker, session.session, version, memory.groups, index)
-        return Subscriber(self._gates.beside_gate(Port.REPLICAS), wanted)
+        return Subscriber(self._gates.beside_gates(Port.REPLICAS), wanted)
 
     async def _head(self, memory: Memory) -> gate_api.GateStatus:
         """How far the log may be read. A newer world's events could name series that this one lacks."""
