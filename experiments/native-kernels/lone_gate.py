@@ -4,6 +4,8 @@ Another process plays its log member and its zone: workers that pull a share eac
 that follow decisions and ask how far it has come. The gate is told that those workers exist, whatever the
 log says. Deciding is timed apart, so that the rest can be seen.
 
+Run it at commit 5113aea, the last where the gate dealt the shares.
+
     [REMOTE=1] python lone_gate.py LOG WORKERS [PORT]
 """
 
