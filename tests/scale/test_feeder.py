@@ -77,7 +77,7 @@ class Scene(Rig):
 
 @pytest.fixture(autouse=True)
 def no_lingering(monkeypatch):
-    monkeypatch.setattr("galewatch.passes.LINGER_S", 0)
+    monkeypatch.setattr("galewatch.evidence.passes.LINGER_S", 0)
 
 
 def rows(runs):
@@ -92,7 +92,7 @@ def rows(runs):
 def test_each_worker_gets_exactly_its_events_up_to_each_update_whenever_it_joins(seed, monkeypatch):
     monkeypatch.setattr("galewatch.evidence.samples.PACKED_ROWS_MIN", [0, 1000][seed % 2])
     monkeypatch.setattr("galewatch.replica.shares.READERS_MAX", [1, 32][seed // 2 % 2])
-    monkeypatch.setattr("galewatch.passes.THREAD_EVENTS_MIN", [0, 10**6][seed // 4])
+    monkeypatch.setattr("galewatch.evidence.passes.THREAD_EVENTS_MIN", [0, 10**6][seed // 4])
     scene = Scene(seed)
 
     async def script():
@@ -139,6 +139,36 @@ def test_a_new_session_closes_the_old_one_s_share():
         scene.fail("h1")
         with pytest.raises(Unavailable, match="closed"):
             await old.events_to(scene.update())
+
+    scene.play(script)
+
+
+def test_a_subscription_that_arrives_late_ends_the_share_and_leaves_no_gap():
+    scene = Scene()
+    (member,) = scene.members
+
+    async def script():
+        neighbour, subscriber = [await scene.subscribe(name, scene.world.groups) for name in "ba"]
+        late = api.Subscription("a", "s", 1, scene.world.groups, len(scene.entries))
+        scene.fail("h1")
+        await neighbour.events_to(scene.update())
+        await member.call(api.SUBSCRIBE, late)
+        scene.fail("h2")
+        with pytest.raises(Unavailable, match="starts after"):
+            await subscriber.events_to(scene.update())
+
+    scene.play(script)
+
+
+def test_a_worker_leaves_a_feeder_that_answers_and_deals_nothing(monkeypatch):
+    monkeypatch.setattr(gate_api, "WAIT_S", 0.01)
+    scene = Scene()
+
+    async def script():
+        subscriber = await scene.subscribe("a", scene.world.groups)
+        unread = msgspec.structs.replace(scene.update(), index=len(scene.entries) + 1)
+        with pytest.raises(Unavailable, match="fallen behind"):
+            await subscriber.events_to(unread)
 
     scene.play(script)
 

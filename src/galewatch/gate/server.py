@@ -10,10 +10,10 @@ from typing import NoReturn
 
 import msgspec
 
-from galewatch import passes
 from galewatch.bell import Bell
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
+from galewatch.evidence import passes
 from galewatch.evidence.samples import Samples
 from galewatch.gate import api
 from galewatch.gate.client import GateClient
@@ -104,16 +104,12 @@ class GateServer:
     async def _follow(self) -> NoReturn:
         index = self._gate.clock.index
         while True:
-            try:
-                entries = await self._log.entries(index + 1, api.WAIT_S, passes.READ_BYTES_MAX)
-            except Unavailable:
-                await asyncio.sleep(0.1)
-                continue
+            entries = await passes.read_after(self._log, index)
             index += len(entries)
             world, events = self._gate.world, sum(entry.count for entry in entries)
             reading = passes.begin(partial(Samples.read, entries, world), events)
             await self._backlog.put((entries, world, reading))
-            if sum(len(entry.payload) for entry in entries) < passes.READ_BYTES_MAX / 2:
+            if passes.reached_the_tail(entries):
                 await (asyncio.sleep(passes.LINGER_S) if passes.is_long(events) else self._linger(index))
 
     async def _linger(self, index: int) -> None:

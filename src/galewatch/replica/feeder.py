@@ -10,9 +10,9 @@ from collections.abc import Callable
 from functools import partial
 from typing import NoReturn
 
-from galewatch import passes
 from galewatch.bell import Bell
 from galewatch.errors import Malformed, Unavailable
+from galewatch.evidence import passes
 from galewatch.gate import api as gate_api
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry
@@ -56,7 +56,7 @@ class Feeder:
         }
         if not others:
             self._read_index = self._dealt_index = wanted.index
-        self._seat(others | {wanted.worker: Share(world, wanted.session, wanted.groups)})
+        self._seat(others | {wanted.worker: Share(world, wanted.session, wanted.groups, self._read_index)})
         return self._read_index
 
     async def _pull(self, pull: api.Pull) -> api.Dealt:
@@ -81,17 +81,13 @@ class Feeder:
             if not await self._bell.wait(lambda: self._dealer, 60):
                 continue
             index = self._read_index
-            try:
-                entries = await self._log.entries(index + 1, gate_api.WAIT_S, passes.READ_BYTES_MAX)
-            except Unavailable:
-                await asyncio.sleep(0.1)
-                continue
+            entries = await passes.read_after(self._log, index)
             # Shares may have come and gone meanwhile. Each of the present ones starts at `_read_index`.
             if entries and index == self._read_index and (dealer := self._dealer):
                 self._read_index = entries[-1].index
                 dealing = passes.begin(partial(_deal, dealer, entries), sum(e.count for e in entries))
                 await self._passes.put((entries[-1], dealer, dealing))
-            if sum(len(entry.payload) for entry in entries) < passes.READ_BYTES_MAX / 2:
+            if passes.reached_the_tail(entries):
                 await asyncio.sleep(passes.LINGER_S)
 
     async def _keep_delivering(self) -> NoReturn:

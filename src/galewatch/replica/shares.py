@@ -2,6 +2,7 @@
 
 Invariants:
 - A share holds each of its events after its start exactly once, in order, or it is closed.
+- It gives nothing to a worker that has not read up to that start, whichever requests were lost or late.
 - Dealing touches nothing that changes, so passes may run side by side, on any thread.
 """
 
@@ -11,6 +12,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from galewatch.errors import Unavailable
 from galewatch.evidence.samples import PackedSamples, Samples, compress
 from galewatch.log.entries import Entry
 from galewatch.native.deal import READERS_MAX, deal
@@ -25,11 +27,13 @@ QUEUED_S_MAX = 20.0
 class Share:
     """What one worker's session has yet to take."""
 
-    def __init__(self, world: World, session: str, groups: list[str]) -> None:
+    def __init__(self, world: World, session: str, groups: list[str], start: int) -> None:
         self.world, self.session = world, session
+        self.start = start
+        """The index after which it lacks nothing."""
         self.series = np.flatnonzero(world.series_read_by(groups))
         self._passes = deque[tuple[int, float, bytes]]()
-        """Each one's last index, its log time, and its events if it has any."""
+        """Each one's last index, its steady time, and its events if it has any."""
         self._bytes = 0
 
     @property
@@ -46,12 +50,14 @@ class Share:
 
     def take(self, after: int, to: int) -> Dealt:
         """Whole passes, so the first may start before `after`, and the last end beyond `to`."""
+        if after < self.start:
+            raise Unavailable(f"its share of the events starts after entry {self.start}, and not {after}")
         index, pieces = after, []
         while self._passes and index < to:
-            last, _, piece = self._passes.popleft()
+            self.start, _, piece = self._passes.popleft()
             self._bytes -= len(piece)
-            if last > after:
-                index = last
+            if self.start > after:
+                index = self.start
                 pieces.append(piece)
         return Dealt(index, [piece for piece in pieces if piece])
 

@@ -19,6 +19,8 @@ from galewatch.wire.rpc import Link
 
 SUBSCRIBE_S = WAIT_S
 PULL_S = WAIT_S + 2
+EMPTY_PULLS_MAX = 3
+"""Each has waited `WAIT_S`. The next session passes over a feeder that is behind."""
 GO_HOME_EVERY_S = 3.0
 
 
@@ -56,8 +58,11 @@ class Subscriber:
         self._pulled_index, self._pulled_position = opening.index, opening.position
 
     async def events_to(self, update: Update) -> list[Samples]:
-        while self._pulled_index < update.index:
+        empty_pulls = 0
+        while (before := self._pulled_index) < update.index:
             await self._pull(update.index)
+            if (empty_pulls := empty_pulls + (self._pulled_index == before)) >= EMPTY_PULLS_MAX:
+                raise Unavailable("its feeder has fallen behind the gate")
         taken = []
         while self._runs and self._runs[0].positions[0] <= update.position:
             early, late = self._runs.popleft().split_after(update.position)

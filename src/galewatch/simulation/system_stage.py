@@ -68,9 +68,11 @@ def system_stage(timeline: Timeline) -> Iterator["SystemStage"]:
             mock.patch.object(checkpoints, "REPLAY_POSITIONS_MAX", rng.choice([50, 1000, 10**6]))
         )
         stack.enter_context(mock.patch.object(worker, "COMPARE_EVERY_S", rng.choice([0.5, 2.0])))
-        # Nor would its few events ever be packed, read ahead, or dealt while the gate goes on.
+        # Nor would its few events ever be packed, read ahead, or dealt on another thread.
         stack.enter_context(mock.patch("galewatch.evidence.samples.PACKED_ROWS_MIN", 10))
-        stack.enter_context(mock.patch("galewatch.passes.THREAD_EVENTS_MIN", rng.choice([0, 20, 10**6])))
+        stack.enter_context(
+            mock.patch("galewatch.evidence.passes.THREAD_EVENTS_MIN", rng.choice([0, 20, 10**6]))
+        )
         yield stage
 
 
