@@ -24,9 +24,15 @@ def test_a_blank_first_line_hides_nothing():
         parse_lines(b"\n" + ONE + ONE)
 
 
+@pytest.mark.parametrize("ts", [b"1799100000123", b"1799100000123.4", b'"1799100000123"', b"1.7991e15"])
+def test_a_time_in_a_smaller_unit_is_refused(ts):
+    with pytest.raises(InvalidInput, match=r"line 2: .* looks like milliseconds"):
+        parse_lines(ONE + b'\n{"ts":%s,"signal":"a"}\n' % ts)
+
+
 def test_a_time_that_would_be_rounded_is_refused():
     with pytest.raises(InvalidInput, match="line 1: ts is Unix seconds"):
-        parse_lines(b'{"ts":1799100000123456789,"signal":"a"}')
+        parse_lines(b'{"ts":17991000001234567891,"signal":"a"}')
     assert parse_lines(b'{"ts":1e300,"signal":"a"}')[0].ts == 1e300
 
 

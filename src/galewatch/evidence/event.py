@@ -15,12 +15,14 @@ from galewatch.native.events import count_lines
 
 EXACT_BELOW = 2.0**53
 """A double holds every whole number that is smaller."""
+FINER_THAN_SECONDS = 1e11, 1e19
+"""Such a time is in milliseconds or a smaller unit. As seconds, it would make an old sample look new."""
 PIECE_BYTES = 64 << 10
 """So many bytes of lines decode to about 250 kB of objects, which a core's own cache holds."""
 
 
 class Event(msgspec.Struct, gc=False, forbid_unknown_fields=True, omit_defaults=True):
-    ts: Annotated[float, msgspec.Meta(gt=-EXACT_BELOW, lt=EXACT_BELOW)]
+    ts: Annotated[float, msgspec.Meta(gt=-EXACT_BELOW, lt=FINER_THAN_SECONDS[0])]
     signal: str
     service: str | None = None
     host: str | None = None
@@ -73,7 +75,9 @@ def _parse_line(line: bytes) -> Event:
     event = _by_hand.decode(line)
     if isinstance(event.ts, str):
         event.ts = parse_time(event.ts)
-    elif isinstance(event.ts, int) and abs(event.ts) >= EXACT_BELOW:
+    if FINER_THAN_SECONDS[0] <= event.ts < FINER_THAN_SECONDS[1]:
+        raise InvalidInput(f"ts is Unix seconds, and {event.ts} looks like milliseconds or a smaller unit")
+    if isinstance(event.ts, int) and abs(event.ts) >= EXACT_BELOW:
         raise InvalidInput("ts is Unix seconds, and this one is too large to be kept exactly")
     return event
 

@@ -11,7 +11,7 @@ from aiohttp import web
 
 from galewatch.client.producer import COLUMNS
 from galewatch.errors import InvalidInput
-from galewatch.evidence.event import Event
+from galewatch.evidence.event import FINER_THAN_SECONDS, Event
 from galewatch.evidence.frame import Frame, Rows
 from galewatch.evidence.index import SeriesIndex
 from galewatch.gate.records import unpack_record
@@ -69,6 +69,7 @@ def _from_columns(body: bytes, index: SeriesIndex) -> Rows:
     for cause, bad in (
         ("its series has no such number", (series < 1) | (series >= index.catalog.size)),
         ("its ts or value is not finite", ~(np.isfinite(ts) & np.isfinite(value))),
+        ("its ts is not in seconds", (ts >= FINER_THAN_SECONDS[0]) & (ts < FINER_THAN_SECONDS[1])),
     ):
         if bad.any():
             raise InvalidInput(f"row {int(bad.argmax()) + 1}: {cause}")
