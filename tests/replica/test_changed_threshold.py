@@ -1,10 +1,29 @@
-"""A belief that was right under an earlier policy is no reason to distrust the checkpoint that holds it."""
+"""What replicas make of beliefs and checkpoints from before a threshold changed."""
 
 import time
 
-from galewatch.policy.parse import default_policy_text
+import pytest
+
+from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch.policy.world import World
 from tests.cluster import running_cluster, samples
 from tests.programs import eventually
+from tests.replica.scribe import Scribe, held
+
+
+@pytest.mark.parametrize(("errors", "still_failing"), [(0.07, False), (0.5, True)])
+def test_a_service_was_failing_before_its_deploy_only_by_the_raised_threshold(errors, still_failing):
+    scribe = Scribe()
+    for host in "h0", "h1":
+        scribe.say("error_rate", *[errors] * 3, service="s0", host=host)
+    memory, old = scribe.replica(), scribe.world
+    raised = parse_policy(default_policy_text().replace(b"above: 0.05", b"above: 0.1"))
+    scribe.world = World(raised, old.inventory, old.catalog.extended(raised, old.inventory))
+    for host in "h0", "h1":
+        scribe.say("error_rate", *[errors] * 3, service="s0", host=host)
+    scribe.say("deploy", text="v2", service="s0")
+    memory = scribe.catch_up(scribe.restarted(memory))
+    assert bool(held(memory, "failing_before_deploy", "rollback_deploy", "s0")) == still_failing
 
 
 def test_checkpoints_are_still_taken_after_a_threshold_is_raised(tmp_path):

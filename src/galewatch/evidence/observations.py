@@ -298,7 +298,10 @@ class Observations:
         )
 
     def restore(
-        self, saved: Observed, saved_under: World | None = None, only: NDArray[np.bool_] | None = None
+        self,
+        saved: Observed,
+        saved_under: dict[str, Condition] | None = None,
+        only: NDArray[np.bool_] | None = None,
     ) -> None:
         """Takes over the saved series, or `only` some. A condition whose definition changed starts afresh."""
         included = np.flatnonzero(np.unpackbits(np.frombuffer(saved.series, np.uint8)))
@@ -311,7 +314,7 @@ class Observations:
             condition = self._conditions.get(self.world.signal_of(cell.series) or "", {}).get(cell.condition)
             if condition is None or not mask[cell.series]:
                 continue
-            if saved_under and saved_under.policy.conditions[cell.condition] != condition:
+            if saved_under and saved_under[cell.condition] != condition:
                 cell = Cell(cell.series, cell.condition, State.UNKNOWN, cell.since)
             self.cells[cell.series, cell.condition] = cell
             self._requiet(cell)

@@ -261,7 +261,7 @@ class Gate:
         memory.rules = max(memory.rules, configure.rules)
         observed, cases = self.seen.save(), list(self.slots.cases.values())
         self._assemble(World(policy, inventory, old.catalog.extended(policy, inventory)), cases)
-        self.seen.restore(observed, saved_under=old)
+        self.seen.restore(observed, saved_under=old.policy.conditions)
         for series, _ in self.seen.cells:
             self.slots.due.update(self.world.needs_reading(series))
         self.actions.retitled.update(memory.dossiers)

@@ -20,7 +20,7 @@ from galewatch.capture import Captures
 from galewatch.evidence.observations import Cell, Deploy, Observations, Observed, State
 from galewatch.evidence.premises import holds_since, series_of
 from galewatch.evidence.retraction import Retraction, retract
-from galewatch.policy.schema import Premise, share_of
+from galewatch.policy.schema import Condition, Premise, share_of
 from galewatch.policy.world import Need, World
 from galewatch.replica.lineage import Belief, Weigher
 
@@ -30,6 +30,8 @@ COMPACTED_PER_STEP_MAX = 500
 class Remembered(msgspec.Struct, frozen=True):
     observed: Observed
     kept: dict[int, list[Belief]]
+    conditions: dict[str, Condition] | None = None
+    """As they were defined then. One that has changed since starts afresh, as it does in the gate."""
 
 
 class Beliefs:
@@ -226,10 +228,10 @@ class Beliefs:
     # Checkpoints
 
     def save(self, series: NDArray[np.bool_]) -> Remembered:
-        return Remembered(self.seen.save(series), self.kept)
+        return Remembered(self.seen.save(series), self.kept, self.world.policy.conditions)
 
     def restore(self, saved: Remembered, series: NDArray[np.bool_]) -> None:
-        self.seen.restore(saved.observed, only=series)
+        self.seen.restore(saved.observed, saved.conditions, series)
         for one, beliefs in saved.kept.items():
             if series[one]:
                 deploys = self.seen.deploys.get(one)
