@@ -31,7 +31,7 @@ def summary(verdict: Verdict, figures: Figures) -> Group:
     decided = figures.decided
     lines = [
         f"{verdict.events:,} events. {decided.required} actions were required, and {decided.missed} missed.",
-        f"{decided.look_alikes} look-alikes were not to be acted on, and {decided.wrong} were.",
+        f"It acted on {decided.wrong} of {decided.look_alikes} look-alikes, which it should leave alone.",
         f"The longest pause in acknowledgements was {figures.ingested.longest_gap_s:.2f} s.",
     ]
     if decided.time is not None:

@@ -7,7 +7,7 @@ import msgspec
 from galewatch.gate.actions import Act, Actions, Past
 from galewatch.gate.clock import Clock
 from galewatch.gate.controls import Controls
-from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Params, Rate, share_of
+from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Params, Rate, bears_on, share_of
 from galewatch.policy.world import Need, World, target_key
 
 FLEET = "the fleet"
@@ -45,8 +45,7 @@ class Rules:
             kind: [
                 (name, rule)
                 for name, rule in rules
-                if (isinstance(rule, Exclusive) and kind in rule.actions)
-                or (isinstance(rule, Budget | Keep) and kind == rule.action)
+                if isinstance(rule, Exclusive | Budget | Keep) and bears_on(rule, kind)
             ]
             for kind in world.policy.actions
         }

@@ -16,7 +16,7 @@ from galewatch.gateway.backend import Backend
 from galewatch.gateway.decisions import read_decision
 from galewatch.gateway.http import BACKEND, authorize, json_response, query_number
 from galewatch.gateway.scan import Found, scan
-from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Policy, Rule
+from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Policy, Rule, bears_on
 
 SERIES_SHOWN_MAX = 8
 SAMPLES_BEFORE, SAMPLES_AFTER = 12, 12
@@ -84,7 +84,8 @@ def _checks(decision: Decision, policy: Policy) -> list[Check]:
         checks.append(Check("supported", decision.outcome == "act", decision.reason))
     for name in decision.rules_passed:
         rule = policy.rules.get(name)
-        checks.append(Check(name, True, _describe(rule) if rule else "a rule of an earlier policy"))
+        if rule is None or bears_on(rule, decision.kind):
+            checks.append(Check(name, True, _describe(rule) if rule else "a rule of an earlier policy"))
     if decision.rule:
         checks.append(Check(decision.rule, False, decision.reason))
     return checks

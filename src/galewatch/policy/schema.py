@@ -122,6 +122,12 @@ class Labels(Declared, frozen=True):
     signals: dict[str, str] = {}
 
 
+def bears_on(rule: Rule, kind: str) -> bool:
+    if isinstance(rule, Exclusive):
+        return kind in rule.actions
+    return isinstance(rule, HoldDown | Rate) or kind == rule.action
+
+
 class Policy(Declared, frozen=True):
     format: Literal[1]
     signals: dict[str, Signal]
