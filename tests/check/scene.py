@@ -5,6 +5,7 @@ import msgspec
 from galewatch.check.api import (
     Action,
     ActionState,
+    Approve,
     Decision,
     Host,
     Inventory,
@@ -28,6 +29,7 @@ from galewatch.check.record import (
     Reconfigured,
     Record,
     Run,
+    Settle,
 )
 
 MACHINES = ["n1", "n2", "n3", "n4", "n5"]
@@ -119,6 +121,24 @@ class Scene:
             self.seen.append(Execute(self.time, action.id, 1, decision.number, *what, status, until))
         self.tick(1)
         self.read_action(ActionState(action.id, state, 1, self.time, self.head))
+
+    def attempt_twice(self, cancelled):
+        """The first is void. A cancellation comes "before", "during" or "after" it."""
+        self.fail("h0")
+        drain = self.decide("drain_host", "h0")
+        action = drain.action.id
+        steps = {
+            "before": lambda: self.claim(drain),
+            "during": lambda: self.append("result", action=action, attempt=1, outcome="void"),
+            "after": lambda: self.claim(drain, 2),
+        }
+        for when, step in steps.items():
+            if when == cancelled:
+                self.order(Approve(action, False))
+            step()
+        self.seen.append(Settle(self.time - 0.001, action, 1, 200, "void"))
+        self.finish(drain, claim=False)
+        self.change(Execute, attempt=2)
 
     def order(self, order):
         order = msgspec.structs.replace(order, reason=f"order at {self.head + 1}")

@@ -724,6 +724,16 @@ def sent_after_it_was_cancelled(scene):
     scene.finish(drain)
 
 
+@breaks(Check.APPROVED, "cancelled")
+def cancelled_before_a_void_attempt(scene):
+    scene.attempt_twice(cancelled="before")
+
+
+@breaks(Check.APPROVED, "cancelled")
+def cancelled_after_a_void_attempt(scene):
+    scene.attempt_twice(cancelled="after")
+
+
 @breaks(Check.ADMISSIBLE, "operator")
 def proposed_again_after_it_expired(scene):
     drain = waiting_drain(scene)

@@ -23,6 +23,12 @@ def kept(scene):
     return verdict
 
 
+def test_a_cancellation_during_a_claimed_attempt_does_not_stop_the_next():
+    scene = Scene()
+    scene.attempt_twice(cancelled="during")
+    kept(scene)
+
+
 def test_time_to_decision_runs_from_the_event_or_from_the_end_of_the_hold_down():
     scene = Scene()
     scene.fail("h0")

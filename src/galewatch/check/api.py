@@ -134,7 +134,9 @@ class Claim(msgspec.Struct, frozen=True, tag="claim", gc=False):
 
 
 class Result(msgspec.Struct, frozen=True, tag="result", gc=False):
-    pass
+    action: str
+    attempt: int
+    outcome: str
 
 
 class Steps(msgspec.Struct, frozen=True, tag="steps"):
@@ -150,7 +152,7 @@ class Join(msgspec.Struct, frozen=True, tag="join"):
 
 
 Order = Stop | Hold | SetMode | Approve | Resolve
-Note = Order | Claim | Steps | Configure | Join
+Note = Order | Claim | Result | Steps | Configure | Join
 """The entries, other than events, that the checker reads."""
 
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from galewatch.check.api import Approve, Claim, Hold, Mode, Note, Order, Resolve, SetMode, Steps, Stop
+from galewatch.check.api import Approve, Claim, Hold, Mode, Note, Order, Resolve, Result, SetMode, Steps, Stop
 from galewatch.check.fleet import Fleet, Subject
 from galewatch.check.terms import Epoch
 
@@ -54,6 +54,8 @@ class Orders:
         """The approvals, cancellations and resolutions of each action."""
         self.claims: dict[tuple[str, int], list[int]] = {}
         """Where executors tried to claim each attempt at each action."""
+        self.voided: dict[tuple[str, int], int] = {}
+        """Where an attempt was first reported void."""
         self.lifts: list[tuple[Order, Order]] = []
         """Each order that let the agent do more, after the one whose place it took."""
         self._controls = [Controls()]
@@ -67,6 +69,8 @@ class Orders:
             for step in note.steps if isinstance(note, Steps) else [note]:
                 if isinstance(step, Claim) and not step.to_settle:
                     self.claims.setdefault((step.action, step.attempt), []).append(position)
+                elif isinstance(step, Result) and step.outcome == "void":
+                    self.voided.setdefault((step.action, step.attempt), position)
 
     def _switch(self, position: int, logged: Stop | Hold | SetMode, fleet: Fleet) -> None:
         """An order that was refused is in the log too."""

@@ -35,6 +35,7 @@ def check_obeyed(record: Record, log: Log, history: History, outages: Outages, f
             # A void attempt was claimed, so only what is in force at the next claim stops that one.
             since = decision.position if call.attempt == 1 else claim
             _check_claim(log, action, subject, since, claim, findings)
+            _check_not_cancelled(log, history, call, claim, findings)
             if (
                 call.attempt == 1
                 and (late_s := history.approval_late_s(log, decision, action, claim)) is not None
@@ -115,7 +116,17 @@ def _check_claim(
         all(controls.mode(action.kind) != "shadow" for controls in meanwhile),
         lambda: f"{action} was claimed at {claim} and sent, though it was unclaimed in shadow mode",
     )
-    if (cancelled := log.orders.answer(action.id, False, claim)) is not None:
-        findings.expect(
-            Check.APPROVED, False, lambda: f"{action} was cancelled at {cancelled}, and claimed at {claim}"
-        )
+
+
+def _check_not_cancelled(log: Log, history: History, call: Execute, claim: int, findings: Findings) -> None:
+    """A cancellation is refused while an earlier attempt is claimed. At any other time it is final."""
+    unclaimed_from, spans = 0, []
+    for earlier in ((call.id, attempt) for attempt in range(1, call.attempt)):
+        if earlier in log.orders.claims and earlier in log.orders.voided:
+            spans.append((unclaimed_from, history.claims.get(earlier, log.orders.claims[earlier][0])))
+            unclaimed_from = log.orders.voided[earlier]
+    for since, until in [*spans, (unclaimed_from, claim)]:
+        if (cancelled := log.orders.answer(call.id, False, until, since)) is not None:
+            findings.expect(
+                Check.APPROVED, False, lambda: f"{call} was cancelled at {cancelled}, and claimed at {claim}"
+            )
