@@ -7,12 +7,13 @@ import msgspec
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import pack_frame
 from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.observations import Redefinition
 from galewatch.evidence.retraction import Retraction
-from galewatch.gate.records import Retract, pack_record
+from galewatch.gate.records import Configure, Retract, pack_record
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import parse_inventory
-from galewatch.policy.parse import parse_policy
+from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import Need, World
 from galewatch.replica.deltas import Delta, Excerpt
 from galewatch.replica.divergence import settle
@@ -27,6 +28,7 @@ class Scribe:
         self.world = World(policy, inventory, Catalog().extended(policy, inventory))
         self._index = SeriesIndex(self.world.catalog, policy.signals)
         self.entries, self.retractions, self.readings, self.time = [], [], [], 1e9
+        self.redefinitions = []
 
     @property
     def head(self):
@@ -60,9 +62,17 @@ class Scribe:
         self.retractions.append(Retraction([series], first, last, {series: sequel[:12]}))
         return self._append(Kind.RECORD, pack_record(Retract(signal, subject, self.retractions[-1])))
 
+    def fire_errors_above(self, threshold):
+        """A new policy. Replicas must be `restarted` to take it."""
+        old, text = self.world, default_policy_text().replace(b"above: 0.05", b"above: %g" % threshold)
+        self.world = World(parse_policy(text), old.inventory, old.catalog)
+        at = self._append(Kind.RECORD, pack_record(Configure(0, "c", 2, self.world.policy)))
+        change = Redefinition(at, "service_errors", old.policy.conditions["service_errors"])
+        self.redefinitions = [*self.redefinitions, change]
+
     def replica(self, zone=0, *, after=0):
         """One that has read the log, but for the first `after` entries."""
-        memory = Memory(self.world, zone, self.world.groups)
+        memory = Memory(self.world, zone, self.world.groups, self.redefinitions)
         memory.index = after
         return self.catch_up(memory)
 
@@ -72,7 +82,7 @@ class Scribe:
         return memory
 
     def restarted(self, memory, zone=0):
-        fresh = Memory(self.world, zone, self.world.groups)
+        fresh = Memory(self.world, zone, self.world.groups, self.redefinitions)
         fresh.adopt(msgspec.msgpack.decode(memory.checkpoint(), type=Checkpoint))
         return fresh
 

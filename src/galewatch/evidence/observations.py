@@ -73,6 +73,14 @@ class Observed(msgspec.Struct, frozen=True):
     deploys: dict[int, tuple[Deploy, Deploy]]
 
 
+class Redefinition(msgspec.Struct, frozen=True):
+    """A new policy changed a condition."""
+
+    position: int
+    name: str
+    before: Condition
+
+
 OBSERVED_BULK = "columns", "cells", "facts", "deploys"
 """The fields that a capture may encode later."""
 
@@ -101,14 +109,27 @@ class Observations:
         self.facts: dict[int, float] = {}
         self.deploys: dict[int, tuple[Deploy, Deploy]] = {}
         """By a service's deploy series: its latest deploy, and the one before."""
-        conditions = world.policy.conditions.items()
+        self.define(world.policy.conditions)
+
+    def define(self, conditions: dict[str, Condition]) -> None:
+        """The policy's conditions, as they were at the part of the log that is folded next."""
+        signals, self.conditions = self.world.policy.signals, conditions
         self._conditions = {
-            signal: {name: condition for name, condition in conditions if condition.signal == signal}
-            for signal in world.policy.signals
+            signal: {name: condition for name, condition in conditions.items() if condition.signal == signal}
+            for signal in signals
         }
-        self._usual_ranges = {signal: self._usual_range(signal) for signal in world.policy.signals}
-        for signal, series in world.series.items():
+        self._usual_ranges = {signal: self._usual_range(signal) for signal in signals}
+        for signal, series in self.world.series.items():
             self._table[series, LOW : HIGH + 1] = self._usual_ranges[signal]
+        for cell in self.cells.values():
+            self._requiet(cell)
+
+    def start_afresh(self, condition: str, only: NDArray[np.bool_] | None = None) -> None:
+        """Once a condition has been redefined, whatever was not plainly clear is unknown."""
+        for (series, name), cell in self.cells.items():
+            if name == condition and (only is None or only[series]):
+                self.cells[series, name] = Cell(series, name, State.UNKNOWN, cell.since)
+                self._requiet(self.cells[series, name])
 
     # Questions
 
@@ -253,7 +274,7 @@ class Observations:
         self._scalars[series * 4 + CHANGED] = position
 
     def _reset_by(self, deploy_series: int, service: str) -> Iterable[tuple[int, str]]:
-        for name, condition in self.world.policy.conditions.items():
+        for name, condition in self.conditions.items():
             if condition.reset_by_deploy:
                 series = self.world.series_about(condition.signal, "service", service)
                 if not self._first_rules:
@@ -297,13 +318,8 @@ class Observations:
             np.packbits(mask).tobytes(), _bytes_of(copy), list(self.cells.values()), self.facts, self.deploys
         )
 
-    def restore(
-        self,
-        saved: Observed,
-        saved_under: dict[str, Condition] | None = None,
-        only: NDArray[np.bool_] | None = None,
-    ) -> None:
-        """Takes over the saved series, or `only` some. A condition whose definition changed starts afresh."""
+    def restore(self, saved: Observed, only: NDArray[np.bool_] | None = None) -> None:
+        """Takes over the saved series, or `only` some."""
         included = np.flatnonzero(np.unpackbits(np.frombuffer(saved.series, np.uint8)))
         mask = np.ones(len(self._table), np.bool_) if only is None else only
         columns = np.frombuffer(saved.columns).reshape(-1, 2)
@@ -314,8 +330,6 @@ class Observations:
             condition = self._conditions.get(self.world.signal_of(cell.series) or "", {}).get(cell.condition)
             if condition is None or not mask[cell.series]:
                 continue
-            if saved_under and saved_under[cell.condition] != condition:
-                cell = Cell(cell.series, cell.condition, State.UNKNOWN, cell.since)
             self.cells[cell.series, cell.condition] = cell
             self._requiet(cell)
 

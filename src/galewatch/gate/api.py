@@ -3,6 +3,7 @@
 import msgspec
 
 from galewatch.cluster.config import Machine
+from galewatch.evidence.observations import Redefinition
 from galewatch.evidence.premises import Standing
 from galewatch.evidence.samples import PackedSamples
 from galewatch.gate.actions import Act
@@ -28,6 +29,7 @@ class Assignment(msgspec.Struct, frozen=True):
     """Empty if the worker already has this version."""
     groups: list[str]
     machines: list[Machine]
+    redefinitions: list[Redefinition] = []
 
 
 class Question(msgspec.Struct, frozen=True, array_like=True):

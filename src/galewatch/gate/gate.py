@@ -16,7 +16,15 @@ import zstandard
 
 from galewatch.capture import Captures, Parts
 from galewatch.errors import InvalidInput, Malformed
-from galewatch.evidence.observations import OBSERVED_BULK, Cell, Deploy, Observations, Observed, State
+from galewatch.evidence.observations import (
+    OBSERVED_BULK,
+    Cell,
+    Deploy,
+    Observations,
+    Observed,
+    Redefinition,
+    State,
+)
 from galewatch.evidence.premises import is_refuted
 from galewatch.evidence.samples import Samples
 from galewatch.gate import records
@@ -261,7 +269,11 @@ class Gate:
         memory.rules = max(memory.rules, configure.rules)
         observed, cases = self.seen.save(), list(self.slots.cases.values())
         self._assemble(World(policy, inventory, old.catalog.extended(policy, inventory)), cases)
-        self.seen.restore(observed, saved_under=old.policy.conditions)
+        self.seen.restore(observed)
+        for name, before in old.policy.conditions.items():
+            if policy.conditions.get(name, before) != before:
+                self.seen.start_afresh(name)
+                memory.note_redefinition(Redefinition(self.clock.position, name, before))
         for series, _ in self.seen.cells:
             self.slots.due.update(self.world.needs_reading(series))
         self.actions.retitled.update(memory.dossiers)

@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.capture import Captures
-from galewatch.evidence.observations import Cell, Deploy, Observations, Observed, State
+from galewatch.evidence.observations import Cell, Deploy, Observations, Observed, Redefinition, State
 from galewatch.evidence.premises import holds_since, series_of
 from galewatch.evidence.retraction import Retraction, retract
 from galewatch.policy.schema import Condition, Premise, share_of
@@ -30,12 +30,11 @@ COMPACTED_PER_STEP_MAX = 500
 class Remembered(msgspec.Struct, frozen=True):
     observed: Observed
     kept: dict[int, list[Belief]]
-    conditions: dict[str, Condition] | None = None
-    """As they were defined then. One that has changed since starts afresh, as it does in the gate."""
 
 
 class Beliefs:
-    def __init__(self, world: World, zone: int) -> None:
+    def __init__(self, world: World, zone: int, redefinitions: Sequence[Redefinition] = ()) -> None:
+        self.redefinitions = redefinitions
         self.world, self.weigher, self.captures = world, Weigher(zone), Captures()
         # A cycle would keep replaced beliefs, and their world, until a full collection.
         self.seen = Observations(world, weakref.proxy(self), self.captures)
@@ -60,6 +59,15 @@ class Beliefs:
         )
 
     # Questions
+
+    def conditions_at(self, position: int) -> dict[str, Condition]:
+        """The policy's conditions, each as it was defined at this position."""
+        conditions = dict(self.world.policy.conditions)
+        for change in reversed(self.redefinitions):
+            now = conditions.get(change.name)
+            if change.position > position and now and now.signal == change.before.signal:
+                conditions[change.name] = change.before
+        return conditions
 
     def about(self, need: Need) -> list[Belief]:
         premises = self.world.policy.actions[need.kind].when
@@ -201,8 +209,8 @@ class Beliefs:
                 self.seen.revise(series, position)
 
     def _failing_without(self, series: int, belief: Belief, retraction: Retraction) -> Belief | None:
-        deploy, condition = self.seen.deploys[series][0], self.world.policy.conditions.get(belief.name)
-        symptoms = belief.rests_on[1:]
+        deploy, symptoms = self.seen.deploys[series][0], belief.rests_on[1:]
+        condition = self.conditions_at(deploy.position).get(belief.name)
         if condition is None or not any(symptom.series in retraction.series for symptom in symptoms):
             return belief
         proofs: dict[int, Sequence[int]] = {}
@@ -228,10 +236,10 @@ class Beliefs:
     # Checkpoints
 
     def save(self, series: NDArray[np.bool_]) -> Remembered:
-        return Remembered(self.seen.save(series), self.kept, self.world.policy.conditions)
+        return Remembered(self.seen.save(series), self.kept)
 
     def restore(self, saved: Remembered, series: NDArray[np.bool_]) -> None:
-        self.seen.restore(saved.observed, saved.conditions, series)
+        self.seen.restore(saved.observed, only=series)
         for one, beliefs in saved.kept.items():
             if series[one]:
                 deploys = self.seen.deploys.get(one)

@@ -116,7 +116,8 @@ def is_borne_out(delta: Delta, excerpt: Excerpt, beliefs: Beliefs) -> bool:
 def _was_failing(belief: Belief, series: int, deploy: Deploy, excerpt: Excerpt, beliefs: Beliefs) -> bool:
     """An instance may have left the inventory since, or the whole service. What it reported still counts."""
     world, symptoms = beliefs.world, belief.rests_on[1:]
-    condition, service = world.policy.conditions.get(belief.name), world.subject_name(series, "service")
+    condition = beliefs.conditions_at(deploy.position).get(belief.name)
+    service = world.subject_name(series, "service")
     return (
         condition is not None
         and beliefs.are_enough(series, belief.name, {symptom.series for symptom in symptoms})

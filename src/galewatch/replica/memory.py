@@ -2,6 +2,7 @@
 
 Beliefs are kept by series, so they can be pieced together from several checkpoints, each taken at its own
 position by a worker with other groups. A series that no checkpoint covers is read from the log's start.
+Each sample is read by the conditions of its own time, so it makes no difference when a worker reads it.
 """
 
 from collections.abc import Sequence
@@ -12,7 +13,7 @@ import msgspec
 import numpy as np
 
 from galewatch.capture import Parts
-from galewatch.evidence.observations import OBSERVED_BULK
+from galewatch.evidence.observations import OBSERVED_BULK, Redefinition
 from galewatch.evidence.samples import Samples
 from galewatch.gate.records import Retract, unpack_record
 from galewatch.log.entries import Entry, Kind
@@ -38,9 +39,11 @@ _BULK = (
 
 
 class Memory:
-    def __init__(self, world: World, zone: int, groups: list[str]) -> None:
+    def __init__(
+        self, world: World, zone: int, groups: list[str], redefinitions: Sequence[Redefinition] = ()
+    ) -> None:
         self.world, self.groups = world, groups
-        self.beliefs = Beliefs(world, zone)
+        self.beliefs = Beliefs(world, zone, redefinitions)
         self._wanted = world.series_read_by(groups)
         self.missing = self._wanted.copy()
         """Series that no checkpoint has supplied yet."""
@@ -75,8 +78,13 @@ class Memory:
     def replay(self, entries: Sequence[Entry]) -> None:
         if entries[0].index != self.index + 1:
             raise AssertionError(f"entry {entries[0].index} would leave a gap after {self.index}")
+        if (conditions := self.beliefs.conditions_at(self.position)) != self.beliefs.seen.conditions:
+            self.beliefs.seen.define(conditions)
+        redefined_at = {change.position for change in self.beliefs.redefinitions}
         telling = [
-            entry for entry in entries if entry.count and (entry.kind is Kind.EVENTS or _retracts(entry))
+            entry
+            for entry in entries
+            if entry.count and (entry.kind is Kind.EVENTS or entry.first in redefined_at or _retracts(entry))
         ]
         for kind, run in groupby(telling, lambda entry: entry.kind):
             if kind is Kind.EVENTS:
@@ -84,8 +92,14 @@ class Memory:
                 self.beliefs.seen.fold(samples.select(samples.positions > self._known_to[samples.series]))
             else:
                 for entry in run:
-                    self._retract(entry)
+                    (self._redefine if entry.first in redefined_at else self._retract)(entry)
         self.index, self.position, self.time = entries[-1].index, entries[-1].last, entries[-1].time
+
+    def _redefine(self, entry: Entry) -> None:
+        self.beliefs.seen.define(self.beliefs.conditions_at(entry.first))
+        for change in self.beliefs.redefinitions:
+            if change.position == entry.first:
+                self.beliefs.seen.start_afresh(change.name, self._known_to < entry.first)
 
     def _retract(self, entry: Entry) -> None:
         record, known_to = _retracts(entry), self._known_to
