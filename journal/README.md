@@ -26,6 +26,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [Repairing beliefs](repairing-beliefs.md) | Share beliefs about evidence, never conclusions, and let the log decide | With damaged checkpoints, wrong actions from 380 of 791 to 0 of 803 | A 208 KB view every 5 s, and no gain without damage |
 | [Lost history](lost-history.md) | A child process refolds the log, and its rows count once they end on the gate's digest | No person is needed, and deciding goes on | About 50 minutes for each day of log |
 | [Rules version 2](rules-version-2.md) | Switch eight fixes on by a record in the log | Old logs replay unchanged, and eight ways to a wrong action are closed | An upgraded cluster gets them only once its policy is applied again |
+| [Changing a threshold](changing-a-threshold.md) | Replicas read each sample by the conditions of its own time | Beliefs no longer depend on when the log was read, and runs with policy edits stop missing 20 to 50 rollbacks | For one run of samples, a failing service is not known to be |
 | [Retraction](retraction.md) | The record carries the samples that follow the range | The gate stays a pure fold, with no three-hour refold of a day | It ends every worker's session, and a compacted fact leaves a doubt |
 
 ## Speed and scale
@@ -35,11 +36,12 @@ services, and the *reference world* is that fleet under the default policy.
 | [Frames](frames.md) | Parse once, look names up by hash, and pack decimals as columns | About 90 bytes an event become 4.7 to 5.2 | An unknown name passes for a known one about once in 10^13 |
 | [JSON at the top rate](json-in.md) | Keep msgspec, and turn its events into columns in one pass in C | A gateway's cost from about 1.4 µs an event to 0.9 | One kernel looks into Python's objects |
 | [The cost of a request](cost-of-a-request.md) | Cut wake-ups, and stop where more would delay decisions | Events a CPU-second from 15,500-18,600 to 25,600-26,600 | 8% left unsaved, and followers' p99 from 32 ms to 39 |
-| [Flat memory](flat-memory.md) | Shrink a finished action to what a rate rule asks | An hour of actions in 15.9 MB, not 40.5. A machine of 0.1.0 grew 8.7% from minute 15 to 60 | 0.2.0's is smaller but grows 11.7%, which misses the goal of 10%, as bounded state fills and the allocator keeps pages |
+| [Flat memory](flat-memory.md) | Shrink a finished action to what a rate rule asks | An hour of actions in 15.9 MB, not 40.5. A machine of 0.1.0 grew 8.7% from minute 15 to 60 | 0.2.0's is smaller but grows 9.8%, against a goal of 10%, as bounded state fills and the allocator keeps pages |
 | [Checkpoints](checkpoints.md) | Copy references, encode on a thread, and encode an item early if it is about to change | At 400,000 services the gate stands still for 27 ms, not 368 | Every change to a case, dossier or cell must announce itself |
 | [A compact world](compact-world.md) | Keep the inventory as arrays | 278 MB a process at 400,000 services, not 594 | A policy change decodes the inventory again |
 | [Overload](overload.md) | Stop lag from making work, hold evidence back past a window of unfolded events, and let modest senders pass | A storm at ten times the size, which never ended, was decided with a p99 of 11 to 12 s. Beside a flood, the fleet's slowest acknowledgement from 27 s to 6.5 | The surplus waits with its senders |
-| [The ceiling](ceiling.md) | Keep one gate and one log, and make the gate cheaper | With the next two entries and a smaller window, that storm's p99 fell to between 3.4 and 4.9 s | It missed its goal of 4 s in two runs of three, and took 11.5 on slower machines. Text stayed under 1,000,000 a second, where a rival took 3,700,000 |
+| [The ceiling](ceiling.md) | Keep one gate and one log, and make the gate cheaper | With cheaper deciding, the kernels and a smaller window, that storm's p99 fell to between 3.4 and 4.9 s | It missed its goal of 4 s in two runs of three, and took 11.5 on slower machines. Text stayed under 1,000,000 a second, where a rival took 3,700,000 |
+| [The feeder](feeder.md) | Deal workers' events beside the gate, in a process that was idle | That storm's p99 to between 2.3 and 2.6 s, and to 3.0 with the leader losing power | Each member decodes the log twice, and members must be upgraded first |
 | [The cost of deciding](cost-of-deciding.md) | Look a need up once, and keep one gate | About a third less time to replay a storm, with the same decisions | A cache of a storm's look-ups, and 5 to 10% more memory in the gate |
 | [Native kernels](native-kernels.md) | Fold, unpack, pack and deal in C, built by a compiler from PyPI | Work other than deciding from 614 ns an event to 236-272 on a busy host, against an aim of 50 | A build step, and 3 µs for each sample of a flapping series |
 | [Placement](placement.md) | Zones move groups in turn, and borrow gates | A group loses one vote at a time, and a zone outlives its log member | Borrowing adds a quarter to the other gates' feeds. In 0.1.0, 100 machines were twice as slow as 25 |

@@ -5,7 +5,7 @@
 The design expected the one leader to be the ceiling, and ten times Northgale to be a matter of adding machines.
 For numeric events both were wrong. At 10,100,000 events a second, 1.7 times the largest burst, the leader's log
 process used 0.64 of a core. The gate gave out: in 0.1.0, p99 time to decision in a storm at ten times Northgale
-was 11 to 12 s against a goal of 4. It is still the limit, and the result now depends on the speed of one core.
+was 11 to 12 s against a goal of 4. It is still the limit, though since [the feeder](feeder.md) it meets the goal on a fast core.
 
 ## The gate's core, in 0.1.0
 
@@ -85,10 +85,11 @@ Trying Debian's interpreter found a bug. On Python 3.11.2, a timeout after a fai
 of one cluster's 20 workers stopped joining for good. One run on 15 machines was void: ten machines left over from an
 earlier cluster kept dialling it, and its log processes ran at a whole core each.
 
-## The last measurement
+## Before the feeder
 
-Commit `7db5414` had two sets of machines, each rented once. [Scale](../docs/scale.md) has every run. On the first,
-p99 in three storms was 3.4 to 4.9 s, and 5.3 to 8.3 s with the leader losing power. Both goals were missed.
+Commit `7db5414` had two sets of machines, each rented once. On the first,
+p99 in three storms was 4.38, 3.38 and 4.93 s. With the leader losing power it was 5.64, 5.31 and 8.31 s, and with a zone cut
+off 5.01, 6.62 and 5.09. Acknowledgement p99 was 1.6 to 7.1 s. Both goals were missed, which led to [the feeder](feeder.md).
 
 Cores were timed directly this time, with a short Python loop. It took 25 to 27 ms on the first set's log members. On
 the second set's it mostly took either about 30 or about 58 ms, and a storm on 50 machines, with four slow members,
@@ -125,3 +126,7 @@ It was not adopted. It does nothing for the gate, which is what misses the goal.
 1.7 times to spare (1.47 in the last measurement, on mixed cores, where the gates gave out and the log did not). And its 128 lines leave out what makes the log trustworthy: nothing repairs, scrubs or archives
 its three copies, and a pointer in the log names machines that may be removed. A fleet whose evidence is mostly text
 should reopen this.
+
+With the feeder, on 25 fast machines, one log held 9,400,000 numeric events a second (1.57 times the burst) and took
+11,600,000 in a flood. With text it took 1,430,000 in overload, and the rival 3,750,000. So the 270,000 above was not a
+regression in the code.

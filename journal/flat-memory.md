@@ -71,3 +71,10 @@ At `41f7316` a machine went from 652 to 728 MB, or 11.7%, so the goal is now mis
 gate: 48 MB against 33. Its heap is now on [huge pages](cost-of-deciding.md) and keeps more freed ones, which may be why.
 That was not isolated. It was one run, on four cores that other jobs shared, and orders, a retraction and reads were
 tried on it in its first three minutes.
+
+## With Python's own allocator
+
+Giving the gate [Python's allocator back](feeder.md#cheaper-deciding) was done for speed, and an hour's soak at `0422f5c` followed.
+A machine went from 620 to 680 MB, or 9.8%, and the gate from 151 to 190. The guess above was half right. The three gates
+on huge pages grew by 37 to 42 MB and the two without by 38, so it was glibc holding small objects, and not the pages.
+The margin is thin: one machine of the five grew by 10.4%, and each process's growth is still state that is filling.

@@ -25,3 +25,12 @@ Feeds also made machines a cost. In 0.1.0 each worker was one more pass over all
 were twice as slow in a storm as 25. Now [one pass](native-kernels.md) deals to up to 32 workers.
 On mostly slow cores, 50 machines then gave a p99 of 12.5 s and 100 gave 16.6 s, in one run each and on different
 log members. A log member's memory still grows with machines: 2.3 GB on 25, and 3.9 GB on 100.
+With [the feeder](feeder.md), 50 machines gave 2.55 s against 2.3 to 2.6 on 25, with the same log members.
+
+## Moves in a storm
+
+In one storm at ten times, 7% of statuses were not ready. A zone's workers had lost their sessions 5 s into the storm,
+which is when the first load reports were due, and took about 20 s to load beliefs and read the log up to the head. No
+action was missed, and that run's p99 was the worst of three (2.61 s against 2.33 and 2.40). A burst is the worst time to
+move groups. Holding moves for balance while many slots are open would avoid it. It changes what the gate decides, so it
+needs a version of the rules, and it was not built.
