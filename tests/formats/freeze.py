@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from galewatch.gate.records import RULES
+from galewatch.policy.parse import default_policy_text
 from tests.cluster import running_cluster, samples, webhook
 from tests.programs import eventually
 
@@ -31,6 +32,8 @@ def digest(entries):
 
 
 def fill(cluster):
+    redefined = default_policy_text().replace(b"above: 500", b"above: 600")
+    cluster.json("PUT", f"/v1/policy?replaces={cluster.json('GET', '/v1/policy')['version']}", redefined)
     stored = cluster.json("POST", "/v1/events?producer=frozen&seq=1", BATCH)
     cluster.send(samples("burn_in", 1, 1, host="h15") + samples("hw_errors", 50, host="h15"))
     cluster.send([{"ts": time.time(), "signal": "deploy", "service": "s20", "text": "v2"}])
