@@ -122,20 +122,19 @@ class Scene:
         self.tick(1)
         self.read_action(ActionState(action.id, state, 1, self.time, self.head))
 
-    def attempt_twice(self, cancelled):
-        """The first is void. A cancellation comes "before", "during" or "after" it."""
+    def attempt_twice(self, steps):
+        """A drain's second attempt runs, after these steps. A cancellation is "taken" or "refused"."""
         self.fail("h0")
         drain = self.decide("drain_host", "h0")
         action = drain.action.id
-        steps = {
-            "before": lambda: self.claim(drain),
-            "during": lambda: self.append("result", action=action, attempt=1, outcome="void"),
-            "after": lambda: self.claim(drain, 2),
-        }
-        for when, step in steps.items():
-            if when == cancelled:
+        for step in steps.split():
+            if step in ("taken", "refused"):
                 self.order(Approve(action, False))
-            step()
+                self.change(OrderSent, status=200 if step == "taken" else 409)
+            elif step in ("void", "unsent"):
+                self.append("result", action=action, attempt=1, outcome=step)
+            else:
+                self.claim(drain, int(step[-1]))
         self.seen.append(Settle(self.time - 0.001, action, 1, 200, "void"))
         self.finish(drain, claim=False)
         self.change(Execute, attempt=2)

@@ -726,12 +726,22 @@ def sent_after_it_was_cancelled(scene):
 
 @breaks(Check.APPROVED, "cancelled")
 def cancelled_before_a_void_attempt(scene):
-    scene.attempt_twice(cancelled="before")
+    scene.attempt_twice("refused claim1 void claim2")
 
 
 @breaks(Check.APPROVED, "cancelled")
 def cancelled_after_a_void_attempt(scene):
-    scene.attempt_twice(cancelled="after")
+    scene.attempt_twice("claim1 void claim1 refused claim2")
+
+
+@breaks(Check.APPROVED, "cancelled")
+def cancelled_between_two_claims_of_a_void_attempt(scene):
+    scene.attempt_twice("claim1 unsent refused claim1 void claim2")
+
+
+@breaks(Check.APPROVED, "cancelled")
+def said_to_be_cancelled_during_a_void_attempt(scene):
+    scene.attempt_twice("claim1 taken void claim2")
 
 
 @breaks(Check.ADMISSIBLE, "operator")

@@ -23,9 +23,9 @@ def kept(scene):
     return verdict
 
 
-def test_a_cancellation_during_a_claimed_attempt_does_not_stop_the_next():
+def test_a_cancellation_refused_during_an_attempt_does_not_stop_the_next():
     scene = Scene()
-    scene.attempt_twice(cancelled="during")
+    scene.attempt_twice("claim1 refused void claim2")
     kept(scene)
 
 

@@ -54,8 +54,7 @@ class Orders:
         """The approvals, cancellations and resolutions of each action."""
         self.claims: dict[tuple[str, int], list[int]] = {}
         """Where executors tried to claim each attempt at each action."""
-        self.voided: dict[tuple[str, int], int] = {}
-        """Where an attempt was first reported void."""
+        self._steps: dict[str, list[tuple[int, Claim | Result]]] = defaultdict(list)
         self.lifts: list[tuple[Order, Order]] = []
         """Each order that let the agent do more, after the one whose place it took."""
         self._controls = [Controls()]
@@ -69,8 +68,9 @@ class Orders:
             for step in note.steps if isinstance(note, Steps) else [note]:
                 if isinstance(step, Claim) and not step.to_settle:
                     self.claims.setdefault((step.action, step.attempt), []).append(position)
-                elif isinstance(step, Result) and step.outcome == "void":
-                    self.voided.setdefault((step.action, step.attempt), position)
+                    self._steps[step.action].append((position, step))
+                elif isinstance(step, Result) and step.outcome in ("void", "unsent"):
+                    self._steps[step.action].append((position, step))
 
     def _switch(self, position: int, logged: Stop | Hold | SetMode, fleet: Fleet) -> None:
         """An order that was refused is in the log too."""
@@ -112,6 +112,15 @@ class Orders:
             ),
             None,
         )
+
+    def is_claimed(self, action: str, position: int) -> bool:
+        """Whether its latest attempt had been claimed by then, and neither given back nor found void."""
+        attempt, claimed = 1, False
+        for at, step in self._steps.get(action, []):
+            if at < position and step.attempt == attempt:
+                claimed = isinstance(step, Claim)
+                attempt += isinstance(step, Result) and step.outcome == "void"
+        return claimed
 
     def resolved_as(self, action: str, position: int | None) -> str | None:
         """What a person said at this position had become of the action."""

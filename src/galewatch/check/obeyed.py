@@ -4,7 +4,7 @@ An order takes effect at its position on every action that no executor has claim
 target got is traced to its claim in the log, and judged by what had been ordered up to there.
 """
 
-from galewatch.check.api import Action, Order
+from galewatch.check.api import Action, Approve, Order
 from galewatch.check.controls import Controls
 from galewatch.check.fleet import Subject
 from galewatch.check.history import History
@@ -20,6 +20,7 @@ def check_obeyed(record: Record, log: Log, history: History, outages: Outages, f
     _check_late(record, log, findings)
     _check_shown(record, log, history, findings)
     slack = LOG_TIME_ERROR_S + record.run.clock_error_s
+    taken = {sent.order for sent in record.all(OrderSent) if sent.status == 200}
     for call in record.all(Execute):
         if call.id not in history.acts or call.time >= history.complete_until - record.run.clock_error_s:
             continue
@@ -35,7 +36,7 @@ def check_obeyed(record: Record, log: Log, history: History, outages: Outages, f
             # A void attempt was claimed, so only what is in force at the next claim stops that one.
             since = decision.position if call.attempt == 1 else claim
             _check_claim(log, action, subject, since, claim, findings)
-            _check_not_cancelled(log, history, call, claim, findings)
+            _check_not_cancelled(log, history, call, claim, taken, findings)
             if (
                 call.attempt == 1
                 and (late_s := history.approval_late_s(log, decision, action, claim)) is not None
@@ -118,15 +119,15 @@ def _check_claim(
     )
 
 
-def _check_not_cancelled(log: Log, history: History, call: Execute, claim: int, findings: Findings) -> None:
-    """A cancellation is refused while an earlier attempt is claimed. At any other time it is final."""
-    unclaimed_from, spans = 0, []
-    for earlier in ((call.id, attempt) for attempt in range(1, call.attempt)):
-        if earlier in log.orders.claims and earlier in log.orders.voided:
-            spans.append((unclaimed_from, history.claims.get(earlier, log.orders.claims[earlier][0])))
-            unclaimed_from = log.orders.voided[earlier]
-    for since, until in [*spans, (unclaimed_from, claim)]:
-        if (cancelled := log.orders.answer(call.id, False, until, since)) is not None:
+def _check_not_cancelled(
+    log: Log, history: History, call: Execute, claim: int, taken: set[Order], findings: Findings
+) -> None:
+    """A cancellation is final, unless it came while an earlier attempt was claimed, and was refused."""
+    first_claim = history.claims.get((call.id, 1)) or min(log.orders.claims.get((call.id, 1), [claim]))
+    for position, order in log.orders.about.get(call.id, []):
+        if isinstance(order, Approve) and not order.approved and position <= claim:
             findings.expect(
-                Check.APPROVED, False, lambda: f"{call} was cancelled at {cancelled}, and claimed at {claim}"
+                Check.APPROVED,
+                order not in taken and position > first_claim and log.orders.is_claimed(call.id, position),
+                lambda: f"{call} was cancelled at {position}, and claimed at {claim}",
             )
