@@ -32,7 +32,8 @@ def test_checkpoints_decode(folder):
     """A running machine would hide a failure here, by rebuilding from the log."""
     gate = Gate(checkpoints.unseal((folder / "data/n1/gate/checkpoint").read_bytes()))
     assert gate.actions.holdings.targets["drain_host"] == {"h5"}
-    assert [change.name for change in gate.memory.redefinitions] == ["service_slow"] * (gate.memory.rules > 1)
+    redefined = [change.name for change in gate.memory.edits.redefinitions]
+    assert redefined == ["service_slow"] * (gate.memory.rules > 1)
     beliefs = checkpoints.unseal((folder / "data/n1/replicas/checkpoint").read_bytes())
     assert list(msgspec.msgpack.decode(beliefs, type=Checkpoint).remembered.observed.facts.values()) == [1]
 

@@ -153,3 +153,24 @@ def test_a_persons_shadow_action_does_not_lift_a_veto(version):
     rig.record(records.SetMode("undrain_host", "live"))
     before = rig.outcomes("undrain_host", "h5")
     assert rig.vote("undrain_host", "h5") == before + {1: ["act"], 2: []}[version]
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "signal", "subject"),
+    [
+        (b"host_faulty", b"host_bad", "hw_errors", {}),
+        (b"hw_errors", b"disk_errors", "disk_errors", {}),
+        (b"hw_errors: {of: host}", b"hw_errors: {of: instance}", "hw_errors", {"service": "s15"}),
+    ],
+)
+def test_a_condition_that_is_new_does_not_pass_for_a_recovery(version, old, new, signal, subject):
+    rig = Rig()
+    rig.fail("h15")
+    rig.do("drain_host", "h15")
+    rig.wait(31)
+    rig.configure(default_policy_text().replace(old, new))
+    assert rig.vote("undrain_host", "h15") == {1: ["act"], 2: []}[version]
+    if version == 2:
+        for service in ("s13", "s14", "s15") if subject else [None]:
+            rig.send(signal, 0, 0, 0, host="h15", service=service)
+        assert rig.vote("undrain_host", "h15") == ["act"]

@@ -4,10 +4,10 @@ from importlib.resources import files
 
 import msgspec
 
+from galewatch.evidence.edits import Edits, Redefinition
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import pack_frame
 from galewatch.evidence.index import SeriesIndex
-from galewatch.evidence.observations import Redefinition
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate.records import Configure, Retract, pack_record
 from galewatch.log.entries import Batch, Entry, Kind
@@ -28,7 +28,7 @@ class Scribe:
         self.world = World(policy, inventory, Catalog().extended(policy, inventory))
         self._index = SeriesIndex(self.world.catalog, policy.signals)
         self.entries, self.retractions, self.readings, self.time = [], [], [], 1e9
-        self.redefinitions = []
+        self.edits = Edits()
 
     @property
     def head(self):
@@ -68,11 +68,11 @@ class Scribe:
         self.world = World(parse_policy(text), old.inventory, old.catalog)
         at = self._append(Kind.RECORD, pack_record(Configure(0, "c", 2, self.world.policy)))
         change = Redefinition(at, "service_errors", old.policy.conditions["service_errors"])
-        self.redefinitions = [*self.redefinitions, change]
+        self.edits = self.edits.redefining(change)
 
     def replica(self, zone=0, *, after=0):
         """One that has read the log, but for the first `after` entries."""
-        memory = Memory(self.world, zone, self.world.groups, self.redefinitions)
+        memory = Memory(self.world, zone, self.world.groups, self.edits)
         memory.index = after
         return self.catch_up(memory)
 
@@ -82,7 +82,7 @@ class Scribe:
         return memory
 
     def restarted(self, memory, zone=0):
-        fresh = Memory(self.world, zone, self.world.groups, self.redefinitions)
+        fresh = Memory(self.world, zone, self.world.groups, self.edits)
         fresh.adopt(msgspec.msgpack.decode(memory.checkpoint(), type=Checkpoint))
         return fresh
 

@@ -1,15 +1,18 @@
-"""What replicas make of samples, beliefs and checkpoints from before a threshold changed."""
+"""What replicas make of samples, beliefs and checkpoints from before the policy or inventory changed."""
 
 import random
 import shutil
 import time
 
 import pytest
+from msgspec.structs import replace
 
-from galewatch.policy.parse import default_policy_text
+from galewatch.evidence.edits import Edits
+from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch.policy.world import Need, World
 from tests.cluster import running_cluster, samples
 from tests.programs import eventually
-from tests.replica.scribe import Scribe, held
+from tests.replica.scribe import Scribe, distance, held
 
 
 def test_checkpoints_are_still_taken_after_a_threshold_is_raised(tmp_path):
@@ -91,3 +94,28 @@ def test_beliefs_do_not_depend_on_when_a_replica_read_the_log(seed):
     scribe.round(whole, amnesiac)
     scribe.round(amnesiac, whole)
     assert was_failing(whole) == was_failing(amnesiac) == believed
+
+
+def test_a_renamed_condition_keeps_what_was_failing_before_a_deploy():
+    scribe = Scribe()
+    scribe.failing_deploy()
+    memory, old = scribe.replica(), scribe.world
+    renamed = parse_policy(default_policy_text().replace(b"service_errors", b"service_bad"))
+    scribe.world = World(renamed, old.inventory, old.catalog)
+    memory = scribe.restarted(memory)
+    beliefs = memory.beliefs.about(Need("rollback_deploy", "s0"))
+    assert [belief.name for belief in beliefs if belief.about == "failing_before_deploy"] == ["service_bad"]
+    assert distance(memory, scribe.replica()) == 0
+
+
+@pytest.mark.parametrize("failing", [["h0"], ["h0", "h1"]])
+def test_an_instance_that_left_after_a_deploy_still_counts_for_it(failing):
+    scribe = Scribe()
+    scribe.failing_deploy(hosts=failing)
+    live, old = scribe.replica(), scribe.world
+    first, *rest = old.inventory.services
+    assert len(first.hosts) == 3
+    smaller = replace(old.inventory, services=[replace(first, hosts=("h0",)), *rest])
+    scribe.world = World(old.policy, smaller, old.catalog.extended(old.policy, smaller))
+    scribe.edits = Edits(inventory_position=scribe.say("latency_ms", 1, service="s1", host="h1")[0])
+    assert was_failing(scribe.replica()) == was_failing(live) == (len(failing) == 2)

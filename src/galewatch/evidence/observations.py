@@ -73,14 +73,6 @@ class Observed(msgspec.Struct, frozen=True):
     deploys: dict[int, tuple[Deploy, Deploy]]
 
 
-class Redefinition(msgspec.Struct, frozen=True):
-    """A new policy changed a condition."""
-
-    position: int
-    name: str
-    before: Condition
-
-
 OBSERVED_BULK = "columns", "cells", "facts", "deploys"
 """The fields that a capture may encode later."""
 
@@ -128,8 +120,12 @@ class Observations:
         """Once a condition has been redefined, whatever was not plainly clear is unknown."""
         for (series, name), cell in self.cells.items():
             if name == condition and (only is None or only[series]):
-                self.cells[series, name] = Cell(series, name, State.UNKNOWN, cell.since)
-                self._requiet(self.cells[series, name])
+                self.doubt(series, name, cell.since)
+
+    def doubt(self, series: int, condition: str, since: int) -> None:
+        """Makes it unknown until its next whole run."""
+        cell = self.cells[series, condition] = Cell(series, condition, State.UNKNOWN, since)
+        self._requiet(cell)
 
     # Questions
 

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from galewatch.evidence.observations import Redefinition
+from galewatch.evidence.edits import NO_EDITS, Edits
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate.actions import Dossier
 from galewatch.gate.clock import Clock
@@ -12,7 +12,6 @@ from galewatch.gate.roster import Roster
 
 ANSWERS_MAX = 1024
 RETRACTIONS_MAX = 256
-REDEFINITIONS_MAX = 256
 
 
 class Answer(msgspec.Struct, frozen=True):
@@ -43,8 +42,7 @@ class Memory(msgspec.Struct):
     requests: dict[str, tuple[int, int]] = {}
     answers: dict[int, Answer] = {}
     retractions: list[Retracted] = []
-    redefinitions: list[Redefinition] = []
-    """For the replicas, which may read an old part of the log under a newer policy."""
+    edits: Edits = NO_EDITS
     chores_steady: float = 0
     silent_series: int = 0
     voting: list[str] = []
@@ -59,6 +57,3 @@ class Memory(msgspec.Struct):
             Retracted(self.clock.position, msgspec.structs.replace(retraction, sequels={}))
         )
         del self.retractions[:-RETRACTIONS_MAX]
-
-    def note_redefinition(self, redefinition: Redefinition) -> None:
-        self.redefinitions = [*self.redefinitions, redefinition][-REDEFINITIONS_MAX:]

@@ -161,8 +161,8 @@ class GateServer:
         world, workers = self._gate.world, self._gate.memory.roster.workers
         packed = world.packed if session.version != world.catalog.version else b""
         machines = [worker.machine for worker in workers.values()]
-        groups, redefinitions = list(workers[session.worker].groups), self._gate.memory.redefinitions
-        return api.Assignment(world.catalog.version, packed, groups, machines, redefinitions)
+        groups = list(workers[session.worker].groups)
+        return api.Assignment(world.catalog.version, packed, groups, machines, self._gate.memory.edits)
 
     async def _open_feed(self, session: api.Session) -> api.Update:
         await self._check(session)

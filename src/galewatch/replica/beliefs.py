@@ -17,7 +17,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.capture import Captures
-from galewatch.evidence.observations import Cell, Deploy, Observations, Observed, Redefinition, State
+from galewatch.evidence.edits import NO_EDITS, Edits
+from galewatch.evidence.observations import Cell, Deploy, Observations, Observed, State
 from galewatch.evidence.premises import holds_since, series_of
 from galewatch.evidence.retraction import Retraction, retract
 from galewatch.policy.schema import Condition, Premise, share_of
@@ -33,8 +34,8 @@ class Remembered(msgspec.Struct, frozen=True):
 
 
 class Beliefs:
-    def __init__(self, world: World, zone: int, redefinitions: Sequence[Redefinition] = ()) -> None:
-        self.redefinitions = redefinitions
+    def __init__(self, world: World, zone: int, edits: Edits = NO_EDITS) -> None:
+        self.edits = edits
         self.world, self.weigher, self.captures = world, Weigher(zone), Captures()
         # A cycle would keep replaced beliefs, and their world, until a full collection.
         self.seen = Observations(world, weakref.proxy(self), self.captures)
@@ -61,13 +62,7 @@ class Beliefs:
     # Questions
 
     def conditions_at(self, position: int) -> dict[str, Condition]:
-        """The policy's conditions, each as it was defined at this position."""
-        conditions = dict(self.world.policy.conditions)
-        for change in reversed(self.redefinitions):
-            now = conditions.get(change.name)
-            if change.position > position and now and now.signal == change.before.signal:
-                conditions[change.name] = change.before
-        return conditions
+        return self.edits.conditions_at(position, self.world)
 
     def about(self, need: Need) -> list[Belief]:
         premises = self.world.policy.actions[need.kind].when
@@ -177,8 +172,20 @@ class Beliefs:
                         for one in series_of(need, premise, self.seen)[0]
                         if self.seen.state(one, premise.condition, time)[0] is State.FIRING
                     }
-                    failing.append(self.failing_before(series, deploy, premise.condition, proofs))
+                    if not self._may_have_been_too_few(need, premise, series, deploy, time):
+                        failing.append(self.failing_before(series, deploy, premise.condition, proofs))
         self.keep(series, failing, deploy)
+
+    def _may_have_been_too_few(
+        self, need: Need, premise: Premise, series: int, deploy: Deploy, time: float
+    ) -> bool:
+        """Instances may have left since this deploy. If that matters, a peer that saw it will say."""
+        if deploy.position > self.edits.inventory_position:
+            return False
+        signal = self.world.policy.conditions[premise.condition].signal
+        ever = series_of(need, premise, self.seen)[0] + self.world.retired_series(signal, series)
+        firing = sum(self.seen.state(one, premise.condition, time)[0] is State.FIRING for one in ever)
+        return firing <= share_of(premise.on_more_than, len(ever))
 
     def keep(self, series: int, beliefs: list[Belief], deploy: Deploy | None = None) -> None:
         """Replaces a series' kept beliefs. Those about a deploy are kept while it can be rolled back."""
@@ -243,7 +250,17 @@ class Beliefs:
         for one, beliefs in saved.kept.items():
             if series[one]:
                 deploys = self.seen.deploys.get(one)
-                self.keep(one, beliefs, deploys[0] if deploys else None)
+                self.keep(one, list(map(self._renamed, beliefs)), deploys[0] if deploys else None)
         self.revised.update(self.seen.deploys)
         for one, _ in self.seen.cells:
             self.stirred.update(self.world.needs_reading(one))
+
+    def _renamed(self, belief: Belief) -> Belief:
+        """A failure before a deploy passes from a condition that is gone to its successor on that signal."""
+        conditions = self.world.policy.conditions
+        if belief.about == "failing_before_deploy" and belief.name not in conditions:
+            for action in self.world.policy.actions.values():
+                for name in filter(None, (caution.failing_before_deploy for caution in action.unless)):
+                    if conditions[name].signal == belief.signal:
+                        return msgspec.structs.replace(belief, name=name)
+        return belief

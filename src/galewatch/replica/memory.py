@@ -13,7 +13,8 @@ import msgspec
 import numpy as np
 
 from galewatch.capture import Parts
-from galewatch.evidence.observations import OBSERVED_BULK, Redefinition
+from galewatch.evidence.edits import NO_EDITS, Edits
+from galewatch.evidence.observations import OBSERVED_BULK
 from galewatch.evidence.samples import Samples
 from galewatch.gate.records import Retract, unpack_record
 from galewatch.log.entries import Entry, Kind
@@ -39,11 +40,9 @@ _BULK = (
 
 
 class Memory:
-    def __init__(
-        self, world: World, zone: int, groups: list[str], redefinitions: Sequence[Redefinition] = ()
-    ) -> None:
+    def __init__(self, world: World, zone: int, groups: list[str], edits: Edits = NO_EDITS) -> None:
         self.world, self.groups = world, groups
-        self.beliefs = Beliefs(world, zone, redefinitions)
+        self.beliefs = Beliefs(world, zone, edits)
         self._wanted = world.series_read_by(groups)
         self.missing = self._wanted.copy()
         """Series that no checkpoint has supplied yet."""
@@ -80,7 +79,7 @@ class Memory:
             raise AssertionError(f"entry {entries[0].index} would leave a gap after {self.index}")
         if (conditions := self.beliefs.conditions_at(self.position)) != self.beliefs.seen.conditions:
             self.beliefs.seen.define(conditions)
-        redefined_at = {change.position for change in self.beliefs.redefinitions}
+        redefined_at = {change.position for change in self.beliefs.edits.redefinitions}
         telling = [
             entry
             for entry in entries
@@ -97,7 +96,7 @@ class Memory:
 
     def _redefine(self, entry: Entry) -> None:
         self.beliefs.seen.define(self.beliefs.conditions_at(entry.first))
-        for change in self.beliefs.redefinitions:
+        for change in self.beliefs.edits.redefinitions:
             if change.position == entry.first:
                 self.beliefs.seen.start_afresh(change.name, self._known_to < entry.first)
 

@@ -155,7 +155,7 @@ class Worker:
             return old
         self._waiting_for = "its replicas to load their beliefs"
         world = old.world if old and not assignment.world else World.unpack(assignment.world)
-        memory = Memory(world, zone, assignment.groups, assignment.redefinitions)
+        memory = Memory(world, zone, assignment.groups, assignment.edits)
         if old and old.index >= old.whole_from:
             memory.adopt(msgspec.msgpack.decode(old.checkpoint(), type=Checkpoint))
         if memory.missing.any():
@@ -166,7 +166,7 @@ class Worker:
 
     async def _look_ahead(self, memory: Memory) -> Memory:
         """A peer that was down when this worker began to read the log may have a checkpoint by now."""
-        ahead = Memory(memory.world, self._site.machine.zone, memory.groups, memory.beliefs.redefinitions)
+        ahead = Memory(memory.world, self._site.machine.zone, memory.groups, memory.beliefs.edits)
         await self._peers.gather(ahead, None)
         if not checkpoints.is_far_behind(memory.position, ahead.position):
             return memory
