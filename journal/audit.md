@@ -253,3 +253,48 @@ clean third run of 834 does not show that the same moment recurred. `tests/gate/
 The second audit traced six, and blamed changes of threshold. This time a script went through the samples before every
 missed rollback, and nearly all are that. Replicas keep a run of bad samples across such a change, and the gate and the
 checker do not. So 803's dismissal was no chance error.
+
+## The fourth round: the feeder, and edits
+
+Four model-run audits followed [the feeder](feeder.md), each by a model that had written none of it. Each of the first three
+stopped at the first wrong answer that it confirmed. The last is in [Chaos](../docs/chaos.md#results). No run lost evidence, ran an
+action twice or committed a conflict. **No check caught any of these bugs**, and all are fixed.
+
+| | bug | found by |
+|---|---|---|
+| 11 | A late subscription left a silent gap in a worker's share | Reading, then a probe over real connections |
+| 12 | A time in milliseconds counted as now, so month-old samples drained a host | A model reading the manual as a newcomer |
+| 13 | After a threshold was raised, replicas held a service as failing until its next deploy | The same reader, asked which caveats were really faults |
+| 14 | One replica that read the log again [made all five forget](changing-a-threshold.md) a failure before a deploy. My fix for 13 made it common | The count of look-alikes acted on, in runs that passed |
+| 15 | Renaming a condition undrained every host that was drained under it, since a series starts clear | A probe. Chaos runs edit only a policy's numbers |
+| 16 | A replica that read a deploy under a later, smaller inventory found a majority failing, and taught its peers | Tracing the last two misses |
+
+| commit | seed | options | fault lines | required | missed | look-alikes acted on | result |
+|---|---|---|---|---|---|---|---|
+| `0422f5c` | 1001 | `--changes --orders` | 60 | 5,853 | 40 | 2 of 717 | Clean |
+| | 1002 | `--orders`, with added machines and faults of single processes | 68 | 5,179 | 22 | 2 of 756 | Clean |
+| | 1003 | `--changes` | 60 | 6,796 | 0 | 2 of 744 | Clean |
+| | 1004 | The upgrade from 0.1.0 | 7 | 274 | 0 | 0 of 35 | Clean |
+| `3fcc3fd` | 1101 | | 49 | 6,719 | 0 | 3 of 735 | Clean |
+| | 1102 | `--orders` | 45 | 4,952 | 8 | 12 of 763 | Passed, with bug 14 |
+| | 1103 | `--orders --no-settle` | 46 | 5,631 | 4 | 2 of 653 | Clean |
+| | 1104 | `--changes --orders` | 43 | 4,814 | 9 | 1 of 729 | **Failed** `APPROVED` |
+| | 1105 | `--changes --orders` | 49 | 5,059 | 13 | 11 of 697 | Passed, with bug 14 |
+| | 1107 | The upgrade from 0.1.0 | 7 | 299 | 0 | 0 of 37 | Clean |
+| | 1108 | 15 machines, `--orders` | 65 | 4,053 | 0 | 0 of 687 | Clean |
+| `eb9d7ba` | 1102 | `--orders` | 40 | 4,186 | 2 | 1 of 651 | Passed, with bug 16 |
+| | 1104 | `--changes --orders` | 43 | 5,185 | 0 | 0 of 783 | Clean |
+| | 1105 | `--changes --orders` | 43 | 5,419 | 0 | 1 of 656 | Clean |
+| | 1201 | | 52 | 6,747 | 0 | 3 of 746 | Clean |
+| | 1202 | `--orders --no-settle` | 39 | 4,677 | 0 | 2 of 727 | Clean |
+| | 1203 | `--changes` | 47 | 6,775 | 0 | 1 of 744 | Clean |
+
+Four more runs at the time of `3fcc3fd` were stopped unjudged.
+
+Seed 1104's failure was the checker's. Two cancellations came while an attempt was claimed, and got 409. The attempt then proved
+void, and the checker held the cancellations against the next one. My first correction excused everything between a claim and
+its void. The second reader doctored two records that the old check caught and mine did not: a cancellation answered 200, and one
+after a claim had been given back. Both are now tests.
+
+The lesson of 13 to 16 is that the third audit had explained its 421 misses, and the explanation was taken as an excuse. A count
+that is not zero, and that only one option produces, was a bug each time.
