@@ -174,3 +174,21 @@ def test_a_condition_that_is_new_does_not_pass_for_a_recovery(version, old, new,
         for service in ("s13", "s14", "s15") if subject else [None]:
             rig.send(signal, 0, 0, 0, host="h15", service=service)
         assert rig.vote("undrain_host", "h15") == ["act"]
+
+
+@pytest.mark.parametrize("way", ["in two edits", "while the host is out of the inventory"])
+def test_nor_does_one_that_an_undo_comes_to_rest_on_later(way):
+    rig, text = Rig(), default_policy_text()
+    rig.fail("h35")
+    rig.do("drain_host", "h35")
+    rig.wait(31)
+    if way == "in two edits":
+        twin = b"conditions:\n  host_bad: {signal: hw_errors, fires: {above: 10}, clears: {below: 1}}\n"
+        rig.configure(text.replace(b"conditions:\n", twin))
+    else:
+        rig.configure(inventory=small_inventory(30))
+    rig.configure(text.replace(b"host_faulty", b"host_bad"))
+    rig.configure(inventory=small_inventory())
+    assert rig.vote("undrain_host", "h35") == []
+    rig.heal("h35")
+    assert rig.vote("undrain_host", "h35") == ["act"]

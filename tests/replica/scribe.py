@@ -4,7 +4,7 @@ from importlib.resources import files
 
 import msgspec
 
-from galewatch.evidence.edits import Edits, Redefinition
+from galewatch.evidence.edits import Edits
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import pack_frame
 from galewatch.evidence.index import SeriesIndex
@@ -62,13 +62,22 @@ class Scribe:
         self.retractions.append(Retraction([series], first, last, {series: sequel[:12]}))
         return self._append(Kind.RECORD, pack_record(Retract(signal, subject, self.retractions[-1])))
 
+    def edit(self, policy=None, inventory=None):
+        """Replicas must be `restarted` to take it."""
+        memory, old = self.replica(), self.world
+        policy, inventory = parse_policy(policy) if policy else old.policy, inventory or old.inventory
+        self.world = World(policy, inventory, old.catalog.extended(policy, inventory))
+        self._index = SeriesIndex(self.world.catalog, policy.signals)
+        at = self._append(Kind.RECORD, pack_record(Configure(0, "c", 2, policy)))
+        self.edits = self.edits.after(old, self.restarted(memory).beliefs.seen, at, self.time)
+
+    def run_s0_on(self, hosts):
+        first, *rest = self.world.inventory.services
+        services = [msgspec.structs.replace(first, hosts=tuple(hosts)), *rest]
+        self.edit(inventory=msgspec.structs.replace(self.world.inventory, services=services))
+
     def fire_errors_above(self, threshold):
-        """A new policy. Replicas must be `restarted` to take it."""
-        old, text = self.world, default_policy_text().replace(b"above: 0.05", b"above: %g" % threshold)
-        self.world = World(parse_policy(text), old.inventory, old.catalog)
-        at = self._append(Kind.RECORD, pack_record(Configure(0, "c", 2, self.world.policy)))
-        change = Redefinition(at, "service_errors", old.policy.conditions["service_errors"])
-        self.edits = self.edits.redefining(change)
+        self.edit(default_policy_text().replace(b"above: 0.05", b"above: %g" % threshold))
 
     def replica(self, zone=0, *, after=0):
         """One that has read the log, but for the first `after` entries."""

@@ -3,13 +3,12 @@
 import random
 import shutil
 import time
+from itertools import combinations, product
 
 import pytest
-from msgspec.structs import replace
 
-from galewatch.evidence.edits import Edits
-from galewatch.policy.parse import default_policy_text, parse_policy
-from galewatch.policy.world import Need, World
+from galewatch.policy.parse import default_policy_text
+from galewatch.policy.world import Need
 from tests.cluster import running_cluster, samples
 from tests.programs import eventually
 from tests.replica.scribe import Scribe, distance, held
@@ -96,26 +95,36 @@ def test_beliefs_do_not_depend_on_when_a_replica_read_the_log(seed):
     assert was_failing(whole) == was_failing(amnesiac) == believed
 
 
-def test_a_renamed_condition_keeps_what_was_failing_before_a_deploy():
+@pytest.mark.parametrize("threshold", [b"0.05", b"0.9"])
+def test_a_renamed_condition_keeps_what_was_failing_before_a_deploy(threshold):
     scribe = Scribe()
     scribe.failing_deploy()
-    memory, old = scribe.replica(), scribe.world
-    renamed = parse_policy(default_policy_text().replace(b"service_errors", b"service_bad"))
-    scribe.world = World(renamed, old.inventory, old.catalog)
-    memory = scribe.restarted(memory)
+    memory = scribe.replica()
+    scribe.edit(default_policy_text().replace(b"service_errors", b"service_bad").replace(b"0.05", threshold))
+    memory = scribe.catch_up(scribe.restarted(memory))
+    assert distance(memory, scribe.replica()) == 0
+    scribe.round(memory, scribe.replica(after=scribe.head - 1))
     beliefs = memory.beliefs.about(Need("rollback_deploy", "s0"))
     assert [belief.name for belief in beliefs if belief.about == "failing_before_deploy"] == ["service_bad"]
-    assert distance(memory, scribe.replica()) == 0
 
 
-@pytest.mark.parametrize("failing", [["h0"], ["h0", "h1"]])
-def test_an_instance_that_left_after_a_deploy_still_counts_for_it(failing):
-    scribe = Scribe()
-    scribe.failing_deploy(hosts=failing)
-    live, old = scribe.replica(), scribe.world
-    first, *rest = old.inventory.services
-    assert len(first.hosts) == 3
-    smaller = replace(old.inventory, services=[replace(first, hosts=("h0",)), *rest])
-    scribe.world = World(old.policy, smaller, old.catalog.extended(old.policy, smaller))
-    scribe.edits = Edits(inventory_position=scribe.say("latency_ms", 1, service="s1", host="h1")[0])
-    assert was_failing(scribe.replica()) == was_failing(live) == (len(failing) == 2)
+HOSTS = [hosts for size in (1, 2, 3) for hosts in combinations(["h0", "h1", "h2"], size)]
+
+
+@pytest.mark.parametrize("at_deploy", HOSTS)
+def test_a_deploy_is_judged_on_the_instances_that_it_had(at_deploy):
+    for failing, later in product(HOSTS, [*HOSTS, ("h0", "h1", "h2", "h3", "h4")]):
+        scribe = Scribe()
+        for host in failing:
+            scribe.say("error_rate", 0.5, 0.5, 0.5, service="s0", host=host)
+        scribe.run_s0_on(at_deploy)
+        scribe.say("deploy", text="v2", service="s0")
+        live = scribe.replica()
+        scribe.run_s0_on(["h1"])
+        scribe.run_s0_on(later)
+        live, late = scribe.catch_up(scribe.restarted(live)), scribe.replica()
+        amnesiac = scribe.replica(after=scribe.head - 1)
+        for memory, peer in (live, amnesiac), (amnesiac, live), (live, late):
+            scribe.round(memory, peer)
+        truth = 2 * len({*failing} & {*at_deploy}) > len(at_deploy)
+        assert [was_failing(memory) for memory in (live, late, amnesiac)] == [truth] * 3, (failing, later)

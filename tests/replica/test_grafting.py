@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from galewatch.policy.world import Need, World
+from galewatch.policy.world import Need
 from galewatch.replica.deltas import Delta, Outcome, graft
 from galewatch.replica.divergence import DELTAS_MAX
 from tests.replica.scribe import Scribe, distance, held
@@ -62,8 +62,8 @@ def test_beliefs_about_a_service_are_still_repaired_after_the_inventory_changes_
     before, old = log.replica(), log.world
     changed, *others = old.inventory.services
     inventory = replace(old.inventory, services=[replace(changed, hosts=hosts), *others] if hosts else others)
-    log.world = World(old.policy, inventory, old.catalog.extended(old.policy, inventory))
-    whole, forgetful = log.restarted(before), amnesiac(log)
+    log.edit(inventory=inventory)
+    whole, forgetful = log.catch_up(log.restarted(before)), amnesiac(log)
     assert log.round(forgetful, whole).outcomes == {Outcome.GRAFTED: 3}
     assert distance(forgetful, whole) == 0
     assert forgetful.beliefs.seen.deploys == before.beliefs.seen.deploys

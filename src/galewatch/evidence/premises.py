@@ -66,10 +66,6 @@ def series_of(need: Need, premise: Premise, seen: Observations) -> tuple[list[in
     return [], 1
 
 
-def holds_since(need: Need, premise: Premise, seen: Observations, time: float) -> int | None:
-    return _agreeing_since(premise, *series_of(need, premise, seen), seen, time)
-
-
 def _agreeing_since(
     premise: Premise, series: list[int], enough: int, seen: Observations, time: float
 ) -> int | None:
@@ -86,7 +82,7 @@ def _agreeing_since(
 
 
 def symptoms_since(need: Need, seen: Observations, time: float) -> list[int] | None:
-    """`holds_since` for each of an action's premises, if they all hold."""
+    """The position since which each of an action's premises has held, if they all hold."""
     brief, positions = seen.world.brief(need), []
     if brief is None:
         return None

@@ -16,7 +16,7 @@ import zstandard
 
 from galewatch.capture import Captures, Parts
 from galewatch.errors import InvalidInput, Malformed
-from galewatch.evidence.edits import Redefinition, doubt_new_premises
+from galewatch.evidence.edits import doubt_new_premises
 from galewatch.evidence.observations import (
     OBSERVED_BULK,
     Cell,
@@ -270,10 +270,8 @@ class Gate:
         observed, cases = self.seen.save(), list(self.slots.cases.values())
         self._assemble(World(policy, inventory, old.catalog.extended(policy, inventory)), cases)
         self.seen.restore(observed)
-        if configure.inventory:
-            memory.edits = msgspec.structs.replace(memory.edits, inventory_position=self.clock.position)
-        if policy != old.policy:
-            self._doubt_what_changed(old)
+        memory.edits = memory.edits.after(old, self.seen, self.clock.position, self.clock.time)
+        self._doubt_what_changed(old)
         for series, _ in self.seen.cells:
             self.slots.due.update(self.world.needs_reading(series))
         self.actions.retitled.update(memory.dossiers)
@@ -283,11 +281,10 @@ class Gate:
         self._place()
 
     def _doubt_what_changed(self, old: World) -> None:
-        memory, policy, position = self.memory, self.world.policy, self.clock.position
+        policy, position = self.world.policy, self.clock.position
         for name, before in old.policy.conditions.items():
             if policy.conditions.get(name, before) != before:
                 self.seen.start_afresh(name)
-                memory.edits = memory.edits.redefining(Redefinition(position, name, before))
         for kind, action in policy.actions.items():
             if action.undoes and not self.actions.first_rules:
                 for target in sorted(self.actions.holdings.targets[action.undoes]):

@@ -57,6 +57,9 @@ class World:
         self.targets = layout.targets
         """Each target in the inventory, with its number in the catalog."""
         self.deploy_signal = next((name for name, s in policy.signals.items() if s.role == "deploy"), None)
+        self.deploys_matter_s = max(
+            (action.reverts_deploy_within_s or 0 for action in policy.actions.values()), default=0
+        )
         self._index_series()
         self._owners = {kind: self._choose_owners(kind, turn) for turn, kind in enumerate(policy.actions)}
         self._seconds = {
@@ -115,6 +118,12 @@ class World:
             return [self.series[signal].item(subject)]
         series: list[int] = self.series[signal].take(self._instances[of].of(subject)).tolist()
         return series
+
+    def instances_of(self, service: str) -> list[int]:
+        """Their catalog numbers, by which `series` is indexed."""
+        subject = self.targets["service"].get(service)
+        instances: list[int] = [] if subject is None else self._instances["service"].of(subject).tolist()
+        return instances
 
     def retired_series(self, signal: str, deploy_series: int) -> list[int]:
         """What `series_about` leaves out of a deployed service's series, as not in the inventory now."""

@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 from galewatch.capture import Captures
 from galewatch.evidence.edits import NO_EDITS, Edits
 from galewatch.evidence.observations import Cell, Deploy, Observations, Observed, State
-from galewatch.evidence.premises import holds_since, series_of
+from galewatch.evidence.premises import series_of
 from galewatch.evidence.retraction import Retraction, retract
 from galewatch.policy.schema import Condition, Premise, share_of
 from galewatch.policy.world import Need, World
@@ -55,9 +55,6 @@ class Beliefs:
             for kind, action in world.policy.actions.items()
         }
         self._expiries: list[tuple[float, int]] = []
-        self._deploys_matter_s = max(
-            (action.reverts_deploy_within_s or 0 for action in world.policy.actions.values()), default=0
-        )
 
     # Questions
 
@@ -135,21 +132,25 @@ class Beliefs:
         grounds = [self._deployed(series, deploy), *symptoms]
         return self.weigher.derived("failing_before_deploy", condition, claim, symptoms[0].signal, grounds)
 
-    def are_enough(self, series: int, condition: str, firing: Collection[int]) -> bool:
-        """Whether these series made a condition hold for the service of a deploy series.
-
-        An instance that joined the catalog after all of them may have come after the deploy, and is left out.
-        """
-        if not firing:
-            return False
-        starts = self.world.catalog.starts
-        joined_later = starts[starts > max(firing)].min(initial=starts[-1])
-        for need in self.world.needs_reading(series):
+    def are_enough(self, series: int, deploy: Deploy, condition: str, firing: Collection[int]) -> bool:
+        """Whether these series made a condition hold for the service of a deploy series, at that deploy."""
+        for need in self.world.needs_reading(series) if firing else ():
             for premise in self.world.policy.actions[need.kind].when:
                 if premise.condition == condition:
-                    older = [one for one in series_of(need, premise, self.seen)[0] if one < joined_later]
-                    return len(firing) > share_of(premise.on_more_than, len(older))
-        return True
+                    running = self._series_at(deploy, need, premise)
+                    return sum(one in firing for one in running) > share_of(
+                        premise.on_more_than, len(running)
+                    )
+        return bool(firing)
+
+    def _series_at(self, deploy: Deploy, need: Need, premise: Premise) -> list[int]:
+        """Those that a premise was about when the deploy came. The inventory may have changed since."""
+        signal = self.world.policy.conditions[premise.condition].signal
+        instances = self.edits.instances.get(deploy.position)
+        if instances is None or self.world.policy.signals[signal].of != "instance":
+            return series_of(need, premise, self.seen)[0]
+        series: list[int] = self.world.series[signal].take(instances).tolist()
+        return series
 
     # What perception reports
 
@@ -166,33 +167,23 @@ class Beliefs:
             action = self.world.policy.actions[need.kind]
             quiet_s = deploy.ts - self.seen.releases(need.target)[0].ts
             for premise in action.when if quiet_s > (action.reverts_deploy_within_s or math.inf) else ():
-                if premise.state == "firing" and holds_since(need, premise, self.seen, time) is not None:
-                    proofs: dict[int, Sequence[int]] = {
-                        one: self.seen.cells[one, premise.condition].proof
-                        for one in series_of(need, premise, self.seen)[0]
-                        if self.seen.state(one, premise.condition, time)[0] is State.FIRING
-                    }
-                    if not self._may_have_been_too_few(need, premise, series, deploy, time):
-                        failing.append(self.failing_before(series, deploy, premise.condition, proofs))
+                name, running = premise.condition, self._series_at(deploy, need, premise)
+                proofs: dict[int, Sequence[int]] = {
+                    one: cell.proof
+                    for one in running
+                    if (cell := self.seen.cells.get((one, name)))
+                    and self.seen.state(one, name, time)[0] is State.FIRING
+                }
+                if premise.state == "firing" and len(proofs) > share_of(premise.on_more_than, len(running)):
+                    failing.append(self.failing_before(series, deploy, name, proofs))
         self.keep(series, failing, deploy)
-
-    def _may_have_been_too_few(
-        self, need: Need, premise: Premise, series: int, deploy: Deploy, time: float
-    ) -> bool:
-        """Instances may have left since this deploy. If that matters, a peer that saw it will say."""
-        if deploy.position > self.edits.inventory_position:
-            return False
-        signal = self.world.policy.conditions[premise.condition].signal
-        ever = series_of(need, premise, self.seen)[0] + self.world.retired_series(signal, series)
-        firing = sum(self.seen.state(one, premise.condition, time)[0] is State.FIRING for one in ever)
-        return firing <= share_of(premise.on_more_than, len(ever))
 
     def keep(self, series: int, beliefs: list[Belief], deploy: Deploy | None = None) -> None:
         """Replaces a series' kept beliefs. Those about a deploy are kept while it can be rolled back."""
         if beliefs:
             self.kept[series] = beliefs
             if deploy:
-                heapq.heappush(self._expiries, (deploy.ts + self._deploys_matter_s, series))
+                heapq.heappush(self._expiries, (deploy.ts + self.world.deploys_matter_s, series))
         else:
             self.kept.pop(series, None)
         self.revised.add(series)
@@ -227,7 +218,7 @@ class Beliefs:
                 proof = retraction.proof_left(symptom.series, proof, condition, State.FIRING)
             if proof and proof[-1] < deploy.position:
                 proofs[symptom.series] = proof
-        stands = self.are_enough(series, belief.name, proofs)
+        stands = self.are_enough(series, deploy, belief.name, proofs)
         return self.failing_before(series, deploy, belief.name, proofs) if stands else None
 
     def compact(self, time: float) -> None:
@@ -237,7 +228,7 @@ class Beliefs:
                 return
             _, series = heapq.heappop(self._expiries)
             deploys = self.seen.deploys.get(series)
-            if deploys is None or deploys[0].ts + self._deploys_matter_s < time:
+            if deploys is None or deploys[0].ts + self.world.deploys_matter_s < time:
                 self.keep(series, [])
 
     # Checkpoints

@@ -120,7 +120,7 @@ def _was_failing(belief: Belief, series: int, deploy: Deploy, excerpt: Excerpt, 
     service = world.subject_name(series, "service")
     return (
         condition is not None
-        and beliefs.are_enough(series, belief.name, {symptom.series for symptom in symptoms})
+        and beliefs.are_enough(series, deploy, belief.name, {symptom.series for symptom in symptoms})
         and all(
             0 <= symptom.series < world.catalog.size
             and world.signal_of(symptom.series) == condition.signal
