@@ -91,3 +91,25 @@ def test_recomputed_decisions_must_end_on_the_gates_digest(rig, tmp_path):
     goal.hash = rig.gate.memory.totals.digest
     with pytest.raises(Malformed, match="hash to"):
         asyncio.run(recompute.fold(log, goal, tmp_path / "other"))
+
+
+def test_slow_peers_do_not_put_off_recomputing(tmp_path, monkeypatch):
+    rig, asked = Rig(), []
+    rig.request("drain_host", "h5")
+
+    async def frozen(*_):
+        asked.append(await asyncio.sleep(0.05))
+        raise Unavailable("no answer")
+
+    async def recompute(_):
+        raise EOFError
+
+    monkeypatch.setattr("galewatch.gate.historian.PATIENCE_S", 0.04)
+    monkeypatch.setattr("galewatch.gate.historian.RETRY_S", 0)
+    monkeypatch.setattr(Historian, "_recompute", recompute)
+    (tmp_path / "gate").mkdir()
+    site = SimpleNamespace(data=tmp_path, machine=SimpleNamespace(zone=0))
+    gates = SimpleNamespace(peers=lambda: [SimpleNamespace(call=frozen)])
+    with pytest.raises(EOFError):
+        asyncio.run(Historian(site, gates, rig.gate).keep_filling())
+    assert len(asked) == 1

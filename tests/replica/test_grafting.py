@@ -32,6 +32,19 @@ def test_replicas_weigh_and_cite_differently_at_no_distance():
     assert all(at < index for one in lineages for index, reason in enumerate(one) for at in reason.rests_on)
 
 
+def test_a_grafted_fact_changes_where_the_peers_does_after_a_retraction():
+    log = Scribe()
+    _, mistake = log.say("burn_in", 1, 0, host="h0")
+    log.retract("burn_in", mistake, mistake, host="h0")
+    log.say("hw_errors", 0, host="h5")
+    whole, forgetful = log.replica(), amnesiac(log)
+    assert log.round(forgetful, whole).repaired == 1
+    (again,) = log.say("burn_in", 1, host="h0")
+    assert [log.catch_up(one).beliefs.basis(Need("drain_host", "h0")) for one in (whole, forgetful)] == [
+        again
+    ] * 2
+
+
 def test_distance_is_taken_at_the_askers_prefix():
     log = eventful()
     behind = log.replica()

@@ -21,6 +21,8 @@ FAILED = {
     "a segment's copy raced the clean-up after a restart": (Scope.LOG, [1048206]),
     "the scrub wandered, and missed a rotten segment": (Scope.SYSTEM, [1005468]),
     "a starting gate waited for a lender without power": (Scope.SYSTEM, [3004884]),
+    "frozen peers put off the recomputing of decisions": (Scope.SYSTEM, [11000507]),
+    "a graft hid a fact's first statement after a retraction": (Scope.SYSTEM, [11000284]),
     "the simulator's reader kept choosing a frozen leader": (Scope.LOG, [3029366]),
     "the simulator expected rot to be found without a restart": (Scope.LOG, [47, 680]),
     "the simulator tore a write as no disk would": (Scope.LOG, [1501, 302696]),

@@ -28,8 +28,8 @@ ROWS_PER_READ_MAX = 5000
 ROWS_PER_STEP = 500
 STEP_GAP_S = 0.005
 RETRY_S = 1.0
-TRIES_PER_ZONE = 5
-"""Peers are asked this often before the log is, and longer in each later zone: one gate can do it for all."""
+PATIENCE_S = 5.0
+"""Peers are asked this long before the log is, and longer in each later zone: one gate can do it for all."""
 AFTER_FAILURE_S = 60.0
 
 Source = Callable[[range], Awaitable[list[api.Row]]]
@@ -105,8 +105,11 @@ class Historian:
     # Filling
 
     async def keep_filling(self) -> NoReturn:
+        loop = asyncio.get_running_loop()
         while True:
-            for _ in range(TRIES_PER_ZONE * (self._site.machine.zone + 1)):
+            # By the clock, since each peer that is frozen takes seconds to ask.
+            deadline = loop.time() + PATIENCE_S * (self._site.machine.zone + 1)
+            while loop.time() < deadline:
                 filled = await self._fill(self._borrow_rows)
                 await asyncio.sleep(RETRY_S)
                 if filled:

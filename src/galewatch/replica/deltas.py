@@ -169,7 +169,8 @@ def _install(beliefs: Beliefs, delta: Delta) -> None:
     seen.deploys.pop(series, None)
     seen.facts.pop(series, None)
     if delta.deploys is None:
-        if delta.beliefs:
+        # After a retraction the next statement counts as a change, here as at the peer and in the gate.
+        if delta.beliefs and delta.changed_at <= delta.beliefs[-1].evidence[1]:
             seen.facts[series] = delta.beliefs[-1].value
         beliefs.keep(series, [beliefs.weigher.own(era) for era in delta.beliefs])
         return
