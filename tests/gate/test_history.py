@@ -8,11 +8,13 @@ from types import SimpleNamespace
 import pytest
 
 from galewatch import checkpoints
-from galewatch.errors import Malformed
+from galewatch.errors import Malformed, Unavailable
 from galewatch.gate import recompute
 from galewatch.gate.gate import Gate
+from galewatch.gate.historian import Historian
 from galewatch.gate.history import History, remove
 from tests.cluster import running_cluster, samples, webhook
+from tests.gate.rig import Rig
 from tests.programs import eventually
 
 
