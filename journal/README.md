@@ -26,7 +26,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [Repairing beliefs](repairing-beliefs.md) | Share beliefs about evidence, never conclusions, and let the log decide | With damaged checkpoints, wrong actions from 380 of 791 to 0 of 803 | A 208 KB view every 5 s, and no gain without damage |
 | [Lost history](lost-history.md) | A child process refolds the log, and its rows count once they end on the gate's digest | No person is needed, and deciding goes on | About 50 minutes for each day of log |
 | [Rules version 2](rules-version-2.md) | Switch eight fixes on by a record in the log | Old logs replay unchanged, and eight ways to a wrong action are closed | An upgraded cluster gets them only once its policy is applied again |
-| [Changing a threshold](changing-a-threshold.md) | Replicas read each sample by the conditions of its own time | Beliefs no longer depend on when the log was read, and runs with policy edits stop missing 20 to 50 rollbacks | For one run of samples, a failing service is not known to be |
+| [Changing a threshold](changing-a-threshold.md) | Replicas read each sample by the conditions of its own time, and each deploy by its own instances | Beliefs no longer depend on when the log was read, and runs with policy edits stop missing 20 to 50 rollbacks | For one run of samples, a failing service is not known to be |
 | [Retraction](retraction.md) | The record carries the samples that follow the range | The gate stays a pure fold, with no three-hour refold of a day | It ends every worker's session, and a compacted fact leaves a doubt |
 
 ## Speed and scale
@@ -65,5 +65,5 @@ services, and the *reference world* is that fleet under the default policy.
 | [Chaos](chaos.md) | A checker that shares no code with the gate | It found a livelock, and a mute follower that stayed ready | 6 µs an event to judge, [since halved](audit.md#the-checkers-speed) |
 | [Simulation](simulation.md) | Run the real drivers on a simulated event loop, and the log alone too | Ten bugs: one in durability, and one that lay in no core | 4 to 10 CPU-seconds a system seed, against an aim of 0.3 to 0.5 |
 | [Membership](membership.md) | Change machines with the operator's commands while they crash, and rotate keys to shut one out | Five bugs fixed, among them a stall every 2 s after a replacement, and a replacement that hung | A rotation takes three rolling restarts |
-| [The audit](audit.md) | Test the checker too, offer three times the capacity, and give orders while machines fail | Eight gaps in the checker, a loose memory bound, two bugs that left a need undecided for 27 s, and ten more around orders, edits and backfills | Retractions, tokens and the rules among shadow actions are judged on no record |
+| [The audit](audit.md) | Test the checker too, offer three times the capacity, and give orders while machines fail | Eight gaps in the checker, a loose memory bound, two bugs that left a need undecided for 27 s, and 17 more, mostly around orders and edits | Retractions, tokens and the rules among shadow actions are judged on no record |
 | [Earlier fault runs](earlier-fault-runs.md) | Keep only the last audit's figures in the manual | A record of the larger runs before 0.1.0, and of an overload | They were not repeated at that size |

@@ -256,8 +256,8 @@ checker do not. So 803's dismissal was no chance error.
 
 ## The fourth round: the feeder, and edits
 
-Four model-run audits followed [the feeder](feeder.md), each by a model that had written none of it. Each of the first three
-stopped at the first wrong answer that it confirmed. The last is in [Chaos](../docs/chaos.md#results). No run lost evidence, ran an
+Five model-run audits on one host followed [the feeder](feeder.md), each by a model that had written none of it. Each of the first
+four found a wrong answer. The last is in [Chaos](../docs/chaos.md#results). No run lost evidence, ran an
 action twice or committed a conflict. **No check caught any of these bugs**, and all are fixed.
 
 | | bug | found by |
@@ -268,6 +268,7 @@ action twice or committed a conflict. **No check caught any of these bugs**, and
 | 14 | One replica that read the log again [made all five forget](changing-a-threshold.md) a failure before a deploy. My fix for 13 made it common | The count of look-alikes acted on, in runs that passed |
 | 15 | Renaming a condition undrained every host that was drained under it, since a series starts clear | A probe. Chaos runs edit only a policy's numbers |
 | 16 | A replica that read a deploy under a later, smaller inventory found a majority failing, and taught its peers | Tracing the last two misses |
+| 17 | The reverse: a dispute counted by today's inventory, refuted a true belief, and all five dropped it. My fixes for 15 and 16 were also each [incomplete](changing-a-threshold.md#the-inventory-and-names) | Tracing one wrong rollback, and enumerating the cases |
 
 | commit | seed | options | fault lines | required | missed | look-alikes acted on | result |
 |---|---|---|---|---|---|---|---|
@@ -288,13 +289,15 @@ action twice or committed a conflict. **No check caught any of these bugs**, and
 | | 1201 | | 52 | 6,747 | 0 | 3 of 746 | Clean |
 | | 1202 | `--orders --no-settle` | 39 | 4,677 | 0 | 2 of 727 | Clean |
 | | 1203 | `--changes` | 47 | 6,775 | 0 | 1 of 744 | Clean |
-
-Four more runs at the time of `3fcc3fd` were stopped unjudged.
+AUDIT4
+Four more runs at the time of `3fcc3fd` were stopped unjudged. On separate machines, `9ab432e` kept every promise through 15 faults
+and 32 million events (seed 9173), with none of 6,229 required actions missed. One member took 16 s to be ready after losing power in a
+storm, for a reason that was not found.
 
 Seed 1104's failure was the checker's. Two cancellations came while an attempt was claimed, and got 409. The attempt then proved
 void, and the checker held the cancellations against the next one. My first correction excused everything between a claim and
 its void. The second reader doctored two records that the old check caught and mine did not: a cancellation answered 200, and one
 after a claim had been given back. Both are now tests.
 
-The lesson of 13 to 16 is that the third audit had explained its 421 misses, and the explanation was taken as an excuse. A count
+The lesson of 13 to 17 is that the third audit had explained its 421 misses, and the explanation was taken as an excuse. A count
 that is not zero, and that only one option produces, was a bug each time.

@@ -317,6 +317,18 @@ def test_two_wrong_clocks_that_elect_a_leader_do_not_drag_log_time_forwards():
     assert stage.converge()[-1].time == pytest.approx(stage.wall, abs=0.01)
 
 
+@pytest.mark.parametrize("jump_s", [3600, -3600])
+def test_two_wrong_clocks_among_three_survivors_leave_log_time_right_afterwards(jump_s):
+    stage = Stage.running()
+    stage.kill(*stage.names)
+    stage.skew = {"a": jump_s, "b": jump_s}
+    stage.start("a", "b", "c")
+    stage.run(3)
+    stage.start("d", "e")
+    stage.run(3)
+    assert stage.converge()[-1].time == pytest.approx(stage.wall, abs=0.01)
+
+
 def test_steady_time_leaves_out_an_outage_that_nobody_timed():
     stage = Stage.running()
     stage.kill(*stage.names)

@@ -17,7 +17,6 @@ _SLOWEST_RATE = 0.9
 class Sequencer:
     def __init__(self, state: State) -> None:
         self._state = state
-        self._since = state.now
         self._uncommitted: dict[str, tuple[bytes, int]] = {}
         """Producers' histories that are ahead of the ledger's, each with the index that last changed it."""
         store = state.store
@@ -48,8 +47,7 @@ class Sequencer:
                 skipped.append(number)
             verdicts.append(verdict)
         passed = state.now - state.appended_at if last.index else 0.0
-        wall = state.wall_clock(all_heard=state.now - self._since >= state.settings.leader_silence_s)
-        time = max(wall, last.time + passed * _SLOWEST_RATE)
+        time = max(state.wall_clock(), last.time + passed * _SLOWEST_RATE)
         payload = payload if count else b""
         entry = Entry(
             index, state.term, first, count, time, last.steady + passed, kind, list(batches), skipped, payload

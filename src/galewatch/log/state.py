@@ -7,7 +7,6 @@ it was made under is not on disk (`take_messages`), and no entry is acknowledged
 
 import math
 import random
-import statistics
 from collections import deque
 from typing import Protocol
 
@@ -118,13 +117,12 @@ class State:
     def note_wall_clock(self, name: str, wall: float) -> None:
         self._wall_offsets[name] = wall - self.now
 
-    def wall_clock(self, all_heard: bool) -> float:
-        """The median of the voters' clocks.
+    def wall_clock(self) -> float:
+        """The latest time that a majority of the voters' clocks has reached: the median, if all are heard.
 
-        Until all have had time to be heard, it is the latest time that a majority of them has reached. Log
-        time cannot fall, so a wrong step forwards would last, while one backwards is simply not taken.
+        Log time cannot fall, so a wrong step forwards would last, while one backwards is simply not taken.
         """
         self.note_wall_clock(self.name, self.clock.time())
         members, known = self.members, self._wall_offsets
         offsets = sorted(known[voter.name] for voter in members.voters if voter.name in known)
-        return self.now + (statistics.median_low(offsets) if all_heard else offsets[-members.majority :][0])
+        return self.now + offsets[-members.majority :][0]
