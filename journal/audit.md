@@ -193,7 +193,7 @@ left the whole main process at 49 CPU-seconds.
 ## The third audit: the release
 
 Model-run again, on the frozen code of 0.2.0, by a model that wrote none of the product. Its figures are in
-[Chaos](../docs/chaos.md#results) and [Simulation](../docs/simulation.md#results). It did write the three changes to the
+[Earlier fault runs](earlier-fault-runs.md#chaos-before-the-feeder). It did write the three changes to the
 checker and the harness below, and another model read each before it landed.
 
 ### What judges each promise now
@@ -258,7 +258,7 @@ checker do not. So 803's dismissal was no chance error.
 
 Five model-run audits on one host followed [the feeder](feeder.md), each by a model that had written none of it. Each of the first
 four found a wrong answer. The last is in [Chaos](../docs/chaos.md#results). No run lost evidence, ran an
-action twice or committed a conflict. **No check caught any of these bugs**, and all are fixed.
+action twice or committed a conflict. **No check caught any of the bugs in this table**, and all are fixed.
 
 | | bug | found by |
 |---|---|---|
@@ -289,7 +289,16 @@ action twice or committed a conflict. **No check caught any of these bugs**, and
 | | 1201 | | 52 | 6,747 | 0 | 3 of 746 | Clean |
 | | 1202 | `--orders --no-settle` | 39 | 4,677 | 0 | 2 of 727 | Clean |
 | | 1203 | `--changes` | 47 | 6,775 | 0 | 1 of 744 | Clean |
-AUDIT4
+| `5cdf0f7` | 1102 | `--orders` | 40 | 5,637 | 0 | 2 of 779 | Clean |
+| | 1301 | | 53 | 6,754 | 0 | 1 of 731 | Clean |
+| | 1302 | `--orders` | 45 | 4,693 | 1 | 2 of 688 | Clean |
+| | 1303 | `--orders --no-settle` | 38 | 4,526 | 0 | 1 of 673 | Passed, with bug 17 |
+| | 1304 | `--changes` | 48 | 6,870 | 0 | 1 of 743 | Clean |
+| | 1305 | `--changes --orders` | 48 | 4,116 | 1 | 3 of 750 | Clean |
+| | 1306 | `--changes --orders` | 43 | 4,648 | 0 | 2 of 713 | Clean |
+| | 1307 | 15 machines, `--orders` | 70 | 5,226 | 0 | 1 of 714 | Clean |
+| | 1308 | The upgrade from 0.1.0 | 7 | 313 | 0 | 0 of 35 | Clean |
+
 Four more runs at the time of `3fcc3fd` were stopped unjudged. On separate machines, `9ab432e` kept every promise through 15 faults
 and 32 million events (seed 9173), with none of 6,229 required actions missed. One member took 16 s to be ready after losing power in a
 storm, for a reason that was not found.
@@ -301,3 +310,22 @@ after a claim had been given back. Both are now tests.
 
 The lesson of 13 to 17 is that the third audit had explained its 421 misses, and the explanation was taken as an excuse. A count
 that is not zero, and that only one option produces, was a bug each time.
+
+### What the checks did catch
+
+| | bug | found by |
+|---|---|---|
+| 18 | With every history lost and two peers frozen, five tries at asking them took 25 s, and no decision could be read meanwhile. The wait is now timed | `system` seed 11000507 |
+| 19 | After a retraction, a grafted replica did not take a fact's next statement for a change. Its beliefs were right | `system` seed 11000284 |
+| 20 | Two clocks an hour ahead, among the three members that a partition left, moved log time an hour forwards. Every sample then looked old, and **the agent decided nothing for the last 102 s of the run, while every machine said ready**. It would have lasted ten hours | The second run on separate machines, which **broke P5** |
+
+Two earlier runs on separate machines had had the same wrong clocks, and partitions. This was the first to cut the leader off, so
+that one of the three was elected. The code knew the danger: for its first 0.25 s a leader took the time that a majority had reached.
+After that it took the median of whatever clocks it knew, so that one slow clock among three survivors would not hold log time back. That traded an
+error that mends at once for one that lasts. It now always takes the majority's time.
+
+The checker failed that run (`e6db8a2`, seed 20517, 11 faults) only because 14 slots straddled the jump. It takes "unknown" from log
+time, as the gate does, so it saw no required action afterwards. A run with no open slot at that moment would have passed.
+
+One finding is left. A replica that replays a deploy of a service that has since left the inventory drops it, where live replicas keep it, and
+a comparison then repairs one side. No action can rest on such a service.

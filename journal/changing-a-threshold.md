@@ -41,7 +41,7 @@ by today's name.
 |---|---|
 | Leave out instances that joined the catalog after those that were failing | This was the rule. It missed those that left, or came back |
 | A replica that reads an old deploy believes only what holds over every instance that the service ever had | Built, and replaced. Wrong in 60 of 294 enumerated cases, and it left a real run's wrong rollback in place |
-| At each edit, the gate records the instances of every recent deploy whose service changes | **Kept.** Right in all 392 enumerated cases, and shorter than either |
+| At each edit, the gate records the instances of every recent deploy whose service changes | **Kept.** Right in all 392 enumerated cases |
 
 Twice I reached for a heuristic to spare the gate some state. The exact record is a few entries, since it needs only the services that
 were both deployed in the last 15 minutes and edited.

@@ -130,3 +130,89 @@ How many of those seeds reached some of the rare branches:
 | A worker was offered a peer's checkpoint | | 4,808 |
 | A belief was grafted or dropped | | 540 |
 | A retraction was applied | | 3,122 |
+
+## Chaos, before the feeder
+
+These come from a model-run audit, by a model that wrote none of the product. The fault runs use 40,000 services at
+60,000 events/s, and the reasoner at a p99 of 8 s. They began on `7db5414`, and led to two fixes of a few lines in
+what a machine runs. `ac331c7` lets a starting worker take a checkpoint after a threshold was raised. With `3eb94ed`, the
+last, a shadow action lifts no veto. The run on separate machines was not repeated after either. Overload at three times
+the capacity was [last measured before 0.1.0](earlier-fault-runs.md#three-times-the-capacity).
+
+### Five machines
+
+Five 4-core AMD EPYC VMs over TLS at `7db5414`, recorded from an 8-core client as in
+[A cluster elsewhere](../docs/chaos.md#a-cluster-elsewhere), with `--seed 811 --duration 470 --orders`. Power loss dropped unsynced writes.
+
+No promise was broken in 19 faults and 36 million events. Of 8,118 required actions 71 were
+[missed](#missed-actions) and 34 escalated, 32 of them in an outage. 3 of 1,048 look-alikes were acted on.
+
+| fault | acknowledgements |
+|---|---|
+| The leader's disk at 10 operations a second for 22 s | No gap over 0.2 s. Another machine took the lead |
+| The leader's disk full for 18 s | No gap over 0.1 s. Another machine took the lead |
+| All five disks full for 14 s | Stopped, and `waiting_for` said why. Resumed within 1 s of space returning |
+| Power loss of one machine (twice, once with a wipe), and of two | No gap over 0.5 s |
+| Power loss of three, and of all five (three times, twice with only three back) | Resumed within 5 s of the restart |
+| Five partitions that left a majority: two from three, one way, one link | No gap over 0.6 s |
+| A partition that left no majority | Resumed within 1 s of healing |
+| Two clocks an hour ahead and two an hour behind, through two of the partitions and a power loss | No further gap. Log time stayed within 0.5 s |
+
+### One host
+
+Each run was `galewatch chaos DIR --seed N --duration 300`, two to four at a time on a shared and busy 32-core Xeon VM.
+Together they had 539 faults and 385 million events. The counts are the present checker's, which
+passes every record but (e). The last column is the result at the time. Two more runs on `ac331c7` were stopped unjudged
+when its successor came.
+
+| product | seed | options | faults | required actions | missed | escalated | look-alikes acted on | result |
+|---|---|---|---|---|---|---|---|---|
+| `3eb94ed` | 841 | | 40 | 6,745 | 0 | 0 | 0 of 740 | Clean |
+| `3eb94ed` | 842 | `--orders` | 38 | 5,233 | 37 | 1 | 4 of 710 | Clean |
+| `3eb94ed` | 843 | `--orders --no-settle` | 36 | 5,586 | 28 | 11 | 2 of 686 | Clean |
+| `3eb94ed` | 834 | `--orders --changes` | 36 | 5,483 | 1 | 30 | 2 of 800 | Clean |
+| `ac331c7` | 831 | | 42 | 6,794 | 0 | 0 | 1 of 746 | Clean |
+| `ac331c7` | 832 | `--orders` | 34 | 4,408 | 13 | 0 | 0 of 744 | Clean |
+| `ac331c7` | 833 | `--orders --no-settle` | 35 | 4,684 | 18 | 0 | 2 of 701 | Clean |
+| `ac331c7` | 834 | `--orders --changes` | 19 | 4,274 | 55 | 1 | 0 of 652 | **Failed** (d) |
+| `ac331c7` | 834 | `--orders --changes` | 31 | 4,822 | 40 | 0 | 2 of 616 | **Failed** (e) |
+| `ac331c7` | 835 | `--orders --changes` | 29 | 5,725 | 46 | 13 | 3 of 675 | Clean |
+| `7db5414` | 801 | | 37 | 6,756 | 0 | 0 | 1 of 740 | Clean |
+| `7db5414` | 802 | `--orders` | 27 | 5,456 | 34 | 1 | 2 of 633 | Clean |
+| `7db5414` | 803 | `--orders --no-settle` | 22 | 4,104 | 6 | 36 | 0 of 748 | **Failed** (a) |
+| `7db5414` | 804 | `--orders --changes` | 27 | 5,065 | 28 | 37 | 2 of 739 | **Failed** (b) |
+| `7db5414` | 805 | `--orders --no-settle` | 22 | 4,830 | 30 | 19 | 1 of 707 | Clean |
+| `7db5414` | 806 | `--orders --changes` | 23 | 5,595 | 14 | 6 | 2 of 637 | **Failed** (c) |
+| `7db5414` | 807 | `--changes` | 41 | 6,765 | 0 | 4 | 0 of 744 | Clean |
+
+No run lost evidence, ran an action twice or committed a conflict. [The journal](audit.md#the-third-audit-the-release)
+has more on the five that failed.
+
+| | what failed | cause |
+|---|---|---|
+| a | `NEED_DECIDED`, once | The checker. It wanted a second decision on going live, 0.6 s after a dismissal in shadow mode |
+| b | `NEED_DECIDED`, once | The checker and the manual. They took a host for clear that had begun to fail when its threshold changed |
+| c | The machines were never all ready at once within 60 s of `kill majority` | Most likely starved: simulations shared its cores, and gates that needed a third of a core fell behind. It also met the bug that `ac331c7` fixes |
+| d | A healed worker did not get 1,200 groups back | The harness. An edit had retired a group, and the worker had all 1,199 |
+| e | `ADMISSIBLE` and `ADMISSIBLE_AT_PREFIX`, for one action | The product. The agent took an action that a person had cancelled, and had then asked for in shadow mode. `3eb94ed` fixes it |
+
+On `3eb94ed` a machine came back 30 times with a wiped, rolled-back or damaged disk, and was ready within
+21 s each time.
+
+### Missed actions
+
+None was missed in the four runs without `--orders`. All 421 in the other runs were traced.
+
+| missed | why |
+|---|---|
+| 407 | The service was already failing at its deploy, and its threshold changed about then. The checker starts its count again at such a change. The replicas remember, and dismiss the rollback as a look-alike |
+| 1 | The same, where one of its failing instances was out of the inventory at the deploy |
+| 9 | Escalated in an outage |
+| 4 | Drains in shadow mode, where other shadows had used up the fleet's budget |
+
+### Upgrading from 0.1.0
+
+    python -m tests.formats.upgrade DIR --release c5fe87a --seed 823
+
+This restarts seven machines in turn under a tenth of the load, and then switches the gate's rules. It broke no promise
+at `3eb94ed`, nor at `7db5414` with seed 821, nor at `ac331c7` with `--seed 822 --order n6 n7 n5 n4 n3 n2 n1`.

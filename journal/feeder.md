@@ -58,9 +58,19 @@ The last needs a preloaded library, for 1 to 4%.
 
 On 25 separate machines, p99 was 2.3 to 2.6 s, and 2.8 to 3.0 s with the leader losing power. Acknowledgement p99 in a
 storm fell from seconds to under 0.1 s. [Scale](../docs/scale.md) has every run. Those machines were a little faster than
-the earlier fast set (a gauge of 21 to 27 ms against 25 to 27), so the fair comparison is the next one.
+the earlier fast set (a gauge of 21 to 27 ms against 25 to 27), so some of that gain may be theirs.
 
-ALTERNATE
+The two commits then ran alternately on one 32-core host, with 15 machines, the load and the leader killed in the storm.
+Each run there took about 180 s, against 130 on the host above, and both commits were overloaded.
+
+| seed | `5113aea`: p99 | events/s taken | with the feeder: p99 | events/s taken |
+|---|---|---|---|---|
+| 9601 | 16.8 s | 1,810,000 | 11.3 s | 2,350,000 |
+| 9602 | Stopped at 200 s | | Stopped at 200 s | |
+| 9603 | 12.6 s | 2,150,000 | 10.4 s | 2,400,000 |
+
+The first run's cores waited 50 s for their host, against 5 to 7 s in the other three, so the third pair is the fair one: 17%.
+The feeder moves the cliff and does not remove it. Once deciding alone fills the gate's core, only a faster core or a sharded gate helps.
 
 ## What I got wrong
 

@@ -16,6 +16,7 @@ Fixing any of them changes that function.
 | An approval that came within a second after its expiry, or just after an outage, was accepted. | It is refused. |
 | An attempt came to nothing after its kind was put in shadow or approve mode, and the next claim ignored the mode. | The claim is cancelled, or waits for approval and pages. |
 | A person cancelled an undo, and later asked for it in shadow mode. On going live the agent took it. | A shadow lifts no veto. |
+| A condition was renamed. It started clear, and every action under it was undone. This ninth was [found later](changing-a-threshold.md#the-inventory-and-names). | What an undo newly rests on is unknown. |
 
 Each is an interaction of two features that had been tested apart.
 
