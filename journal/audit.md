@@ -256,8 +256,8 @@ checker do not. So 803's dismissal was no chance error.
 
 ## The fourth round: the feeder, and edits
 
-Five model-run audits on one host followed [the feeder](feeder.md), each by a model that had written none of it. Each of the first
-four found a wrong answer. The last is in [Chaos](../docs/chaos.md#results). No run lost evidence, ran an
+Six model-run audits on one host followed [the feeder](feeder.md), each by a model that had written none of it. Each of the first
+five found a wrong answer. The last two are in [Chaos](../docs/chaos.md#results). No run lost evidence, ran an
 action twice or committed a conflict. **No check caught any of the bugs in this table**, and all are fixed.
 
 | | bug | found by |
@@ -327,5 +327,10 @@ error that mends at once for one that lasts. It now always takes the majority's 
 The checker failed that run (`e6db8a2`, seed 20517, 11 faults) only because 14 slots straddled the jump. It takes "unknown" from log
 time, as the gate does, so it saw no required action afterwards. A run with no open slot at that moment would have passed.
 
-One finding is left. A replica that replays a deploy of a service that has since left the inventory drops it, where live replicas keep it, and
+Two findings are left. Beliefs follow a condition through one edit that renames or tightens it, but not through two: raising a
+threshold and then renaming, or adding a stricter twin and then dropping the original, lets a wiped peer make the others forget a failure
+before a deploy. That was shown in memory only, after the last runs. The belief should carry the definition that it was formed under,
+in place of following names.
+
+And a replica that replays a deploy of a service that has since left the inventory drops it, where live replicas keep it, and
 a comparison then repairs one side. No action can rest on such a service.
