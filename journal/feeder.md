@@ -70,6 +70,17 @@ Each run there took about 180 s, against 130 on the host above, and both commits
 | 9603 | 12.6 s | 2,150,000 | 10.4 s | 2,400,000 |
 
 The first run's cores waited 50 s for their host, against 5 to 7 s in the other three, so the third pair is the fair one: 17%.
+
+A second comparison, against `1a46ef1`, had no fault and `--duration 16`. Its cores were half as fast as set A's, by a gauge of 54 to 64 ms.
+
+| seed | `5113aea`: p99 | with the feeder: p99 |
+|---|---|---|
+| 9611 | 13.4 s | 10.6 s |
+| 9612 | 10.0 s | 8.0 s |
+| 9613 | 11.0 s | 9.8 s |
+
+The feeder won each pair, by 11 to 21%. But the ranges overlap, and the gauge favoured it by 3 to 15% each time, so on slow cores the gain is
+small and not firmly shown.
 The feeder moves the cliff and does not remove it. Once deciding alone fills the gate's core, only a faster core or a sharded gate helps.
 
 ## What I got wrong
