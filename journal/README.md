@@ -12,6 +12,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [One log](one-log.md) | One five-member log, whose leader sees only opaque frames | One order and one place to check conflicts, on a data path of about 140 MB/s where the largest burst needs 60 | The leader is the ceiling for text. For numeric events [the gate](ceiling.md) gives out first |
 | [Rounds](log-rounds.md) | A round at most every 4 ms, and two followers fed lazily. The next entry made that gap an average | Lazy feeding took five members from 0.78-0.85 cores to 0.61-0.71 | The gap took the median commit from 3.0-4.1 ms to 4.5-6.0 |
 | [The life of a request](life-of-a-request.md) | Let records and reads ride on rounds of events, and hint the scheduler | The log's CPU down 40%. With other changes, acknowledgement p99 from 13.2 ms to 9.1-9.9 | Records and reads wait up to 8 ms, and two of five disks up to 0.3 s |
+| [Log time](log-time.md) | Follow only the time that a majority of clocks has reached | Two fast clocks cannot blind the agent | With two members away, one slow clock loses 0.1 s a second |
 | [Doubting the disk](doubting-the-disk.md) | A witness file outside the data folder, and peers asked at every start | A lost or restored disk is told from a torn write, with no second sync | A power cut can set the witness back 250 ms |
 | [Identical segments](identical-segments.md) | Every member seals the same bytes under the same name | Catching up, repair and archiving are all "copy a file and check it" | Sizes are part of the format, and a start with 100,000 segments takes 0.84 s |
 

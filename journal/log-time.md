@@ -1,0 +1,20 @@
+# Whose clock log time follows
+
+## The problem
+
+Log time never falls, so a wrong step forwards lasts: at 90% speed, for ten times its size. Meanwhile every sample looks old, every
+series is unknown, and the agent decides nothing. [An audit](audit.md#what-the-checks-did-catch) on separate machines met this. Two clocks were
+an hour ahead, and a partition left them with one other member.
+
+## Options
+
+| option | two clocks an hour ahead, and two members away | one slow clock, and two members away | |
+|---|---|---|---|
+| The median of the clocks that the leader knows | An hour ahead, and no decision in the run's last 102 s | Right | Replaced |
+| The latest time that a majority of all five has reached | Never ahead. With the third clock slow, 1.5 s behind after a 14 s cut | Loses 0.1 s a second, and mends once a member returns | **Kept** |
+| The same, forgetting a silent member's reading | | | Not built. Without it, two such readings and a third fast clock still move log time |
+
+## The wrong guess
+
+The majority's time was already used, but only for a leader's first 0.25 s, as if every member had been heard by then. The test of two wrong
+clocks kept all five members up. Falling behind mends at once and running ahead does not, so the two errors were never worth trading.
