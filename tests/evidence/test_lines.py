@@ -32,6 +32,8 @@ def test_a_time_in_a_smaller_unit_is_refused(ts):
 
 def test_a_time_that_would_be_rounded_is_refused():
     with pytest.raises(InvalidInput, match="line 1: ts is Unix seconds"):
+        parse_lines(b'{"ts":1799100000123456789,"signal":"a"}')
+    with pytest.raises(InvalidInput, match="too large to be kept exactly"):
         parse_lines(b'{"ts":17991000001234567891,"signal":"a"}')
     assert parse_lines(b'{"ts":1e300,"signal":"a"}')[0].ts == 1e300
 

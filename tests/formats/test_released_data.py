@@ -49,7 +49,7 @@ def check_that_the_rules_switch_only_when_every_gate_can_follow(cluster):
     assert (policy["rules"], cluster.json("GET", "/v1/policy")["rules"]) == (1, RULES)
 
 
-def test_the_cluster_starts_and_remembers_everything(folder):
+def test_the_machines_start_and_remember_everything(folder):
     expected, cluster = json.loads((folder / "expected.json").read_text()), Cluster(folder)
     old, port = load_cluster(folder), free_ports(5 * PORTS_PER_MACHINE)
     moved = [msgspec.structs.replace(m, port=port + m.zone * PORTS_PER_MACHINE) for m in old.machines]

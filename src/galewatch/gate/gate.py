@@ -17,14 +17,7 @@ import zstandard
 from galewatch.capture import Captures, Parts
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.evidence.edits import doubt_new_premises
-from galewatch.evidence.observations import (
-    OBSERVED_BULK,
-    Cell,
-    Deploy,
-    Observations,
-    Observed,
-    State,
-)
+from galewatch.evidence.observations import OBSERVED_BULK, Cell, Deploy, Observations, Observed, State
 from galewatch.evidence.premises import is_refuted
 from galewatch.evidence.samples import Samples
 from galewatch.gate import records

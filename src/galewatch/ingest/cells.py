@@ -8,6 +8,7 @@ from datetime import datetime, tzinfo
 from dateutil import parser, tz
 
 from galewatch.errors import InvalidInput
+from galewatch.evidence.event import FINER_THAN_SECONDS
 
 NO_VALUE = frozenset({"", "-", "na", "n/a", "#n/a", "nan", "null", "none"})
 
@@ -18,7 +19,7 @@ _NUMBER = {
 }
 _DIGITS_ONLY = re.compile(r"[-+]?[\d,.' \u00a0\u202f]+([eE][-+]?\d+)?")
 _DOTTED_DATE = re.compile(r"\d{1,4}\.\d{1,2}\.\d{2}(\d{2})?\b(?!\.)")
-_UNIX_SECONDS = (1e8, 1e11)  # From 1973. Below are spreadsheet serial dates, and above are milliseconds.
+_UNIX_SECONDS = (1e8, FINER_THAN_SECONDS[0])  # From 1973. Below are spreadsheet serial dates.
 _UNLIKE_DATES = datetime(2000, 1, 1), datetime(2004, 3, 3, 1)
 
 

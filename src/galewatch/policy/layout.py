@@ -58,9 +58,7 @@ class Layout(Mapping[str, Service]):
             "service": _only(services, np.flatnonzero(listed)),
         }
         placed_services, placed_hosts = np.concatenate(pairs, axis=1)
-        by_service = Grouped(placed_hosts, placed_services, len(services))
-        self._host_starts = by_service.starts.data
-        self._host_names: list[str] = host_names[by_service.items].tolist()
+        self._hosts, self._host_names = Grouped(placed_hosts, placed_services, len(services)), host_names
         self._index_instances(catalog, placed_services << 32 | placed_hosts)
 
     def _index_instances(self, catalog: Catalog, placed: Numbers) -> None:
@@ -80,10 +78,6 @@ class Layout(Mapping[str, Service]):
         }
         """The instances that are in the inventory now, by each of their subjects."""
 
-    def hosts_of(self, service: str) -> list[str]:
-        number, starts = self.targets["service"][service], self._host_starts
-        return self._host_names[starts[number] : starts[number + 1]]
-
     def version_of(self, service: str) -> str:
         return self._versions[self._version_numbers.item(self.targets["service"][service])]
 
@@ -93,7 +87,7 @@ class Layout(Mapping[str, Service]):
             name,
             self.groups[self.service_groups.item(number)],
             self._tenant_names[self._tenants.item(number)],
-            tuple(self.hosts_of(name)),
+            tuple(self._host_names[self._hosts.of(number)]),
             self.version_of(name),
         )
 
