@@ -329,6 +329,20 @@ def test_two_wrong_clocks_among_three_survivors_leave_log_time_right_afterwards(
     assert stage.converge()[-1].time == pytest.approx(stage.wall, abs=0.01)
 
 
+def test_clocks_that_were_wrong_when_last_heard_do_not_second_a_third():
+    stage = Stage.running()
+    _, *early, late, _ = stage.cast
+    stage.skew = dict.fromkeys(early, 3600)
+    stage.run(1)
+    stage.kill(*early)
+    stage.run(6)
+    stage.skew = {late: 3600}
+    stage.run(2)
+    stage.start(*early)
+    stage.run(1)
+    assert stage.converge()[-1].time == pytest.approx(stage.wall, abs=0.01)
+
+
 def test_steady_time_leaves_out_an_outage_that_nobody_timed():
     stage = Stage.running()
     stage.kill(*stage.names)

@@ -20,6 +20,8 @@ from galewatch.log.store import Store
 
 _OUTBOX_MAX = 1024
 _CAUGHT_UP_ENTRIES = 512
+_READING_LASTS_S = 5.0
+"""Of a member's clock. An older one says nothing, since the clock may have been put right."""
 
 
 class Clock(Protocol):
@@ -58,7 +60,8 @@ class State:
         """The last entry was stamped no later than this."""
         self._founders = Members(founders)
         self._outbox: deque[tuple[str, Message]] = deque(maxlen=_OUTBOX_MAX)
-        self._wall_offsets: dict[str, float] = {}
+        self._wall_clocks: dict[str, tuple[float, float]] = {}
+        """Each member's last reading, and when it came."""
 
     @property
     def term(self) -> int:
@@ -115,14 +118,16 @@ class State:
         return entries
 
     def note_wall_clock(self, name: str, wall: float) -> None:
-        self._wall_offsets[name] = wall - self.now
+        self._wall_clocks[name] = wall, self.now
 
     def wall_clock(self) -> float:
         """The latest time that a majority of the voters' clocks has reached: the median, if all are heard.
 
         Log time cannot fall, so a wrong step forwards would last, while one backwards is simply not taken.
+        It is 0 while no majority has been heard.
         """
         self.note_wall_clock(self.name, self.clock.time())
-        members, known = self.members, self._wall_offsets
-        offsets = sorted(known[voter.name] for voter in members.voters if voter.name in known)
-        return self.now + offsets[-members.majority :][0]
+        members = self.members
+        readings = (self._wall_clocks.get(voter.name, (0.0, -math.inf)) for voter in members.voters)
+        times = sorted(wall + self.now - at for wall, at in readings if self.now - at < _READING_LASTS_S)
+        return times[-members.majority] if len(times) >= members.majority else 0.0
