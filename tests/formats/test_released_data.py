@@ -32,8 +32,7 @@ def test_checkpoints_decode(folder):
     """A running machine would hide a failure here, by rebuilding from the log."""
     gate = Gate(checkpoints.unseal((folder / "data/n1/gate/checkpoint").read_bytes()))
     assert gate.actions.holdings.targets["drain_host"] == {"h5"}
-    redefined = [change.name for change in gate.memory.edits.redefinitions]
-    assert redefined == ["service_slow"] * (gate.memory.rules > 1)
+    assert gate.world.policy.conditions["service_slow"].fires.above == (600 if gate.memory.rules > 1 else 500)
     beliefs = checkpoints.unseal((folder / "data/n1/replicas/checkpoint").read_bytes())
     assert list(msgspec.msgpack.decode(beliefs, type=Checkpoint).remembered.observed.facts.values()) == [1]
 

@@ -3,8 +3,9 @@
 from importlib.resources import files
 
 import msgspec
+import numpy as np
+import zstandard
 
-from galewatch.evidence.edits import Edits
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import pack_frame
 from galewatch.evidence.index import SeriesIndex
@@ -15,6 +16,7 @@ from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import Need, World
+from galewatch.replica.beliefs import Beliefs
 from galewatch.replica.deltas import Delta, Excerpt
 from galewatch.replica.divergence import settle
 from galewatch.replica.memory import Checkpoint, Memory
@@ -28,7 +30,7 @@ class Scribe:
         self.world = World(policy, inventory, Catalog().extended(policy, inventory))
         self._index = SeriesIndex(self.world.catalog, policy.signals)
         self.entries, self.retractions, self.readings, self.time = [], [], [], 1e9
-        self.edits = Edits()
+        self._worlds = {0: self.world}
 
     @property
     def head(self):
@@ -64,12 +66,13 @@ class Scribe:
 
     def edit(self, policy=None, inventory=None):
         """Replicas must be `restarted` to take it."""
-        memory, old = self.replica(), self.world
+        old = self.world
         policy, inventory = parse_policy(policy) if policy else old.policy, inventory or old.inventory
         self.world = World(policy, inventory, old.catalog.extended(policy, inventory))
         self._index = SeriesIndex(self.world.catalog, policy.signals)
-        at = self._append(Kind.RECORD, pack_record(Configure(0, "c", 2, policy)))
-        self.edits = self.edits.after(old, self.restarted(memory).beliefs.seen, at, self.time)
+        packed = zstandard.compress(msgspec.msgpack.encode(inventory))
+        edit = Configure(old.catalog.version, "c", 2, policy, "", packed)
+        self._worlds[self._append(Kind.RECORD, pack_record(edit))] = self.world
 
     def run_s0_on(self, hosts):
         first, *rest = self.world.inventory.services
@@ -81,8 +84,11 @@ class Scribe:
 
     def replica(self, zone=0, *, after=0):
         """One that has read the log, but for the first `after` entries."""
-        memory = Memory(self.world, zone, self.world.groups, self.edits)
-        memory.index = after
+        then = self._worlds[max(at for at in self._worlds if at <= after)]
+        size, version = then.catalog.size, then.catalog.version
+        nothing = Beliefs(then, zone).save(np.ones(size, np.bool_))
+        memory = Memory(self.world, zone, self.world.groups)
+        memory.adopt(Checkpoint(1, after, after, 0, size, nothing, version, then.packed))
         return self.catch_up(memory)
 
     def catch_up(self, memory):
@@ -91,7 +97,7 @@ class Scribe:
         return memory
 
     def restarted(self, memory, zone=0):
-        fresh = Memory(self.world, zone, self.world.groups, self.edits)
+        fresh = Memory(self.world, zone, self.world.groups)
         fresh.adopt(msgspec.msgpack.decode(memory.checkpoint(), type=Checkpoint))
         return fresh
 

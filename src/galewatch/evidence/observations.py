@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 from galewatch.capture import Captures
 from galewatch.evidence.samples import Samples
 from galewatch.native.skim import CHANGED, DORMANT, HIGH, IGNORED, LOW, NEVER_QUIET, NEWEST, Skim, new_table
-from galewatch.policy.schema import Condition, Threshold
+from galewatch.policy.schema import Condition, Policy, Threshold
 from galewatch.policy.world import World
 
 FUTURE_S_MAX = 600.0
@@ -101,25 +101,21 @@ class Observations:
         self.facts: dict[int, float] = {}
         self.deploys: dict[int, tuple[Deploy, Deploy]] = {}
         """By a service's deploy series: its latest deploy, and the one before."""
-        self.define(world.policy.conditions)
-
-    def define(self, conditions: dict[str, Condition]) -> None:
-        """The policy's conditions, as they were at the part of the log that is folded next."""
-        signals, self.conditions = self.world.policy.signals, conditions
+        signals, conditions = world.policy.signals, world.policy.conditions
         self._conditions = {
             signal: {name: condition for name, condition in conditions.items() if condition.signal == signal}
             for signal in signals
         }
         self._usual_ranges = {signal: self._usual_range(signal) for signal in signals}
-        for signal, series in self.world.series.items():
+        for signal, series in world.series.items():
             self._table[series, LOW : HIGH + 1] = self._usual_ranges[signal]
-        for cell in self.cells.values():
-            self._requiet(cell)
 
-    def start_afresh(self, condition: str, only: NDArray[np.bool_] | None = None) -> None:
-        """Once a condition has been redefined, whatever was not plainly clear is unknown."""
+    def doubt_redefined(self, old: Policy) -> None:
+        """After an edit: under a condition whose definition changed, all but the plainly clear is unknown."""
+        conditions = self.world.policy.conditions
+        changed = {name for name, before in old.conditions.items() if conditions.get(name) != before}
         for (series, name), cell in self.cells.items():
-            if name == condition and (only is None or only[series]):
+            if name in changed:
                 self.doubt(series, name, cell.since)
 
     def doubt(self, series: int, condition: str, since: int) -> None:
@@ -242,8 +238,8 @@ class Observations:
 
     def _deploy(self, series: int, deploy: Deploy, time: float) -> None:
         service = self.world.subject_name(series, "service")
+        self._watcher.deploy_seen(series, deploy, time)
         if service in self.world.services:
-            self._watcher.deploy_seen(series, deploy, time)
             self.deploys[series] = deploy, self.releases(service)[0]
         elif self._first_rules:
             return
@@ -270,7 +266,7 @@ class Observations:
         self._scalars[series * 4 + CHANGED] = position
 
     def _reset_by(self, deploy_series: int, service: str) -> Iterable[tuple[int, str]]:
-        for name, condition in self.conditions.items():
+        for name, condition in self.world.policy.conditions.items():
             if condition.reset_by_deploy:
                 series = self.world.series_about(condition.signal, "service", service)
                 if not self._first_rules:

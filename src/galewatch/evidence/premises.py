@@ -4,7 +4,7 @@ import msgspec
 
 from galewatch.evidence.observations import Observations, State
 from galewatch.policy.schema import Params, Premise
-from galewatch.policy.world import Need
+from galewatch.policy.world import Need, World
 
 AGENT = "agent"
 
@@ -103,6 +103,22 @@ def is_refuted(need: Need, seen: Observations) -> bool:
         if sum(state in (premise.state, State.UNKNOWN) for state in states) < enough:
             return True
     return False
+
+
+def doubt_new_premises(need: Need, seen: Observations, old: World, position: int) -> None:
+    """Makes unknown whatever a need now takes for clear, and did not rest on in the old world.
+
+    A series starts clear. For an undo, that would pass for a recovery which no sample has shown.
+    """
+    for series, condition in sorted(_taken_for_clear(need, seen.world) - _taken_for_clear(need, old)):
+        cell = seen.cells.get((series, condition))
+        if cell is None or cell.state is State.CLEAR:
+            seen.doubt(series, condition, position)
+
+
+def _taken_for_clear(need: Need, world: World) -> set[tuple[int, str]]:
+    premises = brief.premises if (brief := world.brief(need)) else []
+    return {(one, p.condition) for p, series, _ in premises if p.state == "clear" for one in series}
 
 
 def last_change(need: Need, signals: list[str], seen: Observations) -> int:

@@ -50,7 +50,7 @@ def retract(seen: Observations, retraction: Retraction, position: int) -> None:
             # Only replicas remember what was said before. For the gate it is enough that the fact changed.
             seen.facts.pop(series, None)
             seen.revise(series, position)
-        for name, condition in seen.conditions.items():
+        for name, condition in policy.conditions.items():
             if condition.signal == signal:
                 _retract_from(
                     seen, seen.cells.get((series, name)) or Cell(series, name), retraction, position
@@ -58,7 +58,7 @@ def retract(seen: Observations, retraction: Retraction, position: int) -> None:
 
 
 def _retract_from(seen: Observations, cell: Cell, retraction: Retraction, position: int) -> None:
-    condition, was = seen.conditions[cell.condition], cell.state
+    condition, was = seen.world.policy.conditions[cell.condition], cell.state
     # A clear condition keeps no proof, but its series knows where the run ended that last changed it.
     proof = cell.proof if was is not State.CLEAR else _run_ending(seen, cell, retraction, condition)
     left = retraction.proof_left(cell.series, proof, condition, was)

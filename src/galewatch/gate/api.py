@@ -3,7 +3,6 @@
 import msgspec
 
 from galewatch.cluster.config import Machine
-from galewatch.evidence.edits import NO_EDITS, Edits
 from galewatch.evidence.premises import Standing
 from galewatch.evidence.samples import PackedSamples
 from galewatch.gate.actions import Act
@@ -29,7 +28,7 @@ class Assignment(msgspec.Struct, frozen=True):
     """Empty if the worker already has this version."""
     groups: list[str]
     machines: list[Machine]
-    edits: Edits = NO_EDITS
+    refused_edits: list[int] = []
 
 
 class Question(msgspec.Struct, frozen=True, array_like=True):

@@ -12,13 +12,11 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 import msgspec
-import zstandard
 
 from galewatch.capture import Captures, Parts
 from galewatch.errors import InvalidInput, Malformed
-from galewatch.evidence.edits import doubt_new_premises
 from galewatch.evidence.observations import OBSERVED_BULK, Cell, Deploy, Observations, Observed, State
-from galewatch.evidence.premises import is_refuted
+from galewatch.evidence.premises import doubt_new_premises, is_refuted
 from galewatch.evidence.samples import Samples
 from galewatch.gate import records
 from galewatch.gate.actions import Act, Actions
@@ -30,9 +28,6 @@ from galewatch.gate.orders import obey
 from galewatch.gate.rules import Rules, wakes
 from galewatch.gate.slots import Slots
 from galewatch.log.entries import Entry, Kind
-from galewatch.policy.catalog import Catalog
-from galewatch.policy.inventory import Inventory
-from galewatch.policy.schema import Policy
 from galewatch.policy.world import Need, World, split_key
 
 REVIEW_EVERY_S = 1.0
@@ -74,7 +69,7 @@ class Gate:
         self._output, self._captures = Output(), Captures()
         if checkpoint is None:
             self.memory = Memory()
-            self._assemble(World(Policy(1, {}, {}, {}), Inventory([], [], []), Catalog()), [])
+            self._assemble(World.empty(), [])
         else:
             saved = msgspec.msgpack.decode(checkpoint, type=Checkpoint)
             self.memory = saved.memory
@@ -252,19 +247,19 @@ class Gate:
             raise Malformed(f"the log switches to rules {configure.rules}, which need a newer Galewatch")
         if configure.replaces != old.catalog.version:
             raise Refusal("conflict", f"the configuration is now at version {old.catalog.version}")
-        policy = configure.policy or old.policy
-        self.actions.check_can_adopt(policy)
-        if configure.inventory:
-            inventory = msgspec.msgpack.decode(zstandard.decompress(configure.inventory), type=Inventory)
-        else:
-            inventory = old.inventory
+        policy, inventory = configure.applied_to(old)
+        try:
+            self.actions.check_can_adopt(policy)
+        except InvalidInput:
+            memory.note_refused_edit()
+            raise
         memory.cluster, memory.policy_text = configure.cluster, configure.policy_text or memory.policy_text
         memory.rules = max(memory.rules, configure.rules)
         observed, cases = self.seen.save(), list(self.slots.cases.values())
         self._assemble(World(policy, inventory, old.catalog.extended(policy, inventory)), cases)
         self.seen.restore(observed)
-        memory.edits = memory.edits.after(old, self.seen, self.clock.position, self.clock.time)
-        self._doubt_what_changed(old)
+        self.seen.doubt_redefined(old.policy)
+        self._doubt_recoveries(old)
         for series, _ in self.seen.cells:
             self.slots.due.update(self.world.needs_reading(series))
         self.actions.retitled.update(memory.dossiers)
@@ -273,15 +268,11 @@ class Gate:
         memory.roster.end_sessions()
         self._place()
 
-    def _doubt_what_changed(self, old: World) -> None:
-        policy, position = self.world.policy, self.clock.position
-        for name, before in old.policy.conditions.items():
-            if policy.conditions.get(name, before) != before:
-                self.seen.start_afresh(name)
-        for kind, action in policy.actions.items():
+    def _doubt_recoveries(self, old: World) -> None:
+        for kind, action in self.world.policy.actions.items():
             if action.undoes and not self.actions.first_rules:
                 for target in sorted(self.actions.holdings.targets[action.undoes]):
-                    doubt_new_premises(Need(kind, target), self.seen, old, position)
+                    doubt_new_premises(Need(kind, target), self.seen, old, self.clock.position)
 
     def _place(self) -> None:
         self.memory.roster.place(self.world.groups, self.clock)

@@ -2,7 +2,6 @@
 
 import msgspec
 
-from galewatch.evidence.edits import NO_EDITS, Edits
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate.actions import Dossier
 from galewatch.gate.clock import Clock
@@ -12,6 +11,7 @@ from galewatch.gate.roster import Roster
 
 ANSWERS_MAX = 1024
 RETRACTIONS_MAX = 256
+REFUSED_EDITS_MAX = 1024
 
 
 class Answer(msgspec.Struct, frozen=True):
@@ -42,7 +42,8 @@ class Memory(msgspec.Struct):
     requests: dict[str, tuple[int, int]] = {}
     answers: dict[int, Answer] = {}
     retractions: list[Retracted] = []
-    edits: Edits = NO_EDITS
+    refused_edits: list[int] = []
+    """The positions of those that were made against the right version. Replicas can tell the rest."""
     chores_steady: float = 0
     silent_series: int = 0
     voting: list[str] = []
@@ -51,6 +52,9 @@ class Memory(msgspec.Struct):
         self.answers[self.clock.position] = answer
         if len(self.answers) > ANSWERS_MAX:
             del self.answers[next(iter(self.answers))]
+
+    def note_refused_edit(self) -> None:
+        self.refused_edits = [*self.refused_edits, self.clock.position][-REFUSED_EDITS_MAX:]
 
     def note_retraction(self, retraction: Retraction) -> None:
         self.retractions.append(

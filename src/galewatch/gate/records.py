@@ -3,12 +3,14 @@
 from typing import Literal
 
 import msgspec
+import zstandard
 
 from galewatch.cluster.config import Machine
 from galewatch.errors import Malformed
 from galewatch.evidence.retraction import Retraction
+from galewatch.policy.inventory import Inventory
 from galewatch.policy.schema import Params, Policy, Target
-from galewatch.policy.world import Need
+from galewatch.policy.world import Need, World
 
 FORMAT = b"\x01"
 RULES = 2
@@ -139,6 +141,12 @@ class Configure(Order, frozen=True):
     inventory: bytes = b""
     """MessagePack in a zstd frame, or empty for no change."""
     founders: list[Machine] = []
+
+    def applied_to(self, world: World) -> tuple[Policy, Inventory]:
+        if not self.inventory:
+            return self.policy or world.policy, world.inventory
+        inventory = msgspec.msgpack.decode(zstandard.decompress(self.inventory), type=Inventory)
+        return self.policy or world.policy, inventory
 
 
 class Enlist(Order, frozen=True):

@@ -158,11 +158,12 @@ class GateServer:
 
     async def _assignment(self, session: api.Session) -> api.Assignment:
         await self._check(session)
-        world, workers = self._gate.world, self._gate.memory.roster.workers
+        world, memory = self._gate.world, self._gate.memory
+        workers = memory.roster.workers
         packed = world.packed if session.version != world.catalog.version else b""
         machines = [worker.machine for worker in workers.values()]
         groups = list(workers[session.worker].groups)
-        return api.Assignment(world.catalog.version, packed, groups, machines, self._gate.memory.edits)
+        return api.Assignment(world.catalog.version, packed, groups, machines, memory.refused_edits)
 
     async def _open_feed(self, session: api.Session) -> api.Update:
         await self._check(session)

@@ -74,6 +74,11 @@ class World:
         self._briefs: dict[Need, Brief] = {}
 
     @classmethod
+    def empty(cls) -> "World":
+        """Before the log's first policy."""
+        return cls(Policy(1, {}, {}, {}), Inventory([], [], []), Catalog())
+
+    @classmethod
     def unpack(cls, packed: bytes) -> "World":
         parts = msgspec.msgpack.decode(
             zstandard.decompress(packed), type=tuple[Policy, PackedInventory, Catalog]
@@ -132,6 +137,17 @@ class World:
             series: list[int] = self.series[signal].take(self.services.retired.of(service)).tolist()
             return series
         return [] if self.catalog.services[service] in self.services else [self.series[signal].item(service)]
+
+    def deployed_by(self, deploys: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """From a mask of series to another: every series of each service whose deploy series is in it."""
+        mask, catalog = np.zeros_like(deploys), self.catalog
+        if self.deploy_signal:
+            by_service = deploys[self.series[self.deploy_signal]]
+            chosen = {"service": by_service, "instance": by_service[self._instance_subjects["service"]]}
+            for block, first, end in zip(catalog.blocks, catalog.starts, catalog.starts[1:], strict=False):
+                if block.of in chosen:
+                    mask[first:end] = chosen[block.of][block.start : block.stop]
+        return mask
 
     def series_named(self, signal: str, service: str | None, host: str | None, tenant: str | None) -> int:
         """The series of an event that may name more than its signal needs. Slow, so only for strays."""

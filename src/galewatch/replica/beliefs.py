@@ -10,20 +10,19 @@ Invariant: memory grows with the inventory, never with the log.
 import heapq
 import math
 import weakref
-from collections.abc import Collection, Sequence
+from collections.abc import Iterator, Sequence
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.capture import Captures
-from galewatch.evidence.edits import NO_EDITS, Edits
 from galewatch.evidence.observations import Cell, Deploy, Observations, Observed, State
 from galewatch.evidence.premises import series_of
 from galewatch.evidence.retraction import Retraction, retract
-from galewatch.policy.schema import Condition, Premise, share_of
+from galewatch.policy.schema import Action, Premise
 from galewatch.policy.world import Need, World
-from galewatch.replica.lineage import Belief, Weigher
+from galewatch.replica.lineage import Belief, Standard, Weigher
 
 COMPACTED_PER_STEP_MAX = 500
 
@@ -31,14 +30,14 @@ COMPACTED_PER_STEP_MAX = 500
 class Remembered(msgspec.Struct, frozen=True):
     observed: Observed
     kept: dict[int, list[Belief]]
+    widened: tuple[int, float] = 0, -math.inf
 
 
 class Beliefs:
-    def __init__(self, world: World, zone: int, edits: Edits = NO_EDITS) -> None:
-        self.edits = edits
-        self.world, self.weigher, self.captures = world, Weigher(zone), Captures()
+    def __init__(self, world: World, zone: int, captures: Captures | None = None) -> None:
+        self.world, self.weigher = world, Weigher(zone)
         # A cycle would keep replaced beliefs, and their world, until a full collection.
-        self.seen = Observations(world, weakref.proxy(self), self.captures)
+        self.seen = Observations(world, weakref.proxy(self), captures or Captures())
         self.kept: dict[int, list[Belief]] = {}
         """By series: a fact's eras, or what was already failing when a service's latest deploy came.
 
@@ -54,12 +53,18 @@ class Beliefs:
             ]
             for kind, action in world.policy.actions.items()
         }
+        self._rollback_conditions = {
+            premise.condition
+            for action in world.policy.actions.values()
+            if action.reverts_deploy_within_s
+            for premise in action.when
+        }
+        """A failure under any other has passed to its successor on that signal."""
         self._expiries: list[tuple[float, int]] = []
+        self._widened = 0, -math.inf
+        """The last edit that let rollbacks reach further back, and the `ts` that they reached before it."""
 
     # Questions
-
-    def conditions_at(self, position: int) -> dict[str, Condition]:
-        return self.edits.conditions_at(position, self.world)
 
     def about(self, need: Need) -> list[Belief]:
         premises = self.world.policy.actions[need.kind].when
@@ -69,10 +74,29 @@ class Beliefs:
         beliefs = []
         for series in self._lasting_series(need):
             if series in self.seen.deploys:
-                beliefs += [self._deployed(series, self.seen.deploys[series][0]), *self.kept.get(series, ())]
+                deployed = self._deployed(series, self.seen.deploys[series][0])
+                beliefs += [deployed, *self._failures(self.world.policy.actions[need.kind], deployed)]
             else:
                 beliefs += self.kept.get(series, ())[-1:]
         return beliefs
+
+    def _failures(self, action: Action, deployed: Belief) -> Iterator[Belief]:
+        """What was failing before a deploy, by the names that the action has for it now."""
+        policy, (deploy, _) = self.world.policy, self.seen.deploys[deployed.series]
+        names = [caution.failing_before_deploy for caution in action.unless if caution.failing_before_deploy]
+        if deploy.position < self._widened[0] and deploy.ts < self._widened[1]:
+            claim = f"what was failing when {deploy.version} came has been compacted away"
+            for name in names:
+                yield Belief(
+                    "failing_before_deploy", name, 1.0, claim, 0.0, deployed.evidence, deployed.signal
+                )
+            return
+        for belief in self.kept.get(deployed.series, ()):
+            heirs = [name for name in names if policy.conditions[name].signal == belief.signal]
+            if belief.name in self._rollback_conditions or not heirs:
+                yield belief
+            else:
+                yield msgspec.structs.replace(belief, name=heirs[0])
 
     def basis(self, need: Need) -> int:
         """The position at which a lasting belief about a need last changed."""
@@ -121,36 +145,28 @@ class Beliefs:
         return self.weigher.observed("deploy", signal, 0, claim, signal, series, [deploy.position])
 
     def failing_before(
-        self, series: int, deploy: Deploy, condition: str, proofs: dict[int, Sequence[int]]
+        self, series: int, deploy: Deploy, standard: Standard | None, symptoms: Sequence[Belief]
     ) -> Belief:
-        """`proofs` holds, for each series that was firing, the run that fired it."""
-        symptoms = [
-            self._symptom(Cell(one, condition, State.FIRING, proof[-1], list(proof)))
-            for one, proof in proofs.items()
-        ]
-        claim = f"{condition} was already firing when {deploy.version} came"
+        """Each symptom cites the run that fired one series."""
+        name, signal = symptoms[0].name, symptoms[0].signal
+        claim = f"{name} was already firing when {deploy.version} came"
         grounds = [self._deployed(series, deploy), *symptoms]
-        return self.weigher.derived("failing_before_deploy", condition, claim, symptoms[0].signal, grounds)
+        belief = self.weigher.derived("failing_before_deploy", name, claim, signal, grounds)
+        return msgspec.structs.replace(belief, standard=standard)
 
-    def are_enough(self, series: int, deploy: Deploy, condition: str, firing: Collection[int]) -> bool:
-        """Whether these series made a condition hold for the service of a deploy series, at that deploy."""
-        for need in self.world.needs_reading(series) if firing else ():
-            for premise in self.world.policy.actions[need.kind].when:
-                if premise.condition == condition:
-                    running = self._series_at(deploy, need, premise)
-                    return sum(one in firing for one in running) > share_of(
-                        premise.on_more_than, len(running)
-                    )
-        return bool(firing)
+    def standard_of(self, series: int, belief: Belief) -> Standard | None:
+        """A checkpoint from before beliefs carried their own is read by the present one."""
+        present = (one for _, name, _, one in self._standards(series) if name == belief.name)
+        return belief.standard or next(present, None)
 
-    def _series_at(self, deploy: Deploy, need: Need, premise: Premise) -> list[int]:
-        """Those that a premise was about when the deploy came. The inventory may have changed since."""
-        signal = self.world.policy.conditions[premise.condition].signal
-        instances = self.edits.instances.get(deploy.position)
-        if instances is None or self.world.policy.signals[signal].of != "instance":
-            return series_of(need, premise, self.seen)[0]
-        series: list[int] = self.world.series[signal].take(instances).tolist()
-        return series
+    def _standards(self, series: int) -> Iterator[tuple[Need, str, list[int], Standard]]:
+        """For each symptom that a rollback of this deploy series rests on: its condition and its series."""
+        for need in self.world.needs_reading(series):
+            brief = self.world.brief(need)
+            for premise, running, enough in brief.premises if brief else ():
+                if premise.state == "firing":
+                    name = premise.condition
+                    yield need, name, running, Standard(self.world.policy.conditions[name], enough)
 
     # What perception reports
 
@@ -163,19 +179,15 @@ class Beliefs:
 
     def deploy_seen(self, series: int, deploy: Deploy, time: float) -> None:
         failing = []
-        for need in self.world.needs_reading(series):
-            action = self.world.policy.actions[need.kind]
+        for need, name, running, standard in self._standards(series):
             quiet_s = deploy.ts - self.seen.releases(need.target)[0].ts
-            for premise in action.when if quiet_s > (action.reverts_deploy_within_s or math.inf) else ():
-                name, running = premise.condition, self._series_at(deploy, need, premise)
-                proofs: dict[int, Sequence[int]] = {
-                    one: cell.proof
-                    for one in running
-                    if (cell := self.seen.cells.get((one, name)))
-                    and self.seen.state(one, name, time)[0] is State.FIRING
-                }
-                if premise.state == "firing" and len(proofs) > share_of(premise.on_more_than, len(running)):
-                    failing.append(self.failing_before(series, deploy, name, proofs))
+            if quiet_s > (self.world.policy.actions[need.kind].reverts_deploy_within_s or math.inf):
+                fired = [one for one in running if self.seen.state(one, name, time)[0] is State.FIRING]
+                if len(fired) >= standard.enough:
+                    cells = [msgspec.structs.replace(self.seen.cells[one, name], runs={}) for one in fired]
+                    failing.append(
+                        self.failing_before(series, deploy, standard, [*map(self._symptom, cells)])
+                    )
         self.keep(series, failing, deploy)
 
     def keep(self, series: int, beliefs: list[Belief], deploy: Deploy | None = None) -> None:
@@ -208,18 +220,17 @@ class Beliefs:
 
     def _failing_without(self, series: int, belief: Belief, retraction: Retraction) -> Belief | None:
         deploy, symptoms = self.seen.deploys[series][0], belief.rests_on[1:]
-        condition = self.conditions_at(deploy.position).get(belief.name)
-        if condition is None or not any(symptom.series in retraction.series for symptom in symptoms):
+        standard = self.standard_of(series, belief)
+        if standard is None or not any(symptom.series in retraction.series for symptom in symptoms):
             return belief
-        proofs: dict[int, Sequence[int]] = {}
+        left = []
         for symptom in symptoms:
             proof: Sequence[int] = symptom.cited
             if symptom.series in retraction.series:
-                proof = retraction.proof_left(symptom.series, proof, condition, State.FIRING)
+                proof = retraction.proof_left(symptom.series, proof, standard.condition, State.FIRING)
             if proof and proof[-1] < deploy.position:
-                proofs[symptom.series] = proof
-        stands = self.are_enough(series, deploy, belief.name, proofs)
-        return self.failing_before(series, deploy, belief.name, proofs) if stands else None
+                left.append(self.weigher.recited(symptom, proof))
+        return self.failing_before(series, deploy, standard, left) if len(left) >= standard.enough else None
 
     def compact(self, time: float) -> None:
         """One small step: forgets what was failing before deploys that are too old to roll back."""
@@ -231,27 +242,26 @@ class Beliefs:
             if deploys is None or deploys[0].ts + self.world.deploys_matter_s < time:
                 self.keep(series, [])
 
-    # Checkpoints
+    # Edits and checkpoints
+
+    def succeed(self, old: "Beliefs", position: int, time: float) -> None:
+        """Takes over from the beliefs of the world that an edit at this position replaced."""
+        everything = np.ones(self.world.catalog.size, np.bool_)
+        self.restore(Remembered(old.seen.save(), old.kept, old._widened), everything)
+        self.seen.doubt_redefined(old.world.policy)
+        if self.world.deploys_matter_s > old.world.deploys_matter_s:
+            self._widened = position, max(old._widened[1], time - old.world.deploys_matter_s)
 
     def save(self, series: NDArray[np.bool_]) -> Remembered:
-        return Remembered(self.seen.save(series), self.kept)
+        return Remembered(self.seen.save(series), self.kept, self._widened)
 
     def restore(self, saved: Remembered, series: NDArray[np.bool_]) -> None:
         self.seen.restore(saved.observed, only=series)
+        self._widened = max(self._widened, saved.widened)
         for one, beliefs in saved.kept.items():
             if series[one]:
                 deploys = self.seen.deploys.get(one)
-                self.keep(one, list(map(self._renamed, beliefs)), deploys[0] if deploys else None)
+                self.keep(one, beliefs, deploys[0] if deploys else None)
         self.revised.update(self.seen.deploys)
         for one, _ in self.seen.cells:
             self.stirred.update(self.world.needs_reading(one))
-
-    def _renamed(self, belief: Belief) -> Belief:
-        """A failure before a deploy passes from a condition that is gone to its successor on that signal."""
-        conditions = self.world.policy.conditions
-        if belief.about == "failing_before_deploy" and belief.name not in conditions:
-            for action in self.world.policy.actions.values():
-                for name in filter(None, (caution.failing_before_deploy for caution in action.unless)):
-                    if conditions[name].signal == belief.signal:
-                        return msgspec.structs.replace(belief, name=name)
-        return belief

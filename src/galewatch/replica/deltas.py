@@ -15,6 +15,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from galewatch.evidence.observations import FUTURE_S_MAX, Deploy
 from galewatch.evidence.retraction import Retraction
@@ -98,7 +99,7 @@ def is_borne_out(delta: Delta, excerpt: Excerpt, beliefs: Beliefs) -> bool:
     if delta.deploys is None:
         eras = [era for era in delta.beliefs if era.about != "doubt"]
         return all(
-            (era.about, era.series, era.signal) == ("fact", series, beliefs.world.signal_of(series))
+            (era.about, era.series, era.signal) == ("fact", series, excerpt.world.signal_of(series))
             and era.cited
             and all(excerpt.event(series, position).value == era.value for position in era.cited)
             for era in eras
@@ -114,23 +115,19 @@ def is_borne_out(delta: Delta, excerpt: Excerpt, beliefs: Beliefs) -> bool:
 
 
 def _was_failing(belief: Belief, series: int, deploy: Deploy, excerpt: Excerpt, beliefs: Beliefs) -> bool:
-    """An instance may have left the inventory since, or the whole service. What it reported still counts."""
-    world, symptoms = beliefs.world, belief.rests_on[1:]
-    condition = beliefs.conditions_at(deploy.position).get(belief.name)
-    service = world.subject_name(series, "service")
-    return (
-        condition is not None
-        and beliefs.are_enough(series, deploy, belief.name, {symptom.series for symptom in symptoms})
-        and all(
-            0 <= symptom.series < world.catalog.size
-            and world.signal_of(symptom.series) == condition.signal
-            and world.policy.signals[condition.signal].of in ("service", "instance")
-            and world.subject_name(symptom.series, "service") == service
-            and len(set(symptom.cited)) >= condition.samples
-            and max(symptom.cited) < deploy.position
-            and all(condition.fires.met_by(excerpt.event(symptom.series, at).value) for at in symptom.cited)
-            for symptom in symptoms
-        )
+    """By the belief's own standard. Its instances, or even its signal, may have been retired since."""
+    catalog, symptoms = excerpt.world.catalog, belief.rests_on[1:]
+    standard, fired = beliefs.standard_of(series, belief), {symptom.series for symptom in symptoms}
+    if standard is None or len(fired) < standard.enough or not all(0 < one < catalog.size for one in fired):
+        return False
+    condition, service = standard.condition, excerpt.world.subject_name(series, "service")
+    signals, services, *_ = catalog.names_of(np.array([*fired]))
+    return ({*signals}, {*services}) == ({condition.signal}, {service}) and all(
+        symptom.name == belief.name
+        and len(set(symptom.cited)) >= condition.samples
+        and max(symptom.cited) < deploy.position
+        and all(condition.fires.met_by(excerpt.event(symptom.series, at).value) for at in symptom.cited)
+        for symptom in symptoms
     )
 
 
@@ -174,14 +171,10 @@ def _install(beliefs: Beliefs, delta: Delta) -> None:
             seen.facts[series] = delta.beliefs[-1].value
         beliefs.keep(series, [beliefs.weigher.own(era) for era in delta.beliefs])
         return
-    latest, before = delta.deploys
-    service = beliefs.world.subject_name(series, "service")
-    if not before.position and service in beliefs.world.services:
-        # The log has no event for the inventory's version, so use our own.
-        before, _ = seen.releases(service)
-    seen.deploys[series] = latest, before
-    failing = [
-        beliefs.failing_before(series, latest, belief.name, {s.series: s.cited for s in belief.rests_on[1:]})
-        for belief in delta.beliefs
-    ]
+    # The log has no event for the inventory's version, which may have changed since. The gate checks it.
+    latest, _ = seen.deploys[series] = delta.deploys
+    failing = []
+    for belief in delta.beliefs:
+        symptoms = [beliefs.weigher.recited(symptom, symptom.cited) for symptom in belief.rests_on[1:]]
+        failing.append(beliefs.failing_before(series, latest, beliefs.standard_of(series, belief), symptoms))
     beliefs.keep(series, failing, latest)

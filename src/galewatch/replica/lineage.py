@@ -17,11 +17,20 @@ import xxhash
 
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate.records import Reason
+from galewatch.policy.schema import Condition
 
 ERAS_MAX = 4
 CITED_SERIES_MAX = 4
 
 About = Literal["condition", "fact", "doubt", "deploy", "failing_before_deploy"]
+
+
+class Standard(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What "failing" meant for one service when its deploy came. Policy and inventory may change later."""
+
+    condition: Condition
+    enough: int
+    """How many of its series had to fire."""
 
 
 class Belief(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -39,6 +48,8 @@ class Belief(msgspec.Struct, frozen=True, array_like=True, gc=False):
     uncited: bool = False
     """Whether `evidence` spans more statements than are cited."""
     rests_on: tuple["Belief", ...] = ()
+    standard: Standard | None = None
+    """For a failure before a deploy."""
 
 
 class Weigher:
@@ -65,6 +76,11 @@ class Weigher:
         confidence = round(1 - (1 - trust) ** max(1, len(cited)), 3)
         evidence = min(cited, default=0), max(cited, default=0)
         return Belief(about, name, float(value), claim, confidence, evidence, signal, series, tuple(cited))
+
+    def recited(self, belief: Belief, cited: Sequence[int]) -> Belief:
+        """An observed belief on other citations, or a peer's at this replica's own confidence."""
+        about, name, value, claim = belief.about, belief.name, belief.value, belief.claim
+        return self.observed(about, name, value, claim, belief.signal, belief.series, cited)
 
     def derived(self, about: About, name: str, claim: str, signal: str, grounds: Sequence[Belief]) -> Belief:
         confidence = round(math.prod(belief.confidence for belief in self.sample(grounds)), 3)

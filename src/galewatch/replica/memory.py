@@ -2,21 +2,23 @@
 
 Beliefs are kept by series, so they can be pieced together from several checkpoints, each taken at its own
 position by a worker with other groups. A series that no checkpoint covers is read from the log's start.
-Each sample is read by the conditions of its own time, so it makes no difference when a worker reads it.
+
+Invariant: each entry is read under the policy and inventory of its own time, as the gate read it. So beliefs
+depend on the log alone, and not on when a worker came to read it.
 """
 
-from collections.abc import Sequence
-from itertools import groupby
+from collections.abc import Collection, Sequence
 from typing import Literal
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
-from galewatch.capture import Parts
-from galewatch.evidence.edits import NO_EDITS, Edits
+from galewatch.capture import Captures, Parts
 from galewatch.evidence.observations import OBSERVED_BULK
+from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.samples import Samples
-from galewatch.gate.records import Retract, unpack_record
+from galewatch.gate.records import Configure, Retract, unpack_record
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy.world import World
 from galewatch.replica.beliefs import Beliefs, Remembered
@@ -30,106 +32,147 @@ class Checkpoint(msgspec.Struct, frozen=True):
     time: float
     catalog_size: int
     remembered: Remembered
+    version: int | None = None
+    world: bytes = b""
+    """The world at its position. A checkpoint that does not say is taken to be of the present one."""
 
 
-_BULK = (
-    "remembered.kept",
-    *(f"remembered.observed.{name}" for name in OBSERVED_BULK),
-)
+_BULK = "world", "remembered.kept", *(f"remembered.observed.{name}" for name in OBSERVED_BULK)
 """What a capture encodes later. Only cells change in place, and they are spared first."""
 
 
 class Memory:
-    def __init__(self, world: World, zone: int, groups: list[str], edits: Edits = NO_EDITS) -> None:
-        self.world, self.groups = world, groups
-        self.beliefs = Beliefs(world, zone, edits)
+    def __init__(
+        self, world: World, zone: int, groups: list[str], refused_edits: Collection[int] = ()
+    ) -> None:
+        self.world, self.groups, self.refused_edits = world, groups, refused_edits
+        """The present world. `beliefs` has an earlier one until the replay has passed the last edit."""
+        self._zone, self._captures = zone, Captures()
         self._wanted = world.series_read_by(groups)
         self.missing = self._wanted.copy()
         """Series that no checkpoint has supplied yet."""
-        self._pieces: list[tuple[int, int, float]] = []
-        self._known_to = np.where(self._wanted, 0, np.iinfo(np.int64).max)
+        self._undeclared = world.series_signal == 0
+        """No group reads these now, so none is waited for. They may have been failing before a deploy."""
+        self._known_to = np.where(self._wanted | self._undeclared, 0, np.iinfo(np.int64).max)
+        self._places: list[tuple[int, int, float]] = []
+        self._waiting: list[tuple[Checkpoint, NDArray[np.bool_]]] = []
+        """Pieces, until the replay enters their world."""
         self.index, self.position, self.time = 0, 0, 0.0
-        self._fingerprints = Fingerprints(self.beliefs, self._wanted)
+        self._enter(World.empty() if groups and world.catalog.version > 1 else world)
 
-    def adopt(self, checkpoint: Checkpoint) -> None:
-        """Takes whichever missing series the checkpoint has."""
+    def adopt(self, checkpoint: Checkpoint, its_world: World | None = None) -> None:
+        """Takes whichever missing series the checkpoint has. Passing `its_world` saves unpacking it."""
         size = checkpoint.catalog_size
-        if size > len(self.missing):
+        if size > len(self.missing) or self._version_of(checkpoint) > self.world.catalog.version:
             return
         covered = np.ones_like(self.missing)  # A series that did not exist yet has no past to miss.
         covered[:size] = np.unpackbits(
             np.frombuffer(checkpoint.remembered.observed.series, np.uint8), count=size
         )
-        taken = covered & self.missing
-        if taken.any():
-            self.beliefs.restore(checkpoint.remembered, taken)
-            self._known_to[taken] = checkpoint.position
-            self.missing &= ~taken
-            self._pieces.append((checkpoint.index, checkpoint.position, checkpoint.time))
-            if not self.missing.any():
-                self.index, self.position, self.time = min(self._pieces)
+        # A deploy resets its service's conditions, so they must all be read from the same place.
+        covered &= ~self.world.deployed_by(self.missing & ~covered)
+        if not (covered & self.missing).any():
+            return
+        taken = covered & (self.missing | self._undeclared)
+        self._known_to[taken] = checkpoint.position
+        self.missing &= ~taken
+        self._undeclared &= ~taken
+        self._places.append((checkpoint.index, checkpoint.position, checkpoint.time))
+        self._waiting.append((checkpoint, taken))
+        if not self.missing.any():
+            self.index, self.position, self.time = min(self._places)
+            if self._in_the_past:
+                first = min((piece for piece, _ in self._waiting), key=lambda piece: piece.index)
+                if self._version_of(first) == self.world.catalog.version:
+                    self._enter(self.world)
+                else:
+                    self._enter(its_world if its_world and first is checkpoint else World.unpack(first.world))
+        self._restore_pieces()
+
+    def _version_of(self, checkpoint: Checkpoint) -> int:
+        return self.world.catalog.version if checkpoint.version is None else checkpoint.version
+
+    def _enter(self, world: World) -> None:
+        self.beliefs = Beliefs(world, self._zone, self._captures)
+        self._fingerprints = Fingerprints(self.beliefs, self._wanted)
+
+    def _restore_pieces(self) -> None:
+        catalog, waiting, self._waiting = self.beliefs.world.catalog, self._waiting, []
+        for piece, taken in waiting:
+            if self._version_of(piece) > catalog.version:
+                self._waiting.append((piece, taken))
+            else:
+                taken[catalog.size :] = False
+                self.beliefs.restore(piece.remembered, taken)
+
+    @property
+    def _in_the_past(self) -> bool:
+        return self.beliefs.world is not self.world
 
     @property
     def whole_from(self) -> int:
         """The index from which every series stands at the same place."""
-        return max((index for index, _, _ in self._pieces), default=0)
+        return max((index for index, _, _ in self._places), default=0)
 
     def replay(self, entries: Sequence[Entry]) -> None:
         if entries[0].index != self.index + 1:
             raise AssertionError(f"entry {entries[0].index} would leave a gap after {self.index}")
-        if (conditions := self.beliefs.conditions_at(self.position)) != self.beliefs.seen.conditions:
-            self.beliefs.seen.define(conditions)
-        redefined_at = {change.position for change in self.beliefs.edits.redefinitions}
-        telling = [
-            entry
-            for entry in entries
-            if entry.count and (entry.kind is Kind.EVENTS or entry.first in redefined_at or _retracts(entry))
-        ]
-        for kind, run in groupby(telling, lambda entry: entry.kind):
-            if kind is Kind.EVENTS:
-                samples = Samples.read(list(run), self.world)
-                self.beliefs.seen.fold(samples.select(samples.positions > self._known_to[samples.series]))
-            else:
-                for entry in run:
-                    (self._redefine if entry.first in redefined_at else self._retract)(entry)
+        events: list[Entry] = []
+        for entry in entries:
+            if entry.count and entry.kind is Kind.EVENTS:
+                events.append(entry)
+            elif entry.count and entry.kind is Kind.RECORD:
+                record = unpack_record(entry.payload)
+                if isinstance(record, Retract | Configure):
+                    self._fold(events)
+                    events = []
+                    if isinstance(record, Retract):
+                        self._retract(record.retraction, entry.first)
+                    else:
+                        self._edit(record, entry)
+        self._fold(events)
         self.index, self.position, self.time = entries[-1].index, entries[-1].last, entries[-1].time
 
-    def _redefine(self, entry: Entry) -> None:
-        self.beliefs.seen.define(self.beliefs.conditions_at(entry.first))
-        for change in self.beliefs.edits.redefinitions:
-            if change.position == entry.first:
-                self.beliefs.seen.start_afresh(change.name, self._known_to < entry.first)
+    def _fold(self, events: list[Entry]) -> None:
+        samples = Samples.read(events, self.beliefs.world)
+        self.beliefs.seen.fold(samples.select(samples.positions > self._known_to[samples.series]))
 
-    def _retract(self, entry: Entry) -> None:
-        record, known_to = _retracts(entry), self._known_to
-        assert record
-        series = [
-            one for one in record.retraction.series if one < len(known_to) and known_to[one] < entry.first
-        ]
-        self.beliefs.retract(msgspec.structs.replace(record.retraction, series=series), entry.first)
+    def _retract(self, retraction: Retraction, position: int) -> None:
+        known_to = self._known_to
+        series = [one for one in retraction.series if one < len(known_to) and known_to[one] < position]
+        self.beliefs.retract(msgspec.structs.replace(retraction, series=series), position)
+
+    def _edit(self, edit: Configure, entry: Entry) -> None:
+        old, version = self.beliefs, self.beliefs.world.catalog.version
+        if not self._in_the_past or edit.replaces != version or entry.first in self.refused_edits:
+            return
+        if version + 1 == self.world.catalog.version:
+            self._enter(self.world)
+        else:  # The present catalog numbers every earlier world's series too.
+            catalog = msgspec.structs.replace(self.world.catalog, version=version + 1)
+            self._enter(World(*edit.applied_to(old.world), catalog))
+        self.beliefs.succeed(old, entry.first, entry.time)
+        self._restore_pieces()
 
     def view(self) -> View:
         self.beliefs.compact(self.time)
         return self._fingerprints.view(self.position)
 
     def compare(self, view: View) -> Comparison | None:
-        if not self.index or self.index < self.whole_from:
+        if not self.index or self.index < self.whole_from or self._in_the_past:
             return None
         self.beliefs.compact(self.time)
         return self._fingerprints.compare(view, self.position)
 
     def _state(self) -> Checkpoint:
-        remembered = self.beliefs.save(self._wanted)
-        return Checkpoint(1, self.index, self.position, self.time, len(self._wanted), remembered)
+        world = self.beliefs.world
+        size, version = world.catalog.size, world.catalog.version
+        remembered = self.beliefs.save(self._wanted[:size])
+        return Checkpoint(1, self.index, self.position, self.time, size, remembered, version, world.packed)
 
     def checkpoint(self) -> bytes:
         return msgspec.msgpack.encode(self._state())
 
     def capture(self) -> Parts:
         """The same checkpoint, to be read on another thread while the beliefs go on changing."""
-        return self.beliefs.captures.take(self._state(), _BULK)
-
-
-def _retracts(entry: Entry) -> Retract | None:
-    record = unpack_record(entry.payload) if entry.kind is Kind.RECORD else None
-    return record if isinstance(record, Retract) else None
+        return self._captures.take(self._state(), _BULK)

@@ -15,6 +15,7 @@ from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate.client import GateClient
 from galewatch.log.client import LogClient
+from galewatch.policy.world import World
 from galewatch.replica import api
 from galewatch.replica.deltas import Delta, Excerpt, Outcome, is_borne_out
 from galewatch.replica.divergence import Comparison, Round, settle
@@ -76,11 +77,7 @@ class Peers:
         if not entries or (entries[0].last, entries[0].time) != (checkpoint.position, checkpoint.time):
             log.warning("ignoring %s's checkpoint of beliefs: its place is not in this log", whose)
             return
-        kept, deploys = checkpoint.remembered.kept, checkpoint.remembered.observed.deploys
-        lasting = sorted(kept.keys() | deploys.keys())
-        chosen = random.sample(lasting, min(len(lasting), SPOT_CHECKS))
-        # Only facts and deploys. A belief about symptoms may have been formed under another threshold.
-        deltas = [Delta(s, 0, deploys[s], []) if s in deploys else Delta(s, 0, None, kept[s]) for s in chosen]
+        deltas = spot_checks(checkpoint, memory.world)
         excerpt = await self._read(memory, deltas, checkpoint.position)
         if all(excerpt.lacks(d.cited) or is_borne_out(d, excerpt, memory.beliefs) for d in deltas):
             memory.adopt(checkpoint)
@@ -143,6 +140,20 @@ class Peers:
                         for entry in await self._log.entries_at(lacking[0], 1):
                             excerpt.add(entry, lacking)
         return excerpt
+
+
+def spot_checks(checkpoint: Checkpoint, world: World) -> list[Delta]:
+    """Some of its facts and deploys, among the series that the present policy still reads as such."""
+    kept, deploys = checkpoint.remembered.kept, checkpoint.remembered.observed.deploys
+    lasting = sorted(kept.keys() | deploys.keys())
+    deltas = []
+    for one in random.sample(lasting, min(len(lasting), SPOT_CHECKS)):
+        signal = world.policy.signals.get(world.signal_of(one) or "")
+        if signal and signal.role == ("deploy" if one in deploys else "fact"):
+            deltas.append(
+                Delta(one, 0, deploys[one], []) if one in deploys else Delta(one, 0, None, kept[one])
+            )
+    return deltas
 
 
 def open_checkpoint(sealed: bytes, whose: str) -> Checkpoint | None:

@@ -139,9 +139,9 @@ class Worker:
         return Subscriber(self._gates.beside_gates(Port.REPLICAS), wanted)
 
     async def _head(self, memory: Memory) -> gate_api.GateStatus:
-        """How far the log may be read. A newer world's events could name series that this one lacks."""
+        """How far the log may be read: past the edit that made the worker's world, and short of the next."""
         head = await self._gates.ask(gate_api.STATUS, None)
-        if head.version > memory.world.catalog.version:
+        if head.version != memory.world.catalog.version:
             raise Unavailable("the policy or the inventory has changed")
         return head
 
@@ -155,9 +155,9 @@ class Worker:
             return old
         self._waiting_for = "its replicas to load their beliefs"
         world = old.world if old and not assignment.world else World.unpack(assignment.world)
-        memory = Memory(world, zone, assignment.groups, assignment.edits)
+        memory = Memory(world, zone, assignment.groups, assignment.refused_edits)
         if old and old.index >= old.whole_from:
-            memory.adopt(msgspec.msgpack.decode(old.checkpoint(), type=Checkpoint))
+            memory.adopt(msgspec.msgpack.decode(old.checkpoint(), type=Checkpoint), old.beliefs.world)
         if memory.missing.any():
             await self._peers.gather(memory, open_checkpoint(checkpoints.read_sealed(self._path), self._name))
         self._memory = memory
@@ -166,7 +166,7 @@ class Worker:
 
     async def _look_ahead(self, memory: Memory) -> Memory:
         """A peer that was down when this worker began to read the log may have a checkpoint by now."""
-        ahead = Memory(memory.world, self._site.machine.zone, memory.groups, memory.beliefs.edits)
+        ahead = Memory(memory.world, self._site.machine.zone, memory.groups, memory.refused_edits)
         await self._peers.gather(ahead, None)
         if not checkpoints.is_far_behind(memory.position, ahead.position):
             return memory
@@ -177,6 +177,8 @@ class Worker:
     async def _first_stances(self, memory: Memory, head_index: int) -> Stances:
         """Beliefs that are new, or were found wrong, are compared with every peer's before they are used."""
         await self._replay(memory, max(head_index, memory.whole_from))
+        if memory.beliefs.world is not memory.world:
+            raise AssertionError(f"the log up to {memory.position} does not lead to the present policy")
         self._waiting_for = "its replicas' beliefs to be checked against their peers'"
         if memory.groups:
             await self._peers.repair(memory)
@@ -190,7 +192,7 @@ class Worker:
 
     async def _replay(self, memory: Memory, to_index: int) -> None:
         if not memory.groups:
-            head = await self._gates.ask(gate_api.STATUS, None)
+            head = await self._head(memory)
             memory.index, memory.position = head.index, head.position
         while memory.index < to_index:
             entries = await self._log.entries(memory.index + 1, gate_api.WAIT_S, REPLAY_BYTES_MAX)

@@ -1,0 +1,217 @@
+"""Whenever a replica reads the log, and from whichever checkpoints, edits leave it believing the same.
+
+A real gate takes random edits of every sort among random evidence, and is the reference.
+"""
+
+import random
+
+import msgspec
+import pytest
+import yaml
+
+from galewatch.evidence.observations import State
+from galewatch.evidence.premises import symptoms_since
+from galewatch.gate import records
+from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch.policy.world import Need
+from galewatch.replica.deltas import Delta, Excerpt, is_borne_out
+from galewatch.replica.divergence import settle
+from galewatch.replica.memory import Checkpoint, Memory
+from galewatch.replica.peers import spot_checks
+from tests.cluster import small_inventory
+from tests.gate.rig import Rig
+
+HOSTS, GROUPS = ["h0", "h1", "h2", "h3"], ["g0", "g1", "g2", "g3"]
+ROLLBACK = Need("rollback_deploy", "s0")
+
+
+def policy_text(
+    name="a", signal="error_rate", above=0.05, twin=None, share=0.5, within_s=900, fact="burn_in"
+):
+    policy = yaml.safe_load(default_policy_text())
+    signals, conditions, actions = policy["signals"], policy["conditions"], policy["actions"]
+    signals[signal], signals[fact] = signals.pop("error_rate"), signals.pop("burn_in")
+    errors = conditions.pop("service_errors") | {"signal": signal}
+    if twin:
+        conditions[twin] = errors | {"fires": {"above": 0.6}}
+    conditions[name] = errors | {"fires": {"above": above}}
+    actions["drain_host"]["unless"][0]["fact"] = fact
+    rollback = actions["rollback_deploy"]
+    rollback["reverts_deploy_within_s"] = within_s
+    rollback["when"][0] |= {"condition": name, "on_more_than": share}
+    rollback["unless"][0]["failing_before_deploy"] = name
+    return yaml.safe_dump(policy).encode()
+
+
+CHOICES = {
+    "name": "abc",
+    "twin": [None, "b", "c"],
+    "signal": ["error_rate", "error_rate", "errors"],
+    "above": [0.05, 0.1, 0.6],
+    "share": [0.1, 0.5, 0.9],
+    "fact": ["burn_in", "burn_in", "under_test"],
+}
+
+
+class Story(Rig):
+    def __init__(self, **terms):
+        self.terms, self.was_failing = terms, False
+        super().__init__(policy_text(**terms), small_inventory(8))
+
+    def edit(self, **terms):
+        self.terms |= terms
+        self.configure(policy_text(**self.terms))
+
+    def move(self, rng):
+        inventory = small_inventory(8)
+        hosts, group = rng.sample(HOSTS, rng.randint(1, 4)), rng.choice(GROUPS)
+        inventory["services"][0] |= {"hosts": hosts, "group": group, "version": f"v{self.head}"}
+        self.configure(inventory=inventory | {"services": inventory["services"][rng.random() < 0.25 :]})
+
+    def errors(self, value, hosts=HOSTS):
+        for host in hosts:
+            self.send(self.terms.get("signal", "error_rate"), value, value, value, service="s0", host=host)
+
+    def deploy(self):
+        seen = self.gate.seen
+        quiet = "s0" in seen.world.services and self.time - seen.releases("s0")[0].ts > 900
+        self.was_failing = quiet and symptoms_since(ROLLBACK, seen, self.time) is not None
+        self.send("deploy", None, service="s0", text=f"d{self.head}")
+
+    def memory(self, *checkpoints, groups=GROUPS, zone=0):
+        memory = Memory(self.gate.world, zone, groups, self.gate.memory.refused_edits)
+        for checkpoint in checkpoints:
+            memory.adopt(msgspec.msgpack.decode(checkpoint, type=Checkpoint))
+        if memory.index < len(self.entries):
+            memory.replay(self.entries[memory.index :])
+        return memory
+
+    def excerpt(self, deltas):
+        excerpt = Excerpt(self.gate.world, self.head, [])
+        for entry in self.entries:
+            excerpt.add(entry, {position for delta in deltas for position in delta.cited})
+        return excerpt
+
+    def round(self, memory, peer):
+        comparison = peer.compare(memory.view())
+        ours = [Delta.of(memory.beliefs, delta.series) for delta in comparison.deltas]
+        return settle(memory.beliefs, [comparison], self.excerpt(comparison.deltas + ours), self.head)
+
+    def amnesiac(self):
+        checkpoint = msgspec.msgpack.decode(self.memory().checkpoint(), type=Checkpoint)
+        checkpoint.remembered.kept.clear()
+        checkpoint.remembered.observed.deploys.clear()
+        return self.memory(msgspec.msgpack.encode(checkpoint), zone=1)
+
+
+def failures(memory):
+    return [
+        belief.name for belief in memory.beliefs.lasting(ROLLBACK) if belief.about == "failing_before_deploy"
+    ]
+
+
+def declared(world, table):
+    return {series: value for series, value in table.items() if world.signal_of(series)}
+
+
+def tell(story, rng):
+    chance = rng.random()
+    if chance < 0.25:
+        story.edit(
+            **{name: rng.choice(CHOICES[name]) for name in rng.sample(list(CHOICES), rng.randint(1, 3))}
+        )
+    elif chance < 0.4:
+        story.move(rng)
+    elif chance < 0.5:
+        story.send(rng.choice(CHOICES["fact"]), rng.randint(0, 1), host="h0")
+    elif chance < 0.55:
+        story.deploy()
+    elif chance < 0.58:
+        story.record(
+            records.Configure(rng.randrange(-1, story.gate.world.catalog.version), "c", records.RULES)
+        )
+    else:
+        story.errors(rng.choice([0, 0.07, 0.5, 0.9, 0.9]), rng.sample(HOSTS, rng.randint(2, 4)))
+
+
+@pytest.mark.parametrize("seed", range(25))
+def test_every_way_of_reading_the_log_ends_in_the_gates_view(seed):
+    story, rng = Story(), random.Random(seed)
+    live, saved = story.memory(), []
+    for step in range(16):
+        saved.append([story.memory(groups=groups).checkpoint() for groups in (GROUPS[:1], GROUPS[1:])])
+        story.deploy() if step == 8 else tell(story, rng)
+        live = story.memory(live.checkpoint())
+    pieced = [
+        story.memory(*(rng.choice(saved)[half] for half in rng.sample([0, 1], n))) for n in (1, 2, 2, 2)
+    ]
+    gate, world = story.gate.seen, story.gate.world
+    (deploys,) = world.series["deploy"][:1].tolist()
+    for memory in live, story.memory(), *pieced, *(story.memory(*halves) for halves in saved):
+        seen = memory.beliefs.seen
+        assert (seen.cells, seen.deploys) == (gate.cells, gate.deploys)
+        assert declared(world, seen.facts) == declared(world, gate.facts)
+        assert (deploys in memory.beliefs.kept) == story.was_failing
+        assert memory.compare(live.view()).distance == 0
+    for checkpoint in live.checkpoint(), *rng.choice(saved):
+        deltas = spot_checks(msgspec.msgpack.decode(checkpoint, type=Checkpoint), world)
+        assert all(is_borne_out(delta, story.excerpt(deltas), live.beliefs) for delta in deltas)
+    amnesiac = story.amnesiac()
+    assert story.round(live, amnesiac).repaired == 0
+    story.round(amnesiac, live)
+    assert (amnesiac.compare(live.view()).distance, amnesiac.beliefs.seen.deploys) == (0, gate.deploys)
+    assert failures(amnesiac) == failures(live)
+
+
+@pytest.mark.parametrize(
+    "edits",
+    [
+        [{"above": 0.6}, {"name": "b"}],
+        [{"name": "b"}, {"above": 0.6}],
+        [{"twin": "b"}, {"name": "b", "above": 0.6, "twin": None}],
+        [{"twin": "b"}, {"name": "b", "above": 0.6, "twin": "a"}],
+        [{"signal": "errors"}],
+        [{"share": 0.9}],
+    ],
+)
+def test_a_failure_before_a_deploy_outlasts_edits_and_a_wiped_peer(edits):
+    story = Story()
+    story.errors(0.5, HOSTS[:2])
+    story.deploy()
+    live = story.memory()
+    for edit in edits:
+        story.edit(**edit)
+        live = story.memory(live.checkpoint())
+    memories = live, story.memory(zone=2), story.amnesiac()
+    for memory in memories:
+        for peer in memories:
+            story.round(memory, peer)
+    assert [failures(memory) for memory in memories] == [[story.terms.get("name", "a")]] * 3
+
+
+def test_a_longer_window_does_not_reopen_a_deploy_whose_past_is_forgotten():
+    story = Story()
+    story.errors(0.5)
+    story.deploy()
+    story.wait(1000)
+    live = story.memory()
+    live.view()
+    assert failures(live) == []
+    story.edit(within_s=3600)
+    assert failures(story.memory(story.memory(live.checkpoint()).checkpoint())) == ["a"]
+    story.deploy()
+    assert failures(story.memory(live.checkpoint())) == []
+
+
+def test_an_edit_that_the_gate_refused_changes_no_belief():
+    story = Story()
+    story.fail("h5")
+    story.do("drain_host", "h5")
+    story.errors(0.5)
+    before, policy = story.memory().checkpoint(), parse_policy(policy_text(above=0.6))
+    actions = policy.actions | {"drain_host": policy.actions["throttle_tenant"]}
+    refused = records.Configure(1, "c", records.RULES, msgspec.structs.replace(policy, actions=actions))
+    assert story.record(refused).error == "invalid"
+    story.edit(share=0.1)
+    story.edit(share=0.5)
+    assert {cell.state for cell in story.memory(before).beliefs.seen.cells.values()} == {State.FIRING}
