@@ -37,15 +37,16 @@ def test_checkpoints_decode(folder):
     assert list(msgspec.msgpack.decode(beliefs, type=Checkpoint).remembered.observed.facts.values()) == [1]
 
 
-def check_that_the_rules_switch_only_when_every_gate_can_follow(cluster):
+def check_that_the_rules_switch_only_when_every_gate_can_follow(cluster, rules):
     policy = cluster.json("GET", "/v1/policy")
     path, same = f"/v1/policy?replaces={policy['version']}", policy["text"].encode()
     with cluster.paused("gate", "n5"):
         assert not cluster.json("PUT", path, same)["changed"]
-        assert cluster.http("PUT", path, default_policy_text())[0] == 409
+        if rules == 1:  # Which knows no second_group.
+            assert cluster.http("PUT", path, default_policy_text())[0] == 409
     assert cluster.json("PUT", path, same)["changed"]
     assert not cluster.json("PUT", path, same)["changed"]
-    assert (policy["rules"], cluster.json("GET", "/v1/policy")["rules"]) == (1, RULES)
+    assert (policy["rules"], cluster.json("GET", "/v1/policy")["rules"]) == (rules, RULES)
 
 
 def test_the_machines_start_and_remember_everything(folder):
@@ -67,8 +68,8 @@ def test_the_machines_start_and_remember_everything(folder):
             cluster.send(samples("hw_errors", 50, host="h35"))
             assert cluster.ended(cluster.decided("drain_host", "h35")) == "done"
             assert [call["target"] for call in target.executed] == ["h35"]
-            if expected.get("rules", 1) < RULES:
-                check_that_the_rules_switch_only_when_every_gate_can_follow(cluster)
+            if (rules := expected.get("rules", 1)) < RULES:
+                check_that_the_rules_switch_only_when_every_gate_can_follow(cluster, rules)
         finally:
             for name in cluster.running:
                 cluster.kill(name)

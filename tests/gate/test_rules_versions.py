@@ -1,4 +1,4 @@
-"""Where rules version 2 decides otherwise than version 1, which old logs must still replay under."""
+"""Where the rules changed from one version to the next. Old logs must still replay under the old ones."""
 
 import pytest
 
@@ -192,3 +192,25 @@ def test_nor_does_one_that_an_undo_comes_to_rest_on_later(way):
     assert rig.vote("undrain_host", "h35") == []
     rig.heal("h35")
     assert rig.vote("undrain_host", "h35") == ["act"]
+
+
+@pytest.mark.parametrize("rules", [2, 3])
+@pytest.mark.parametrize("then", ["in force", "shadow", "undone", "retired"])
+def test_a_kind_that_is_in_force_cannot_be_renamed(monkeypatch, rules, then):
+    monkeypatch.setattr(records, "RULES", rules)
+    rig = Rig()
+    rig.fail("h35")
+    if then == "shadow":
+        rig.record(records.SetMode("drain_host", "shadow"))
+        rig.vote("drain_host", "h35")
+    else:
+        rig.do("drain_host", "h35")
+    if then == "undone":
+        rig.request("undrain_host", "h35", override_hold_down=True)
+        rig.finish()
+    if then == "retired":
+        rig.configure(inventory=small_inventory(30))
+    rig.configure(default_policy_text().replace(b"drain_host", b"cordon"))
+    refused = (rules, then) == (3, "in force")
+    assert ("drain_host" in rig.gate.world.policy.actions) == refused
+    assert ("in force on the host h35" in list(rig.gate.memory.answers.values())[-1].message) == refused

@@ -285,6 +285,17 @@ class Actions:
                 if kind in policy.actions and policy.actions[kind].target != of:
                     raise InvalidInput(f"policy: actions.{kind}.target: it is in force on the {of} {target}")
 
+    def check_keeps_what_is_in_force(self, old: Policy, policy: Policy) -> None:
+        """What has lost its kind would never be undone, nor count against a budget."""
+        for kind in sorted(old.actions.keys() - policy.actions.keys()):
+            of = old.actions[kind].target
+            for target in sorted(self.holdings.targets[kind]):
+                force = self.dossier(target_key(of, target)).in_force.get(kind)
+                if force and not force.shadow:
+                    raise InvalidInput(
+                        f"policy: actions: {kind} is in force on the {of} {target}, so undo it first"
+                    )
+
     def sweep(self) -> None:
         """Forgets what no rule can ask about any more."""
         recent_from = self._clock.steady - max(self._hold_down_s, 60)

@@ -250,6 +250,8 @@ class Gate:
         policy, inventory = configure.applied_to(old)
         try:
             self.actions.check_can_adopt(policy)
+            if max(memory.rules, configure.rules) >= 3:
+                self.actions.check_keeps_what_is_in_force(old.policy, policy)
         except InvalidInput:
             memory.note_refused_edit()
             raise

@@ -13,12 +13,12 @@ from galewatch.policy.schema import Params, Policy, Target
 from galewatch.policy.world import Need, World
 
 FORMAT = b"\x01"
-RULES = 2
+RULES = 3
 """The version of the gate's rules. A `Configure` switches it, so an upgrade never rewrites history.
 
 Version 2 counts a second group's votes, for the actions whose policy says `second_group`, and refuses a
-`Switch` that was overtaken. `first_rules` marks each other difference, and tests/gate/test_rules_versions.py
-shows them."""
+`Switch` that was overtaken. `first_rules` marks each other difference. Version 3 refuses a policy that drops
+a kind of action which is in force. tests/gate/test_rules_versions.py shows them all."""
 
 Mode = Literal["live", "approve", "shadow"]
 Role = Literal["send", "read", "operate"]
