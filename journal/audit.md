@@ -327,10 +327,6 @@ error that mends at once for one that lasts. It now always takes the majority's 
 The checker failed that run (`e6db8a2`, seed 20517, 11 faults) only because 14 slots straddled the jump. It takes "unknown" from log
 time, as the gate does, so it saw no required action afterwards. A run with no open slot at that moment would have passed.
 
-Two findings are left. Beliefs follow a condition through one edit that renames or tightens it, but not through two: raising a
-threshold and then renaming, or adding a stricter twin and then dropping the original, lets a wiped peer make the others forget a failure
-before a deploy. That was shown in memory only, after the last runs. The belief should carry the definition that it was formed under,
-in place of following names.
-
-And a replica that replays a deploy of a service that has since left the inventory drops it, where live replicas keep it, and
-a comparison then repairs one side. No action can rest on such a service.
+Two findings were left at 0.2.0. Beliefs followed a condition through one edit that renamed or tightened it, but not through two.
+And a replica that replayed a deploy of a service that had since left the inventory dropped it, where live replicas kept it. Both
+were [one fault of design](changing-a-threshold.md#the-world-of-its-time), which 0.3.0 removes.

@@ -19,7 +19,7 @@ Each was judged on 300 s chaos runs with `--orders`.
 |---|---|---|---|
 | Keep the old state | 22 to 40 | 2 | The case above has no bound in time |
 | Reset a condition when a checkpoint from an earlier policy is loaded | 4 to 13 | 1 to 12 | Built, and replaced |
-| The gate lists where each condition changed, and replicas read each sample by the conditions of its time | 0 to 2, none of them for this reason | 0 to 3 | **Kept** |
+| The gate lists where each condition changed, and replicas read each sample by the conditions of its time | 0 to 2, none of them for this reason | 0 to 3 | Kept for 0.2.0, and [replaced](#the-world-of-its-time) |
 | Keep "failing" while every later sample also meets the new threshold | | | Not built. It is kinder to a service that really is failing, but it is a second definition of firing, which the gate would not share |
 
 ## What I got wrong
@@ -41,7 +41,7 @@ by today's name.
 |---|---|
 | Leave out instances that joined the catalog after those that were failing | This was the rule. It missed those that left, or came back |
 | A replica that reads an old deploy believes only what holds over every instance that the service ever had | Built, and replaced. Wrong in 60 of 294 enumerated cases, and it left a real run's wrong rollback in place |
-| At each edit, the gate records the instances of every recent deploy whose service changes | **Kept.** Right in all 392 enumerated cases |
+| At each edit, the gate records the instances of every recent deploy whose service changes | Kept for 0.2.0. Right in all 392 enumerated cases |
 
 Twice I reached for a heuristic to spare the gate some state. The exact record is a few entries, since it needs only the services that
 were both deployed in the last 15 minutes and edited.
@@ -49,6 +49,49 @@ were both deployed in the last 15 minutes and edited.
 For names, the wrong action was an undo: a new condition starts clear, which looked like a recovery. My first fix doubted conditions
 that the old policy had not declared, and a rename in two edits got past it. The gate now doubts whatever an undo takes for clear and did
 not rest on before the edit.
+
+## The world of its time
+
+Five audits in a row had each found one more way in which today's world differs from the world of an old entry: a threshold, a
+name, a service's instances, two edits in a row. Each fix had added a field to the gate's list of edits. The sixth finding made me
+list the differences instead, and there were more: the inventory's `version`, a service that was retired when it was deployed,
+an event from before its subject joined, a renamed signal, `on_more_than`. The gate had none of these bugs, because it never reads
+an entry in any world but that entry's own.
+
+| option | |
+|---|---|
+| Extend the list to whole policies, absences and versions | Not built. It is a second, partial model of a world, and I had been wrong four times about what it must hold |
+| A replica passes through each `Configure` as the gate does, starting from the world that its checkpoint names | **Kept** |
+| The same, fetching that world from the log and not storing it | Not built. It saves 1.1 MB a checkpoint (14 MB at ten times the fleet), but a restart could then wait on the archive |
+
+`experiments/edits/compare.py` tells 500 random stories of 16 steps, with every sort of edit, to a real gate. It compares a replica
+that reads the log afterwards with that gate, and then lets it meet a live one. Times are CPU-seconds at 40,000 services, three runs each.
+
+| | the list of edits (`3d1ac55`) | the world of its time |
+|---|---|---|
+| Stories whose deploys differ from the gate's | 210 | 0 |
+| ... whose conditions differ | 92 | 0 |
+| Look-alikes forgotten, of 77 | 21 | 0 |
+| Look-alikes imagined | 27 | 0 |
+| A live worker takes one edit, apart from unpacking the new world | 0.015 | 0.021 to 0.026 |
+| Reading ten edits from entry 1 | 0.03 to 0.05 | 1.4 to 1.5 |
+| A checkpoint, before compression | 4.7 MB | 5.9 MB |
+
+The stories edit far more often than a person would, so the first column is no rate. But the list had passed its own enumerated
+tests, and this took minutes to write. The reference should have been the gate from the start.
+
+Three things do not follow from the replay alone.
+
+- A dispute is settled today about a deploy of then. So a failure before a deploy carries its threshold and count, which a peer takes on
+  trust. The cited samples are still read from the log.
+- Only the gate knows that it refused an edit for what was in force. It lists those positions, and that is all that is left of the list.
+- Compaction forgets by the window of its time. If an edit lengthens the window, replicas hold back on deploys that had already left it.
+
+The stories found one bug in the new code's first hour, which the old code shared. A worker that pieced checkpoints together took a new
+instance from the older piece, where it "had no past", and its service's deploys from the newer, so a deploy between the two did not reset it.
+That was 4 of 600 stories, and then none of 3,000. With retractions and wilder edits, 4 of 3,000 still differ, all after a signal's `of` was
+changed and changed back. Three are a condition that is unknown on one side, which the gate checks for itself. In one a pieced
+replica lacks a belief that its peers hold, which is what grafting repairs.
 
 ## What it costs
 

@@ -11,8 +11,8 @@ an hour ahead, and a partition left them with one other member.
 | option | two clocks an hour ahead, and two members away | one slow clock, and two members away | |
 |---|---|---|---|
 | The median of the clocks that the leader knows | An hour ahead, and no decision in the run's last 102 s | Right | Replaced |
-| The latest time that a majority of all five has reached | Never ahead. With the third clock slow, 1.5 s behind after a 14 s cut | Loses 0.1 s a second, and mends once a member returns | **Kept** |
-| The same, forgetting a silent member's reading | | | Not built. Without it, two such readings and a third fast clock still move log time |
+| The latest time that a majority of all five has reached | Never ahead. With the third clock slow, 1.5 s behind after a 14 s cut | Loses 0.1 s a second, and mends once a member returns | Kept for 0.2.0 |
+| The same, forgetting a silent member's reading after 5 s | The same | The same, and now also under a leader that had heard them | **Kept.** Without it, two stale readings and a third fast clock moved log time an hour, with only one clock wrong |
 
 ## The wrong guess
 

@@ -32,9 +32,10 @@ def check_out(release, folder):
     folder.mkdir(parents=True)
     source = subprocess.check_output(["git", "archive", release])
     subprocess.run(["tar", "-x", "-C", folder], input=source, check=True)
-    if (folder / "setup.py").exists():
-        subprocess.run([sys.executable, "setup.py", "-q", "build_ext", "--inplace"], cwd=folder, check=True)
-    return mock.patch.dict(os.environ, PYTHONPATH=str(folder.resolve() / "src"))
+    installed = folder.resolve() / "installed"
+    pip = sys.executable, "-m", "pip", "install", "-q", "--no-deps"
+    subprocess.run([*pip, "--target", installed, folder.resolve()], check=True)
+    return mock.patch.dict(os.environ, PYTHONPATH=str(installed))
 
 
 async def upgrade(folder, release, order, scale, seed):
