@@ -98,10 +98,11 @@ conditions: {errors: {signal: error_rate, fires: {above: 1}, clears: {below: 0}}
 actions:
   rollback_deploy: {target: service, when: [{condition: errors, is: clear}]}
   drain_host: {target: %s, when: [{condition: errors, is: clear}]}
+  undrain_host: {target: %s, undoes: drain_host, when: [{condition: errors, is: firing}]}
 """
-    rig.configure((policy % "service").encode())
+    rig.configure((policy % ("service", "service")).encode())
     assert "in force on the host h5" in list(rig.gate.memory.answers.values())[-1].message
-    rig.configure((policy % "host").encode())
+    rig.configure((policy % ("host", "host")).encode())
     rig.claim(rollback)
     rig.claim(act)
     assert (rollback.state, act.state) == ("cancelled", "claimed")

@@ -214,3 +214,15 @@ def test_a_kind_that_is_in_force_cannot_be_renamed(monkeypatch, rules, then):
     refused = (rules, then) == (3, "in force")
     assert ("drain_host" in rig.gate.world.policy.actions) == refused
     assert ("in force on the host h35" in list(rig.gate.memory.answers.values())[-1].message) == refused
+
+
+def test_the_edit_that_switches_to_rules_3_cannot_drop_the_undo_of_what_is_in_force(monkeypatch):
+    monkeypatch.setattr(records, "RULES", 2)
+    rig = Rig()
+    rig.fail("h35")
+    rig.do("drain_host", "h35")
+    monkeypatch.setattr(records, "RULES", 3)
+    rig.configure(default_policy_text().replace(b"    undoes: drain_host\n", b""))
+    assert rig.gate.world.policy.undo_of("drain_host") == "undrain_host"
+    rig.configure(default_policy_text().replace(b"undrain_host", b"uncordon"))
+    assert rig.gate.world.policy.undo_of("drain_host") == "uncordon"

@@ -171,6 +171,9 @@ def test_every_way_of_reading_the_log_ends_in_the_gates_view(seed):
         [{"twin": "b"}, {"name": "b", "above": 0.6, "twin": None}],
         [{"twin": "b"}, {"name": "b", "above": 0.6, "twin": "a"}],
         [{"signal": "errors"}],
+        [{"signal": "errors", "name": "b"}],
+        [{"signal": "errors"}, {"name": "b"}],
+        [{"name": "b"}, {"signal": "errors"}],
         [{"share": 0.9}],
     ],
 )
@@ -211,7 +214,68 @@ def test_an_edit_that_the_gate_refused_changes_no_belief():
     before, policy = story.memory().checkpoint(), parse_policy(policy_text(above=0.6))
     actions = policy.actions | {"drain_host": policy.actions["throttle_tenant"]}
     refused = records.Configure(1, "c", records.RULES, msgspec.structs.replace(policy, actions=actions))
-    assert story.record(refused).error == "invalid"
+    assert [story.record(refused).error for _ in range(2)] == ["invalid"] * 2
     story.edit(share=0.1)
     story.edit(share=0.5)
     assert {cell.state for cell in story.memory(before).beliefs.seen.cells.values()} == {State.FIRING}
+
+
+def running_s0_on(*hosts):
+    inventory = small_inventory(8)
+    inventory["services"][0]["hosts"] = hosts
+    return inventory
+
+
+def test_a_deploy_resets_an_instance_that_is_newer_than_one_of_the_checkpoints():
+    story = Story()
+    others = story.memory(groups=GROUPS[1:]).checkpoint()
+    story.configure(inventory=running_s0_on("h3"))
+    story.errors(0.5, ["h3"])
+    story.deploy()
+    assert story.memory(others, story.memory(groups=GROUPS[:1]).checkpoint()).beliefs.seen.cells == {}
+
+
+def test_a_checkpoint_from_a_later_world_is_not_taken():
+    story = Story()
+    memory = Memory(story.gate.world, 0, GROUPS)
+    story.edit(above=0.6)
+    memory.adopt(msgspec.msgpack.decode(story.memory().checkpoint(), type=Checkpoint))
+    assert (memory.index, memory.missing.any()) == (0, True)
+
+
+def test_an_edit_in_mid_replay_keeps_what_a_dropped_signal_had_shown():
+    story = Story()
+    story.errors(0.5)
+    halfway = len(story.entries)
+    story.deploy()
+    story.edit(signal="errors")
+    memory = Memory(story.gate.world, 0, GROUPS)
+    memory.replay(story.entries[:halfway])
+    story.edit(above=0.1)
+    assert failures(story.memory(memory.checkpoint())) == ["a"]
+
+
+def test_samples_that_a_lagging_gateway_could_not_number_still_count_once_their_instance_has_left():
+    story = Story()
+    lagging = story.index()
+    story.configure(inventory=running_s0_on("h3"))
+    story.send("error_rate", 0.5, 0.5, 0.5, service="s0", host="h3", index=lagging)
+    story.deploy()
+    story.configure(inventory=running_s0_on("h0"))
+    live, amnesiac = story.memory(), story.amnesiac()
+    story.round(live, amnesiac)
+    story.round(amnesiac, live)
+    assert failures(live) == failures(amnesiac) == ["a"]
+
+
+def test_another_services_errors_are_no_failure_before_a_deploy():
+    story = Story()
+    story.errors(0.5)
+    for host in "h1", "h2":
+        story.send("error_rate", 0.5, 0.5, 0.5, service="s1", host=host)
+    for service in "s0", "s1":
+        story.send("deploy", None, service=service, text="v2")
+    beliefs = story.memory().beliefs
+    ours, theirs = (Delta.of(beliefs, series) for series in sorted(beliefs.kept))
+    mixed = msgspec.structs.replace(ours, beliefs=theirs.beliefs)
+    assert [is_borne_out(delta, story.excerpt([delta]), beliefs) for delta in (ours, mixed)] == [True, False]

@@ -286,15 +286,14 @@ class Actions:
                     raise InvalidInput(f"policy: actions.{kind}.target: it is in force on the {of} {target}")
 
     def check_keeps_what_is_in_force(self, old: Policy, policy: Policy) -> None:
-        """What has lost its kind would never be undone, nor count against a budget."""
-        for kind in sorted(old.actions.keys() - policy.actions.keys()):
+        """What has lost its undo would stay for ever. Without its kind, it would count against no budget."""
+        for kind in (kind for kind in old.actions if old.undo_of(kind) and not policy.undo_of(kind)):
             of = old.actions[kind].target
             for target in sorted(self.holdings.targets[kind]):
                 force = self.dossier(target_key(of, target)).in_force.get(kind)
                 if force and not force.shadow:
-                    raise InvalidInput(
-                        f"policy: actions: {kind} is in force on the {of} {target}, so undo it first"
-                    )
+                    cause = f"{kind} is in force on the {of} {target}, and nothing could undo it"
+                    raise InvalidInput(f"policy: actions: {cause}. Undo it first")
 
     def sweep(self) -> None:
         """Forgets what no rule can ask about any more."""

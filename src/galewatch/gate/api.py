@@ -28,7 +28,7 @@ class Assignment(msgspec.Struct, frozen=True):
     """Empty if the worker already has this version."""
     groups: list[str]
     machines: list[Machine]
-    refused_edits: list[int] = []
+    refused_edits: dict[int, int] = {}
 
 
 class Question(msgspec.Struct, frozen=True, array_like=True):

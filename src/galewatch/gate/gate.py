@@ -253,7 +253,7 @@ class Gate:
             if max(memory.rules, configure.rules) >= 3:
                 self.actions.check_keeps_what_is_in_force(old.policy, policy)
         except InvalidInput:
-            memory.note_refused_edit()
+            memory.note_refused_edit(configure.replaces)
             raise
         memory.cluster, memory.policy_text = configure.cluster, configure.policy_text or memory.policy_text
         memory.rules = max(memory.rules, configure.rules)

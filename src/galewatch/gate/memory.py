@@ -42,8 +42,8 @@ class Memory(msgspec.Struct):
     requests: dict[str, tuple[int, int]] = {}
     answers: dict[int, Answer] = {}
     retractions: list[Retracted] = []
-    refused_edits: list[int] = []
-    """The positions of those that were made against the right version. Replicas can tell the rest."""
+    refused_edits: dict[int, int] = {}
+    """By version: where an edit of it was last refused for what was in force, which replicas cannot tell."""
     chores_steady: float = 0
     silent_series: int = 0
     voting: list[str] = []
@@ -53,8 +53,10 @@ class Memory(msgspec.Struct):
         if len(self.answers) > ANSWERS_MAX:
             del self.answers[next(iter(self.answers))]
 
-    def note_refused_edit(self) -> None:
-        self.refused_edits = [*self.refused_edits, self.clock.position][-REFUSED_EDITS_MAX:]
+    def note_refused_edit(self, version: int) -> None:
+        self.refused_edits[version] = self.clock.position
+        if len(self.refused_edits) > REFUSED_EDITS_MAX:
+            del self.refused_edits[next(iter(self.refused_edits))]
 
     def note_retraction(self, retraction: Retraction) -> None:
         self.retractions.append(

@@ -138,16 +138,25 @@ class World:
             return series
         return [] if self.catalog.services[service] in self.services else [self.series[signal].item(service)]
 
-    def deployed_by(self, deploys: NDArray[np.bool_]) -> NDArray[np.bool_]:
-        """From a mask of series to another: every series of each service whose deploy series is in it."""
-        mask, catalog = np.zeros_like(deploys), self.catalog
-        if self.deploy_signal:
-            by_service = deploys[self.series[self.deploy_signal]]
-            chosen = {"service": by_service, "instance": by_service[self._instance_subjects["service"]]}
-            for block, first, end in zip(catalog.blocks, catalog.starts, catalog.starts[1:], strict=False):
-                if block.of in chosen:
-                    mask[first:end] = chosen[block.of][block.start : block.stop]
-        return mask
+    def service_series(
+        self, groups: Collection[str], touching: NDArray[np.bool_] | None = None
+    ) -> NDArray[np.bool_]:
+        """Every series that these groups' services ever had. Or only of those that have one in `touching`."""
+        catalog = self.catalog
+        service_of = np.full(catalog.size, -1, np.int32)
+        subjects = {
+            "service": np.arange(len(catalog.services)),
+            "instance": self._instance_subjects["service"],
+        }
+        for block, first, end in zip(catalog.blocks, catalog.starts, catalog.starts[1:], strict=False):
+            if block.of in subjects:
+                service_of[first:end] = subjects[block.of][block.start : block.stop]
+        chosen = np.append(self._chosen(groups)[self._service_groups], False)
+        if touching is not None:
+            touched = np.zeros_like(chosen)
+            touched[service_of[touching]] = True
+            chosen &= touched
+        return chosen[service_of]
 
     def series_named(self, signal: str, service: str | None, host: str | None, tenant: str | None) -> int:
         """The series of an event that may name more than its signal needs. Slow, so only for strays."""
@@ -255,12 +264,15 @@ class World:
                     yield self.series[signal], owners[self._instance_subjects[of]] if by_instance else owners
 
     def series_read_by(self, groups: Collection[str]) -> NDArray[np.bool_]:
-        wanted = set(groups)
-        chosen = np.array([group in wanted for group in self.groups])
+        chosen = self._chosen(groups)
         mask = np.zeros(self.catalog.size, np.bool_)
         for series, readers in self.readers():
             mask[series[chosen[readers]]] = True
         return mask
+
+    def _chosen(self, groups: Collection[str]) -> NDArray[np.bool_]:
+        wanted = set(groups)
+        return np.array([group in wanted for group in self.groups])
 
     # Construction
 

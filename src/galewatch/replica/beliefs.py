@@ -53,13 +53,12 @@ class Beliefs:
             ]
             for kind, action in world.policy.actions.items()
         }
-        self._rollback_conditions = {
-            premise.condition
+        self._rollback_signals = {
+            premise.condition: world.policy.conditions[premise.condition].signal
             for action in world.policy.actions.values()
             if action.reverts_deploy_within_s
             for premise in action.when
         }
-        """A failure under any other has passed to its successor on that signal."""
         self._expiries: list[tuple[float, int]] = []
         self._widened = 0, -math.inf
         """The last edit that let rollbacks reach further back, and the `ts` that they reached before it."""
@@ -81,22 +80,24 @@ class Beliefs:
         return beliefs
 
     def _failures(self, action: Action, deployed: Belief) -> Iterator[Belief]:
-        """What was failing before a deploy, by the names that the action has for it now."""
-        policy, (deploy, _) = self.world.policy, self.seen.deploys[deployed.series]
-        names = [caution.failing_before_deploy for caution in action.unless if caution.failing_before_deploy]
+        """What was failing before a deploy, by the names that the policy has for it now."""
+        deploy, _ = self.seen.deploys[deployed.series]
         if deploy.position < self._widened[0] and deploy.ts < self._widened[1]:
             claim = f"what was failing when {deploy.version} came has been compacted away"
-            for name in names:
+            for name in filter(None, (caution.failing_before_deploy for caution in action.unless)):
                 yield Belief(
                     "failing_before_deploy", name, 1.0, claim, 0.0, deployed.evidence, deployed.signal
                 )
             return
         for belief in self.kept.get(deployed.series, ()):
-            heirs = [name for name in names if policy.conditions[name].signal == belief.signal]
-            if belief.name in self._rollback_conditions or not heirs:
-                yield belief
-            else:
-                yield msgspec.structs.replace(belief, name=heirs[0])
+            yield from (msgspec.structs.replace(belief, name=name) for name in self._heirs(belief))
+
+    def _heirs(self, failure: Belief) -> list[str]:
+        """Its own condition, or else those that took its place: on the same signal, if there are any."""
+        signals = self._rollback_signals
+        if failure.name in signals:
+            return [failure.name]
+        return [name for name, signal in signals.items() if signal == failure.signal] or list(signals)
 
     def basis(self, need: Need) -> int:
         """The position at which a lasting belief about a need last changed."""

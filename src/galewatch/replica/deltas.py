@@ -17,10 +17,12 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from galewatch.evidence.frame import Frame
 from galewatch.evidence.observations import FUTURE_S_MAX, Deploy
 from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.samples import Samples
 from galewatch.log.entries import Entry, Kind
+from galewatch.policy.catalog import STRAY, Key
 from galewatch.policy.world import World
 from galewatch.replica.beliefs import Beliefs
 from galewatch.replica.lineage import Belief
@@ -54,7 +56,9 @@ class Logged(NamedTuple):
     series: int
     ts: float
     value: float
-    version: str | None
+    text: str | None
+    named: Key | None = None
+    """For an event that was stored with no series: what it named."""
 
 
 _NO_EVENT = Logged(-1, math.nan, math.nan, None)
@@ -78,20 +82,27 @@ class Excerpt:
         if entry.kind is not Kind.EVENTS or not held:
             self.events.update(dict.fromkeys(held, _NO_EVENT))
             return
-        samples = Samples.read([entry], self.world).with_ts_capped(FUTURE_S_MAX)
+        samples, details = (
+            Samples.read([entry], self.world).with_ts_capped(FUTURE_S_MAX),
+            Frame(entry).details,
+        )
         for position in held:
-            series, ts, value = (
-                c[position - entry.first] for c in (samples.series, samples.ts, samples.value)
-            )
-            self.events[position] = Logged(
-                int(series), float(ts), float(value), samples.versions.get(position)
-            )
+            row = position - entry.first
+            series, ts, value = (column.item(row) for column in (samples.series, samples.ts, samples.value))
+            detail = details.get(row)
+            text, named = (detail.text, detail.key) if detail else (None, None)
+            self.events[position] = Logged(int(series), ts, value, text, named if series == STRAY else None)
 
     def event(self, series: int, position: int) -> Logged:
         """One that matches nothing, unless the position holds an event of this series that still stands."""
         event = self.events.get(position, _NO_EVENT)
-        taken = any(retraction.takes(series, position) for retraction in self.retractions)
-        return event if event.series == series and not taken else _NO_EVENT
+        if any(retraction.takes(series, position) for retraction in self.retractions):
+            return _NO_EVENT
+        if event.named:  # Its subject may have been in the inventory then, and have left since.
+            (key,) = self.world.catalog.keys_of(np.array([series]))
+            if key and all(part in (None, name) for part, name in zip(key, event.named, strict=True)):
+                return event
+        return event if event.series == series else _NO_EVENT
 
 
 def is_borne_out(delta: Delta, excerpt: Excerpt, beliefs: Beliefs) -> bool:
@@ -107,7 +118,7 @@ def is_borne_out(delta: Delta, excerpt: Excerpt, beliefs: Beliefs) -> bool:
     latest, before = delta.deploys
     for deploy in delta.deploys if before.position else [latest]:
         event = excerpt.event(series, deploy.position)
-        if (event.ts, event.version) != (deploy.ts, deploy.version):
+        if (event.ts, event.text) != (deploy.ts, deploy.version):
             return False
     return before.position < latest.position and all(
         _was_failing(belief, delta.series, latest, excerpt, beliefs) for belief in delta.beliefs

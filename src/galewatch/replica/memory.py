@@ -7,7 +7,7 @@ Invariant: each entry is read under the policy and inventory of its own time, as
 depend on the log alone, and not on when a worker came to read it.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
@@ -43,17 +43,18 @@ _BULK = "world", "remembered.kept", *(f"remembered.observed.{name}" for name in 
 
 class Memory:
     def __init__(
-        self, world: World, zone: int, groups: list[str], refused_edits: Collection[int] = ()
+        self, world: World, zone: int, groups: list[str], refused_edits: dict[int, int] | None = None
     ) -> None:
-        self.world, self.groups, self.refused_edits = world, groups, refused_edits
+        self.world, self.groups, self.refused_edits = world, groups, refused_edits or {}
         """The present world. `beliefs` has an earlier one until the replay has passed the last edit."""
         self._zone, self._captures = zone, Captures()
         self._wanted = world.series_read_by(groups)
         self.missing = self._wanted.copy()
         """Series that no checkpoint has supplied yet."""
-        self._undeclared = world.series_signal == 0
-        """No group reads these now, so none is waited for. They may have been failing before a deploy."""
-        self._known_to = np.where(self._wanted | self._undeclared, 0, np.iinfo(np.int64).max)
+        self._unread = world.service_series(groups) & ~self._wanted
+        """Of dropped signals. None is waited for, but one may have been failing before a deploy."""
+        self._held = self._wanted | self._unread
+        self._known_to = np.where(self._held, 0, np.iinfo(np.int64).max)
         self._places: list[tuple[int, int, float]] = []
         self._waiting: list[tuple[Checkpoint, NDArray[np.bool_]]] = []
         """Pieces, until the replay enters their world."""
@@ -70,13 +71,13 @@ class Memory:
             np.frombuffer(checkpoint.remembered.observed.series, np.uint8), count=size
         )
         # A deploy resets its service's conditions, so they must all be read from the same place.
-        covered &= ~self.world.deployed_by(self.missing & ~covered)
+        covered &= ~self.world.service_series(self.groups, touching=self.missing & ~covered)
         if not (covered & self.missing).any():
             return
-        taken = covered & (self.missing | self._undeclared)
+        taken = covered & (self.missing | self._unread)
         self._known_to[taken] = checkpoint.position
         self.missing &= ~taken
-        self._undeclared &= ~taken
+        self._unread &= ~taken
         self._places.append((checkpoint.index, checkpoint.position, checkpoint.time))
         self._waiting.append((checkpoint, taken))
         if not self.missing.any():
@@ -144,7 +145,8 @@ class Memory:
 
     def _edit(self, edit: Configure, entry: Entry) -> None:
         old, version = self.beliefs, self.beliefs.world.catalog.version
-        if not self._in_the_past or edit.replaces != version or entry.first in self.refused_edits:
+        refused = edit.replaces != version or entry.first <= self.refused_edits.get(version, 0)
+        if refused or not self._in_the_past:
             return
         if version + 1 == self.world.catalog.version:
             self._enter(self.world)
@@ -167,7 +169,7 @@ class Memory:
     def _state(self) -> Checkpoint:
         world = self.beliefs.world
         size, version = world.catalog.size, world.catalog.version
-        remembered = self.beliefs.save(self._wanted[:size])
+        remembered = self.beliefs.save(self._held[:size])
         return Checkpoint(1, self.index, self.position, self.time, size, remembered, version, world.packed)
 
     def checkpoint(self) -> bytes:
