@@ -343,6 +343,22 @@ def test_clocks_that_were_wrong_when_last_heard_do_not_second_a_third():
     assert stage.converge()[-1].time == pytest.approx(stage.wall, abs=0.01)
 
 
+def test_clock_readings_that_were_held_up_do_not_second_a_third():
+    stage = Stage.running()
+    _, *early, late, _ = stage.cast
+    stage.skew = dict.fromkeys(early, 3600)
+    stage.hold = lambda to, message: message.sender in early
+    stage.run(1)
+    stage.skew = {}
+    stage.run(6)
+    stage.skew = {late: 3600}
+    stage.run(1)
+    del stage.held[len(stage.held) // 16 :]
+    stage.release()
+    stage.write()
+    assert stage.converge()[-1].time == pytest.approx(stage.wall, abs=0.01)
+
+
 def test_steady_time_leaves_out_an_outage_that_nobody_timed():
     stage = Stage.running()
     stage.kill(*stage.names)

@@ -9,6 +9,8 @@ Invariants:
   election.
 """
 
+import math
+
 from galewatch.log.messages import Canvass, Vote
 from galewatch.log.rejoin import Rejoin
 from galewatch.log.state import State
@@ -20,7 +22,7 @@ class Election:
         self._rejoin = rejoin
         self._trial_votes: set[str] = set()
         self._votes: set[str] = set()
-        self._deadline = 0.0
+        self._deadline, self._stood_at = 0.0, -math.inf
         self._back_off()
 
     @property
@@ -66,7 +68,7 @@ class Election:
             state.store.promise(state.term + 1, state.name)
             state.leader = None
             self._trial_votes.clear()
-            self._votes = {state.name}
+            self._votes, self._stood_at = {state.name}, state.now
             self._back_off()
             self._canvass(trial=False)
 
@@ -93,7 +95,8 @@ class Election:
         state.send(canvass.sender, vote)
 
     def on_vote(self, vote: Vote) -> None:
-        self._state.note_wall_clock(vote.sender, vote.wall)
+        if not vote.trial:  # A term has many trials, and there is no telling which one a vote answers.
+            self._state.note_wall_clock(vote.sender, vote.wall, self._stood_at)
         self.on_starts(vote.starts)
         votes = self._trial_votes if vote.trial else self._votes
         if vote.granted and votes:

@@ -28,6 +28,7 @@ from galewatch.log.sequencer import Sequencer
 from galewatch.log.state import State
 
 _DURABLE, _ROUND = attrgetter("durable"), attrgetter("round")
+_ROUNDS_DATED = 2048
 
 
 class _Read(NamedTuple):
@@ -53,7 +54,8 @@ class Leader:
         """Until then more events are expected, and with them appends that other things can ride on."""
         self._reads: deque[_Read] = deque()
         self._round = 0
-        self._round_at = -math.inf
+        self._rounds_at = deque([-math.inf], _ROUNDS_DATED)
+        """When each of the latest began."""
         self._has_news = False
         self._handing_over_until = -math.inf
         self._heir_asked_at = -math.inf
@@ -119,7 +121,8 @@ class Leader:
             case HeartbeatReply():
                 stream.round = max(stream.round, reply.round)
                 stream.stalled, stream.fit, stream.whole = reply.stalled, reply.fit, reply.whole
-                self._state.note_wall_clock(reply.sender, reply.wall)
+                if (since := self._round - reply.round) in range(len(self._rounds_at)):
+                    self._state.note_wall_clock(reply.sender, reply.wall, self._rounds_at[-1 - since])
 
     def on_restart(self, name: str) -> None:
         """What it acknowledged before may be gone."""
@@ -235,9 +238,9 @@ class Leader:
         read = self._reads[-1] if self._reads else None
         wanted = read is not None and read.round > self._round and read.next_index > store.tail.last.index
         gap_s = state.settings.flowing_heartbeat_s if flowing else state.settings.heartbeat_s
-        if wanted or state.now - self._round_at >= gap_s:
+        if wanted or state.now - self._rounds_at[-1] >= gap_s:
             self._round += 1
-            self._round_at = state.now
+            self._rounds_at.append(state.now)
         elif flowing or not self._has_news:
             return
         self._has_news = False

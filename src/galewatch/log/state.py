@@ -22,6 +22,7 @@ _OUTBOX_MAX = 1024
 _CAUGHT_UP_ENTRIES = 512
 _READING_LASTS_S = 5.0
 """Of a member's clock. An older one says nothing, since the clock may have been put right."""
+_NEVER_READ = -math.inf, 0.0
 
 
 class Clock(Protocol):
@@ -61,7 +62,7 @@ class State:
         self._founders = Members(founders)
         self._outbox: deque[tuple[str, Message]] = deque(maxlen=_OUTBOX_MAX)
         self._wall_clocks: dict[str, tuple[float, float]] = {}
-        """Each member's last reading, and when it came."""
+        """For each member: when its last reading was asked for, and that reading less `now`."""
 
     @property
     def term(self) -> int:
@@ -117,8 +118,10 @@ class State:
             self.kept_up_at = self.now
         return entries
 
-    def note_wall_clock(self, name: str, wall: float) -> None:
-        self._wall_clocks[name] = wall, self.now
+    def note_wall_clock(self, name: str, wall: float, asked_at: float) -> None:
+        """A reply may have been held up for any time, so a reading is as old as its question."""
+        if asked_at >= self._wall_clocks.get(name, _NEVER_READ)[0]:
+            self._wall_clocks[name] = asked_at, wall - self.now
 
     def wall_clock(self) -> float:
         """The latest time that a majority of the voters' clocks has reached: the median, if all are heard.
@@ -126,8 +129,8 @@ class State:
         Log time cannot fall, so a wrong step forwards would last, while one backwards is simply not taken.
         It is 0 while no majority has been heard.
         """
-        self.note_wall_clock(self.name, self.clock.time())
+        self.note_wall_clock(self.name, self.clock.time(), self.now)
         members = self.members
-        readings = (self._wall_clocks.get(voter.name, (0.0, -math.inf)) for voter in members.voters)
-        times = sorted(wall + self.now - at for wall, at in readings if self.now - at < _READING_LASTS_S)
-        return times[-members.majority] if len(times) >= members.majority else 0.0
+        readings = (self._wall_clocks.get(voter.name, _NEVER_READ) for voter in members.voters)
+        offsets = sorted(offset for asked_at, offset in readings if self.now - asked_at < _READING_LASTS_S)
+        return self.now + offsets[-members.majority] if len(offsets) >= members.majority else 0.0
