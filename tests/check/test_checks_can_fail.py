@@ -526,7 +526,7 @@ def minority_denied_an_action(scene):
 
 @breaks(Check.NEED_DECIDED)
 def need_ignored_under_wrong_clocks_that_left_log_time_right(scene):
-    scene.seen.append(Fault("clock", scene.time, scene.time + 90, []))
+    scene.seen.append(Fault("clock", scene.time, scene.time + 90, [], clocks=3))
     need_ignored(scene)
 
 

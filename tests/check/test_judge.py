@@ -260,11 +260,22 @@ def test_conditions_match_their_definition_however_the_log_is_paged(steps, page_
 
 
 @pytest.mark.parametrize(("set_wrong_after_s", "broken"), [(0, {}), (60, {"LOG_TIME": 1})])
-def test_log_time_is_judged_until_a_clock_is_set_wrong(set_wrong_after_s, broken):
+def test_log_time_is_judged_until_most_clocks_are_set_wrong(set_wrong_after_s, broken):
     scene = Scene()
-    scene.seen.append(Fault("clock", scene.time + set_wrong_after_s, scene.time + 90, []))
+    scene.seen.append(Fault("clock", scene.time + set_wrong_after_s, scene.time + 90, [], clocks=3))
     scene.hardware("h0", 0)
     scene.time = scene.entries[-1]["time"] = scene.time + 5
+    assert scene.judge().broken == broken
+
+
+@pytest.mark.parametrize(("off_s", "broken"), [(5, {"LOG_TIME": 1}), (-1.2, {}), (-2, {"LOG_TIME": 1})])
+def test_two_wrong_clocks_excuse_only_a_slow_log_time(off_s, broken):
+    scene = Scene()
+    scene.seen.append(Fault("clock", scene.time, scene.time + 90, [], clocks=2))
+    scene.time += 10
+    scene.hardware("h0", 0)
+    scene.entries[-1]["time"] += off_s
+    scene.time += 5
     assert scene.judge().broken == broken
 
 

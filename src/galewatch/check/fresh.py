@@ -43,7 +43,8 @@ def check_fresh(
             _check_supporters(decision, len(log.workers) <= ZONES, findings)
     for stamp in stamps:
         if stamp.answered < outages.log_time_right_until:
-            findings.expect(Check.LOG_TIME, stamp.right, lambda: f"{stamp}")
+            right = -outages.lag_allowed_s(stamp.sent) <= stamp.ahead_s <= 0
+            findings.expect(Check.LOG_TIME, right, lambda: f"{stamp}")
 
 
 def _is_fresh(log: Log, decision: Decision, prefix: int) -> bool:

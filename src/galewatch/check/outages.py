@@ -5,15 +5,18 @@ from itertools import pairwise
 from galewatch.check.record import Fault, Record
 from galewatch.check.stamps import Stamp
 
+LAG_SHARE = 0.1
+MENDS_S = 2.0
+
 
 class Outages:
     def __init__(self, record: Record, stamps: list[Stamp]) -> None:
         self.faults = record.all(Fault)
-        self.log_time_right_until = min(
-            (f.start for f in self.faults if f.kind == "clock" and _misled(f, stamps)), default=float("inf")
-        )
-        """Log time never falls, so once wrong clocks have led it astray it may stay so. From then on it
-        cannot be compared with the times of faults. Wrong clocks that it withstood excuse nothing."""
+        self._wrong_clocks = [fault for fault in self.faults if fault.kind == "clock"]
+        most = [fault for fault in self._wrong_clocks if 2 * fault.clocks > len(record.run.log_machines)]
+        self.log_time_right_until = min((f.start for f in most if _misled(f, stamps)), default=float("inf"))
+        """Log time never falls, so once a majority of clocks has led it astray it may stay so. From then on
+        it cannot be compared with the times of faults. Wrong clocks that it withstood excuse nothing."""
         self._spans: list[tuple[float, float]] = []
         edges = sorted({time for fault in self.faults for time in (fault.start, fault.end)})
         for start, end in pairwise(edges):
@@ -23,6 +26,11 @@ class Outages:
             members = _members(record.run.log_machines, self.faults, start)
             if 2 * len(members - hurt) <= len(members):
                 self._spans.append((start, end))
+
+    def lag_allowed_s(self, time: float) -> float:
+        """Fewer wrong clocks never move log time forwards. With members away too, they may slow it."""
+        starts = (fault.start for fault in self._wrong_clocks if fault.start <= time <= fault.end + MENDS_S)
+        return LAG_SHARE * (time - min(starts, default=time))
 
     def majority(self, start: float, end: float) -> bool:
         """Whether a majority was whole and connected throughout."""
@@ -52,4 +60,4 @@ def _members(founders: list[str], faults: list[Fault], time: float) -> set[str]:
 def _misled(fault: Fault, stamps: list[Stamp]) -> bool:
     """Whether log time was wrong at some stamp during the fault, or at the first one after it."""
     until = min((stamp.sent for stamp in stamps if stamp.sent > fault.end), default=fault.end)
-    return any(not stamp.right and fault.start <= stamp.answered and stamp.sent <= until for stamp in stamps)
+    return any(stamp.ahead_s and fault.start <= stamp.answered and stamp.sent <= until for stamp in stamps)

@@ -162,6 +162,8 @@ class Fault(msgspec.Struct, frozen=True, tag="fault", omit_defaults=True):
     leaves: str | None = None
     """One that need never be ready again. If it holds the log, `joins` takes its place: meanwhile both count
     as members, and progress is demanded while four of the six remain."""
+    clocks: int = 0
+    """For the kind `clock`: the most members whose clocks were wrong within any 5 s."""
 
 
 Observation = (

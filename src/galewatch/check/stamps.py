@@ -13,7 +13,8 @@ class Stamp(NamedTuple):
     time: float
     sent: float
     answered: float
-    right: bool
+    ahead_s: float
+    """Beyond what is allowed for. Negative if log time was behind."""
 
 
 def read_stamps(record: Record, log: Log, history: History) -> list[Stamp]:
@@ -22,6 +23,6 @@ def read_stamps(record: Record, log: Log, history: History) -> list[Stamp]:
     for answer, batch in history.acknowledged:
         if batch.count and answer.first <= log.head:
             sent, time = min(each.invoked for each in batch.answers), log.time_at(answer.first)
-            right = sent - slack <= time <= answer.returned + slack
-            stamps.append(Stamp(answer.first, time, sent, answer.returned, right))
+            ahead_s = max(0, time - answer.returned - slack) - max(0, sent - slack - time)
+            stamps.append(Stamp(answer.first, time, sent, answer.returned, ahead_s))
     return stamps

@@ -179,7 +179,7 @@ class SystemStage(Stage):
         targets = record.Record.load(self._record)
         outages = [record.Fault("storm", EPOCH, whole_at, targets.run.log_machines)]
         if self.timeline.marks["fault: clock jump"]:
-            outages.append(record.Fault("clock", EPOCH, whole_at, []))
+            outages.append(record.Fault("clock", EPOCH, whole_at, [], clocks=5))
         check_voters(self.audit.entries)
         self._judge(record.Record(targets.run, [*targets.seen, *clients.recorder.seen, *outages], pages))
         self.replicas.check(self.audit.entries, self.gates.check(self.audit.entries).world)
