@@ -16,9 +16,12 @@ from galewatch.bench.usage import ROLES
 from galewatch.chaos.network import Direction
 from galewatch.chaos.stage import IN_FLIGHT_S, Stage
 from galewatch.client import Client
+from galewatch.client.client import Rejected
 from galewatch.errors import Unavailable
 from galewatch.replica.peers import open_checkpoint
 
+_STAND_INS = 10
+"""For a service that an edit has retired."""
 TEMPTATION_S = 10.0
 """Long enough for a machine to start and for an election to be held."""
 MAJORITY_ALONE_S = 20.0
@@ -221,12 +224,19 @@ async def retract(blow: Blow) -> None:
     """Ends every worker's session. No action reads `latency_ms`, so the right answers stay the same."""
     cluster = blow.stage.cluster
     inventory = msgspec.json.decode((cluster.folder / "inventory.json").read_bytes())
-    service = blow.random.choice(inventory["services"])["id"]
-    with blow.stage.fault(blow.kind, [], service), contextlib.suppress(Unavailable):
+    services = [service["id"] for service in inventory["services"]]
+    drawn = blow.random.choice(services)
+    with blow.stage.fault(blow.kind, [], drawn), contextlib.suppress(Unavailable):
         async with Client(cluster.client, patience_s=TEMPTATION_S) as client:
-            await client.call(
-                "POST", "/v1/retractions", {"signal": "latency_ms", "service": service, "first": 1}
-            )
+            for service in drawn, *services[:_STAND_INS]:
+                wanted = {"signal": "latency_ms", "service": service, "first": 1}
+                try:
+                    await client.call("POST", "/v1/retractions", wanted)
+                    return
+                except Rejected as refusal:
+                    if "the inventory has no series" not in str(refusal):
+                        raise
+            raise AssertionError("edits have retired every service that was tried")
 
 
 # The whole cluster
