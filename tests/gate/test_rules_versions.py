@@ -226,3 +226,17 @@ def test_the_edit_that_switches_to_rules_3_cannot_drop_the_undo_of_what_is_in_fo
     assert rig.gate.world.policy.undo_of("drain_host") == "undrain_host"
     rig.configure(default_policy_text().replace(b"undrain_host", b"uncordon"))
     assert rig.gate.world.policy.undo_of("drain_host") == "uncordon"
+
+
+@pytest.mark.parametrize("rules", [2, 3])
+@pytest.mark.parametrize("above", [b"10", b"11"])
+def test_a_condition_that_is_only_renamed_goes_on_firing(monkeypatch, rules, above):
+    monkeypatch.setattr(records, "RULES", rules)
+    rig = Rig()
+    rig.fail("h15")
+    rig.send("hw_errors", 50, 50, host="h25")
+    renamed = default_policy_text().replace(b"host_faulty", b"host_bad")
+    rig.configure(renamed.replace(b"above: 10}", b"above: %s}" % above))
+    rig.send("hw_errors", 50, host="h25")
+    acted = ["act" in rig.vote("drain_host", host) for host in ("h15", "h25")]
+    assert acted == [(rules, above) == (3, b"10")] * 2

@@ -279,3 +279,11 @@ def test_another_services_errors_are_no_failure_before_a_deploy():
     ours, theirs = (Delta.of(beliefs, series) for series in sorted(beliefs.kept))
     mixed = msgspec.structs.replace(ours, beliefs=theirs.beliefs)
     assert [is_borne_out(delta, story.excerpt([delta]), beliefs) for delta in (ours, mixed)] == [True, False]
+
+
+def test_a_service_is_still_known_to_be_failing_just_after_a_rename():
+    story = Story()
+    story.errors(0.5)
+    story.edit(name="b")
+    story.deploy()
+    assert failures(story.memory()) == ["b"]

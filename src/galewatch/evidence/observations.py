@@ -10,6 +10,7 @@ A sample with a `source` comes from a sender that retries and may have a twin, s
 counts only if it is its series' newest, and only towards that source's own run.
 """
 
+import copy
 import enum
 import math
 from collections.abc import Callable, Iterable
@@ -117,6 +118,18 @@ class Observations:
         for (series, name), cell in self.cells.items():
             if name in changed:
                 self.doubt(series, name, cell.since)
+
+    def inherit(self, old: "Observations") -> None:
+        """After an edit: a new name for a definition that was there already has that one's state."""
+        before = old.world.policy.conditions
+        namesakes = {condition: name for name, condition in reversed(before.items())}
+        for name, condition in self.world.policy.conditions.items():
+            if name not in before and (twin := namesakes.get(condition)):
+                for (series, of), cell in old.cells.items():
+                    if of == twin and self.world.signal_of(series):
+                        heir = self.cells[series, name] = copy.deepcopy(cell)
+                        heir.condition = name
+                        self._requiet(heir)
 
     def doubt(self, series: int, condition: str, since: int) -> None:
         """Makes it unknown until its next whole run."""

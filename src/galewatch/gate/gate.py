@@ -257,10 +257,12 @@ class Gate:
             raise
         memory.cluster, memory.policy_text = configure.cluster, configure.policy_text or memory.policy_text
         memory.rules = max(memory.rules, configure.rules)
-        observed, cases = self.seen.save(), list(self.slots.cases.values())
+        seen, cases = self.seen, list(self.slots.cases.values())
         self._assemble(World(policy, inventory, old.catalog.extended(policy, inventory)), cases)
-        self.seen.restore(observed)
+        self.seen.restore(seen.save())
         self.seen.doubt_redefined(old.policy)
+        if memory.rules >= 3:
+            self.seen.inherit(seen)
         self._doubt_recoveries(old)
         for series, _ in self.seen.cells:
             self.slots.due.update(self.world.needs_reading(series))

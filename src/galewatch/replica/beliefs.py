@@ -250,6 +250,7 @@ class Beliefs:
         everything = np.ones(self.world.catalog.size, np.bool_)
         self.restore(Remembered(old.seen.save(), old.kept, old._widened), everything)
         self.seen.doubt_redefined(old.world.policy)
+        self.seen.inherit(old.seen)
         if self.world.deploys_matter_s > old.world.deploys_matter_s:
             self._widened = position, max(old._widened[1], time - old.world.deploys_matter_s)
 
