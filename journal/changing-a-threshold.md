@@ -84,14 +84,21 @@ Three things do not follow from the replay alone.
 
 - A dispute is settled today about a deploy of then. So a failure before a deploy carries its threshold and count, which a peer takes on
   trust. The cited samples are still read from the log.
-- Only the gate knows that it refused an edit for what was in force. It lists those positions, and that is all that is left of the list.
+- Only the gate knows that it refused an edit for what was in force. It keeps the last such position for each version, and that is all that is left of the list.
 - Compaction forgets by the window of its time. If an edit lengthens the window, replicas hold back on deploys that had already left it.
 
 The stories found one bug in the new code's first hour, which the old code shared. A worker that pieced checkpoints together took a new
 instance from the older piece, where it "had no past", and its service's deploys from the newer, so a deploy between the two did not reset it.
-That was 4 of 600 stories, and then none of 3,000. With retractions and wilder edits, 4 of 3,000 still differ, all after a signal's `of` was
-changed and changed back. Three are a condition that is unknown on one side, which the gate checks for itself. In one a pieced
-replica lacks a belief that its peers hold, which is what grafting repairs.
+That was 4 of 600 stories. A service's series now come from one piece, dropped signals included, and none of 3,000 differs, even with
+retractions, signals whose `of` changes, and policies with no deploys at all.
+
+The stories compare replicas with the gate, so they cannot see what both get wrong. A model-run review and an audit found three such things.
+
+| | |
+|---|---|
+| Renaming both the signal and the condition lost the failure, since its heir was sought by signal. Two wrong rollbacks on a real cluster | With no heir on that signal, it passes to every condition that a rollback rests on. The cost is a missed rollback, for 15 minutes, if a rollback is really moved to another symptom |
+| A renamed condition started clear. In a loaded run with such edits, 95 of 3,003 required actions were missed, and 23 of 325 look-alikes acted on | A new name for an old definition inherits its state. It changes decisions, so it is in rules version 3 |
+| The check of a disputed belief still read the log in today's world, and so lost samples that a lagging gateway had stored by name | It matches their names against the catalog |
 
 ## What it costs
 

@@ -12,9 +12,14 @@ an hour ahead, and a partition left them with one other member.
 |---|---|---|---|
 | The median of the clocks that the leader knows | An hour ahead, and no decision in the run's last 102 s | Right | Replaced |
 | The latest time that a majority of all five has reached | Never ahead. With the third clock slow, 1.5 s behind after a 14 s cut | Loses 0.1 s a second, and mends once a member returns | Kept for 0.2.0 |
-| The same, forgetting a silent member's reading after 5 s | The same | The same, and now also under a leader that had heard them | **Kept.** Without it, two stale readings and a third fast clock moved log time an hour, with only one clock wrong |
+| The same, forgetting a silent member's reading after 5 s | The same | The same, and now also under a leader that had heard them | Replaced within the hour. It dated a reading by its arrival |
+| The same, dating a reading by when it was asked for | The same | The same | **Kept.** Otherwise two stale readings and a third fast clock move log time an hour, with only one clock wrong |
 
 ## The wrong guess
 
 The majority's time was already used, but only for a leader's first 0.25 s, as if every member had been heard by then. The test of two wrong
 clocks kept all five members up. Falling behind mends at once and running ahead does not, so the two errors were never worth trading.
+
+I made the same kind of guess again with expiry, and took a message's arrival for its age. An audit held two fast clocks' replies in the network,
+put those clocks right, set a third wrong, and let the replies go. Log time jumped 3,592 s in three runs of three. Only the asker's own
+monotonic clock can bound a reading's age, so the leader dates it by its round of heartbeats, and a candidate by when it stood. No message changed.

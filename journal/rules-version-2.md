@@ -46,3 +46,14 @@ A `prefix` on the order is the complete fix, but it would have protected only cl
 also reads the head, and *then* checks that the sender is still connected. If it is, anything that this sender
 orders after giving up comes after that head, and the gate refuses the late copy. What is left is a proxy that hides
 a hang-up from a client that sends no prefix.
+
+## Version 3
+
+Two caveats in the manual were faults, and mending either changes what the gate decides.
+
+| fault | options | chosen |
+|---|---|---|
+| A policy could drop a kind of action, or its undo, while hosts were drained under it. They then stayed drained, and a renamed kind had a whole new budget | Guess that a new kind is the old one renamed; refuse in the gateway, which races with the gate and needs no version; refuse in the gate | Refuse in the gate. Targets that have left the inventory do not count, or one decommissioned host would forbid the edit for ever |
+| A renamed condition started clear | [Inherit its state](changing-a-threshold.md#the-world-of-its-time) | Only for an identical definition |
+
+The switch needed no new code: two comparisons with 3, and the record and gateway logic of version 2.
