@@ -23,3 +23,5 @@ clocks kept all five members up. Falling behind mends at once and running ahead 
 I made the same kind of guess again with expiry, and took a message's arrival for its age. An audit held two fast clocks' replies in the network,
 put those clocks right, set a third wrong, and let the replies go. Log time jumped 3,592 s in three runs of three. Only the asker's own
 monotonic clock can bound a reading's age, so the leader dates it by its round of heartbeats, and a candidate by when it stood. No message changed.
+A review then found that a refusal carries the voter's term and not the canvass's, so only granted votes are read. What is left: on disks so
+slow that votes are 5 s old on arrival, a leader's first entries follow no clock, and are stamped just after the last, until a heartbeat is answered.

@@ -279,6 +279,22 @@ def test_two_wrong_clocks_excuse_only_a_slow_log_time(off_s, broken):
     assert scene.judge().broken == broken
 
 
+@pytest.mark.parametrize(
+    ("after_s", "was_right", "broken"),
+    [(1.5, False, {}), (1.5, True, {"LOG_TIME": 1}), (3, False, {"LOG_TIME": 1})],
+)
+def test_log_time_must_mend_soon_after_the_clocks_and_stay_right(after_s, was_right, broken):
+    scene = Scene()
+    scene.seen.append(Fault("clock", scene.time, scene.time + 20, [], clocks=2))
+    scene.time += 20.1
+    if was_right:
+        scene.hardware("h0", 0)
+    scene.time += after_s
+    scene.hardware("h0", 0)
+    scene.entries[-1]["time"] -= 1.2
+    assert scene.judge().broken == broken
+
+
 RUNS = st.lists(st.tuples(st.sampled_from(["h0", "h1"]), st.sampled_from([0, 5, 11]), st.integers(1, 6)))
 
 

@@ -216,6 +216,17 @@ def test_a_kind_that_is_in_force_cannot_be_renamed(monkeypatch, rules, then):
     assert ("in force on the host h35" in list(rig.gate.memory.answers.values())[-1].message) == refused
 
 
+def test_a_kind_in_force_that_lost_its_undo_under_rules_2_cannot_be_renamed_under_3(monkeypatch):
+    monkeypatch.setattr(records, "RULES", 2)
+    rig, no_undo = Rig(), default_policy_text().replace(b"    undoes: drain_host\n", b"")
+    rig.fail("h35")
+    rig.do("drain_host", "h35")
+    rig.configure(no_undo)
+    monkeypatch.setattr(records, "RULES", 3)
+    rig.configure(no_undo.replace(b"drain_host", b"cordon"))
+    assert "drain_host" in rig.gate.world.policy.actions
+
+
 def test_the_edit_that_switches_to_rules_3_cannot_drop_the_undo_of_what_is_in_force(monkeypatch):
     monkeypatch.setattr(records, "RULES", 2)
     rig = Rig()

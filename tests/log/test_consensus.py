@@ -359,6 +359,20 @@ def test_clock_readings_that_were_held_up_do_not_second_a_third():
     assert stage.converge()[-1].time == pytest.approx(stage.wall, abs=0.01)
 
 
+@pytest.mark.parametrize(("trial", "granted"), [(True, True), (False, False)])
+def test_votes_that_may_answer_an_old_canvass_do_not_tell_the_time(trial, granted):
+    stage = Stage.running()
+    leader, *early, late, _ = stage.cast
+    stage.kill(*early)
+    stage.skew = {late: 3600}
+    stage.run(6)
+    member = stage.members[leader]
+    member._election._stood_at = stage.now
+    for name in early:
+        member.receive(Vote(name, member.state.term, trial, granted, stage.wall + 3600, []))
+    assert member.state.wall_clock() == pytest.approx(stage.wall, abs=0.01)
+
+
 def test_steady_time_leaves_out_an_outage_that_nobody_timed():
     stage = Stage.running()
     stage.kill(*stage.names)

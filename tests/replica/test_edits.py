@@ -287,3 +287,26 @@ def test_a_service_is_still_known_to_be_failing_just_after_a_rename():
     story.edit(name="b")
     story.deploy()
     assert failures(story.memory()) == ["b"]
+
+
+def test_a_checkpoint_does_not_claim_a_dropped_signal_that_nobody_supplied():
+    story = Story()
+    story.edit(signal="errors")
+    lacking = Memory(story.gate.world, 0, GROUPS)
+    lacking.replay(story.entries)
+    lacking._held = lacking._wanted
+    saved = story.memory(lacking.checkpoint()).checkpoint()
+    story.edit(signal="error_rate")
+    memory = Memory(story.gate.world, 0, GROUPS)
+    memory.adopt(msgspec.msgpack.decode(saved, type=Checkpoint))
+    assert memory.missing[story.gate.world.series["error_rate"]].all()
+
+
+def test_a_renamed_condition_has_the_state_of_the_name_that_is_gone():
+    story = Story(name="b", above=0.05)
+    story.errors(0.9)
+    story.edit(twin="a")
+    story.edit(above=0.6)
+    story.edit(name="c")
+    for seen in story.gate.seen, story.memory().beliefs.seen:
+        assert {(cell.condition, cell.state) for cell in seen.cells.values()} == {("c", State.UNKNOWN)}

@@ -12,8 +12,9 @@ MENDS_S = 2.0
 class Outages:
     def __init__(self, record: Record, stamps: list[Stamp]) -> None:
         self.faults = record.all(Fault)
-        self._wrong_clocks = [fault for fault in self.faults if fault.kind == "clock"]
-        most = [fault for fault in self._wrong_clocks if 2 * fault.clocks > len(record.run.log_machines)]
+        wrong_clocks = [fault for fault in self.faults if fault.kind == "clock"]
+        self._may_lag = [(fault.start, _mended(fault, stamps)) for fault in wrong_clocks]
+        most = [fault for fault in wrong_clocks if 2 * fault.clocks > len(record.run.log_machines)]
         self.log_time_right_until = min((f.start for f in most if _misled(f, stamps)), default=float("inf"))
         """Log time never falls, so once a majority of clocks has led it astray it may stay so. From then on
         it cannot be compared with the times of faults. Wrong clocks that it withstood excuse nothing."""
@@ -29,7 +30,7 @@ class Outages:
 
     def lag_allowed_s(self, time: float) -> float:
         """Fewer wrong clocks never move log time forwards. With members away too, they may slow it."""
-        starts = (fault.start for fault in self._wrong_clocks if fault.start <= time <= fault.end + MENDS_S)
+        starts = (start for start, end in self._may_lag if start <= time <= end)
         return LAG_SHARE * (time - min(starts, default=time))
 
     def majority(self, start: float, end: float) -> bool:
@@ -55,6 +56,11 @@ def _members(founders: list[str], faults: list[Fault], time: float) -> set[str]:
             if change.end <= time:
                 members.remove(change.leaves)
     return members
+
+
+def _mended(fault: Fault, stamps: list[Stamp]) -> float:
+    """When log time was first right again, or had to be."""
+    return min([fault.end + MENDS_S, *(s.sent for s in stamps if s.sent > fault.end and not s.ahead_s)])
 
 
 def _misled(fault: Fault, stamps: list[Stamp]) -> bool:

@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 from galewatch.capture import Captures
 from galewatch.evidence.samples import Samples
 from galewatch.native.skim import CHANGED, DORMANT, HIGH, IGNORED, LOW, NEVER_QUIET, NEWEST, Skim, new_table
-from galewatch.policy.schema import Condition, Policy, Threshold
+from galewatch.policy.schema import Condition, Threshold
 from galewatch.policy.world import World
 
 FUTURE_S_MAX = 600.0
@@ -111,25 +111,27 @@ class Observations:
         for signal, series in world.series.items():
             self._table[series, LOW : HIGH + 1] = self._usual_ranges[signal]
 
-    def doubt_redefined(self, old: Policy) -> None:
-        """After an edit: under a condition whose definition changed, all but the plainly clear is unknown."""
-        conditions = self.world.policy.conditions
-        changed = {name for name, before in old.conditions.items() if conditions.get(name) != before}
+    def follow_edit(self, old: "Observations", rules: int) -> None:
+        """Under a condition whose definition changed, all but the plainly clear becomes unknown.
+
+        A new name for an old definition has that one's state: of the name that is gone, if there are two.
+        """
+        before, now = old.world.policy.conditions, self.world.policy.conditions
+        changed = {name for name, condition in before.items() if now.get(name) != condition}
         for (series, name), cell in self.cells.items():
             if name in changed:
                 self.doubt(series, name, cell.since)
+        forerunners = {before[name]: name for name in sorted(before, key=lambda name: name not in now)}
+        for name, condition in now.items():
+            if rules >= 3 and name not in before and condition in forerunners:
+                self._inherit(name, old, forerunners[condition])
 
-    def inherit(self, old: "Observations") -> None:
-        """After an edit: a new name for a definition that was there already has that one's state."""
-        before = old.world.policy.conditions
-        namesakes = {condition: name for name, condition in reversed(before.items())}
-        for name, condition in self.world.policy.conditions.items():
-            if name not in before and (twin := namesakes.get(condition)):
-                for (series, of), cell in old.cells.items():
-                    if of == twin and self.world.signal_of(series):
-                        heir = self.cells[series, name] = copy.deepcopy(cell)
-                        heir.condition = name
-                        self._requiet(heir)
+    def _inherit(self, name: str, old: "Observations", forerunner: str) -> None:
+        for (series, of), cell in old.cells.items():
+            if of == forerunner and self.world.signal_of(series):
+                heir = self.cells[series, name] = copy.deepcopy(cell)
+                heir.condition = name
+                self._requiet(heir)
 
     def doubt(self, series: int, condition: str, since: int) -> None:
         """Makes it unknown until its next whole run."""

@@ -287,7 +287,9 @@ class Actions:
 
     def check_keeps_what_is_in_force(self, old: Policy, policy: Policy) -> None:
         """What has lost its undo would stay for ever. Without its kind, it would count against no budget."""
-        for kind in (kind for kind in old.actions if old.undo_of(kind) and not policy.undo_of(kind)):
+        for kind in old.actions:
+            if kind in policy.actions and (policy.undo_of(kind) or not old.undo_of(kind)):
+                continue
             of = old.actions[kind].target
             for target in sorted(self.holdings.targets[kind]):
                 force = self.dossier(target_key(of, target)).in_force.get(kind)

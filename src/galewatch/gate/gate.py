@@ -260,9 +260,7 @@ class Gate:
         seen, cases = self.seen, list(self.slots.cases.values())
         self._assemble(World(policy, inventory, old.catalog.extended(policy, inventory)), cases)
         self.seen.restore(seen.save())
-        self.seen.doubt_redefined(old.policy)
-        if memory.rules >= 3:
-            self.seen.inherit(seen)
+        self.seen.follow_edit(seen, memory.rules)
         self._doubt_recoveries(old)
         for series, _ in self.seen.cells:
             self.slots.due.update(self.world.needs_reading(series))

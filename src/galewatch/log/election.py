@@ -95,7 +95,7 @@ class Election:
         state.send(canvass.sender, vote)
 
     def on_vote(self, vote: Vote) -> None:
-        if not vote.trial:  # A term has many trials, and there is no telling which one a vote answers.
+        if vote.granted and not vote.trial:  # Any other may answer a far older canvass.
             self._state.note_wall_clock(vote.sender, vote.wall, self._stood_at)
         self.on_starts(vote.starts)
         votes = self._trial_votes if vote.trial else self._votes

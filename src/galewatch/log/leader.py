@@ -25,10 +25,9 @@ from galewatch.log.messages import Accepted, Heartbeat, HeartbeatReply, Rejected
 from galewatch.log.replication import Stream
 from galewatch.log.requests import Declined
 from galewatch.log.sequencer import Sequencer
-from galewatch.log.state import State
+from galewatch.log.state import READING_LASTS_S, State
 
 _DURABLE, _ROUND = attrgetter("durable"), attrgetter("round")
-_ROUNDS_DATED = 2048
 
 
 class _Read(NamedTuple):
@@ -54,8 +53,8 @@ class Leader:
         """Until then more events are expected, and with them appends that other things can ride on."""
         self._reads: deque[_Read] = deque()
         self._round = 0
-        self._rounds_at = deque([-math.inf], _ROUNDS_DATED)
-        """When each of the latest began."""
+        self._rounds_at = deque([-math.inf])
+        """When each began, back to the oldest whose replies could tell the time."""
         self._has_news = False
         self._handing_over_until = -math.inf
         self._heir_asked_at = -math.inf
@@ -241,6 +240,8 @@ class Leader:
         if wanted or state.now - self._rounds_at[-1] >= gap_s:
             self._round += 1
             self._rounds_at.append(state.now)
+            while state.now - self._rounds_at[0] > READING_LASTS_S:
+                self._rounds_at.popleft()
         elif flowing or not self._has_news:
             return
         self._has_news = False

@@ -20,7 +20,7 @@ from galewatch.log.store import Store
 
 _OUTBOX_MAX = 1024
 _CAUGHT_UP_ENTRIES = 512
-_READING_LASTS_S = 5.0
+READING_LASTS_S = 5.0
 """Of a member's clock. An older one says nothing, since the clock may have been put right."""
 _NEVER_READ = -math.inf, 0.0
 
@@ -132,5 +132,5 @@ class State:
         self.note_wall_clock(self.name, self.clock.time(), self.now)
         members = self.members
         readings = (self._wall_clocks.get(voter.name, _NEVER_READ) for voter in members.voters)
-        offsets = sorted(offset for asked_at, offset in readings if self.now - asked_at < _READING_LASTS_S)
+        offsets = sorted(offset for asked_at, offset in readings if self.now - asked_at < READING_LASTS_S)
         return self.now + offsets[-members.majority] if len(offsets) >= members.majority else 0.0

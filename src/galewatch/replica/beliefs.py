@@ -245,12 +245,11 @@ class Beliefs:
 
     # Edits and checkpoints
 
-    def succeed(self, old: "Beliefs", position: int, time: float) -> None:
+    def succeed(self, old: "Beliefs", rules: int, position: int, time: float) -> None:
         """Takes over from the beliefs of the world that an edit at this position replaced."""
         everything = np.ones(self.world.catalog.size, np.bool_)
         self.restore(Remembered(old.seen.save(), old.kept, old._widened), everything)
-        self.seen.doubt_redefined(old.world.policy)
-        self.seen.inherit(old.seen)
+        self.seen.follow_edit(old.seen, rules)
         if self.world.deploys_matter_s > old.world.deploys_matter_s:
             self._widened = position, max(old._widened[1], time - old.world.deploys_matter_s)
 

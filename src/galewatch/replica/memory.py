@@ -82,6 +82,7 @@ class Memory:
         self._waiting.append((checkpoint, taken))
         if not self.missing.any():
             self.index, self.position, self.time = min(self._places)
+            self._held &= ~self._unread  # Nobody has supplied their past.
             if self._in_the_past:
                 first = min((piece for piece, _ in self._waiting), key=lambda piece: piece.index)
                 if self._version_of(first) == self.world.catalog.version:
@@ -153,7 +154,7 @@ class Memory:
         else:  # The present catalog numbers every earlier world's series too.
             catalog = msgspec.structs.replace(self.world.catalog, version=version + 1)
             self._enter(World(*edit.applied_to(old.world), catalog))
-        self.beliefs.succeed(old, entry.first, entry.time)
+        self.beliefs.succeed(old, edit.rules, entry.first, entry.time)
         self._restore_pieces()
 
     def view(self) -> View:

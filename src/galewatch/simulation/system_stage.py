@@ -178,8 +178,8 @@ class SystemStage(Stage):
         pages = await self.demand_end("the last reads", clients.finish(), self.timeline.now + _LAST_READS_S)
         targets = record.Record.load(self._record)
         outages = [record.Fault("storm", EPOCH, whole_at, targets.run.log_machines)]
-        if self.timeline.marks["fault: clock jump"]:
-            outages.append(record.Fault("clock", EPOCH, whole_at, [], clocks=5))
+        if jumps := self.timeline.marks["fault: clock jump"]:
+            outages.append(record.Fault("clock", EPOCH, whole_at, [], clocks=jumps))
         check_voters(self.audit.entries)
         self._judge(record.Record(targets.run, [*targets.seen, *clients.recorder.seen, *outages], pages))
         self.replicas.check(self.audit.entries, self.gates.check(self.audit.entries).world)
