@@ -31,6 +31,7 @@ FAILED = {
     "the simulator gave a machine a folder that left it out": (Scope.SYSTEM, [3005680]),
     "the simulator's clients kept asking a machine that it had retired": (Scope.SYSTEM, [3003937]),
     "the simulator's clients knew only the founders": (Scope.SYSTEM, [120]),
+    "the simulator restarted a crashed process after SIGTERM": (Scope.CHANGES, [15000191, 15000731]),
 }
 
 

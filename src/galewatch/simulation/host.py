@@ -37,6 +37,7 @@ class Host:
         self.booted_at = 0.0
         self.clock_error_s = 0.0
         self.stays_down = False
+        self._stopping = False
         self.hurt = True
         """Its disk may lack something that it acknowledged, or has yet to be filled."""
 
@@ -70,6 +71,7 @@ class Host:
         """Starts whatever is not running."""
         if self.stays_down:
             return
+        self._stopping = False
         if not self.powered:
             self.powered, self.boots = True, self.boots + 1
             self.booted_at = self.timeline.now - self.timeline.between(10, 100_000)
@@ -86,7 +88,8 @@ class Host:
                 self.member = None
 
     def terminate(self) -> None:
-        """SIGTERM to each process."""
+        """SIGTERM to each process. The supervisor then starts none again."""
+        self._stopping = True
         for role, process in list(self.processes.items()):
             if process.on_sigterm:
                 process.call_soon(process.on_sigterm)
@@ -103,7 +106,11 @@ class Host:
         """Ends one process, which its supervisor starts again."""
         if process.alive:
             self.kill(process.role)
-            self.timeline.after(self.timeline.between(0.01, 1.0), self.start)
+            self.timeline.after(self.timeline.between(0.01, 1.0), self._restart)
+
+    def _restart(self) -> None:
+        if not self._stopping:
+            self.start()
 
     def interrupt(self, process: Process) -> None:
         self.timeline.mark("disk: crashed between two steps", self.name)
