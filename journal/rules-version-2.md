@@ -49,11 +49,12 @@ a hang-up from a client that sends no prefix.
 
 ## Version 3
 
-Two caveats in the manual were faults, and mending either changes what the gate decides.
+Three things in the manual were faults, and mending any changes what the gate decides.
 
 | fault | options | chosen |
 |---|---|---|
 | A policy could drop a kind of action, or its undo, while hosts were drained under it. They then stayed drained, and a renamed kind had a whole new budget | Guess that a new kind is the old one renamed; refuse in the gateway, which races with the gate and needs no version; refuse in the gate | Refuse in the gate. Targets that have left the inventory do not count, or one decommissioned host would forbid the edit for ever |
 | A renamed condition started clear | [Inherit its state](changing-a-threshold.md#the-world-of-its-time) | Only for an identical definition |
+| A kind in `approve` mode went live when it was renamed, and drained a host unasked | Refuse the edit, which leaves no way to rename, since a mode cannot be set before its kind exists; start every new kind in shadow, which would silence a user's first policy; hand the mode down | Hand down the most cautious mode of the kinds dropped from that type of target |
 
-The switch needed no new code: two comparisons with 3, and the record and gateway logic of version 2.
+The switch needed no new code: comparisons with 3, and the record and gateway logic of version 2.

@@ -251,3 +251,18 @@ def test_a_condition_that_is_only_renamed_goes_on_firing(monkeypatch, rules, abo
     rig.send("hw_errors", 50, host="h25")
     acted = ["act" in rig.vote("drain_host", host) for host in ("h15", "h25")]
     assert acted == [(rules, above) == (3, b"10")] * 2
+
+
+@pytest.mark.parametrize("rules", [2, 3])
+@pytest.mark.parametrize("mode", ["approve", "shadow"])
+def test_a_renamed_kind_keeps_its_mode(monkeypatch, rules, mode):
+    monkeypatch.setattr(records, "RULES", rules)
+    rig = Rig()
+    rig.record(records.SetMode("drain_host", mode))
+    renamed = default_policy_text().replace(b" drain_host", b" cordon").replace(b"throttle_tenant", b"slow")
+    rig.configure(renamed)
+    rig.fail("h35")
+    rig.vote("cordon", "h35")
+    rig.claim(act := rig.last_act())
+    assert act.state == ("claimed" if rules == 2 else {"approve": "pending", "shadow": "shadow"}[mode])
+    assert [rig.gate.memory.controls.mode(kind) for kind in ("undrain_host", "slow")] == ["live"] * 2

@@ -295,7 +295,7 @@ class Actions:
                 force = self.dossier(target_key(of, target)).in_force.get(kind)
                 if force and not force.shadow:
                     cause = f"{kind} is in force on the {of} {target}, and nothing could undo it"
-                    raise InvalidInput(f"policy: actions: {cause}. Undo it first")
+                    raise InvalidInput(f"policy: actions: {cause}. Undo or cancel it first")
 
     def sweep(self) -> None:
         """Forgets what no rule can ask about any more."""

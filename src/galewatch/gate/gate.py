@@ -246,7 +246,10 @@ class Gate:
         if configure.rules > records.RULES:
             raise Malformed(f"the log switches to rules {configure.rules}, which need a newer Galewatch")
         if configure.replaces != old.catalog.version:
-            raise Refusal("conflict", f"the configuration is now at version {old.catalog.version}")
+            cause = f"the configuration is now at version {old.catalog.version}"
+            raise Refusal(
+                "conflict", f"{cause}, so nothing was applied: compare with that one, and try again"
+            )
         policy, inventory = configure.applied_to(old)
         try:
             self.actions.check_can_adopt(policy)
@@ -262,6 +265,8 @@ class Gate:
         self.seen.restore(seen.save())
         self.seen.follow_edit(seen, memory.rules)
         self._doubt_recoveries(old)
+        if memory.rules >= 3:
+            memory.controls.follow_edit(old.policy, policy, self.clock.position)
         for series, _ in self.seen.cells:
             self.slots.due.update(self.world.needs_reading(series))
         self.actions.retitled.update(memory.dossiers)

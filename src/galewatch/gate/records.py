@@ -18,7 +18,7 @@ RULES = 3
 
 Version 2 counts a second group's votes, for the actions whose policy says `second_group`, and refuses a
 `Switch` that was overtaken. `first_rules` marks each other difference. Version 3 refuses a policy that drops
-a kind of action in force, or its undo, and carries a condition's state across a rename.
+a kind of action in force, or its undo, and carries a condition's state or a kind's mode across a rename.
 tests/gate/test_rules_versions.py shows them all."""
 
 Mode = Literal["live", "approve", "shadow"]
