@@ -55,6 +55,6 @@ Three things in the manual were faults, and mending any changes what the gate de
 |---|---|---|
 | A policy could drop a kind of action, or its undo, while hosts were drained under it. They then stayed drained, and a renamed kind had a whole new budget | Guess that a new kind is the old one renamed; refuse in the gateway, which races with the gate and needs no version; refuse in the gate | Refuse in the gate. Targets that have left the inventory do not count, or one decommissioned host would forbid the edit for ever |
 | A renamed condition started clear | [Inherit its state](changing-a-threshold.md#the-world-of-its-time) | Only for an identical definition |
-| A kind in `approve` mode went live when it was renamed, and drained a host unasked | Refuse the edit, which leaves no way to rename, since a mode cannot be set before its kind exists; start every new kind in shadow, which would silence a user's first policy; hand the mode down | Hand down the most cautious mode of the kinds dropped from that type of target |
+| A kind in `approve` mode went live when it was renamed, and drained a host unasked | Start every new kind in shadow, which would silence a user's first policy; hand the mode down to new kinds on that type of target; refuse the edit | Refuse. I built the handing down first, thinking that a refusal left no way to rename, and had forgotten `stop`. An audit broke it in ten minutes: a rename onto an existing name ran unasked, and a live undo went into shadow |
 
 The switch needed no new code: comparisons with 3, and the record and gateway logic of version 2.

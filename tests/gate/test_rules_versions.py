@@ -201,7 +201,7 @@ def test_a_kind_that_is_in_force_cannot_be_renamed(monkeypatch, rules, then):
     rig = Rig()
     rig.fail("h35")
     if then == "shadow":
-        rig.record(records.SetMode("drain_host", "shadow"))
+        rig.gate.memory.controls.connected = False  # As in a cluster with no actuator.
         rig.vote("drain_host", "h35")
     else:
         rig.do("drain_host", "h35")
@@ -255,14 +255,23 @@ def test_a_condition_that_is_only_renamed_goes_on_firing(monkeypatch, rules, abo
 
 @pytest.mark.parametrize("rules", [2, 3])
 @pytest.mark.parametrize("mode", ["approve", "shadow"])
-def test_a_renamed_kind_keeps_its_mode(monkeypatch, rules, mode):
+def test_a_kind_cannot_leave_its_mode_by_being_renamed(monkeypatch, rules, mode):
     monkeypatch.setattr(records, "RULES", rules)
-    rig = Rig()
+    rig, renamed = Rig(), default_policy_text().replace(b" drain_host", b" cordon")
     rig.record(records.SetMode("drain_host", mode))
-    renamed = default_policy_text().replace(b" drain_host", b" cordon").replace(b"throttle_tenant", b"slow")
     rig.configure(renamed)
-    rig.fail("h35")
-    rig.vote("cordon", "h35")
-    rig.claim(act := rig.last_act())
-    assert act.state == ("claimed" if rules == 2 else {"approve": "pending", "shadow": "shadow"}[mode])
-    assert [rig.gate.memory.controls.mode(kind) for kind in ("undrain_host", "slow")] == ["live"] * 2
+    assert ("cordon" in rig.gate.world.policy.actions) == (rules == 2)
+    rig.record(records.SetMode("drain_host", "live"))
+    rig.configure(renamed)
+    assert "cordon" in rig.gate.world.policy.actions
+
+
+def test_a_kind_cannot_be_renamed_under_an_unfinished_action():
+    rig, renamed = Rig(), default_policy_text().replace(b"rollback_deploy", b"revert")
+    rig.bad_deploy("s5", "v2")
+    roll_back(rig, "v2", "v1")
+    rig.configure(renamed)
+    assert "is unfinished" in list(rig.gate.memory.answers.values())[-1].message
+    rig.finish()
+    rig.configure(renamed)
+    assert "revert" in rig.gate.world.policy.actions

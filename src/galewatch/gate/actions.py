@@ -287,6 +287,10 @@ class Actions:
 
     def check_keeps_what_is_in_force(self, old: Policy, policy: Policy) -> None:
         """What has lost its undo would stay for ever. Without its kind, it would count against no budget."""
+        for act in sorted(self.live.values(), key=lambda act: act.fence):
+            if act.kind in old.actions and act.kind not in policy.actions and not act.lasts:
+                cause = f"{act.kind} on the {act.of} {act.target} ({act.id}) is unfinished"
+                raise InvalidInput(f"policy: actions: {cause}. Let it end, or cancel it, first")
         for kind in old.actions:
             if kind in policy.actions and (policy.undo_of(kind) or not old.undo_of(kind)):
                 continue

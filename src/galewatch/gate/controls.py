@@ -9,7 +9,6 @@ from galewatch.policy.world import target_key
 
 FIRST_TOKEN = "admin"
 TOKENS_MAX = 10_000
-_CAUTION = {"live": 0, "approve": 1, "shadow": 2}
 
 
 class Controls(msgspec.Struct):
@@ -27,16 +26,14 @@ class Controls(msgspec.Struct):
             return "shadow"
         return self.modes[kind].mode if kind in self.modes else "live"
 
-    def follow_edit(self, old: Policy, new: Policy, position: int) -> None:
-        """A new kind may be a dropped one renamed, so it is no freer than any of those on its target."""
-        dropped = [self.modes[kind] for kind in old.actions if kind not in new.actions and kind in self.modes]
-        for kind in (kind for kind in new.actions if kind not in old.actions):
-            for order in dropped:
-                own = self.modes[kind].mode if kind in self.modes else "live"
-                same_target = old.actions[order.kind].target == new.actions[kind].target
-                if same_target and _CAUTION[order.mode] > _CAUTION[own]:
-                    self.modes[kind] = msgspec.structs.replace(order, kind=kind)
-                    self.set_at[f"mode {kind}"] = position
+    def check_keeps_modes(self, old: Policy, new: Policy) -> None:
+        """A mode belongs to a name, so a renamed kind would go live unasked."""
+        for kind in old.actions:
+            if kind not in new.actions and kind in self.modes and (mode := self.modes[kind].mode) != "live":
+                advice = "To rename it: stop, set it live, apply, set the new name's mode, and resume"
+                raise InvalidInput(
+                    f"policy: actions: {kind} is in {mode} mode, and cannot be dropped. {advice}"
+                )
 
     def objection(self, of: Target, target: str) -> tuple[str, str] | None:
         """The rule that keeps every action off a target, and why."""

@@ -255,6 +255,7 @@ class Gate:
             self.actions.check_can_adopt(policy)
             if max(memory.rules, configure.rules) >= 3:
                 self.actions.check_keeps_what_is_in_force(old.policy, policy)
+                memory.controls.check_keeps_modes(old.policy, policy)
         except InvalidInput:
             memory.note_refused_edit(configure.replaces)
             raise
@@ -265,8 +266,6 @@ class Gate:
         self.seen.restore(seen.save())
         self.seen.follow_edit(seen, memory.rules)
         self._doubt_recoveries(old)
-        if memory.rules >= 3:
-            memory.controls.follow_edit(old.policy, policy, self.clock.position)
         for series, _ in self.seen.cells:
             self.slots.due.update(self.world.needs_reading(series))
         self.actions.retitled.update(memory.dossiers)

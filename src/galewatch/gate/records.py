@@ -17,9 +17,10 @@ RULES = 3
 """The version of the gate's rules. A `Configure` switches it, so an upgrade never rewrites history.
 
 Version 2 counts a second group's votes, for the actions whose policy says `second_group`, and refuses a
-`Switch` that was overtaken. `first_rules` marks each other difference. Version 3 refuses a policy that drops
-a kind of action in force, or its undo, and carries a condition's state or a kind's mode across a rename.
-tests/gate/test_rules_versions.py shows them all."""
+`Switch` that was overtaken. `first_rules` marks each other difference.
+
+Version 3 refuses a policy that drops a kind of action which is in force, unfinished or not live, and carries
+a condition's state across a rename. tests/gate/test_rules_versions.py shows each version's differences."""
 
 Mode = Literal["live", "approve", "shadow"]
 Role = Literal["send", "read", "operate"]
