@@ -84,7 +84,7 @@ class World:
         self._drained_in: Counter[str] = Counter()
 
     def enter(self, epoch: Epoch) -> None:
-        """Actions in force, hold-downs and counts carry over, and are measured by the new rules."""
+        """Actions in force, hold-downs, counts and vetoes carry over, and are measured by the new rules."""
         self.fleet, self.terms = epoch.fleet, epoch.terms
         was_listed, self._listed = self._listed, self._series.within(epoch.fleet)
         for number, state in self._states.items():
@@ -93,8 +93,6 @@ class World:
             host for host in self.fleet.rack_of if self.of[Subject("host", host)].restricted_by is not None
         }
         self._drained_in = Counter(self.fleet.rack_of[host] for host in self._drained)
-        for subject in self.of:
-            self._lift_vetoes(subject)
 
     # Evidence
 
