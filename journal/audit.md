@@ -330,3 +330,41 @@ time, as the gate does, so it saw no required action afterwards. A run with no o
 Two findings were left at 0.2.0. Beliefs followed a condition through one edit that renamed or tightened it, but not through two.
 And a replica that replayed a deploy of a service that had since left the inventory dropped it, where live replicas kept it. Both
 were [one fault of design](changing-a-threshold.md#the-world-of-its-time), which 0.3.0 removes.
+
+## The fifth round: edits and clocks again
+
+Two model-run reviews of the source and three audits on one host followed that change, each by a model that had written none of it. The budget for
+separate machines was spent, so wrong clocks were faked for each machine's processes with libfaketime ([`experiments/audit`](../experiments/audit/README.md)).
+That turned out the better tool for this fault: a run costs nothing, so the auditor could try a schedule that nobody would have paid for.
+
+| | bug | found by |
+|---|---|---|
+| 21 | [Held-up replies counted as fresh clock readings](log-time.md), and log time jumped an hour with one clock wrong. **P5 broken** in three runs of three, at `a9ca346` | The auditor, who read my fix for stale readings and built a run against it |
+| 22 | A renamed condition started clear: 95 missed and 23 wrong in one run | The first loaded run with edits of a policy's structure |
+| 23 | Renaming both signal and condition lost a failure before a deploy | A review, on a real cluster |
+| 24 | A dispute dropped a true belief whose samples a lagging gateway had stored by name | The same review, in memory |
+| 25 | Dropping only an undo stranded its action | The same |
+| 26 | My fix for a lesser finding let a checkpoint claim series that nobody had read, so a fact could be lost after an upgrade | The second review, in memory |
+| 27 | A held-up refusal of a vote could still move log time | The same |
+
+**The checker passed two runs in which the agent was blind.** Any stray stamp during a clock fault had ended its timing checks, so the worse log
+time was, the less it checked. Now only three wrong clocks excuse that, and fewer excuse a bounded lag. It fails both records, and on a good run
+judges 6,157 deadlines where it had judged 813. One run (seed 1703) was lost to the chaos tool, which retracted a service that an edit had retired.
+Its repeat was clean but did not reach that draw, so the auditor forced it in another. Two simulator seeds failed by the simulator's fault. A second model
+checked each change to a test.
+
+| commit | runs | result |
+|---|---|---|
+| `a9ca346` | 13, and two controls on 0.2.0 | Bugs 21 and 22. With renames and wipes, 0.2.0 logged 49 repairs and made 8 wrong rollbacks, and this commit none |
+| `5939889` | 14 | No product bug. The review beside it found 26 and 27 |
+| `7c21e51` | [11, and 33,000 seeds](../docs/chaos.md#results) | No product bug |
+
+Left as they are:
+
+- The checker models neither refused edits nor a policy's structure, and fails runs that have them. It also reports `CLAIMED_FIRST` on a run whose
+  log time is ahead, and could raise a false `LOG_TIME` if a slow batch ends a clock fault's allowance early.
+- A worker replays a batch of edits without yielding: 2.8 s for 20 at 40,000 services. It is catching up then, and not voting.
+- An edit that a gate refused before 0.3.0 is not on record, so a replica that reads the whole log takes it, until the next accepted one.
+- Rollbacks [just after a threshold changes](changing-a-threshold.md#what-it-costs): 34 to 64 in a run that changes one every 30 s. Holding back on
+  those services would instead miss a bad deploy of one that sits between the two thresholds, which is the usual reason for raising one. I
+  judged the missed rollback the worse harm, and did not measure the two against each other.

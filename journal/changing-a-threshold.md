@@ -103,5 +103,5 @@ The stories compare replicas with the gate, so they cannot see what both get wro
 ## What it costs
 
 For one run of samples after a change, up to 30 s on a quiet series, a failing service is unknown. A deploy in that time
-can be rolled back to a version that is no better. The audit's rough count was 10 to 39 such services in a run that changes
+can be rolled back to a version that is no better. The audit's count was 34 to 64 such services in a run that changes
 thresholds every 30 s. The checker calls those rollbacks right, so they are in no figure above.
