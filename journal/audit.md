@@ -333,7 +333,7 @@ were [one fault of design](changing-a-threshold.md#the-world-of-its-time), which
 
 ## The fifth round: edits and clocks again
 
-Two model-run reviews of the source and three audits on one host followed that change, each by a model that had written none of it. The budget for
+Two model-run reviews of the source and five audits on one host followed that change, each by a model that had written none of it. The budget for
 separate machines was spent, so wrong clocks were faked for each machine's processes with libfaketime ([`experiments/audit`](../experiments/audit/README.md)).
 That turned out the better tool for this fault: a run costs nothing, so the auditor could try a schedule that nobody would have paid for.
 
@@ -357,9 +357,17 @@ checked each change to a test.
 |---|---|---|
 | `a9ca346` | 13, and two controls on 0.2.0 | Bugs 21 and 22. With renames and wipes, 0.2.0 logged 49 repairs and made 8 wrong rollbacks, and this commit none |
 | `5939889` | 14 | No product bug. The review beside it found 26 and 27 |
-| `7c21e51` | [11, and 33,000 seeds](../docs/chaos.md#results) | No product bug |
+| `7c21e51` | [11, and 33,000 seeds](../docs/chaos.md#results) | No product bug. A newcomer then renamed a kind that was in `approve` mode, and it went live |
+| `759399c` | 6 | [Handing the mode down](rules-version-2.md#version-3) was wrong. Seed 2003 **failed** `NEED_DECIDED`: the checker ended a veto at an inventory edit, and the gate rightly did not. The first audit had noted that as a miss, and I had left it |
+| `b26f4dd` | 4 | Every promise kept, 2003's old record too. Probes found the first fault below |
 
 Left as they are:
+
+- **A veto can end though the symptom never cleared.** `Gate._stir` lifts it at any change of state while the premise is refuted. After an edit that takes a
+  service from 2 failing of 3 to 2 of 6, the next instance to start failing lifts it, and so does a retired instance that recovers. A cancelled
+  rollback then ran, on a real cluster. The checker shares the flaw. Only a listed instance's move to clear should lift it, in both, under a new
+  version of the rules if 0.3.0 has been run.
+- A rename that reuses the old name in the same edit escapes the refusal, and the kind runs live under its new name.
 
 - The checker models neither refused edits nor a policy's structure, and fails runs that have them. It also reports `CLAIMED_FIRST` on a run whose
   log time is ahead, and could raise a false `LOG_TIME` if a slow batch ends a clock fault's allowance early.

@@ -918,6 +918,22 @@ def counted_an_instance_that_had_left(scene):
     scene.act("rollback_deploy", "web", BACK)
 
 
+@breaks(Check.ADMISSIBLE, "operator")
+def an_inventory_edit_lifted_a_veto(scene):
+    def run_on(*hosts):
+        scene.configure(inventory=replace(INVENTORY, services=[Service("web", "g1", "t", [*hosts], "v1")]))
+
+    bad_deploy(scene)
+    scene.order(SetMode("rollback_deploy", "approve", 900))
+    rollback = scene.decide("rollback_deploy", "web", BACK)
+    scene.order(Approve(rollback.action.id, False))
+    scene.read_action(ActionState(rollback.action.id, "cancelled", 1, scene.time, scene.head))
+    scene.order(SetMode("rollback_deploy", "live", 900))
+    run_on("h0", "h1", "h2", "h3")
+    run_on("h0", "h1", "h2")
+    scene.act("rollback_deploy", "web", BACK)
+
+
 @breaks(Check.ESCALATION_PAGES)
 def escalation_given_up_after_one_refusal(scene):
     scene.decide("drain_host", "h0", outcome="escalated")
