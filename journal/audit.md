@@ -359,14 +359,10 @@ checked each change to a test.
 | `5939889` | 14 | No product bug. The review beside it found 26 and 27 |
 | `7c21e51` | [11, and 33,000 seeds](../docs/chaos.md#results) | No product bug. A newcomer then renamed a kind that was in `approve` mode, and it went live |
 | `759399c` | 6 | [Handing the mode down](rules-version-2.md#version-3) was wrong. Seed 2003 **failed** `NEED_DECIDED`: the checker ended a veto at an inventory edit, and the gate rightly did not. The first audit had noted that as a miss, and I had left it |
-| `b26f4dd` | 4 | Every promise kept, 2003's old record too. Probes found the first fault below |
+| `b26f4dd` | 4 | Every promise kept, 2003's old record too. Probes found that after an edit took a service from 2 failing of 3 to 2 of 6, the next instance to *start* failing ended a veto, and a cancelled rollback ran. The checker shared the flaw. Now only a listed instance's recovery ends one, in both |
 
 Left as they are:
 
-- **A veto can end though the symptom never cleared.** `Gate._stir` lifts it at any change of state while the premise is refuted. After an edit that takes a
-  service from 2 failing of 3 to 2 of 6, the next instance to start failing lifts it, and so does a retired instance that recovers. A cancelled
-  rollback then ran, on a real cluster. The checker shares the flaw. Only a listed instance's move to clear should lift it, in both, under a new
-  version of the rules if 0.3.0 has been run.
 - A rename that reuses the old name in the same edit escapes the refusal, and the kind runs live under its new name.
 
 - The checker models neither refused edits nor a policy's structure, and fails runs that have them. It also reports `CLAIMED_FIRST` on a run whose

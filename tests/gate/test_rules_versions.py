@@ -275,3 +275,20 @@ def test_a_kind_cannot_be_renamed_under_an_unfinished_action():
     rig.finish()
     rig.configure(renamed)
     assert "revert" in rig.gate.world.policy.actions
+
+
+@pytest.mark.parametrize("rules", [2, 3])
+@pytest.mark.parametrize("then", ["worse", "a retired instance recovers", "recovery"])
+def test_only_a_recovery_ends_a_veto_whose_service_has_grown(monkeypatch, rules, then):
+    monkeypatch.setattr(records, "RULES", rules)
+    rig, inventory = Rig(), small_inventory()
+    rig.bad_deploy("s5", "v2")
+    roll_back(rig, "v2", "v1")
+    rig.record(records.Approve(rig.last_act().id, False))
+    hosts = inventory["services"][5]["hosts"] = [f"h{n}" for n in range(6, 12)]
+    rig.configure(inventory=inventory)
+    if then != "worse":
+        rig.send("error_rate", 0, 0, 0, service="s5", host="h6" if then == "recovery" else "h5")
+    for host in hosts:
+        rig.send("error_rate", 0.5, 0.5, 0.5, service="s5", host=host)
+    assert roll_back(rig, "v2", "v1")[-1] == ("act" if rules == 2 or then == "recovery" else "operator")

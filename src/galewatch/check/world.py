@@ -104,7 +104,8 @@ class World:
             self._count(change.series, change.after, 1)
         if change.after is State.FIRING and subject.type != "service":
             self.of[subject].incident = change.position
-        self._lift_vetoes(subject)
+        if self._listed[change.series] and (subject.type != "service" or change.after is State.CLEAR):
+            self._lift_vetoes(subject)
 
     def _count(self, number: int, state: State, step: int) -> None:
         standing = self.of[self._series.subject_of(number)]

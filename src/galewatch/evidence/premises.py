@@ -2,7 +2,7 @@
 
 import msgspec
 
-from galewatch.evidence.observations import Observations, State
+from galewatch.evidence.observations import Cell, Observations, State
 from galewatch.policy.schema import Params, Premise
 from galewatch.policy.world import Need, World
 
@@ -94,13 +94,16 @@ def symptoms_since(need: Need, seen: Observations, time: float) -> list[int] | N
     return positions
 
 
-def is_refuted(need: Need, seen: Observations) -> bool:
-    """Whether the samples have shown a premise to be false. Silence shows nothing."""
+def is_refuted(need: Need, seen: Observations, by: Cell | None = None) -> bool:
+    """Whether the samples have shown a premise to be false, with `by` among them. Silence shows nothing."""
     brief = seen.world.brief(need)
     for premise, series, enough in brief.premises if brief else ():
+        agreeing = premise.state, State.UNKNOWN
+        if by and (by.condition != premise.condition or by.series not in series or by.state in agreeing):
+            continue
         cells = [seen.cells.get((one, premise.condition)) for one in series]
         states = [cell.state if cell else State.CLEAR for cell in cells]
-        if sum(state in (premise.state, State.UNKNOWN) for state in states) < enough:
+        if sum(state in agreeing for state in states) < enough:
             return True
     return False
 

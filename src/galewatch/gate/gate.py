@@ -137,20 +137,22 @@ class Gate:
 
     def condition_moved(self, cell: Cell, was: State, position: int, interval_s: float) -> None:
         if cell.state is not was:
-            self._stir(cell.series, is_deploy=False)
+            self._stir(cell.series, cell)
 
     def fact_seen(self, series: int, position: int, value: float) -> None:
         """What a fact means is the replicas' business."""
 
     def deploy_seen(self, series: int, deploy: Deploy, time: float) -> None:
-        self._stir(series, is_deploy=True)
+        self._stir(series, None)
 
-    def _stir(self, series: int, is_deploy: bool) -> None:
+    def _stir(self, series: int, moved: Cell | None) -> None:
+        """With no cell, it is a deploy. An edit can refute a premise too, but only a recovery ends a veto."""
+        by = moved if self.memory.rules >= 3 else None
         for need in self.world.needs_reading(series):
             self.slots.due.add(need)
             # Not left to the next record, by when the symptom may have ended and come back.
             veto = self.actions.veto_on(key := self.world.key_of(need), need.kind)
-            if veto and (is_deploy or is_refuted(need, self.seen)):
+            if veto and (moved is None or is_refuted(need, self.seen, by)):
                 self.actions.symptom_ended(key, need.kind)
 
     # Control records

@@ -20,7 +20,8 @@ Version 2 counts a second group's votes, for the actions whose policy says `seco
 `Switch` that was overtaken. `first_rules` marks each other difference.
 
 Version 3 refuses a policy that drops a kind of action which is in force, unfinished or not live, and carries
-a condition's state across a rename. tests/gate/test_rules_versions.py shows each version's differences."""
+a condition's state across a rename. Only a recovery ends a veto.
+tests/gate/test_rules_versions.py shows each version's differences."""
 
 Mode = Literal["live", "approve", "shadow"]
 Role = Literal["send", "read", "operate"]
