@@ -10,7 +10,8 @@ from tests.programs import eventually
 
 
 def records_since(cluster, position, type_):
-    return [line for line in cluster.lines(f"/v1/log?from={position}&limit=100000") if line["type"] == type_]
+    lines = cluster.lines(f"/v1/log?from={position + 1}&limit=100000")
+    return [line for line in lines if line["type"] == type_]
 
 
 def state_of(cluster, decision):
