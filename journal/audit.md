@@ -333,7 +333,7 @@ were [one fault of design](changing-a-threshold.md#the-world-of-its-time), which
 
 ## The fifth round: edits and clocks again
 
-Two model-run reviews of the source and five audits on one host followed that change, each by a model that had written none of it. The budget for
+Two model-run reviews of the source and six audits on one host followed that change, each by a model that had written none of it. The budget for
 separate machines was spent, so wrong clocks were faked for each machine's processes with libfaketime ([`experiments/audit`](../experiments/audit/README.md)).
 That turned out the better tool for this fault: a run costs nothing, so the auditor could try a schedule that nobody would have paid for.
 
@@ -360,9 +360,15 @@ checked each change to a test.
 | `7c21e51` | [11, and 33,000 seeds](../docs/chaos.md#results) | No product bug. A newcomer then renamed a kind that was in `approve` mode, and it went live |
 | `759399c` | 6 | [Handing the mode down](rules-version-2.md#version-3) was wrong. Seed 2003 **failed** `NEED_DECIDED`: the checker ended a veto at an inventory edit, and the gate rightly did not. The first audit had noted that as a miss, and I had left it |
 | `b26f4dd` | 4 | Every promise kept, 2003's old record too. Probes found that after an edit took a service from 2 failing of 3 to 2 of 6, the next instance to *start* failing ended a veto, and a cancelled rollback ran. The checker shared the flaw. Now only a listed instance's recovery ends one, in both |
+| `299ae33` | 2 | Every promise kept. Probes found the first fault below |
 
 Left as they are:
 
+- **A veto can still end early after an edit that dilutes the symptom**, and the cancelled rollback then ran on a real cluster. If the edit comes before
+  the cancellation, `gate/desk.py` finds the premise refuted and records no lasting veto. If it comes after, one added instance that fails and clears
+  counts as a recovery. The checker shares both, so no chaos run can show them. I patched the cases one at a time, which is the mistake that
+  [the replicas' fix](changing-a-threshold.md#the-world-of-its-time) should have taught me. A veto should record the instances that were failing when
+  its action was decided, and end only when too few of those still are.
 - A rename that reuses the old name in the same edit escapes the refusal, and the kind runs live under its new name.
 
 - The checker models neither refused edits nor a policy's structure, and fails runs that have them. It also reports `CLAIMED_FIRST` on a run whose
