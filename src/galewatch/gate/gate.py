@@ -146,7 +146,7 @@ class Gate:
         self._stir(series, None)
 
     def _stir(self, series: int, moved: Cell | None) -> None:
-        """With no cell, it is a deploy. An edit can refute a premise too, but only a recovery ends a veto."""
+        """With no cell, it is a deploy. An edit can refute a premise too, so the cell must disagree."""
         by = moved if self.memory.rules >= 3 else None
         for need in self.world.needs_reading(series):
             self.slots.due.add(need)

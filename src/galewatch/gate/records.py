@@ -20,7 +20,7 @@ Version 2 counts a second group's votes, for the actions whose policy says `seco
 `Switch` that was overtaken. `first_rules` marks each other difference.
 
 Version 3 refuses a policy that drops a kind of action which is in force, unfinished or not live, and carries
-a condition's state across a rename. Only a recovery ends a veto.
+a condition's state across a rename. A change for the worse, or in a retired series, ends no veto.
 tests/gate/test_rules_versions.py shows each version's differences."""
 
 Mode = Literal["live", "approve", "shadow"]
