@@ -23,7 +23,7 @@ if PATCHED:
     gate_memory.Memory.refused_edits = property(lambda memory: memory.edits)
     peers.spot_checks = None
 
-from tests.replica.test_edits import ROLLBACK, Story, failures, tell  # noqa: E402
+from tests.replica.test_edits import ROLLBACK, Story, conditions, failures, tell  # noqa: E402
 
 
 def differences(seed):
@@ -34,7 +34,7 @@ def differences(seed):
         story.deploy() if step == 8 else tell(story, rng)
         live = story.memory(live.checkpoint())
     late, gate = story.memory(zone=1), story.gate.seen
-    yield "conditions", late.beliefs.seen.cells != gate.cells
+    yield "conditions", conditions(late.beliefs.seen) != conditions(gate)
     yield "deploys", late.beliefs.seen.deploys != gate.deploys
     story.round(live, late)
     if story.gate.world.knows(ROLLBACK):

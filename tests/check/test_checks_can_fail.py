@@ -918,19 +918,40 @@ def counted_an_instance_that_had_left(scene):
     scene.act("rollback_deploy", "web", BACK)
 
 
-@breaks(Check.ADMISSIBLE, "operator")
-def an_inventory_edit_lifted_a_veto(scene):
-    def run_on(*hosts):
-        scene.configure(inventory=replace(INVENTORY, services=[Service("web", "g1", "t", [*hosts], "v1")]))
+def run_on(scene, *hosts):
+    scene.configure(inventory=replace(INVENTORY, services=[Service("web", "g1", "t", [*hosts], "v1")]))
 
+
+def cancelled_rollback(scene, meanwhile=lambda: None):
     bad_deploy(scene)
     scene.order(SetMode("rollback_deploy", "approve", 900))
     rollback = scene.decide("rollback_deploy", "web", BACK)
+    meanwhile()
     scene.order(Approve(rollback.action.id, False))
     scene.read_action(ActionState(rollback.action.id, "cancelled", 1, scene.time, scene.head))
     scene.order(SetMode("rollback_deploy", "live", 900))
-    run_on("h0", "h1", "h2", "h3")
-    run_on("h0", "h1", "h2")
+
+
+@breaks(Check.ADMISSIBLE, "operator")
+def an_inventory_edit_lifted_a_veto(scene):
+    cancelled_rollback(scene)
+    run_on(scene, "h0", "h1", "h2", "h3")
+    run_on(scene, "h0", "h1", "h2")
+    scene.act("rollback_deploy", "web", BACK)
+
+
+@breaks(Check.ADMISSIBLE, "operator")
+def an_inventory_edit_forestalled_a_veto(scene):
+    cancelled_rollback(scene, meanwhile=lambda: run_on(scene, "h0", "h1", "h2", "h3"))
+    run_on(scene, "h0", "h1", "h2")
+    scene.act("rollback_deploy", "web", BACK)
+
+
+@breaks(Check.ADMISSIBLE, "operator")
+def a_flapping_instance_lifted_a_veto(scene):
+    cancelled_rollback(scene)
+    scene.send(*[{"service": "web", "host": "h0", "signal": "error_rate", "value": 0}] * 3)
+    scene.errors("h0")
     scene.act("rollback_deploy", "web", BACK)
 
 

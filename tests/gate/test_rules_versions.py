@@ -292,3 +292,77 @@ def test_only_a_recovery_ends_a_veto_whose_service_has_grown(monkeypatch, rules,
     for host in hosts:
         rig.send("error_rate", 0.5, 0.5, 0.5, service="s5", host=host)
     assert roll_back(rig, "v2", "v1")[-1] == ("act" if rules == 2 or then == "recovery" else "operator")
+
+
+@pytest.mark.parametrize("rules", [3, 4])
+@pytest.mark.parametrize("story", ["the edit comes first", "an added instance blips", "one instance flaps"])
+def test_a_cancelled_rollback_stays_cancelled(monkeypatch, rules, story):
+    monkeypatch.setattr(records, "RULES", rules)
+    rig, inventory = Rig(), small_inventory()
+    hosts = inventory["services"][5]["hosts"]
+    hosts += ["h20", "h21", "h22"] * (story != "one instance flaps")
+    rig.bad_deploy("s5", "v2")
+    roll_back(rig, "v2", "v1")
+    steps = [
+        lambda: rig.record(records.Approve(rig.last_act().id, False)),
+        lambda: rig.configure(None, inventory),
+    ]
+    for step in steps[:: -1 if story == "the edit comes first" else 1]:
+        step()
+    if story != "the edit comes first":
+        rig.send("error_rate", 0.5, 0.5, 0.5, 0, 0, 0, service="s5", host=hosts[-1 if hosts[3:] else 0])
+    for host in hosts:
+        rig.send("error_rate", 0.5, 0.5, 0.5, service="s5", host=host)
+    assert roll_back(rig, "v2", "v1")[-1] == {3: "act", 4: "operator"}[rules]
+    assert list(rig.gate.memory.totals.pages) == {3: [], 4: ["vetoed rollback_deploy s5"]}[rules]
+
+
+@pytest.mark.parametrize("rules", [3, 4])
+def test_cancelling_the_rollback_of_one_deploy_says_nothing_of_the_next(monkeypatch, rules):
+    monkeypatch.setattr(records, "RULES", rules)
+    rig = Rig()
+    rig.bad_deploy("s5", "v2")
+    roll_back(rig, "v2", "v1")
+    rig.bad_deploy("s5", "v3")
+    rig.record(records.Approve(rig.last_act().id, False))
+    assert roll_back(rig, "v3", "v2")[-1] == {3: "operator", 4: "act"}[rules]
+
+
+@pytest.mark.parametrize("rules", [3, 4])
+@pytest.mark.parametrize("recovered", [False, True])
+def test_a_veto_ends_at_a_recovery_under_a_condition_that_is_new(monkeypatch, rules, recovered):
+    monkeypatch.setattr(records, "RULES", rules)
+    rig, act = pending_drain()
+    rig.record(records.Approve(act.id, False))
+    rig.configure(default_policy_text().replace(b"host_faulty", b"host_bad").replace(b": 10}", b": 11}"))
+    if recovered:
+        rig.heal("h5")
+    rig.fail("h5")
+    assert rig.vote("drain_host", "h5")[-1] == ("act" if recovered and rules == 4 else "operator")
+
+
+@pytest.mark.parametrize("rules", [3, 4])
+@pytest.mark.parametrize("then", ["nothing", "a hold", "recovery"])
+def test_a_kind_cannot_shed_a_veto_by_being_renamed(monkeypatch, rules, then):
+    monkeypatch.setattr(records, "RULES", rules)
+    rig, act = pending_drain()
+    rig.record(records.Approve(act.id, False))
+    if then == "a hold":
+        rig.record(records.Hold("host", "h5", True))
+    if then == "recovery":
+        rig.heal("h5")
+    rig.configure(default_policy_text().replace(b" drain_host", b" cordon"))
+    refused = (rules, then) == (4, "nothing")
+    assert ("drain_host" in rig.gate.world.policy.actions) == refused
+    assert ("Put a hold on h5" in list(rig.gate.memory.answers.values())[-1].message) == refused
+
+
+@pytest.mark.parametrize(("wait_s", "renamed"), [(890, False), (910, True)])
+def test_a_rollbacks_veto_holds_up_a_rename_only_while_its_deploy_is_recent(wait_s, renamed):
+    rig = Rig()
+    rig.bad_deploy("s5", "v2")
+    roll_back(rig, "v2", "v1")
+    rig.record(records.Approve(rig.last_act().id, False))
+    rig.wait(wait_s)
+    rig.configure(default_policy_text().replace(b"rollback_deploy", b"revert"))
+    assert ("revert" in rig.gate.world.policy.actions) == renamed

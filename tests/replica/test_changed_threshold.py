@@ -59,8 +59,11 @@ def was_failing(memory):
     return bool(held(memory, "failing_before_deploy", "rollback_deploy", "s0"))
 
 
-@pytest.mark.parametrize(("since", "failing"), [([0.07] * 3, False), ([0.5] * 2, False), ([0.5] * 3, True)])
-def test_failing_before_a_deploy_takes_a_new_run_above_a_raised_threshold(since, failing):
+@pytest.mark.parametrize(
+    ("since", "failing"),
+    [([0.07], False), ([0.07] * 3, False), ([0.07, 0.5, 0.5], False), ([0.5] * 2, True), ([0.5] * 3, True)],
+)
+def test_a_failure_outlasts_a_raised_threshold_only_while_its_samples_are_above_it(since, failing):
     scribe = Scribe()
     errors(scribe, 0.5, 0.5, 0.5)
     live = scribe.replica()

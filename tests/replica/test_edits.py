@@ -10,7 +10,7 @@ import pytest
 import yaml
 
 from galewatch.evidence.observations import State
-from galewatch.evidence.premises import symptoms_since
+from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import Need
@@ -56,11 +56,24 @@ CHOICES = {
 class Story(Rig):
     def __init__(self, **terms):
         self.terms, self.was_failing = terms, False
+        self.presumed = {}
+        """By condition: the series that were failing when it was defined, and have not reported since."""
         super().__init__(policy_text(**terms), small_inventory(8))
 
     def edit(self, **terms):
         self.terms |= terms
+        failing, before = self.failing(), self.gate.world.policy.conditions
         self.configure(policy_text(**self.terms))
+        now = self.gate.world.policy.conditions
+        self.presumed = {name: series for name, series in self.presumed.items() if name in now}
+        for name, condition in now.items():
+            if before.get(name) != condition:
+                self.presumed[name] = {one for one in failing if self.gate.world.signal_of(one)}
+
+    def failing(self):
+        name = self.gate.world.policy.actions[ROLLBACK.kind].when[0].condition
+        cells = [cell for cell in self.gate.seen.cells.values() if cell.condition == name]
+        return {cell.series for cell in cells if cell.state is State.FIRING} | self.presumed.get(name, set())
 
     def move(self, rng):
         inventory = small_inventory(8)
@@ -71,11 +84,15 @@ class Story(Rig):
     def errors(self, value, hosts=HOSTS):
         for host in hosts:
             self.send(self.terms.get("signal", "error_rate"), value, value, value, service="s0", host=host)
+        for series in self.presumed.values():
+            series -= {one for one in series if self.gate.world.subject_name(one, "host") in hosts}
 
     def deploy(self):
         seen = self.gate.seen
         quiet = "s0" in seen.world.services and self.time - seen.releases("s0")[0].ts > 900
-        self.was_failing = quiet and symptoms_since(ROLLBACK, seen, self.time) is not None
+        premises = seen.world.brief(ROLLBACK).premises if quiet else []
+        self.was_failing = any(len(self.failing() & {*series}) >= enough for _, series, enough in premises)
+        self.presumed = {}
         self.send("deploy", None, service="s0", text=f"d{self.head}")
 
     def memory(self, *checkpoints, groups=GROUPS, zone=0):
@@ -108,6 +125,12 @@ def failures(memory):
     return [
         belief.name for belief in memory.beliefs.lasting(ROLLBACK) if belief.about == "failing_before_deploy"
     ]
+
+
+def conditions(seen):
+    """As the gate has them. It presumes nothing."""
+    cells = {key: (cell.state, cell.since, cell.proof, cell.runs) for key, cell in seen.cells.items()}
+    return {key: cell for key, cell in cells.items() if cell[0] is not State.CLEAR or cell[-1]}
 
 
 def declared(world, table):
@@ -149,7 +172,8 @@ def test_every_way_of_reading_the_log_ends_in_the_gates_view(seed):
     (deploys,) = world.series["deploy"][:1].tolist()
     for memory in live, story.memory(), *pieced, *(story.memory(*halves) for halves in saved):
         seen = memory.beliefs.seen
-        assert (seen.cells, seen.deploys) == (gate.cells, gate.deploys)
+        assert (conditions(seen), seen.deploys) == (conditions(gate), gate.deploys)
+        assert seen.cells == live.beliefs.seen.cells
         assert declared(world, seen.facts) == declared(world, gate.facts)
         assert (deploys in memory.beliefs.kept) == story.was_failing
         assert memory.compare(live.view()).distance == 0
@@ -281,12 +305,36 @@ def test_another_services_errors_are_no_failure_before_a_deploy():
     assert [is_borne_out(delta, story.excerpt([delta]), beliefs) for delta in (ours, mixed)] == [True, False]
 
 
-def test_a_service_is_still_known_to_be_failing_just_after_a_rename():
+@pytest.mark.parametrize(
+    "edits",
+    [
+        [{"name": "b"}],
+        [{"above": 0.1}],
+        [{"above": 0.6}, {"above": 0.1}],
+        [{"name": "b", "above": 0.1}],
+        [{"twin": "b"}, {"name": "b", "above": 0.6, "twin": None}],
+    ],
+)
+@pytest.mark.parametrize("then", ["nothing", "one fires anew", "one is well", "silence", "a retraction"])
+def test_a_service_is_still_known_to_be_failing_just_after_an_edit(edits, then):
     story = Story()
-    story.errors(0.5)
-    story.edit(name="b")
+    story.errors(0.5, HOSTS[:2])
+    last = story.head
+    for edit in edits:
+        story.edit(**edit)
+    if then in ("one fires anew", "one is well"):
+        story.errors(0.9 if then == "one fires anew" else 0, ["h0"])
+    elif then == "silence":
+        story.wait(121)
+    elif then == "a retraction":
+        series = story.gate.world.brief(ROLLBACK).premises[0][1]
+        story.record(records.Retract("error_rate", {"service": "s0"}, Retraction(series, last, last)))
     story.deploy()
-    assert failures(story.memory()) == ["b"]
+    live, amnesiac = story.memory(), story.amnesiac()
+    story.round(live, amnesiac)
+    story.round(amnesiac, live)
+    expected = [story.terms.get("name", "a")] * (then in ("nothing", "one fires anew"))
+    assert failures(live) == failures(amnesiac) == expected
 
 
 def test_a_checkpoint_does_not_claim_a_dropped_signal_that_nobody_supplied():
@@ -309,4 +357,4 @@ def test_a_renamed_condition_has_the_state_of_the_name_that_is_gone():
     story.edit(above=0.6)
     story.edit(name="c")
     for seen in story.gate.seen, story.memory().beliefs.seen:
-        assert {(cell.condition, cell.state) for cell in seen.cells.values()} == {("c", State.UNKNOWN)}
+        assert {(name, cell[0]) for (_, name), cell in conditions(seen).items()} == {("c", State.UNKNOWN)}

@@ -30,6 +30,8 @@ class State(enum.IntEnum):
     CLEAR = 0
     FIRING = 1
     UNKNOWN = 2
+    PRESUMED = 3
+    """It fired until its thresholds were edited, and every sample since has been bad. Otherwise unknown."""
 
 
 class Change(NamedTuple):
@@ -96,10 +98,11 @@ class Conditions:
         redefined = (limits != self._limits).any(axis=1)
         for number, series in self._unsettled.items():
             if redefined[self._series.signal[number]]:
-                suspect = series.state is State.FIRING or (series.run > 0 and series.says == _BAD)
-                series.run = self._harmless[number] = 0
-                if suspect:
+                if series.state in (State.FIRING, State.PRESUMED):
+                    self._move(epoch.position, number, State.PRESUMED, _NEVER)
+                elif series.run > 0 and series.says == _BAD:
                     self._move(epoch.position, number, State.UNKNOWN, _NEVER)
+                series.run = self._harmless[number] = 0
         self._limits, self._listed = limits, self._listed | self._series.within(epoch.fleet)
 
     def fold(self, stretch: Stretch) -> None:
@@ -173,6 +176,8 @@ class Conditions:
             if (series.state, says) in ((State.CLEAR, _BAD), (State.FIRING, _GOOD)):
                 self._move(position, number, State.UNKNOWN, ts)  # A backfill disagrees with the present.
             says = _NEITHER
+        if series.state is State.PRESUMED and says in (_NEITHER, _GOOD):
+            self._move(position, number, State.UNKNOWN, ts)
         series.run = series.run + 1 if says == series.says else 1
         series.says = says
         if says == _RESET or (says == _GOOD and series.run == IN_A_ROW):

@@ -252,7 +252,7 @@ class Replay:
         was_spent = self._world.fleet_budget_spent
         self._world.finish(taken, state, self._time)
         if state == "cancelled" and self._turned_down(taken):
-            self._world.veto(taken.action.kind, taken.subject)
+            self._world.turn_down(taken)
         self._review_around(taken.subject, was_spent)
         self._review_at(self._time + self._world.terms.hold_down_s, taken.subject, "hold_down")
 

@@ -57,13 +57,17 @@ class Standing:
     firing: int = 0
     """How many of its series fire."""
     unknown: int = 0
+    presumed: int = 0
+    """Of the unknown ones."""
     incident: int = 0
     """The position at which it last began to fire, or was last deployed."""
     excused: bool = False
     """A look-alike: under burn-in, launching, or already failing before its deploy."""
     restricted_by: Literal["agent", "operator"] | None = None
     vetoed: set[str] = field(default_factory=set)
-    """The kinds that a person undid, cancelled or left unapproved, whose symptom has not gone since."""
+    """The kinds that a person undid, cancelled or left unapproved.
+
+    A rollback's lasts until the next deploy, and any other until its symptom has gone."""
     version: str | None = None
     versions_before: set[str] = field(default_factory=set)
     deploy: Deploy | None = None
@@ -93,6 +97,8 @@ class World:
             host for host in self.fleet.rack_of if self.of[Subject("host", host)].restricted_by is not None
         }
         self._drained_in = Counter(self.fleet.rack_of[host] for host in self._drained)
+        for subject in list(self.of):
+            self._lift_vetoes(subject)
 
     # Evidence
 
@@ -104,13 +110,13 @@ class World:
             self._count(change.series, change.after, 1)
         if change.after is State.FIRING and subject.type != "service":
             self.of[subject].incident = change.position
-        if self._listed[change.series] and (subject.type != "service" or change.after is State.CLEAR):
-            self._lift_vetoes(subject)
+        self._lift_vetoes(subject)
 
     def _count(self, number: int, state: State, step: int) -> None:
         standing = self.of[self._series.subject_of(number)]
         standing.firing += step * (state is State.FIRING)
-        standing.unknown += step * (state is State.UNKNOWN)
+        standing.unknown += step * (state in (State.UNKNOWN, State.PRESUMED))
+        standing.presumed += step * (state is State.PRESUMED)
 
     def notice(self, notice: Deploy | Excuse) -> None:
         """A deploy comes before the changes that it causes, while the old version's errors still show."""
@@ -119,7 +125,7 @@ class World:
             standing.excused = notice.on
             return
         after_recent = standing.deploy is not None and notice.ts - standing.deploy.ts <= RECENT_DEPLOY_S
-        standing.excused = self._fires(notice.subject) and not after_recent
+        standing.excused = self._fires(notice.subject, standing.presumed) and not after_recent
         standing.versions_before = {standing.version or self.fleet.version_of[notice.subject.id]}
         standing.version, standing.deploy, standing.rolled_back = notice.version, notice, False
         standing.incident = notice.position
@@ -135,18 +141,23 @@ class World:
         if action.kind in RESTRICTIONS:
             self._restrict(subject, "operator" if by_operator else "agent")
         elif by_operator and action.kind != ROLLBACK:
-            self.veto(LIFTS[action.kind], subject)
+            self._veto(LIFTS[action.kind], subject)
         return taken
 
-    def veto(self, kind: str, subject: Subject) -> None:
+    def turn_down(self, taken: Taken) -> None:
+        if taken.deploy is self.of[taken.subject].deploy:
+            self._veto(taken.action.kind, taken.subject)
+
+    def _veto(self, kind: str, subject: Subject) -> None:
         self.of[subject].vetoed.add(kind)
         self._lift_vetoes(subject)
 
     def _lift_vetoes(self, subject: Subject) -> None:
-        """A symptom that is merely unknown has not gone."""
+        """A symptom that is merely unknown has not gone. Nor is anything known outside the inventory."""
         standing = self.of[subject]
-        for kind in list(standing.vetoed):
-            if standing.firing if kind in LIFTS else not self._fires(subject, standing.unknown):
+        for kind in standing.vetoed - {ROLLBACK}:
+            gone = standing.firing if kind in LIFTS else not (standing.firing or standing.unknown)
+            if gone and self.fleet.knows(subject):
                 standing.vetoed.remove(kind)
 
     def adopt(self, subject: Subject) -> None:

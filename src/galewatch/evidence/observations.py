@@ -37,8 +37,15 @@ class State(enum.StrEnum):
     UNKNOWN = "unknown"
 
 
+class Precedent(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The run that had fired a series when an edit replaced the condition."""
+
+    condition: Condition
+    proof: list[int]
+
+
 class Cell(msgspec.Struct, array_like=True, gc=False):
-    """One condition on one series. A clear one with no run under way has no cell."""
+    """One condition on one series. A clear one that is not `turning` has no cell."""
 
     series: int
     condition: str
@@ -51,6 +58,13 @@ class Cell(msgspec.Struct, array_like=True, gc=False):
     """For each source, the positions of its samples in a row that lead `toward` another state."""
     interval_s: float = 0
     """Between the newest sample of the run and the one before it, or 0 if there was none."""
+    precedent: Precedent | None = None
+    """Kept while every sample since the edit would fire this condition too. Only replicas set it."""
+
+    @property
+    def turning(self) -> bool:
+        """Whether any sample at all may change it."""
+        return bool(self.runs or self.precedent)
 
     @property
     def run(self) -> int:
@@ -111,32 +125,36 @@ class Observations:
         for signal, series in world.series.items():
             self._table[series, LOW : HIGH + 1] = self._usual_ranges[signal]
 
-    def follow_edit(self, old: "Observations", rules: int) -> None:
+    def follow_edit(self, old: "Observations", inherit: bool) -> None:
         """Under a condition whose definition changed, all but the plainly clear becomes unknown.
 
-        A new name for an old definition has that one's state: of the name that is gone, if there are two.
+        A new name for an old definition may `inherit` its state: of the name that is gone, if there are two.
         """
         before, now = old.world.policy.conditions, self.world.policy.conditions
         changed = {name for name, condition in before.items() if now.get(name) != condition}
-        for (series, name), cell in self.cells.items():
-            if name in changed:
-                self.doubt(series, name, cell.since)
+        for cell in [cell for cell in self.cells.values() if cell.condition in changed]:
+            if cell.state is State.CLEAR and not cell.runs:
+                self._keep(Cell(cell.series, cell.condition))
+            else:
+                self.doubt(cell.series, cell.condition, cell.since)
         forerunners = {before[name]: name for name in sorted(before, key=lambda name: name not in now)}
         for name, condition in now.items():
-            if rules >= 3 and name not in before and condition in forerunners:
+            if inherit and name not in before and condition in forerunners:
                 self._inherit(name, old, forerunners[condition])
 
     def _inherit(self, name: str, old: "Observations", forerunner: str) -> None:
         for (series, of), cell in old.cells.items():
             if of == forerunner and self.world.signal_of(series):
-                heir = self.cells[series, name] = copy.deepcopy(cell)
-                heir.condition = name
-                self._requiet(heir)
+                self._keep(msgspec.structs.replace(copy.deepcopy(cell), condition=name))
 
     def doubt(self, series: int, condition: str, since: int) -> None:
         """Makes it unknown until its next whole run."""
-        cell = self.cells[series, condition] = Cell(series, condition, State.UNKNOWN, since)
-        self._requiet(cell)
+        self._keep(Cell(series, condition, State.UNKNOWN, since))
+
+    def presume(self, series: int, condition: str, precedent: Precedent) -> None:
+        cell = self.cells.get((series, condition)) or Cell(series, condition)
+        if cell.state is not State.FIRING:
+            self._keep(msgspec.structs.replace(cell, precedent=precedent))
 
     # Questions
 
@@ -148,9 +166,12 @@ class Observations:
         """The greatest `ts` of a series, or NaN if it has never reported."""
         return self._scalars[series * 4 + NEWEST]
 
+    def is_silent(self, series: int, time: float) -> bool:
+        return self._scalars[series * 4 + NEWEST] < time - self.world.policy.unknown_after_s
+
     def state(self, series: int, condition: str, time: float) -> tuple[State, int]:
         """A condition's state, and a position since which it has been so without a break."""
-        if self._scalars[series * 4 + NEWEST] < time - self.world.policy.unknown_after_s:
+        if self.is_silent(series, time):
             return State.UNKNOWN, 0
         cell = self.cells.get((series, condition))
         if cell is None or cell.state is State.CLEAR:
@@ -225,7 +246,7 @@ class Observations:
                     continue
                 cell = Cell(series, name)
             self._spare(cell)
-            was, was_running = cell.state, bool(cell.runs)
+            was, was_turning = cell.state, cell.turning
             if unknown:
                 cell.runs = {}
                 if was is not State.UNKNOWN:
@@ -240,7 +261,9 @@ class Observations:
                 cell.interval_s = interval_s if interval_s > 0 else 0
                 if len(run) >= condition.samples:
                     cell.state, cell.since, cell.proof, cell.runs = leads, position, run, {}
-            if cell.state is not was or cell.runs or was_running:
+            if unknown or leads is not State.FIRING or not cell.runs:
+                cell.precedent = None
+            if cell.state is not was or cell.runs or was_turning:
                 self.settle(cell, was, position, interval_s)
 
     def _fact(self, series: int, position: int, value: float) -> None:
@@ -267,13 +290,9 @@ class Observations:
 
     def settle(self, cell: Cell, was: State, position: int, interval_s: float = math.nan) -> None:
         """Records a cell's new contents, and tells the watcher."""
-        if cell.state is State.CLEAR and not cell.runs:
-            self.cells.pop((cell.series, cell.condition), None)
-        else:
-            self.cells[cell.series, cell.condition] = cell
+        self._keep(cell)
         if cell.state is not was:
             self._scalars[cell.series * 4 + CHANGED] = position
-        self._requiet(cell)
         self._watcher.condition_moved(cell, was, position, interval_s)
 
     def revise(self, series: int, position: int) -> None:
@@ -288,8 +307,12 @@ class Observations:
                     series += self.world.retired_series(condition.signal, deploy_series)
                 yield from ((one, name) for one in series)
 
-    def _requiet(self, cell: Cell) -> None:
-        row, quiet = cell.series * 4, NEVER_QUIET if cell.runs else self._quiet_range(cell.series)
+    def _keep(self, cell: Cell) -> None:
+        if cell.state is State.CLEAR and not cell.turning:
+            self.cells.pop((cell.series, cell.condition), None)
+        else:
+            self.cells[cell.series, cell.condition] = cell
+        row, quiet = cell.series * 4, NEVER_QUIET if cell.turning else self._quiet_range(cell.series)
         self._scalars[row + LOW], self._scalars[row + HIGH] = quiet
 
     def _usual_range(self, signal: str) -> tuple[float, float]:
@@ -306,7 +329,7 @@ class Observations:
             cell = self.cells.get((series, name))
             if cell is None:
                 clear += 1
-            elif cell.runs:
+            elif cell.turning:
                 return NEVER_QUIET
             elif cell.state is State.UNKNOWN:
                 unknown += 1
@@ -337,8 +360,7 @@ class Observations:
             condition = self._conditions.get(self.world.signal_of(cell.series) or "", {}).get(cell.condition)
             if condition is None or not mask[cell.series]:
                 continue
-            self.cells[cell.series, cell.condition] = cell
-            self._requiet(cell)
+            self._keep(cell)
 
 
 def _bytes_of(array: NDArray[np.generic]) -> memoryview:

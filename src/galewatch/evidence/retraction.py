@@ -67,12 +67,15 @@ def _retract_from(seen: Observations, cell: Cell, retraction: Retraction, positi
         for source, run in cell.runs.items()
         if (kept := [at for at in run if not retraction.covers(at)])
     }
+    precedent = cell.precedent
+    if precedent and any(map(retraction.covers, precedent.proof)):
+        precedent = None
     if proof and not left:
         seen.settle(Cell(cell.series, cell.condition, State.UNKNOWN, position), was, position)
     elif was is State.FIRING and left != proof:
         seen.settle(msgspec.structs.replace(cell, since=left[-1], proof=left, runs=runs), was, position)
-    elif runs != cell.runs:
-        seen.settle(msgspec.structs.replace(cell, runs=runs), was, position)
+    elif (runs, precedent) != (cell.runs, cell.precedent):
+        seen.settle(msgspec.structs.replace(cell, runs=runs, precedent=precedent), was, position)
 
 
 def _run_ending(seen: Observations, cell: Cell, retraction: Retraction, condition: Condition) -> list[int]:

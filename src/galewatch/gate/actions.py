@@ -18,12 +18,11 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
-from galewatch.errors import InvalidInput
 from galewatch.evidence.premises import AGENT, Standing
 from galewatch.gate.clock import Clock
 from galewatch.gate.holdings import Holdings
 from galewatch.gate.records import Result
-from galewatch.policy.schema import HoldDown, Params, Policy, Rate, Target
+from galewatch.policy.schema import HoldDown, Params, Rate, Target
 from galewatch.policy.world import Need, World, split_key, target_key
 
 State = Literal["pending", "claimed", "done", "failed", "cancelled", "unknown", "shadow"]
@@ -88,6 +87,8 @@ class Veto(msgspec.Struct, frozen=True):
     shadow: bool = False
     same_symptom: bool = False
     """The symptom has not been seen to end since. If it fires anew after a silence, it is still the same."""
+    reverts: int | None = None
+    """For a rollback, the position of the deploy that it would have undone."""
 
 
 class Dossier(msgspec.Struct, omit_defaults=True, gc=False):
@@ -102,7 +103,7 @@ class Dossier(msgspec.Struct, omit_defaults=True, gc=False):
     pretended: dict[int, str] = {}
     """Those of `restored` that were only shadows, with their kind."""
     vetoed: dict[str, Veto] = {}
-    """Kinds that a person went against, and where. The agent takes them again only on a new symptom."""
+    """Kinds that a person went against, and where. See `vetoes.py`."""
     settled_at: int = 0
 
     @property
@@ -237,10 +238,9 @@ class Actions:
             self.holdings.set(act.kind, act.target, False)
         self.changed.append(act)
 
-    def veto(self, key: str, kind: str, same_symptom: bool) -> None:
-        same_symptom &= not self.first_rules
+    def veto(self, key: str, kind: str, veto: Veto) -> None:
         self._spare(self.dossiers[key])
-        self.dossiers[key].vetoed[kind] = Veto(self._clock.position, same_symptom=same_symptom)
+        self.dossiers[key].vetoed[kind] = veto
 
     def symptom_ended(self, key: str, kind: str) -> None:
         self._spare(dossier := self.dossiers[key])
@@ -277,29 +277,6 @@ class Actions:
                 self.holdings.set(kind, split_key(key)[1], False)
                 dossier.settled_at = self._clock.position
                 self.retitled.add(key)
-
-    def check_can_adopt(self, policy: Policy) -> None:
-        for key, dossier in self.dossiers.items():
-            of, target = split_key(key)
-            for kind in [*dossier.in_force, *(act.kind for act in dossier.recent if act.finished is None)]:
-                if kind in policy.actions and policy.actions[kind].target != of:
-                    raise InvalidInput(f"policy: actions.{kind}.target: it is in force on the {of} {target}")
-
-    def check_keeps_what_is_in_force(self, old: Policy, policy: Policy) -> None:
-        """What has lost its undo would stay for ever. Without its kind, it would count against no budget."""
-        for act in sorted(self.live.values(), key=lambda act: act.fence):
-            if act.kind in old.actions and act.kind not in policy.actions and not act.lasts:
-                cause = f"{act.kind} on the {act.of} {act.target} ({act.id}) is unfinished"
-                raise InvalidInput(f"policy: actions: {cause}. Let it end, or cancel it, first")
-        for kind in old.actions:
-            if kind in policy.actions and (policy.undo_of(kind) or not old.undo_of(kind)):
-                continue
-            of = old.actions[kind].target
-            for target in sorted(self.holdings.targets[kind]):
-                force = self.dossier(target_key(of, target)).in_force.get(kind)
-                if force and not force.shadow:
-                    cause = f"{kind} is in force on the {of} {target}, and nothing could undo it"
-                    raise InvalidInput(f"policy: actions: {cause}. Undo or cancel it first")
 
     def sweep(self) -> None:
         """Forgets what no rule can ask about any more."""

@@ -4,7 +4,7 @@ import msgspec
 
 from galewatch.errors import InvalidInput
 from galewatch.gate.records import Grant, Hold, Mode, Revoke, SetMode, Stop
-from galewatch.policy.schema import Policy, Target
+from galewatch.policy.schema import Target
 from galewatch.policy.world import target_key
 
 FIRST_TOKEN = "admin"
@@ -25,15 +25,6 @@ class Controls(msgspec.Struct):
         if not self.connected:
             return "shadow"
         return self.modes[kind].mode if kind in self.modes else "live"
-
-    def check_keeps_modes(self, old: Policy, new: Policy) -> None:
-        """A mode belongs to a name, so a renamed kind would go live unasked."""
-        for kind in old.actions:
-            if kind not in new.actions and kind in self.modes and (mode := self.modes[kind].mode) != "live":
-                advice = "To rename it: stop, set it live, apply, set the new name's mode, and resume"
-                raise InvalidInput(
-                    f"policy: actions: {kind} is in {mode} mode, and cannot be dropped. {advice}"
-                )
 
     def objection(self, of: Target, target: str) -> tuple[str, str] | None:
         """The rule that keeps every action off a target, and why."""

@@ -7,13 +7,14 @@ import xxhash
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.observations import Observations
-from galewatch.evidence.premises import AGENT, is_refuted, last_change, symptoms_since, versions
+from galewatch.evidence.premises import AGENT, last_change, symptoms_since, versions
 from galewatch.gate.actions import Act, Actions
 from galewatch.gate.clock import Clock
 from galewatch.gate.controls import Controls
 from galewatch.gate.decisions import Ordered, Outlet
 from galewatch.gate.records import Approve, Claim, Request, Resolve, Result
 from galewatch.gate.rules import Block, Rules
+from galewatch.gate.vetoes import Vetoes
 from galewatch.policy.schema import Params
 from galewatch.policy.world import Need, target_key
 
@@ -38,12 +39,13 @@ class Desk:
         seen: Observations,
         actions: Actions,
         rules: Rules,
+        vetoes: Vetoes,
         controls: Controls,
         outlet: Outlet,
     ) -> None:
         self._cluster, self._requests, self._clock, self._seen = cluster, requests, clock, seen
         self._actions, self._rules, self._controls, self._outlet = actions, rules, controls, outlet
-        self._world = seen.world
+        self._world, self._vetoes = seen.world, vetoes
         self._lasting = {action.undoes for action in seen.world.policy.actions.values()}
 
     def commit(self, need: Need, params: Params, watches: list[str], by: str = AGENT) -> Ordered:
@@ -156,7 +158,7 @@ class Desk:
             ).number
         action = self.commit(need, params, [], by)
         if declared.undoes:
-            self._veto(key, Need(declared.undoes, need.target))
+            self._vetoes.cast(key, Need(declared.undoes, need.target))
         reason = (
             request.reason or "an operator asked"
         ) + " (hold-down overridden)" * request.override_hold_down
@@ -224,10 +226,7 @@ class Desk:
 
     def _decline(self, act: Act, note: str) -> None:
         self._actions.end(act, "cancelled", note)
-        self._veto(act.key, Need(act.kind, act.target))
-
-    def _veto(self, key: str, need: Need) -> None:
-        self._actions.veto(key, need.kind, not is_refuted(need, self._seen))
+        self._vetoes.cast(act.key, Need(act.kind, act.target), act.reverts)
 
     # Executors
 

@@ -16,17 +16,19 @@ import msgspec
 from galewatch.capture import Captures, Parts
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.evidence.observations import OBSERVED_BULK, Cell, Deploy, Observations, Observed, State
-from galewatch.evidence.premises import doubt_new_premises, is_refuted
+from galewatch.evidence.premises import doubt_new_premises
 from galewatch.evidence.samples import Samples
 from galewatch.gate import records
 from galewatch.gate.actions import Act, Actions
 from galewatch.gate.cases import Case
 from galewatch.gate.decisions import Decision, Outlet
 from galewatch.gate.desk import Desk, Refusal
+from galewatch.gate.edits import check_edit
 from galewatch.gate.memory import Answer, Memory
 from galewatch.gate.orders import obey
 from galewatch.gate.rules import Rules, wakes
 from galewatch.gate.slots import Slots
+from galewatch.gate.vetoes import Vetoes
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy.world import Need, World, split_key
 
@@ -98,7 +100,8 @@ class Gate:
         self.actions = Actions(memory.dossiers, self.clock, world, first_rules, self._captures.spare)
         self._outlet = Outlet(memory.totals, self.clock)
         self.rules = Rules(world, self.actions, memory.controls, self.clock)
-        parts = self.clock, self.seen, self.actions, self.rules
+        self._vetoes = Vetoes(memory.rules, self.clock, self.seen, self.actions)
+        parts = self.clock, self.seen, self.actions, self.rules, self._vetoes
         self._desk = Desk(memory.cluster, memory.requests, *parts, memory.controls, self._outlet)
         self.slots = Slots(
             cases, *parts, memory.roster, self._outlet, self._desk.commit, self._captures.spare
@@ -146,14 +149,9 @@ class Gate:
         self._stir(series, None)
 
     def _stir(self, series: int, moved: Cell | None) -> None:
-        """With no cell, it is a deploy. An edit can refute a premise too, so the cell must disagree."""
-        by = moved if self.memory.rules >= 3 else None
         for need in self.world.needs_reading(series):
             self.slots.due.add(need)
-            # Not left to the next record, by when the symptom may have ended and come back.
-            veto = self.actions.veto_on(key := self.world.key_of(need), need.kind)
-            if veto and (moved is None or is_refuted(need, self.seen, by)):
-                self.actions.symptom_ended(key, need.kind)
+            self._vetoes.notice(need, moved)
 
     # Control records
 
@@ -253,21 +251,20 @@ class Gate:
                 "conflict", f"{cause}, so nothing was applied: compare with that one, and try again"
             )
         policy, inventory = configure.applied_to(old)
+        rules = max(memory.rules, configure.rules)
         try:
-            self.actions.check_can_adopt(policy)
-            if max(memory.rules, configure.rules) >= 3:
-                self.actions.check_keeps_what_is_in_force(old.policy, policy)
-                memory.controls.check_keeps_modes(old.policy, policy)
+            check_edit(old.policy, policy, rules, self.actions, memory.controls, self._vetoes)
         except InvalidInput:
             memory.note_refused_edit(configure.replaces)
             raise
         memory.cluster, memory.policy_text = configure.cluster, configure.policy_text or memory.policy_text
-        memory.rules = max(memory.rules, configure.rules)
+        memory.rules = rules
         seen, cases = self.seen, list(self.slots.cases.values())
         self._assemble(World(policy, inventory, old.catalog.extended(policy, inventory)), cases)
         self.seen.restore(seen.save())
-        self.seen.follow_edit(seen, memory.rules)
+        self.seen.follow_edit(seen, inherit=rules >= records.RENAMES)
         self._doubt_recoveries(old)
+        self._vetoes.follow_edit(old)
         for series, _ in self.seen.cells:
             self.slots.due.update(self.world.needs_reading(series))
         self.actions.retitled.update(memory.dossiers)
@@ -280,7 +277,7 @@ class Gate:
         for kind, action in self.world.policy.actions.items():
             if action.undoes and not self.actions.first_rules:
                 for target in sorted(self.actions.holdings.targets[action.undoes]):
-                    doubt_new_premises(Need(kind, target), self.seen, old, self.clock.position)
+                    doubt_new_premises(Need(kind, target), State.CLEAR, self.seen, old, self.clock.position)
 
     def _place(self) -> None:
         self.memory.roster.place(self.world.groups, self.clock)

@@ -13,15 +13,16 @@ from galewatch.policy.schema import Params, Policy, Target
 from galewatch.policy.world import Need, World
 
 FORMAT = b"\x01"
-RULES = 3
+RULES = 4
 """The version of the gate's rules. A `Configure` switches it, so an upgrade never rewrites history.
 
 Version 2 counts a second group's votes, for the actions whose policy says `second_group`, and refuses a
-`Switch` that was overtaken. `first_rules` marks each other difference.
-
-Version 3 refuses a policy that drops a kind of action which is in force, unfinished or not live, and carries
-a condition's state across a rename. A change for the worse, or in a retired series, ends no veto.
-tests/gate/test_rules_versions.py shows each version's differences."""
+`Switch` that was overtaken. `first_rules` marks each other difference, and a name below marks each later
+version's. tests/gate/test_rules_versions.py shows them all."""
+RENAMES = 3
+"""A condition keeps its state across a rename, and a kind of action that still matters cannot be dropped."""
+LASTING_VETOES = 4
+"""A veto ends only with its deploy, or once no series shows its symptom."""
 
 Mode = Literal["live", "approve", "shadow"]
 Role = Literal["send", "read", "operate"]

@@ -33,8 +33,9 @@ from galewatch.gate.roster import Roster, Worker
 from galewatch.gate.rules import Block, Rules
 from galewatch.gate.support import PATIENCE_S, Ballot, Tally, still_dismissed
 from galewatch.gate.teller import PREFIX_PATIENCE_S, Teller
+from galewatch.gate.vetoes import Vetoes
 from galewatch.policy.schema import Params
-from galewatch.policy.world import Brief, Need
+from galewatch.policy.world import Need
 
 ESCALATE_AFTER_S = 13.0
 """Leaves time for a failover within the 15 s that are promised."""
@@ -56,6 +57,7 @@ class Slots:
         seen: Observations,
         actions: Actions,
         rules: Rules,
+        vetoes: Vetoes,
         roster: Roster,
         outlet: Outlet,
         commit: Commit,
@@ -65,6 +67,7 @@ class Slots:
         """Called before a case changes, for a checkpoint that is still being encoded."""
         self._clock, self._seen, self._actions, self._rules = clock, seen, actions, rules
         self._roster, self._outlet, self._commit, self._world = roster, outlet, commit, seen.world
+        self._vetoes = vetoes
         self.cases = {case.need: case for case in cases}
         self.due: set[Need] = set()
         """Needs to look at again at the next control record."""
@@ -191,18 +194,10 @@ class Slots:
         case = case or self._case(need)
         # The rules about other targets cost the most, so they are asked when a slot opens and when it acts.
         rules = self._rules.on_target if case.slot else self._rules.at_commit
-        if block := self._vetoed(need, brief, found) or rules(need, found.params):
+        if block := self._vetoes.block(brief.key, need, found) or rules(need, found.params):
             self._block(case, block, found)
         else:
             self._count(case, found)
-
-    def _vetoed(self, need: Need, brief: Brief, found: Grounds) -> Block | None:
-        veto = self._actions.veto_on(brief.key, need.kind)
-        if veto is None or (found.since > veto.position and not veto.same_symptom):
-            return None
-        if veto.shadow:
-            return Block("shadow", f"{need.kind} is in shadow mode, and has been decided once")
-        return Block("operator", f"a person went against {need.kind} at position {veto.position}")
 
     def _block(self, case: Case, block: Block, found: Grounds) -> None:
         if case.rests != "blocked":

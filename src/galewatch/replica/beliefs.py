@@ -17,10 +17,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.capture import Captures
-from galewatch.evidence.observations import Cell, Deploy, Observations, Observed, State
+from galewatch.evidence.observations import Cell, Deploy, Observations, Observed, Precedent, State
 from galewatch.evidence.premises import series_of
 from galewatch.evidence.retraction import Retraction, retract
-from galewatch.policy.schema import Action, Premise
+from galewatch.policy.schema import Action, Condition, Premise
 from galewatch.policy.world import Need, World
 from galewatch.replica.lineage import Belief, Standard, Weigher
 
@@ -183,13 +183,22 @@ class Beliefs:
         for need, name, running, standard in self._standards(series):
             quiet_s = deploy.ts - self.seen.releases(need.target)[0].ts
             if quiet_s > (self.world.policy.actions[need.kind].reverts_deploy_within_s or math.inf):
-                fired = [one for one in running if self.seen.state(one, name, time)[0] is State.FIRING]
-                if len(fired) >= standard.enough:
-                    cells = [msgspec.structs.replace(self.seen.cells[one, name], runs={}) for one in fired]
-                    failing.append(
-                        self.failing_before(series, deploy, standard, [*map(self._symptom, cells)])
-                    )
+                symptoms = [symptom for one in running if (symptom := self._failure(one, name, time))]
+                if len(symptoms) >= standard.enough:
+                    failing.append(self.failing_before(series, deploy, standard, symptoms))
         self.keep(series, failing, deploy)
+
+    def _failure(self, series: int, name: str, time: float) -> Belief | None:
+        """Just after an edit, a series that was failing by the old condition is taken to be so still."""
+        cell = self.seen.cells.get((series, name))
+        if cell is None or self.seen.is_silent(series, time):
+            return None
+        if cell.state is State.FIRING:
+            return self._symptom(msgspec.structs.replace(cell, runs={}))
+        if cell.precedent is None:
+            return None
+        symptom = self._symptom(Cell(series, name, State.FIRING, proof=cell.precedent.proof))
+        return msgspec.structs.replace(symptom, standard=Standard(cell.precedent.condition, 1))
 
     def keep(self, series: int, beliefs: list[Belief], deploy: Deploy | None = None) -> None:
         """Replaces a series' kept beliefs. Those about a deploy are kept while it can be rolled back."""
@@ -228,7 +237,8 @@ class Beliefs:
         for symptom in symptoms:
             proof: Sequence[int] = symptom.cited
             if symptom.series in retraction.series:
-                proof = retraction.proof_left(symptom.series, proof, standard.condition, State.FIRING)
+                condition = (symptom.standard or standard).condition
+                proof = retraction.proof_left(symptom.series, proof, condition, State.FIRING)
             if proof and proof[-1] < deploy.position:
                 left.append(self.weigher.recited(symptom, proof))
         return self.failing_before(series, deploy, standard, left) if len(left) >= standard.enough else None
@@ -245,13 +255,30 @@ class Beliefs:
 
     # Edits and checkpoints
 
-    def succeed(self, old: "Beliefs", rules: int, position: int, time: float) -> None:
+    def succeed(self, old: "Beliefs", inherit: bool, position: int, time: float) -> None:
         """Takes over from the beliefs of the world that an edit at this position replaced."""
         everything = np.ones(self.world.catalog.size, np.bool_)
         self.restore(Remembered(old.seen.save(), old.kept, old._widened), everything)
-        self.seen.follow_edit(old.seen, rules)
+        self.seen.follow_edit(old.seen, inherit)
+        self._presume_failures(old)
         if self.world.deploys_matter_s > old.world.deploys_matter_s:
             self._widened = position, max(old._widened[1], time - old.world.deploys_matter_s)
+
+    def _presume_failures(self, old: "Beliefs") -> None:
+        """A new or redefined condition needs a whole run to fire, and a deploy may come sooner."""
+        before = old.world.policy.conditions
+        for name, condition in self.world.policy.conditions.items():
+            forerunners = old._forerunners(name, condition) if before.get(name) != condition else []
+            for (series, of), cell in old.seen.cells.items() if forerunners else ():
+                fired = Precedent(before[of], cell.proof) if cell.state is State.FIRING else cell.precedent
+                if fired and of in forerunners and self.world.signal_of(series):
+                    self.seen.presume(series, name, fired)
+
+    def _forerunners(self, name: str, condition: Condition) -> list[str]:
+        """What a new condition most likely replaces, of those on its signal that rollbacks rest on."""
+        peers = [peer for peer, signal in self._rollback_signals.items() if signal == condition.signal]
+        twins = [peer for peer in peers if self.world.policy.conditions[peer] == condition]
+        return [name] if name in peers else twins or peers
 
     def save(self, series: NDArray[np.bool_]) -> Remembered:
         return Remembered(self.seen.save(series), self.kept, self._widened)

@@ -23,6 +23,7 @@ from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.samples import Samples
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy.catalog import STRAY, Key
+from galewatch.policy.schema import Condition
 from galewatch.policy.world import World
 from galewatch.replica.beliefs import Beliefs
 from galewatch.replica.lineage import Belief
@@ -131,14 +132,20 @@ def _was_failing(belief: Belief, series: int, deploy: Deploy, excerpt: Excerpt, 
     standard, fired = beliefs.standard_of(series, belief), {symptom.series for symptom in symptoms}
     if standard is None or len(fired) < standard.enough or not all(0 < one < catalog.size for one in fired):
         return False
-    condition, service = standard.condition, excerpt.world.subject_name(series, "service")
+    service = excerpt.world.subject_name(series, "service")
     signals, services, *_ = catalog.names_of(np.array([*fired]))
-    return ({*signals}, {*services}) == ({condition.signal}, {service}) and all(
+    return ({*signals}, {*services}) == ({standard.condition.signal}, {service}) and all(
         symptom.name == belief.name
-        and len(set(symptom.cited)) >= condition.samples
+        and _had_fired(symptom, (symptom.standard or standard).condition, deploy, excerpt)
+        for symptom in symptoms
+    )
+
+
+def _had_fired(symptom: Belief, condition: Condition, deploy: Deploy, excerpt: Excerpt) -> bool:
+    return (
+        len(set(symptom.cited)) >= condition.samples
         and max(symptom.cited) < deploy.position
         and all(condition.fires.met_by(excerpt.event(symptom.series, at).value) for at in symptom.cited)
-        for symptom in symptoms
     )
 
 

@@ -49,7 +49,7 @@ class Belief(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Whether `evidence` spans more statements than are cited."""
     rests_on: tuple["Belief", ...] = ()
     standard: Standard | None = None
-    """For a failure before a deploy."""
+    """For a failure before a deploy, and for a symptom of it that fired under an earlier condition."""
 
 
 class Weigher:
@@ -80,7 +80,8 @@ class Weigher:
     def recited(self, belief: Belief, cited: Sequence[int]) -> Belief:
         """An observed belief on other citations, or a peer's at this replica's own confidence."""
         about, name, value, claim = belief.about, belief.name, belief.value, belief.claim
-        return self.observed(about, name, value, claim, belief.signal, belief.series, cited)
+        mine = self.observed(about, name, value, claim, belief.signal, belief.series, cited)
+        return msgspec.structs.replace(mine, standard=belief.standard)
 
     def derived(self, about: About, name: str, claim: str, signal: str, grounds: Sequence[Belief]) -> Belief:
         confidence = round(math.prod(belief.confidence for belief in self.sample(grounds)), 3)

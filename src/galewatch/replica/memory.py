@@ -18,7 +18,7 @@ from galewatch.capture import Captures, Parts
 from galewatch.evidence.observations import OBSERVED_BULK
 from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.samples import Samples
-from galewatch.gate.records import Configure, Retract, unpack_record
+from galewatch.gate.records import RENAMES, Configure, Retract, unpack_record
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy.world import World
 from galewatch.replica.beliefs import Beliefs, Remembered
@@ -154,7 +154,7 @@ class Memory:
         else:  # The present catalog numbers every earlier world's series too.
             catalog = msgspec.structs.replace(self.world.catalog, version=version + 1)
             self._enter(World(*edit.applied_to(old.world), catalog))
-        self.beliefs.succeed(old, edit.rules, entry.first, entry.time)
+        self.beliefs.succeed(old, edit.rules >= RENAMES, entry.first, entry.time)
         self._restore_pieces()
 
     def view(self) -> View:

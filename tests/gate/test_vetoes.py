@@ -1,0 +1,87 @@
+"""Random stories of evidence and edits around one person's refusal, judged only by what was sent.
+
+The action restarts a service whose instances fail. It has many series, and no deploy to end its veto.
+"""
+
+import random
+
+import pytest
+import yaml
+
+from galewatch.gate import records
+from galewatch.gate.gate import Gate
+from galewatch.policy.parse import default_policy_text
+from tests.cluster import small_inventory
+from tests.gate.rig import Rig
+
+HOSTS = [f"h{number}" for number in range(6)]
+CHOICES = {"name": "ab", "above": [0.05, 0.1], "share": [0.1, 0.5, 0.9], "signal": ["error_rate", "errors"]}
+
+
+class Story(Rig):
+    def __init__(self):
+        self.terms = {name: values[0] for name, values in CHOICES.items()}
+        self.hosts, self.well, self.was_over = HOSTS[:3], set(), False
+        super().__init__(self.policy(), self.inventory())
+
+    def policy(self):
+        policy, terms = yaml.safe_load(default_policy_text()), self.terms
+        policy["signals"]["errors"] = {"of": "instance"}
+        condition = {"signal": terms["signal"], "fires": {"above": terms["above"]}, "clears": {"below": 0.02}}
+        policy["conditions"][terms["name"]] = condition
+        premise = {"condition": terms["name"], "is": "firing", "on_more_than": terms["share"]}
+        policy["actions"]["restart"] = {"target": "service", "when": [premise]}
+        return yaml.safe_dump(policy).encode()
+
+    def inventory(self):
+        inventory = small_inventory(8)
+        inventory["services"][0]["hosts"] = self.hosts
+        return inventory
+
+    def errors(self, value, hosts):
+        signal = self.terms["signal"]
+        for host in hosts:
+            self.send(signal, value, value, value, service="s0", host=host)
+            (self.well.discard if value else self.well.add)((signal, host))
+            self.look()
+
+    def look(self):
+        self.was_over |= all((self.terms["signal"], host) in self.well for host in self.hosts)
+
+    def step(self, rng):
+        chance = rng.random()
+        if chance < 0.25:
+            self.terms |= {name: rng.choice(CHOICES[name]) for name in rng.sample(list(CHOICES), 2)}
+            self.configure(self.policy())
+        elif chance < 0.5:
+            self.hosts = rng.sample(HOSTS, rng.randint(1, 6))
+            self.configure(inventory=self.inventory())
+        elif chance < 0.55:
+            self.wait(130)
+        else:
+            self.errors(rng.choice([0, 0, 0.5]), rng.sample(self.hosts, rng.randint(1, len(self.hosts))))
+        self.look()
+
+    def is_restarted(self):
+        self.errors(0.5, self.hosts)
+        return self.vote("restart", "s0")[-1] == "act"
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_a_veto_ends_when_every_instance_has_said_that_it_is_well_and_no_sooner(seed):
+    story, rng = Story(), random.Random(seed)
+    story.errors(0, story.hosts)
+    story.was_over = False
+    story.errors(0.5, HOSTS[:2])
+    assert story.vote("restart", "s0") == ["act"]
+    for _ in range(rng.randrange(3)):
+        story.step(rng)
+    story.record(records.Approve(story.last_act().id, False))
+    for _ in range(rng.randrange(6)):
+        story.step(rng)
+        story.gate = Gate(story.gate.checkpoint())
+    if story.is_restarted():
+        assert story.was_over
+    else:
+        story.errors(0, story.hosts)
+        assert story.is_restarted()
