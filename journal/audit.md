@@ -362,7 +362,7 @@ checked each change to a test.
 | `b26f4dd` | 4 | Every promise kept, 2003's old record too. Probes found that after an edit took a service from 2 failing of 3 to 2 of 6, the next instance to *start* failing ended a veto, and a cancelled rollback ran. The checker shared the flaw. Now only a listed instance's recovery ends one, in both |
 | `299ae33` | 2 | Every promise kept. Probes found the first fault below |
 
-Left as they are:
+Left as they were at 0.3.0. The first and the last are fixed in the sixth round:
 
 - **A veto can still end early after an edit that dilutes the symptom**, and the cancelled rollback then ran on a real cluster. If the edit comes before
   the cancellation, `gate/desk.py` finds the premise refuted and records no lasting veto. If it comes after, one added instance that fails and clears
@@ -375,6 +375,6 @@ Left as they are:
   log time is ahead, and could raise a false `LOG_TIME` if a slow batch ends a clock fault's allowance early.
 - A worker replays a batch of edits without yielding: 2.8 s for 20 at 40,000 services. It is catching up then, and not voting.
 - An edit that a gate refused before 0.3.0 is not on record, so a replica that reads the whole log takes it, until the next accepted one.
-- Rollbacks [just after a threshold changes](changing-a-threshold.md#what-it-costs): 34 to 64 in a run that changes one every 30 s. Holding back on
+- Rollbacks [just after a threshold changes](changing-a-threshold.md#a-deploy-just-after-the-edit): 34 to 64 in a run that changes one every 30 s. Holding back on
   those services would instead miss a bad deploy of one that sits between the two thresholds, which is the usual reason for raising one. I
   judged the missed rollback the worse harm, and did not measure the two against each other.

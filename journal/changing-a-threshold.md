@@ -20,7 +20,7 @@ Each was judged on 300 s chaos runs with `--orders`.
 | Keep the old state | 22 to 40 | 2 | The case above has no bound in time |
 | Reset a condition when a checkpoint from an earlier policy is loaded | 4 to 13 | 1 to 12 | Built, and replaced |
 | The gate lists where each condition changed, and replicas read each sample by the conditions of its time | 0 to 2, none of them for this reason | 0 to 3 | Kept for 0.2.0, and [replaced](#the-world-of-its-time) |
-| Keep "failing" while every later sample also meets the new threshold | | | Not built. It is kinder to a service that really is failing, but it is a second definition of firing, which the gate would not share |
+| Keep "failing" while every later sample also meets the new threshold | | | Rejected then, and [added later](#a-deploy-just-after-the-edit) |
 
 ## What I got wrong
 
@@ -100,8 +100,28 @@ The stories compare replicas with the gate, so they cannot see what both get wro
 | A renamed condition started clear. In a loaded run with such edits, 95 of 3,003 required actions were missed, and 23 of 325 look-alikes acted on | A new name for an old definition inherits its state. It changes decisions, so it is in rules version 3 |
 | The check of a disputed belief still read the log in today's world, and so lost samples that a lagging gateway had stored by name | It matches their names against the catalog |
 
-## What it costs
+## A deploy just after the edit
 
 For one run of samples after a change, up to 30 s on a quiet series, a failing service is unknown. A deploy in that time
-can be rolled back to a version that is no better. The audit's count was 34 to 64 such services in a run that changes
-thresholds every 30 s. The checker calls those rollbacks right, so they are in no figure above.
+was rolled back to a version that was no better: 25 to 64 times in a chaos run that changes thresholds every 30 s. The checker called
+those rollbacks right, so they were in no figure above. I left them for two releases. I had argued that holding back would instead miss
+the bad deploy of a service that lies between the two thresholds, and that a miss is the worse harm. I had not measured that, and had taken
+the two windows to be equally long. They are not: it takes a whole run to prove a failure, and one sample to disprove it.
+
+So a replica now keeps, as a *precedent*, the run that fired the old condition, until a sample does not meet the new one.
+`experiments/edits/threshold.py` deploys a service of three instances at a random time in the 30 s after a threshold is raised, 200 times for each figure.
+
+| a sample every | far above both: rolled back for nothing, before | now | between the two: a bad deploy would be missed, before | now |
+|---|---|---|---|---|
+| 1 s | 17 | 0 | 0 | 3 |
+| 2 s | 40 | 0 | 0 | 5 |
+| 10 s | 162 | 0 | 0 | 30 |
+
+That is 219 against 38. A miss also needs the deploy to be bad, where the needless rollback needs nothing more. The 38 could only go if the fold kept each
+series' last value, which is a fifth column in the table that every sample touches.
+
+I had also objected that this is "a second definition of firing, which the gate would not share". The gate need not share it. A precedent makes nothing
+admissible, and only gives replicas a reason to hold back. It cites its own samples and its own threshold, so a peer can check it against the log.
+The random stories found one slip: a cell that held only a precedent was doubted at the next edit, where the gate had it clear (2 of 1,500).
+
+The checker now follows the same rule, and counts such a rollback as wrong.

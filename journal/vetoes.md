@@ -1,0 +1,54 @@
+# When a veto ends
+
+## The problem
+
+A person undoes or cancels an action whose symptom is still there. The agent must not take it again at once, and must not be
+barred from that target for ever. So the veto lasted "until the symptom has cleared", and *cleared* meant that the action's premise
+was false: too few of its series were firing.
+
+For a host that is one series, and the rule is sound. For a service it is a share, and a share has a denominator that people edit.
+Three model-run audits in a row ran a cancelled rollback on a real cluster, each after I had fixed the last one's story.
+
+| a service had 2 failing of 3, and an edit made it 2 of 6 | fixed by |
+|---|---|
+| The next instance to *start* failing ended the veto, since the premise was found false then | Only a recovery may end it (rules version 3) |
+| An added instance failed and cleared, which is a recovery | Version 4 |
+| The cancellation came after the edit, so the veto was over as it was cast | Version 4 |
+
+The checker had the same rule, so no chaos run could show any of them. The probe that I had passed over was the control: with no
+edit at all, one flapping instance took 2 of 3 to 1 and back, and the cancelled rollback ran. That was "as documented", and no
+person who had just pressed cancel would have agreed. The edits were not the fault. The share was.
+
+## Options
+
+| option | |
+|---|---|
+| Record the instances that were failing at the decision, and wait until too few of them are | My plan, and not built. It needs a list on every action as well as every veto, a rule for those that retire, and another for renamed conditions. The flap remains |
+| Remember the smallest count that any inventory has asked for | Not built. Replace two failing instances of four, and one blip ends it |
+| End it only at the sample that takes the premise from true to false | Not built. An edit that makes the premise false then leaves the veto standing until the *next* incident, which it blocks |
+| **A rollback's veto is of one deploy. Any other ends when no series shows the symptom** | Kept |
+
+The kept rule counts no share and needs no history: one position on the veto, and a question about the present cells. What an edit
+adds to a contested premise starts unknown, by the function that already did that for undos. So new series and conditions cannot pass for a
+recovery, and their first healthy run is an event that can end the veto.
+
+`tests/gate/test_vetoes.py` tells random stories of edits, silence and evidence around one cancellation, and judges them only by what was sent.
+
+| 3,000 stories | rules version 3 | version 4 |
+|---|---|---|
+| The action ran, though the instances had not all been well | 301 | 0 |
+
+Part of the 301 is the old rule working as it was meant to. Writing the new one down also turned up two faults in the other direction,
+which no audit had looked for. Cancelling the stale rollback of one deploy blocked that of the next. And after a condition was
+replaced, a host that recovered made no event, so its veto blocked the next real incident.
+
+## What it costs
+
+A veto lasts longer. A service that recovers and fails again on the same deploy is not rolled back, and one instance that never
+recovers keeps any other veto on its service. Both would be silent misses, so a symptom that fires anew under a veto pages.
+
+An instance that has left the inventory stops counting. Retiring every failing instance therefore ends a veto, though not a rollback's.
+The alternative is a veto that nothing can end.
+
+A veto belongs to a name, so a rename would shed it. That edit is refused until the target is held, as
+[the other things filed under a name](rules-version-2.md#version-3) are. A hold is coarser, but a person can see it and lift it.
