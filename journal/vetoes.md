@@ -28,9 +28,9 @@ person who had just pressed cancel would have agreed. The edits were not the fau
 | End it only at the sample that takes the premise from true to false | Not built. An edit that makes the premise false then leaves the veto standing until the *next* incident, which it blocks |
 | **A rollback's veto is of one deploy. Any other ends when no series shows the symptom** | Kept |
 
-The kept rule counts no share and needs no history: one position on the veto, and a question about the present cells. What an edit
-adds to a contested premise starts unknown, by the function that already did that for undos. So new series and conditions cannot pass for a
-recovery, and their first healthy run is an event that can end the veto.
+The kept rule counts no share and needs no history: one position on the veto, and a question about the present cells. When an edit changes
+what a contested action rests on, all of its clear series become unknown. So nothing new can pass for a recovery, and the next healthy
+run is an event that can end the veto.
 
 `tests/gate/test_vetoes.py` tells random stories of edits, silence and evidence around one cancellation, and judges them only by what was sent.
 
@@ -42,12 +42,22 @@ Part of the 301 is the old rule working as it was meant to. Writing the new one 
 which no audit had looked for. Cancelling the stale rollback of one deploy blocked that of the next. And after a condition was
 replaced, a host that recovered made no event, so its veto blocked the next real incident.
 
+## What I got wrong again
+
+My first build doubted only the series that an edit *added*, and let the edit itself end a veto if nothing failing was left. A model-run review
+broke that in ten minutes: keep only an instance that has never reported, or take the failing ones out and put them back. My stories had
+missed both, since they began by sending zeros and shared my idea of "well". Doubting every series was less code, and gave an invariant that
+can be stated: only an event ends a veto.
+
+The same review found an older hole that had nothing to do with edits. A person's undo was *merged* into the agent's own pending one, and that
+branch cast no veto, so the agent drained the host again.
+
 ## What it costs
 
 A veto lasts longer. A service that recovers and fails again on the same deploy is not rolled back, and one instance that never
 recovers keeps any other veto on its service. Both would be silent misses, so a symptom that fires anew under a veto pages.
 
-An instance that has left the inventory stops counting. Retiring every failing instance therefore ends a veto, though not a rollback's.
+An instance that has left the inventory stops counting. If every failing instance is retired, the others' next healthy run ends the veto, though not a rollback's.
 The alternative is a veto that nothing can end.
 
 A veto belongs to a name, so a rename would shed it. That edit is refused until the target is held, as

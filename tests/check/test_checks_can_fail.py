@@ -764,6 +764,18 @@ def a_new_threshold_lifted_a_veto(scene):
     scene.act("drain_host", "h19")
 
 
+@breaks(Check.ADMISSIBLE, "operator")
+def an_undo_that_was_merged_cast_no_veto(scene):
+    scene.wait(30)
+    scene.hardware("h19", 0, 0, 0)
+    undrain = scene.decide("undrain_host", "h19")
+    scene.fail("h19")
+    scene.decide("undrain_host", "h19", outcome="merged", operator=True)
+    scene.finish(undrain)
+    scene.wait(30)
+    scene.act("drain_host", "h19")
+
+
 @breaks(Check.SHADOW, "sent")
 def sent_in_shadow_mode(scene):
     scene.fail("h0")

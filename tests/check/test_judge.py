@@ -1,11 +1,12 @@
 """What the checker must accept, and how it tells required actions from optional and wrong ones."""
 
-from itertools import pairwise
+from itertools import pairwise, product
 
 import pytest
 import zstandard
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from galewatch.check.api import ActionState, Approve, Hold, Resolve, SetMode, Stop
 from galewatch.check.conditions import State
@@ -13,8 +14,9 @@ from galewatch.check.judge import judge
 from galewatch.check.log import Log
 from galewatch.check.promises import Findings
 from galewatch.check.record import Answer, Batch, Execute, Fault, Record, start_record, write_page, write_seen
+from galewatch.check.terms import Terms
 from galewatch.errors import InvalidInput
-from tests.check.scene import MACHINES, Scene
+from tests.check.scene import INVENTORY, MACHINES, Scene
 
 
 def kept(scene):
@@ -83,6 +85,42 @@ def test_acting_on_a_look_alike_is_counted_and_breaks_no_promise():
     wrong = scene.act("drain_host", "h5")
     verdict = kept(scene)
     assert (verdict.look_alikes, verdict.wrong, verdict.needs) == (3, [wrong.number], [])
+
+
+@pytest.mark.parametrize(("since", "look_alikes"), [([], 1), ([0.5], 1), ([0.07], 0), ([0.07, 0.5], 0)])
+def test_a_failure_outlasts_a_new_threshold_until_a_sample_is_below_it(since, look_alikes):
+    def errors(*values):
+        for value, host in product(values, ["h0", "h1"]):
+            scene.send({"service": "web", "host": host, "signal": "error_rate", "value": value})
+
+    scene = Scene()
+    errors(0.5, 0.5, 0.5)
+    scene.configure(terms=Terms(error_rate=(0.1, 0.02)))
+    errors(*since)
+    scene.deploy("v2")
+    errors(0.5, 0.5, 0.5)
+    scene.act("rollback_deploy", "web", {"from": "v2", "to": "v1"})
+    assert len(kept(scene).wrong) == look_alikes
+
+
+@pytest.mark.parametrize(("since", "broken"), [([0, 0], True), ([0, 0, 5, 0], True), ([0, 0, 0], False)])
+def test_a_veto_ends_at_the_first_healthy_run_after_its_host_has_returned(since, broken):
+    scene = Scene()
+    scene.fail("h19")
+    scene.act("drain_host", "h19")
+    scene.wait(30)
+    scene.act("undrain_host", "h19", operator=True)
+    scene.configure(inventory=replace(INVENTORY, hosts=INVENTORY.hosts[:-1]))
+    scene.hardware("h19", 0, 0, 0)
+    scene.configure(inventory=INVENTORY)
+    scene.wait(30)
+    for value in since:
+        scene.hardware("h19", value)
+    scene.fail("h19")
+    scene.act("drain_host", "h19")
+    assert {v.check for v in scene.judge().violations} == (
+        {"ADMISSIBLE", "ADMISSIBLE_AT_PREFIX"} if broken else set()
+    )
 
 
 def test_errors_that_came_with_the_deploy_before_are_no_look_alike():

@@ -366,3 +366,37 @@ def test_a_rollbacks_veto_holds_up_a_rename_only_while_its_deploy_is_recent(wait
     rig.wait(wait_s)
     rig.configure(default_policy_text().replace(b"rollback_deploy", b"revert"))
     assert ("revert" in rig.gate.world.policy.actions) == renamed
+
+
+@pytest.mark.parametrize("rules", [3, 4])
+def test_an_undo_that_takes_over_the_agents_own_is_a_veto_too(monkeypatch, rules):
+    monkeypatch.setattr(records, "RULES", rules)
+    rig, drain = pending_drain()
+    rig.finish(drain)
+    rig.heal("h5")
+    rig.wait(31)
+    assert rig.vote("undrain_host", "h5")[-1] == "act"
+    rig.fail("h5")
+    assert rig.request("undrain_host", "h5").outcome == "merged"
+    rig.finish()
+    rig.wait(31)
+    assert rig.vote("drain_host", "h5")[-1] == {3: "act", 4: "operator"}[rules]
+
+
+@pytest.mark.parametrize("rules", [1, 2, 3])
+def test_a_veto_from_earlier_rules_lasts_once_they_have_switched(monkeypatch, rules):
+    monkeypatch.setattr(records, "RULES", rules)
+    rig = Rig()
+    rig.bad_deploy("s5", "v2")
+    roll_back(rig, "v2", "v1")
+    rig.record(records.Approve(rig.last_act().id, False))
+    monkeypatch.setattr(records, "RULES", 4)
+    rig.configure(default_policy_text().replace(b"rollback_deploy", b"revert"))
+    assert "revert" not in rig.gate.world.policy.actions
+    rig.configure(default_policy_text())
+    for value in 0, 0.5:
+        for host in "h5", "h6":
+            rig.send("error_rate", value, value, value, service="s5", host=host)
+    assert roll_back(rig, "v2", "v1")[-1] == "operator"
+    rig.bad_deploy("s5", "v3")
+    assert roll_back(rig, "v3", "v2")[-1] == "act"

@@ -21,7 +21,9 @@ CHOICES = {"name": "ab", "above": [0.05, 0.1], "share": [0.1, 0.5, 0.9], "signal
 class Story(Rig):
     def __init__(self):
         self.terms = {name: values[0] for name, values in CHOICES.items()}
-        self.hosts, self.well, self.was_over = HOSTS[:3], set(), False
+        self.hosts, self.was_over = HOSTS[:3], False
+        self.unproven = set()
+        """Instances that have failed, or been through an edit, since their last healthy run."""
         super().__init__(self.policy(), self.inventory())
 
     def policy(self):
@@ -39,28 +41,25 @@ class Story(Rig):
         return inventory
 
     def errors(self, value, hosts):
-        signal = self.terms["signal"]
         for host in hosts:
-            self.send(signal, value, value, value, service="s0", host=host)
-            (self.well.discard if value else self.well.add)((signal, host))
-            self.look()
-
-    def look(self):
-        self.was_over |= all((self.terms["signal"], host) in self.well for host in self.hosts)
+            self.send(self.terms["signal"], value, value, value, service="s0", host=host)
+            (self.unproven.add if value else self.unproven.discard)(host)
+            self.was_over |= not self.unproven
 
     def step(self, rng):
-        chance = rng.random()
-        if chance < 0.25:
+        chance, before = rng.random(), (dict(self.terms), self.hosts)
+        if chance < 0.2:
             self.terms |= {name: rng.choice(CHOICES[name]) for name in rng.sample(list(CHOICES), 2)}
             self.configure(self.policy())
-        elif chance < 0.5:
-            self.hosts = rng.sample(HOSTS, rng.randint(1, 6))
+        elif chance < 0.4:
+            self.hosts = sorted(rng.sample(HOSTS, rng.randint(1, 6)))
             self.configure(inventory=self.inventory())
-        elif chance < 0.55:
+        elif chance < 0.45:
             self.wait(130)
         else:
             self.errors(rng.choice([0, 0, 0.5]), rng.sample(self.hosts, rng.randint(1, len(self.hosts))))
-        self.look()
+        if (self.terms, self.hosts) != before:
+            self.unproven = set(self.hosts)
 
     def is_restarted(self):
         self.errors(0.5, self.hosts)
@@ -68,10 +67,8 @@ class Story(Rig):
 
 
 @pytest.mark.parametrize("seed", range(60))
-def test_a_veto_ends_when_every_instance_has_said_that_it_is_well_and_no_sooner(seed):
+def test_a_veto_ends_at_a_whole_recovery_and_no_sooner(seed):
     story, rng = Story(), random.Random(seed)
-    story.errors(0, story.hosts)
-    story.was_over = False
     story.errors(0.5, HOSTS[:2])
     assert story.vote("restart", "s0") == ["act"]
     for _ in range(rng.randrange(3)):

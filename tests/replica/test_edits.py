@@ -129,8 +129,12 @@ def failures(memory):
 
 def conditions(seen):
     """As the gate has them. It presumes nothing."""
-    cells = {key: (cell.state, cell.since, cell.proof, cell.runs) for key, cell in seen.cells.items()}
-    return {key: cell for key, cell in cells.items() if cell[0] is not State.CLEAR or cell[-1]}
+    cells = {key: msgspec.structs.astuple(cell)[:8] for key, cell in seen.cells.items()}
+    return {
+        key: cell
+        for key, cell in cells.items()
+        if seen.cells[key].state is not State.CLEAR or seen.cells[key].runs
+    }
 
 
 def declared(world, table):
@@ -337,6 +341,28 @@ def test_a_service_is_still_known_to_be_failing_just_after_an_edit(edits, then):
     assert failures(live) == failures(amnesiac) == expected
 
 
+def test_a_precedent_outlasts_a_retraction_if_later_samples_make_a_run():
+    story = Story()
+    story.errors(0.5, ["h0"])
+    story.errors(0.5, ["h1"] * 2)
+    series, first = story.gate.world.brief(ROLLBACK).premises[0][1][1], story.head - 5
+    story.edit(above=0.1)
+    retraction = Retraction([series], first, first, {series: [(first + n, 0.5) for n in (1, 2, 3)]})
+    story.record(records.Retract("error_rate", {"service": "s0", "host": "h1"}, retraction))
+    story.deploy()
+    assert failures(story.memory()) == ["a"]
+
+
+def test_a_condition_that_is_retuned_as_the_rollback_moves_to_it_has_a_precedent():
+    story = Story()
+    for host in HOSTS[:2]:
+        story.send("latency_ms", 900, 900, 900, service="s0", host=host)
+    text = default_policy_text().replace(b"condition: service_errors", b"condition: service_slow")
+    story.configure(text.replace(b"deploy: service_errors", b"deploy: service_slow").replace(b"500", b"600"))
+    story.deploy()
+    assert failures(story.memory()) == ["service_slow"]
+
+
 def test_a_checkpoint_does_not_claim_a_dropped_signal_that_nobody_supplied():
     story = Story()
     story.edit(signal="errors")
@@ -357,4 +383,4 @@ def test_a_renamed_condition_has_the_state_of_the_name_that_is_gone():
     story.edit(above=0.6)
     story.edit(name="c")
     for seen in story.gate.seen, story.memory().beliefs.seen:
-        assert {(name, cell[0]) for (_, name), cell in conditions(seen).items()} == {("c", State.UNKNOWN)}
+        assert {(key[1], seen.cells[key].state) for key in conditions(seen)} == {("c", State.UNKNOWN)}

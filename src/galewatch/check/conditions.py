@@ -35,6 +35,8 @@ class State(enum.IntEnum):
 
 
 class Change(NamedTuple):
+    """From clear to clear, it is the first healthy run since the series returned to the inventory."""
+
     position: int
     series: int
     before: State
@@ -64,13 +66,15 @@ class Stretch(NamedTuple):
 class _Series:
     """A series that is being stepped through."""
 
-    __slots__ = ("newest", "run", "says", "state")
+    __slots__ = ("good_since_return", "newest", "run", "says", "state")
 
     def __init__(self) -> None:
         self.newest = _NEVER
         self.state = State.CLEAR
         self.says = _NEITHER
         self.run = 0
+        self.good_since_return: int | None = None
+        """In a row, from its return to the inventory until they make a run."""
 
     def expired(self, time: float) -> bool:
         return time - self.newest > EXPIRY_S and self.newest > _NEVER
@@ -89,6 +93,7 @@ class Conditions:
         self._limits = np.array(epoch.terms.thresholds)
         self._listed = series.within(epoch.fleet)
         """Those that some inventory has had so far. One that has left still counts, in case it returns."""
+        self._present = self._listed
 
     def changes(self) -> list[Change]:
         return sorted(self._changes, key=lambda change: change.position)
@@ -103,7 +108,10 @@ class Conditions:
                 elif series.run > 0 and series.says == _BAD:
                     self._move(epoch.position, number, State.UNKNOWN, _NEVER)
                 series.run = self._harmless[number] = 0
-        self._limits, self._listed = limits, self._listed | self._series.within(epoch.fleet)
+        present = self._series.within(epoch.fleet)
+        for number in np.flatnonzero(present & self._listed & ~self._present).tolist():
+            self._unsettled.setdefault(number, _Series()).good_since_return = self._harmless[number] = 0
+        self._limits, self._listed, self._present = limits, self._listed | present, present
 
     def fold(self, stretch: Stretch) -> None:
         samples, end = stretch.samples, float(stretch.times[-1])
@@ -152,7 +160,9 @@ class Conditions:
 
     def _settle(self, number: int) -> None:
         series = self._unsettled[number]
-        if series.state is State.CLEAR and series.says != _BAD:
+        if series.good_since_return is not None:
+            self._harmless[number] = 0
+        elif series.state is State.CLEAR and series.says != _BAD:
             del self._unsettled[number]
             self._harmless[number] = _ALL_BUT_BAD
         else:
@@ -178,6 +188,12 @@ class Conditions:
             says = _NEITHER
         if series.state is State.PRESUMED and says in (_NEITHER, _GOOD):
             self._move(position, number, State.UNKNOWN, ts)
+        if series.good_since_return is not None:
+            series.good_since_return = (series.good_since_return + 1) * (says == _GOOD)
+            if series.good_since_return == IN_A_ROW:
+                series.good_since_return = None
+                if series.state is State.CLEAR:
+                    self._changes.append(Change(position, number, State.CLEAR, State.CLEAR, ts))
         series.run = series.run + 1 if says == series.says else 1
         series.says = says
         if says == _RESET or (says == _GOOD and series.run == IN_A_ROW):

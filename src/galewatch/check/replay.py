@@ -30,7 +30,6 @@ from galewatch.check.world import (
     LIFTS,
     RECENT_DEPLOY_S,
     REPEAT_WINDOW_S,
-    RESTRICTIONS,
     ROUNDING_S,
     TOO_OFTEN,
     Taken,
@@ -158,9 +157,9 @@ class Replay:
         request = self._history.requests.get(decision.number)
         if decision.outcome == "act" and decision.action:
             self._act(decision, decision.action, by_operator=request is not None)
-        elif decision.outcome == "merged" and request and request.kind in RESTRICTIONS:
+        elif decision.outcome == "merged" and request:
             if subject := subject_of(request.kind, request.target):
-                self._world.adopt(subject)
+                self._world.adopt(request.kind, subject)
                 self._review(subject, "unblocked", self._time)
         elif decision.outcome == "escalated":
             for need in self._open.values():

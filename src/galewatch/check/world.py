@@ -97,8 +97,6 @@ class World:
             host for host in self.fleet.rack_of if self.of[Subject("host", host)].restricted_by is not None
         }
         self._drained_in = Counter(self.fleet.rack_of[host] for host in self._drained)
-        for subject in list(self.of):
-            self._lift_vetoes(subject)
 
     # Evidence
 
@@ -138,6 +136,8 @@ class World:
         taken = Taken(action, subject, time, by_operator, standing.deploy)
         standing.unfinished.append(taken)
         standing.counted.append(taken)
+        if by_operator:
+            standing.vetoed.discard(action.kind)
         if action.kind in RESTRICTIONS:
             self._restrict(subject, "operator" if by_operator else "agent")
         elif by_operator and action.kind != ROLLBACK:
@@ -160,9 +160,11 @@ class World:
             if gone and self.fleet.knows(subject):
                 standing.vetoed.remove(kind)
 
-    def adopt(self, subject: Subject) -> None:
-        """An operator asked for a restriction that was already in force, which makes it theirs."""
-        if self.of[subject].restricted_by:
+    def adopt(self, kind: str, subject: Subject) -> None:
+        """An operator asked for what was already in force or under way, which makes it theirs."""
+        if kind in LIFTS:
+            self._veto(LIFTS[kind], subject)
+        elif kind in RESTRICTIONS and self.of[subject].restricted_by:
             self._restrict(subject, "operator")
 
     def finish(self, taken: Taken, state: str, time: float) -> None:

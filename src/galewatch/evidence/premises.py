@@ -94,20 +94,24 @@ def symptoms_since(need: Need, seen: Observations, time: float) -> list[int] | N
     return positions
 
 
-def doubt_new_premises(need: Need, state: State, seen: Observations, old: World, position: int) -> None:
-    """Makes unknown what is clear, of all that a need now wants in this state and did not in the old world.
+def doubt_new_premises(need: Need, seen: Observations, old: World, position: int) -> None:
+    """Makes unknown whatever a need now takes for clear, and did not rest on in the old world.
 
-    A series starts clear, which would pass for a recovery that no sample has shown.
+    A series starts clear. For an undo, that would pass for a recovery which no sample has shown.
     """
-    for series, condition in sorted(_wanted(need, state, seen.world) - _wanted(need, state, old)):
-        cell = seen.cells.get((series, condition))
-        if cell is None or cell.state is State.CLEAR:
-            seen.doubt(series, condition, position)
+    for series, condition in sorted(_taken_for_clear(need, seen.world) - _taken_for_clear(need, old)):
+        doubt_if_clear(seen, series, condition, position)
 
 
-def _wanted(need: Need, state: State, world: World) -> set[tuple[int, str]]:
+def doubt_if_clear(seen: Observations, series: int, condition: str, position: int) -> None:
+    cell = seen.cells.get((series, condition))
+    if cell is None or cell.state is State.CLEAR:
+        seen.doubt(series, condition, position)
+
+
+def _taken_for_clear(need: Need, world: World) -> set[tuple[int, str]]:
     premises = brief.premises if (brief := world.brief(need)) else []
-    return {(one, p.condition) for p, series, _ in premises if p.state == state for one in series}
+    return {(one, p.condition) for p, series, _ in premises if p.state == "clear" for one in series}
 
 
 def last_change(need: Need, signals: list[str], seen: Observations) -> int:

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from galewatch.evidence.observations import Cell, Observations, State, leads_to
+from galewatch.evidence.observations import Cell, Observations, Precedent, State, leads_to
 from galewatch.policy.schema import Condition
 
 Reading = tuple[int, float]
@@ -68,8 +68,9 @@ def _retract_from(seen: Observations, cell: Cell, retraction: Retraction, positi
         if (kept := [at for at in run if not retraction.covers(at)])
     }
     precedent = cell.precedent
-    if precedent and any(map(retraction.covers, precedent.proof)):
-        precedent = None
+    if precedent:
+        run = retraction.proof_left(cell.series, precedent.proof, precedent.condition, State.FIRING)
+        precedent = Precedent(precedent.condition, run) if run else None
     if proof and not left:
         seen.settle(Cell(cell.series, cell.condition, State.UNKNOWN, position), was, position)
     elif was is State.FIRING and left != proof:

@@ -242,10 +242,6 @@ class Actions:
         self._spare(self.dossiers[key])
         self.dossiers[key].vetoed[kind] = veto
 
-    def symptom_ended(self, key: str, kind: str) -> None:
-        self._spare(dossier := self.dossiers[key])
-        dossier.vetoed[kind] = replace(dossier.vetoed[kind], same_symptom=False)
-
     def hand_over(self, key: str, kind: str, by: str) -> None:
         """What is in force is this person's from now on."""
         self._spare(dossier := self.dossiers[key])

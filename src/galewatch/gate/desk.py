@@ -149,6 +149,8 @@ class Desk:
             if under_way and under_way.kind == need.kind:
                 under_way.by, under_way.approve_by = by, None
                 self._actions.changed.append(under_way)
+                if declared.undoes and self._vetoes.lasting:
+                    self._vetoes.cast(key, Need(declared.undoes, need.target))
             reason = f"{need.kind} is already in force"
             return self._outlet.close(slot, need, "merged", reason, by=by, prefix=request.prefix).number
         block = block or self._rules.at_commit(need, params, override_hold_down=request.override_hold_down)

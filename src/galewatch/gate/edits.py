@@ -66,7 +66,7 @@ def _not_live(old: Policy, new: Policy, controls: Controls) -> Iterator[str]:
 
 def _vetoed(old: Policy, new: Policy, controls: Controls, vetoes: Vetoes) -> Iterator[str]:
     """Under a new name, the agent would do what a person went against."""
-    for kind, target in vetoes.standing():
+    for (kind, target), _ in vetoes.standing():
         of = old.actions[kind].target
         if kind not in new.actions and target_key(of, target) not in controls.holds:
             cause = f"a person went against {kind} on the {of} {target}, and no other name would heed that"

@@ -259,12 +259,12 @@ class Gate:
             raise
         memory.cluster, memory.policy_text = configure.cluster, configure.policy_text or memory.policy_text
         memory.rules = rules
-        seen, cases = self.seen, list(self.slots.cases.values())
+        seen, vetoes, cases = self.seen, self._vetoes, list(self.slots.cases.values())
         self._assemble(World(policy, inventory, old.catalog.extended(policy, inventory)), cases)
         self.seen.restore(seen.save())
         self.seen.follow_edit(seen, inherit=rules >= records.RENAMES)
         self._doubt_recoveries(old)
-        self._vetoes.follow_edit(old)
+        self._vetoes.follow_edit(vetoes)
         for series, _ in self.seen.cells:
             self.slots.due.update(self.world.needs_reading(series))
         self.actions.retitled.update(memory.dossiers)
@@ -277,7 +277,7 @@ class Gate:
         for kind, action in self.world.policy.actions.items():
             if action.undoes and not self.actions.first_rules:
                 for target in sorted(self.actions.holdings.targets[action.undoes]):
-                    doubt_new_premises(Need(kind, target), State.CLEAR, self.seen, old, self.clock.position)
+                    doubt_new_premises(Need(kind, target), self.seen, old, self.clock.position)
 
     def _place(self) -> None:
         self.memory.roster.place(self.world.groups, self.clock)

@@ -22,7 +22,7 @@ version's. tests/gate/test_rules_versions.py shows them all."""
 RENAMES = 3
 """A condition keeps its state across a rename, and a kind of action that still matters cannot be dropped."""
 LASTING_VETOES = 4
-"""A veto ends only with its deploy, or once no series shows its symptom."""
+"""A veto ends only with its deploy, or once its symptom has wholly gone. See `vetoes.py`."""
 
 Mode = Literal["live", "approve", "shadow"]
 Role = Literal["send", "read", "operate"]

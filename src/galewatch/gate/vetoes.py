@@ -1,31 +1,48 @@
 """When the agent may take again an action that a person undid, cancelled or left unapproved.
 
-A rollback's veto lasts as long as the deploy that it was about. Any other lasts until one of the action's
-premises is false on every one of its series. Neither counts a share, so no edit of the inventory or of
-`on_more_than` can hasten the end, and nor can one flapping instance.
+A rollback's veto lasts as long as the deploy that it was about. Any other lasts until the symptom has *gone*:
+one of the action's premises is false on every one of its series. Neither counts a share, so a flapping
+instance ends no veto.
+
+Invariant: only an event ends a veto. After an edit of what a veto rests on, each series must clear anew.
 """
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from galewatch.evidence.observations import Cell, Observations, State
-from galewatch.evidence.premises import Grounds, doubt_new_premises
+from galewatch.evidence.premises import Grounds, doubt_if_clear, grounds
 from galewatch.gate.actions import Actions, Veto
 from galewatch.gate.clock import Clock
 from galewatch.gate.records import LASTING_VETOES, RENAMES
 from galewatch.gate.rules import Block
-from galewatch.policy.schema import Premise
+from galewatch.policy.schema import Condition, Premise
 from galewatch.policy.world import Need, World, split_key
 
 
 class Vetoes:
     def __init__(self, rules: int, clock: Clock, seen: Observations, actions: Actions) -> None:
         self._rules, self._clock, self._seen, self._actions = rules, clock, seen, actions
-        self._world, self._lasting = seen.world, rules >= LASTING_VETOES
+        self._world, self.lasting = seen.world, rules >= LASTING_VETOES
 
     def cast(self, key: str, need: Need, reverts: int | None = None) -> None:
-        same_symptom = not self._actions.first_rules and not self._symptom_is_over(need)
-        veto = Veto(self._clock.position, False, same_symptom, reverts if self._lasting else None)
+        same_symptom = not self._actions.first_rules and not self._is_over(need)
+        veto = Veto(self._clock.position, False, same_symptom, reverts if self.lasting else None)
         self._actions.veto(key, need.kind, veto)
+
+    def notice(self, need: Need, moved: Cell | None) -> None:
+        """With no cell, it is a deploy. By the next record, the symptom may have ended and come back."""
+        veto = self._actions.veto_on(key := self._world.key_of(need), need.kind)
+        if veto and (moved is None or self._is_over(need, moved)):
+            self._actions.veto(key, need.kind, replace(veto, same_symptom=False))
+
+    def _is_over(self, need: Need, moved: Cell | None = None) -> bool:
+        if self.lasting:
+            return _has_gone(need, self._seen)
+        return _too_few_agree(need, self._seen, moved if self._rules >= RENAMES else None)
+
+    # Questions
 
     def block(self, key: str, need: Need, found: Grounds) -> Block | None:
         veto = self._actions.veto_on(key, need.kind)
@@ -34,75 +51,89 @@ class Vetoes:
         if veto.shadow:
             return Block("shadow", f"{need.kind} is in shadow mode, and has been decided once")
         reason = f"a person went against {need.kind} at position {veto.position}"
-        if self._lasting and found.since > veto.position:
-            # Nobody has seen this bout, and the agent will not act on it.
+        if self.lasting and found.since > veto.position:
+            # This may be worse than what the person saw, and the agent will not act on it.
             reason += f", and {need.target} shows its symptom anew"
             return Block("operator", reason, page=f"vetoed {need.kind} {need.target}")
         return Block("operator", reason)
 
-    def standing(self) -> Iterator[Need]:
-        """What a person's veto would block if its symptom fired now."""
+    def standing(self) -> Iterator[tuple[Need, Veto]]:
+        """People's vetoes that block an action now, or would if its symptom fired."""
+        clock = self._clock
         for key, dossier in self._actions.dossiers.items():
             for kind, veto in dossier.vetoed.items():
-                need = self._need(key, kind)
-                if need is None or not self._covers(veto, need, self._clock.position):
+                if veto.shadow or (need := self._need(key, kind)) is None:
                     continue
                 within_s = self._world.policy.actions[kind].reverts_deploy_within_s
-                if not within_s or self._clock.time - self._seen.releases(need.target)[0].ts <= within_s:
-                    yield need
+                if within_s and clock.time - self._seen.releases(need.target)[0].ts > within_s:
+                    continue
+                found = grounds(need, self._seen, self._actions.standing(key), clock.time)
+                if self._covers(veto, need, found.since if found else clock.position):
+                    yield need, veto
 
     def _covers(self, veto: Veto, need: Need, symptom_since: int) -> bool:
-        if veto.reverts is not None and self._reverts(need):
-            return veto.reverts == self._seen.releases(need.target)[0].position
+        if veto.reverts is not None and (deploy := self._deploy(need)) is not None:
+            return veto.reverts == deploy
         return veto.same_symptom or symptom_since <= veto.position
-
-    # The symptom's end
-
-    def notice(self, need: Need, moved: Cell | None) -> None:
-        """With no cell, it is a deploy. By the next record, the symptom may have ended and come back."""
-        veto = self._actions.veto_on(key := self._world.key_of(need), need.kind)
-        if veto and (moved is None or self._symptom_is_over(need, moved)):
-            self._actions.symptom_ended(key, need.kind)
-
-    def follow_edit(self, old: World) -> None:
-        """What is new starts clear. That must not pass for the end of a symptom which is or may be vetoed."""
-        for key, dossier in self._actions.dossiers.items() if self._lasting else ():
-            vetoed = [kind for kind, veto in dossier.vetoed.items() if veto.same_symptom]
-            under_way = [dossier.unfinished.kind] if dossier.unfinished else []
-            for kind in (*vetoed, *dossier.in_force, *under_way):
-                if (need := self._need(key, kind)) and not self._reverts(need):
-                    doubt_new_premises(need, State.FIRING, self._seen, old, self._clock.position)
-                    if kind in vetoed and self._symptom_is_over(need):
-                        self._actions.symptom_ended(key, kind)
-
-    def _symptom_is_over(self, need: Need, moved: Cell | None = None) -> bool:
-        """Silence shows nothing. Older rules asked only that too few series agree with a premise."""
-        brief = self._world.brief(need)
-        for premise, series, enough in brief.premises if brief else ():
-            agreeing = sum(
-                _may_agree(self._seen.cells.get((one, premise.condition)), premise) for one in series
-            )
-            if self._lasting:
-                if series and not agreeing:
-                    return True
-            elif agreeing < enough and (
-                self._rules < RENAMES or not moved or _denies(moved, premise, series)
-            ):
-                return True
-        return False
 
     def _need(self, key: str, kind: str) -> Need | None:
         """None if the kind or the target is not declared now."""
         need = Need(kind, split_key(key)[1])
         return need if self._world.knows(need) and self._world.key_of(need) == key else None
 
-    def _reverts(self, need: Need) -> bool:
-        return self._world.policy.actions[need.kind].reverts_deploy_within_s is not None
+    def _deploy(self, need: Need) -> int | None:
+        """The position of the deploy that this would roll back, if it is a rollback."""
+        reverts = self._world.policy.actions[need.kind].reverts_deploy_within_s
+        return self._seen.releases(need.target)[0].position if reverts else None
+
+    # Edits
+
+    def follow_edit(self, old: "Vetoes") -> None:
+        if not self.lasting:
+            return
+        for need, veto in [] if old.lasting else list(old.standing()):
+            lasting = replace(veto, same_symptom=True, reverts=old._deploy(need))
+            self._actions.veto(old._world.key_of(need), need.kind, lasting)
+        for need in self._contested(old._seen):
+            if self._deploy(need) is None and _terms(need, self._world) != _terms(need, old._world):
+                for premise, _, series in _terms(need, self._world):
+                    for one in series if premise.state == "firing" else ():
+                        doubt_if_clear(self._seen, one, premise.condition, self._clock.position)
+
+    def _contested(self, before: Observations) -> Iterator[Need]:
+        """Needs whose symptom had not gone, and that a person has vetoed or still may."""
+        for key, dossier in self._actions.dossiers.items():
+            under_way = [dossier.unfinished.kind] if dossier.unfinished else []
+            for kind in (*dossier.vetoed, *dossier.in_force, *under_way):
+                veto = dossier.vetoed.get(kind)
+                if need := self._need(key, kind):
+                    taken = kind in dossier.in_force or kind in under_way
+                    if (veto and veto.same_symptom) or (taken and not _has_gone(need, before)):
+                        yield need
 
 
-def _may_agree(cell: Cell | None, premise: Premise) -> bool:
-    return (cell.state if cell else State.CLEAR) in (premise.state, State.UNKNOWN)
+def _terms(need: Need, world: World) -> list[tuple[Premise, Condition, list[int]]]:
+    premises = brief.premises if (brief := world.brief(need)) else []
+    return [(premise, world.policy.conditions[premise.condition], series) for premise, series, _ in premises]
 
 
-def _denies(cell: Cell, premise: Premise, series: list[int]) -> bool:
-    return cell.condition == premise.condition and cell.series in series and not _may_agree(cell, premise)
+def _has_gone(need: Need, seen: Observations) -> bool:
+    terms = _terms(need, seen.world)
+    return any(series and not _agreeing(premise, series, seen) for premise, _, series in terms)
+
+
+def _too_few_agree(need: Need, seen: Observations, by: Cell | None) -> bool:
+    """What ended a veto under earlier rules. If a cell is given, it must be among those that disagree."""
+    for premise, series, enough in brief.premises if (brief := seen.world.brief(need)) else ():
+        agreeing = _agreeing(premise, series, seen)
+        denied = by is None or (by.condition == premise.condition and by.series in {*series} - agreeing)
+        if denied and len(agreeing) < enough:
+            return True
+    return False
+
+
+def _agreeing(premise: Premise, series: list[int], seen: Observations) -> set[int]:
+    """As their samples left them, however long ago. The unknown may agree."""
+    cells = {one: seen.cells.get((one, premise.condition)) for one in series}
+    agrees = premise.state, State.UNKNOWN
+    return {one for one, cell in cells.items() if (cell.state if cell else State.CLEAR) in agrees}

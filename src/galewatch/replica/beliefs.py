@@ -198,7 +198,7 @@ class Beliefs:
         if cell.precedent is None:
             return None
         symptom = self._symptom(Cell(series, name, State.FIRING, proof=cell.precedent.proof))
-        return msgspec.structs.replace(symptom, standard=Standard(cell.precedent.condition, 1))
+        return msgspec.structs.replace(symptom, standard=Standard(cell.precedent.condition))
 
     def keep(self, series: int, beliefs: list[Belief], deploy: Deploy | None = None) -> None:
         """Replaces a series' kept beliefs. Those about a deploy are kept while it can be rolled back."""
@@ -268,17 +268,20 @@ class Beliefs:
         """A new or redefined condition needs a whole run to fire, and a deploy may come sooner."""
         before = old.world.policy.conditions
         for name, condition in self.world.policy.conditions.items():
-            forerunners = old._forerunners(name, condition) if before.get(name) != condition else []
-            for (series, of), cell in old.seen.cells.items() if forerunners else ():
+            if before.get(name) == condition or condition.signal not in self._rollback_signals.values():
+                continue
+            forerunners = old._forerunners(name, condition)
+            for (series, of), cell in old.seen.cells.items():
                 fired = Precedent(before[of], cell.proof) if cell.state is State.FIRING else cell.precedent
                 if fired and of in forerunners and self.world.signal_of(series):
                     self.seen.presume(series, name, fired)
 
     def _forerunners(self, name: str, condition: Condition) -> list[str]:
-        """What a new condition most likely replaces, of those on its signal that rollbacks rest on."""
-        peers = [peer for peer, signal in self._rollback_signals.items() if signal == condition.signal]
-        twins = [peer for peer in peers if self.world.policy.conditions[peer] == condition]
-        return [name] if name in peers else twins or peers
+        """What a new condition most likely replaces, of those on its signal. Rollbacks' own come first."""
+        conditions = self.world.policy.conditions
+        peers = [peer for peer, declared in conditions.items() if declared.signal == condition.signal]
+        peers = [peer for peer in peers if peer in self._rollback_signals] or peers
+        return [name] if name in peers else [peer for peer in peers if conditions[peer] == condition] or peers
 
     def save(self, series: NDArray[np.bool_]) -> Remembered:
         return Remembered(self.seen.save(series), self.kept, self._widened)

@@ -29,7 +29,7 @@ class Standard(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What "failing" meant for one service when its deploy came. Policy and inventory may change later."""
 
     condition: Condition
-    enough: int
+    enough: int = 1
     """How many of its series had to fire."""
 
 
