@@ -28,7 +28,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [Lost history](lost-history.md) | A child process refolds the log, and its rows count once they end on the gate's digest | No person is needed, and deciding goes on | About 50 minutes for each day of log |
 | [Rules version 2](rules-version-2.md) | Switch eight fixes on by a record in the log | Old logs replay unchanged, and eight ways to a wrong action are closed | An upgraded cluster gets them only once its policy is applied again |
 | [Changing a threshold](changing-a-threshold.md) | Replicas read each entry under the policy and inventory of its own time, as the gate does | Runs with policy edits stop missing 20 to 50 rollbacks. In random stories of edits, look-alikes forgotten from 21 of 77 to none | 1.1 MB a checkpoint, and 0.14 s for each edit that is replayed. Until its next sample, a service that a raised threshold has cleared still counts as failing |
-| [Vetoes](vetoes.md) | A rollback's veto is of one deploy, and any other lasts until no series shows the symptom | No edit or flapping instance can run a cancelled action: 301 of 3,000 random stories did, and now none | A second bout under a veto pages a person, and is not acted on |
+| [Vetoes](vetoes.md) | A rollback's veto is of one deploy, and any other lasts until no series shows the symptom | No edit or flapping instance can run a cancelled action: 298 of 3,000 random stories did, and now none | A second bout under a veto pages a person, and is not acted on |
 | [Retraction](retraction.md) | The record carries the samples that follow the range | The gate stays a pure fold, with no three-hour refold of a day | It ends every worker's session, and a compacted fact leaves a doubt |
 
 ## Speed and scale

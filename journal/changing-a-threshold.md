@@ -124,4 +124,9 @@ I had also objected that this is "a second definition of firing, which the gate 
 admissible, and only gives replicas a reason to hold back. It cites its own samples and its own threshold, so a peer can check it against the log.
 The random stories found one slip: a cell that held only a precedent was doubted at the next edit, where the gate had it clear (2 of 1,500).
 
-The checker now follows the same rule, and counts such a rollback as wrong.
+**That was a sixth of the problem.** The next audit counted again, from the raw samples: the precedent had protected 32 deploys, and 163 were still rolled
+back. I had built for the story in my head, a service that has long been failing, and measured that story. In the runs, nearly all were one or two samples
+into their *first* run when the edit cut it off. So a precedent now holds part of a run as well, and the samples after the edit complete it.
+The same audit saw a rollback move to a condition that had been declared 13 s earlier and had not fired yet. That is handed a precedent too.
+
+The checker follows the same rule, and counts such a rollback as wrong.

@@ -36,9 +36,9 @@ run is an event that can end the veto.
 
 | 3,000 stories | rules version 3 | version 4 |
 |---|---|---|
-| The action ran, though the instances had not all been well | 301 | 0 |
+| The action ran, though the instances had not all been well | 298 | 0 |
 
-Part of the 301 is the old rule working as it was meant to. Writing the new one down also turned up two faults in the other direction,
+Part of the 298 is the old rule working as it was meant to. Writing the new one down also turned up two faults in the other direction,
 which no audit had looked for. Cancelling the stale rollback of one deploy blocked that of the next. And after a condition was
 replaced, a host that recovered made no event, so its veto blocked the next real incident.
 
@@ -55,7 +55,8 @@ branch cast no veto, so the agent drained the host again.
 ## What it costs
 
 A veto lasts longer. A service that recovers and fails again on the same deploy is not rolled back, and one instance that never
-recovers keeps any other veto on its service. Both would be silent misses, so a symptom that fires anew under a veto pages.
+recovers keeps any other veto on its service. Both would be silent misses, so a symptom that wanes and comes back under a veto pages. That is just
+where the old rule would have acted. I first paged whenever it fired after the veto, and 19 of an audit's 20 pages were only a new threshold, 11 at one edit.
 
 An instance that has left the inventory stops counting. If every failing instance is retired, the others' next healthy run ends the veto, though not a rollback's.
 The alternative is a veto that nothing can end.

@@ -87,14 +87,25 @@ def test_acting_on_a_look_alike_is_counted_and_breaks_no_promise():
     assert (verdict.look_alikes, verdict.wrong, verdict.needs) == (3, [wrong.number], [])
 
 
-@pytest.mark.parametrize(("since", "look_alikes"), [([], 1), ([0.5], 1), ([0.07], 0), ([0.07, 0.5], 0)])
-def test_a_failure_outlasts_a_new_threshold_until_a_sample_is_below_it(since, look_alikes):
+@pytest.mark.parametrize(
+    ("before", "since", "look_alikes"),
+    [
+        (3, [], 1),
+        (3, [0.5], 1),
+        (3, [0.07], 0),
+        (3, [0.07, 0.5], 0),
+        (1, [0.5], 0),
+        (2, [0.5], 1),
+        (2, [0.07, 0.5], 0),
+    ],
+)
+def test_a_failure_outlasts_a_new_threshold_until_a_sample_is_below_it(before, since, look_alikes):
     def errors(*values):
         for value, host in product(values, ["h0", "h1"]):
             scene.send({"service": "web", "host": host, "signal": "error_rate", "value": value})
 
     scene = Scene()
-    errors(0.5, 0.5, 0.5)
+    errors(*[0.5] * before)
     scene.configure(terms=Terms(error_rate=(0.1, 0.02)))
     errors(*since)
     scene.deploy("v2")
@@ -121,6 +132,20 @@ def test_a_veto_ends_at_the_first_healthy_run_after_its_host_has_returned(since,
     assert {v.check for v in scene.judge().violations} == (
         {"ADMISSIBLE", "ADMISSIBLE_AT_PREFIX"} if broken else set()
     )
+
+
+def test_a_cancellation_that_came_too_late_is_no_veto():
+    scene = Scene()
+    scene.fail("h0")
+    drain = scene.decide("drain_host", "h0")
+    scene.claim(drain)
+    scene.order(Approve(drain.action.id, False))
+    scene.append("result", action=drain.action.id, attempt=1, outcome="unsent")
+    scene.order(Stop(True))
+    scene.read_action(ActionState(drain.action.id, "cancelled", 1, scene.time, scene.head))
+    scene.order(Stop(False))
+    scene.act("drain_host", "h0")
+    kept(scene)
 
 
 def test_errors_that_came_with_the_deploy_before_are_no_look_alike():

@@ -339,6 +339,7 @@ def test_a_veto_ends_at_a_recovery_under_a_condition_that_is_new(monkeypatch, ru
         rig.heal("h5")
     rig.fail("h5")
     assert rig.vote("drain_host", "h5")[-1] == ("act" if recovered and rules == 4 else "operator")
+    assert not rig.gate.memory.totals.pages
 
 
 @pytest.mark.parametrize("rules", [3, 4])

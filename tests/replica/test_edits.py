@@ -61,14 +61,16 @@ class Story(Rig):
         super().__init__(policy_text(**terms), small_inventory(8))
 
     def edit(self, **terms):
+        rested_on = self.terms.get("name", "a")
         self.terms |= terms
         failing, before = self.failing(), self.gate.world.policy.conditions
         self.configure(policy_text(**self.terms))
         now = self.gate.world.policy.conditions
         self.presumed = {name: series for name, series in self.presumed.items() if name in now}
         for name, condition in now.items():
-            if before.get(name) != condition:
-                self.presumed[name] = {one for one in failing if self.gate.world.signal_of(one)}
+            if before.get(name) != condition or (name == self.terms.get("name", "a") and name != rested_on):
+                held = self.presumed.get(name, set()) if before.get(name) == condition else set()
+                self.presumed[name] = held | {one for one in failing if self.gate.world.signal_of(one)}
 
     def failing(self):
         name = self.gate.world.policy.actions[ROLLBACK.kind].when[0].condition
@@ -316,6 +318,7 @@ def test_another_services_errors_are_no_failure_before_a_deploy():
         [{"above": 0.1}],
         [{"above": 0.6}, {"above": 0.1}],
         [{"name": "b", "above": 0.1}],
+        [{"above": 0.03}],
         [{"twin": "b"}, {"name": "b", "above": 0.6, "twin": None}],
     ],
 )
@@ -339,6 +342,32 @@ def test_a_service_is_still_known_to_be_failing_just_after_an_edit(edits, then):
     story.round(amnesiac, live)
     expected = [story.terms.get("name", "a")] * (then in ("nothing", "one fires anew"))
     assert failures(live) == failures(amnesiac) == expected
+
+
+@pytest.mark.parametrize(
+    ("steps", "failing"),
+    [
+        ([0.5, {"above": 0.1}, 0.5], False),
+        ([0.5, {"above": 0.1}, 0.5, 0.5], True),
+        ([0.5, 0.5, {"above": 0.1}, 0.07, 0.5], False),
+        ([0.07, {"above": 0.03}, 0.04, {"above": 0.6, "name": "b"}, 0.9], True),
+        ([0.9, {"twin": "b"}, 0.9, 0.9, {"name": "b", "above": 0.6, "twin": None}], True),
+        ([{"twin": "b"}, 0.9, 0.9, {"name": "b", "above": 0.6, "twin": None}], False),
+    ],
+)
+def test_bad_samples_on_both_sides_of_an_edit_make_one_run(steps, failing):
+    story = Story()
+    for step in steps:
+        if isinstance(step, dict):
+            story.edit(**step)
+        else:
+            for host in HOSTS[:2]:
+                story.send("error_rate", step, service="s0", host=host)
+    story.deploy()
+    live, amnesiac = story.memory(), story.amnesiac()
+    story.round(live, amnesiac)
+    story.round(amnesiac, live)
+    assert bool(failures(live)) == bool(failures(amnesiac)) == failing
 
 
 def test_a_precedent_outlasts_a_retraction_if_later_samples_make_a_run():

@@ -31,7 +31,7 @@ class State(enum.IntEnum):
     FIRING = 1
     UNKNOWN = 2
     PRESUMED = 3
-    """It fired until its thresholds were edited, and every sample since has been bad. Otherwise unknown."""
+    """Unknown, but it would be firing had an edit of its thresholds not ended its run of bad samples."""
 
 
 class Change(NamedTuple):
@@ -66,13 +66,15 @@ class Stretch(NamedTuple):
 class _Series:
     """A series that is being stepped through."""
 
-    __slots__ = ("good_since_return", "newest", "run", "says", "state")
+    __slots__ = ("carried", "good_since_return", "newest", "run", "says", "state")
 
     def __init__(self) -> None:
         self.newest = _NEVER
         self.state = State.CLEAR
         self.says = _NEITHER
         self.run = 0
+        self.carried = 0
+        """The bad samples that came just before this run, and that edits cut off from it."""
         self.good_since_return: int | None = None
         """In a row, from its return to the inventory until they make a run."""
 
@@ -107,6 +109,7 @@ class Conditions:
                     self._move(epoch.position, number, State.PRESUMED, _NEVER)
                 elif series.run > 0 and series.says == _BAD:
                     self._move(epoch.position, number, State.UNKNOWN, _NEVER)
+                    series.carried += series.run
                 series.run = self._harmless[number] = 0
         present = self._series.within(epoch.fleet)
         for number in np.flatnonzero(present & self._listed & ~self._present).tolist():
@@ -171,7 +174,7 @@ class Conditions:
     def _expire(self, number: int, time: float, stretch: Stretch) -> None:
         series = self._unsettled[number]
         if series.expired(time):
-            series.run = 0
+            series.run = series.carried = 0
             if series.state is not State.UNKNOWN:
                 position = stretch.first + int(np.argmax(stretch.times - series.newest > EXPIRY_S))
                 self._move(position, number, State.UNKNOWN, _NEVER)
@@ -195,11 +198,13 @@ class Conditions:
                 if series.state is State.CLEAR:
                     self._changes.append(Change(position, number, State.CLEAR, State.CLEAR, ts))
         series.run = series.run + 1 if says == series.says else 1
-        series.says = says
+        series.says, series.carried = says, series.carried * (says == _BAD)
         if says == _RESET or (says == _GOOD and series.run == IN_A_ROW):
             self._move(position, number, State.CLEAR, ts)
         elif says == _BAD and series.run == IN_A_ROW:
             self._move(position, number, State.FIRING, ts)
+        elif series.state is State.UNKNOWN and series.carried and series.carried + series.run >= IN_A_ROW:
+            self._move(position, number, State.PRESUMED, ts)
 
     def _move(self, position: int, number: int, state: State, ts: float) -> None:
         series = self._unsettled[number]

@@ -102,15 +102,23 @@ class Orders:
         """All that were in force at some position from `first` to `last`."""
         return map(self._controls.__getitem__, range(self._index(first), self._index(last) + 1))
 
-    def answer(self, action: str, approved: bool, until: int, since: int = 0) -> int | None:
-        """The first position in that span at which a person approved this action, or cancelled it."""
+    def approval(self, action: str, since: int, until: int) -> int | None:
+        """The first position in that span at which a person approved this action."""
         return next(
             (
                 position
                 for position, order in self.about.get(action, [])
-                if isinstance(order, Approve) and order.approved == approved and since <= position <= until
+                if isinstance(order, Approve) and order.approved and since <= position <= until
             ),
             None,
+        )
+
+    def cancelled(self, action: str, until: int) -> bool:
+        """Whether a person had cancelled it by then. While it is claimed, that is refused."""
+        return any(
+            isinstance(order, Approve) and not order.approved and not self.is_claimed(action, position)
+            for position, order in self.about.get(action, [])
+            if position <= until
         )
 
     def is_claimed(self, action: str, position: int) -> bool:

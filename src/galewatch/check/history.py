@@ -104,7 +104,7 @@ class History:
             return None
         set_at, mode = controls.modes[action.kind]
         since = max(set_at, act.position)
-        approved = log.orders.answer(action.id, True, position, since)
+        approved = log.orders.approval(action.id, since, position)
         return inf if approved is None else log.time_at(approved) - log.time_at(since) - mode.expires_s
 
     def awaits_approval(self, log: Log, act: Decision, action: Action, position: int) -> bool:

@@ -258,7 +258,7 @@ class Replay:
     def _turned_down(self, taken: Taken) -> bool:
         """Whether a person cancelled it, or its time for approval ran out with no stop or hold to end it."""
         log, position, (decision, action) = self._log, self._position, self._history.acts[taken.action.id]
-        if log.orders.answer(action.id, False, position) is not None:
+        if log.orders.cancelled(action.id, position):
             return True
         if self._controls.forbids(taken.subject) or not self._history.awaits_approval(
             log, decision, action, position

@@ -38,7 +38,7 @@ class State(enum.StrEnum):
 
 
 class Precedent(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The run that had fired a series when an edit replaced the condition."""
+    """The bad samples that a series had when an edit replaced its condition: a run, or part of one."""
 
     condition: Condition
     proof: list[int]

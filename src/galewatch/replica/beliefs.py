@@ -17,12 +17,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.capture import Captures
-from galewatch.evidence.observations import Cell, Deploy, Observations, Observed, Precedent, State
+from galewatch.evidence.observations import Cell, Deploy, Observations, Observed, State
 from galewatch.evidence.premises import series_of
 from galewatch.evidence.retraction import Retraction, retract
-from galewatch.policy.schema import Action, Condition, Premise
+from galewatch.policy.schema import Action, Premise
 from galewatch.policy.world import Need, World
 from galewatch.replica.lineage import Belief, Standard, Weigher
+from galewatch.replica.precedents import bad_samples, hand_down, rollback_signals
 
 COMPACTED_PER_STEP_MAX = 500
 
@@ -53,12 +54,7 @@ class Beliefs:
             ]
             for kind, action in world.policy.actions.items()
         }
-        self._rollback_signals = {
-            premise.condition: world.policy.conditions[premise.condition].signal
-            for action in world.policy.actions.values()
-            if action.reverts_deploy_within_s
-            for premise in action.when
-        }
+        self._rollback_signals = rollback_signals(world.policy)
         self._expiries: list[tuple[float, int]] = []
         self._widened = 0, -math.inf
         """The last edit that let rollbacks reach further back, and the `ts` that they reached before it."""
@@ -189,16 +185,17 @@ class Beliefs:
         self.keep(series, failing, deploy)
 
     def _failure(self, series: int, name: str, time: float) -> Belief | None:
-        """Just after an edit, a series that was failing by the old condition is taken to be so still."""
+        """An edit starts every run afresh. Here, bad samples on both sides of it count as one run."""
         cell = self.seen.cells.get((series, name))
         if cell is None or self.seen.is_silent(series, time):
             return None
         if cell.state is State.FIRING:
             return self._symptom(msgspec.structs.replace(cell, runs={}))
-        if cell.precedent is None:
+        bad = bad_samples(cell, self.world.policy.conditions[name])
+        if bad is None or len(bad.proof) < bad.condition.samples:
             return None
-        symptom = self._symptom(Cell(series, name, State.FIRING, proof=cell.precedent.proof))
-        return msgspec.structs.replace(symptom, standard=Standard(cell.precedent.condition))
+        symptom = self._symptom(Cell(series, name, State.FIRING, proof=bad.proof))
+        return msgspec.structs.replace(symptom, standard=Standard(bad.condition))
 
     def keep(self, series: int, beliefs: list[Belief], deploy: Deploy | None = None) -> None:
         """Replaces a series' kept beliefs. Those about a deploy are kept while it can be rolled back."""
@@ -260,28 +257,9 @@ class Beliefs:
         everything = np.ones(self.world.catalog.size, np.bool_)
         self.restore(Remembered(old.seen.save(), old.kept, old._widened), everything)
         self.seen.follow_edit(old.seen, inherit)
-        self._presume_failures(old)
+        hand_down(old.seen, self.seen)
         if self.world.deploys_matter_s > old.world.deploys_matter_s:
             self._widened = position, max(old._widened[1], time - old.world.deploys_matter_s)
-
-    def _presume_failures(self, old: "Beliefs") -> None:
-        """A new or redefined condition needs a whole run to fire, and a deploy may come sooner."""
-        before = old.world.policy.conditions
-        for name, condition in self.world.policy.conditions.items():
-            if before.get(name) == condition or condition.signal not in self._rollback_signals.values():
-                continue
-            forerunners = old._forerunners(name, condition)
-            for (series, of), cell in old.seen.cells.items():
-                fired = Precedent(before[of], cell.proof) if cell.state is State.FIRING else cell.precedent
-                if fired and of in forerunners and self.world.signal_of(series):
-                    self.seen.presume(series, name, fired)
-
-    def _forerunners(self, name: str, condition: Condition) -> list[str]:
-        """What a new condition most likely replaces, of those on its signal. Rollbacks' own come first."""
-        conditions = self.world.policy.conditions
-        peers = [peer for peer, declared in conditions.items() if declared.signal == condition.signal]
-        peers = [peer for peer in peers if peer in self._rollback_signals] or peers
-        return [name] if name in peers else [peer for peer in peers if conditions[peer] == condition] or peers
 
     def save(self, series: NDArray[np.bool_]) -> Remembered:
         return Remembered(self.seen.save(series), self.kept, self._widened)
