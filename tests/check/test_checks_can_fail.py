@@ -776,6 +776,16 @@ def an_undo_that_was_merged_cast_no_veto(scene):
     scene.act("drain_host", "h19")
 
 
+@breaks(Check.ADMISSIBLE, "operator")
+def a_claim_that_was_ignored_hid_a_veto(scene):
+    drain = waiting_drain(scene)
+    scene.claim(drain)
+    scene.order(Approve(drain.action.id, False))
+    scene.read_action(ActionState(drain.action.id, "cancelled", 1, scene.time, scene.head))
+    scene.order(SetMode("drain_host", "live", 900))
+    scene.act("drain_host", "h0")
+
+
 @breaks(Check.SHADOW, "sent")
 def sent_in_shadow_mode(scene):
     scene.fail("h0")

@@ -385,19 +385,36 @@ def test_an_undo_that_takes_over_the_agents_own_is_a_veto_too(monkeypatch, rules
 
 
 @pytest.mark.parametrize("rules", [1, 2, 3])
-def test_a_veto_from_earlier_rules_lasts_once_they_have_switched(monkeypatch, rules):
+@pytest.mark.parametrize("away", [False, True])
+def test_a_veto_from_earlier_rules_lasts_once_they_have_switched(monkeypatch, rules, away):
     monkeypatch.setattr(records, "RULES", rules)
     rig = Rig()
     rig.bad_deploy("s5", "v2")
     roll_back(rig, "v2", "v1")
     rig.record(records.Approve(rig.last_act().id, False))
+    if away:
+        rig.configure(inventory=small_inventory(4))
     monkeypatch.setattr(records, "RULES", 4)
-    rig.configure(default_policy_text().replace(b"rollback_deploy", b"revert"))
-    assert "revert" not in rig.gate.world.policy.actions
-    rig.configure(default_policy_text())
+    if not away:
+        rig.configure(default_policy_text().replace(b"rollback_deploy", b"revert"))
+        assert "revert" not in rig.gate.world.policy.actions
+    rig.configure(inventory=small_inventory())
     for value in 0, 0.5:
         for host in "h5", "h6":
             rig.send("error_rate", value, value, value, service="s5", host=host)
     assert roll_back(rig, "v2", "v1")[-1] == "operator"
     rig.bad_deploy("s5", "v3")
     assert roll_back(rig, "v3", "v2")[-1] == "act"
+
+
+def test_a_veto_from_the_first_rules_lasts_though_its_undo_is_unfinished_at_the_switch(monkeypatch):
+    monkeypatch.setattr(records, "RULES", 1)
+    rig, drain = pending_drain()
+    rig.finish(drain)
+    rig.request("undrain_host", "h5", override_hold_down=True)
+    monkeypatch.setattr(records, "RULES", 4)
+    rig.configure(default_policy_text())
+    rig.finish()
+    rig.wait(130)
+    rig.fail("h5")
+    assert rig.vote("drain_host", "h5")[-1] == "operator"

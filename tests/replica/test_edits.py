@@ -352,6 +352,8 @@ def test_a_service_is_still_known_to_be_failing_just_after_an_edit(edits, then):
         ([0.5, 0.5, {"above": 0.1}, 0.07, 0.5], False),
         ([0.07, {"above": 0.03}, 0.04, {"above": 0.6, "name": "b"}, 0.9], True),
         ([0.9, {"twin": "b"}, 0.9, 0.9, {"name": "b", "above": 0.6, "twin": None}], True),
+        ([{"twin": "b"}, 0.5, 0.5, 0.5, {"name": "b", "above": 0.6, "twin": None}], True),
+        ([{"twin": "b", "above": 0.95}, 0.9, 0.9, 0.9, {"name": "b", "above": 0.1, "twin": None}], True),
         ([{"twin": "b"}, 0.9, 0.9, {"name": "b", "above": 0.6, "twin": None}], False),
     ],
 )

@@ -113,12 +113,12 @@ class Orders:
             None,
         )
 
-    def cancelled(self, action: str, until: int) -> bool:
-        """Whether a person had cancelled it by then. While it is claimed, that is refused."""
+    def cancelled(self, action: str, ended: int) -> bool:
+        """Whether a person cancelled it. After a claim, that counts only if the action ended there."""
         return any(
-            isinstance(order, Approve) and not order.approved and not self.is_claimed(action, position)
+            position == ended or not self.is_claimed(action, position)
             for position, order in self.about.get(action, [])
-            if position <= until
+            if isinstance(order, Approve) and not order.approved and position <= ended
         )
 
     def is_claimed(self, action: str, position: int) -> bool:

@@ -43,6 +43,11 @@ class Precedent(msgspec.Struct, frozen=True, array_like=True, gc=False):
     condition: Condition
     proof: list[int]
 
+    @property
+    def lacking(self) -> int:
+        """How many more would make a run."""
+        return max(0, self.condition.samples - len(self.proof))
+
 
 class Cell(msgspec.Struct, array_like=True, gc=False):
     """One condition on one series. A clear one that is not `turning` has no cell."""

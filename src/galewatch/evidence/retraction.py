@@ -70,6 +70,7 @@ def _retract_from(seen: Observations, cell: Cell, retraction: Retraction, positi
     precedent = cell.precedent
     if precedent:
         run = retraction.proof_left(cell.series, precedent.proof, precedent.condition, State.FIRING)
+        run = run or [at for at in precedent.proof if not retraction.covers(at)]
         precedent = Precedent(precedent.condition, run) if run else None
     if proof and not left:
         seen.settle(Cell(cell.series, cell.condition, State.UNKNOWN, position), was, position)

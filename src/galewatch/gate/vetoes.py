@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from galewatch.evidence.observations import Cell, Observations, State
-from galewatch.evidence.premises import Grounds, doubt_if_clear, grounds
+from galewatch.evidence.premises import Grounds, doubt_if_clear, symptoms_since
 from galewatch.gate.actions import Actions, Veto
 from galewatch.gate.clock import Clock
 from galewatch.gate.records import LASTING_VETOES, RENAMES
@@ -68,14 +68,15 @@ class Vetoes:
                 within_s = self._world.policy.actions[kind].reverts_deploy_within_s
                 if within_s and clock.time - self._seen.releases(need.target)[0].ts > within_s:
                     continue
-                found = grounds(need, self._seen, self._actions.standing(key), clock.time)
-                if self._covers(veto, need, found.since if found else clock.position):
+                since = symptoms_since(need, self._seen, clock.time) or [clock.position]
+                if self._covers(veto, need, max(*since, self._deploy(need) or 0)):
                     yield need, veto
 
     def _covers(self, veto: Veto, need: Need, symptom_since: int) -> bool:
-        if veto.reverts is not None and (deploy := self._deploy(need)) is not None:
-            return veto.reverts == deploy
-        return veto.same_symptom or symptom_since <= veto.position
+        deploy = self._deploy(need) if self.lasting else None
+        if deploy is None:
+            return veto.same_symptom or symptom_since <= veto.position
+        return deploy < veto.position if veto.reverts is None else deploy == veto.reverts
 
     def _need(self, key: str, kind: str) -> Need | None:
         """None if the kind or the target is not declared now."""
@@ -92,9 +93,8 @@ class Vetoes:
     def follow_edit(self, old: "Vetoes") -> None:
         if not self.lasting:
             return
-        for need, veto in [] if old.lasting else list(old.standing()):
-            lasting = replace(veto, same_symptom=True, reverts=old._deploy(need))
-            self._actions.veto(old._world.key_of(need), need.kind, lasting)
+        for need, veto in list(old.standing()) if old._actions.first_rules else ():
+            self._actions.veto(old._world.key_of(need), need.kind, replace(veto, same_symptom=True))
         for need in self._contested(old._seen):
             if self._deploy(need) is None and _terms(need, self._world) != _terms(need, old._world):
                 for premise, _, series in _terms(need, self._world):

@@ -192,7 +192,7 @@ class Beliefs:
         if cell.state is State.FIRING:
             return self._symptom(msgspec.structs.replace(cell, runs={}))
         bad = bad_samples(cell, self.world.policy.conditions[name])
-        if bad is None or len(bad.proof) < bad.condition.samples:
+        if bad is None or bad.lacking:
             return None
         symptom = self._symptom(Cell(series, name, State.FIRING, proof=bad.proof))
         return msgspec.structs.replace(symptom, standard=Standard(bad.condition))

@@ -4,6 +4,7 @@ A new or redefined condition needs a whole run to fire, and a deploy may come so
 action admissible, so the gate keeps none.
 """
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from galewatch.evidence.observations import Cell, Observations, Precedent, State
@@ -29,18 +30,24 @@ def hand_down(old: Observations, new: Observations) -> None:
         if not is_new or condition.signal not in rests_on.values():
             continue
         forerunners = _forerunners(name, condition, before)
-        for (series, of), cell in old.cells.items():
-            bad = bad_samples(cell, before.conditions[of]) if of in forerunners else None
-            if bad and new.world.signal_of(series):
+        found = [
+            (series, bad)
+            for (series, of), cell in old.cells.items()
+            if of in forerunners and (bad := bad_samples(cell, before.conditions[of]))
+        ]
+        # Of two for one series, the nearer to a whole run stays. Every replica must break a tie alike.
+        for series, bad in sorted(found, key=lambda pair: (-pair[1].lacking, msgpack.encode(pair[1]))):
+            if new.world.signal_of(series):
                 new.presume(series, name, bad)
 
 
 def _forerunners(name: str, condition: Condition, before: Policy) -> list[str]:
-    """What it most likely replaces, of those that watch its signal the same way: a rollback's, if any."""
+    """Itself, and what it most likely replaces of those that watch its signal the same way."""
     conditions, way = before.conditions, (condition.signal, condition.fires.above is None)
     peers = [peer for peer, one in conditions.items() if (one.signal, one.fires.above is None) == way]
-    peers = [peer for peer in peers if peer in rollback_signals(before)] or peers
-    return [name] if name in peers else [peer for peer in peers if conditions[peer] == condition] or peers
+    likely = [peer for peer in peers if peer in rollback_signals(before)] or peers
+    replaced = [] if name in likely else [peer for peer in likely if conditions[peer] == condition] or likely
+    return [peer for peer in peers if peer == name or peer in replaced]
 
 
 def bad_samples(cell: Cell, condition: Condition) -> Precedent | None:
