@@ -372,6 +372,19 @@ def test_bad_samples_on_both_sides_of_an_edit_make_one_run(steps, failing):
     assert bool(failures(live)) == bool(failures(amnesiac)) == failing
 
 
+@pytest.mark.parametrize(("before", "after"), [(6, 3), (3, 6)])
+def test_the_shorter_run_will_do_across_an_edit_of_its_length(before, after):
+    def policy(samples):
+        return default_policy_text().replace(b"reset_by_deploy:", b"samples: %d, reset_by_deploy:" % samples)
+
+    story = Story()
+    story.configure(policy(before))
+    story.errors(0.5)
+    story.configure(policy(after))
+    story.deploy()
+    assert failures(story.memory()) == ["service_errors"]
+
+
 def test_a_precedent_outlasts_a_retraction_if_later_samples_make_a_run():
     story = Story()
     story.errors(0.5, ["h0"])

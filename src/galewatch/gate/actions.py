@@ -90,7 +90,7 @@ class Veto(msgspec.Struct, frozen=True):
     reverts: int | None = None
     """For a rollback, the position of the deploy that it would have undone."""
     waned: bool = False
-    """Too few series have shown the symptom, at some time since. If it fires again, that is news."""
+    """Recoveries have left too few series with the symptom, at some time. If it fires again, that is news."""
 
 
 class Dossier(msgspec.Struct, omit_defaults=True, gc=False):

@@ -39,7 +39,7 @@ class Vetoes:
             self._actions.veto(key, need.kind, veto)
 
     def _reviewed(self, veto: Veto, need: Need, moved: Cell | None) -> Veto:
-        if not _too_few_agree(need, self._seen, moved if self._rules == RENAMES else None):
+        if not _too_few_agree(need, self._seen, moved if self._rules >= RENAMES else None):
             return veto
         lasts = self.lasting and veto.same_symptom and not _has_gone(need, self._seen)
         return replace(veto, same_symptom=lasts, waned=self.lasting)

@@ -58,6 +58,7 @@ def bad_samples(cell: Cell, condition: Condition) -> Precedent | None:
     if cell.precedent is None:
         return Precedent(condition, list(run)) if run else None
     earlier, fires = cell.precedent.condition, condition.fires
+    earlier = replace(earlier, samples=min(earlier.samples, condition.samples))
     if fires.met_by(earlier.fires.above or earlier.fires.below or 0):  # The laxer of the two.
         earlier = replace(earlier, fires=fires)
     return Precedent(earlier, sorted({*cell.precedent.proof, *run})[: earlier.samples])
