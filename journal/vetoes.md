@@ -55,8 +55,16 @@ branch cast no veto, so the agent drained the host again.
 ## What it costs
 
 A veto lasts longer. A service that recovers and fails again on the same deploy is not rolled back, and one instance that never
-recovers keeps any other veto on its service. Both would be silent misses, so a symptom that wanes and comes back under a veto pages. That is just
-where the old rule would have acted. I first paged whenever it fired after the veto, and 19 of an audit's 20 pages were only a new threshold, 11 at one edit.
+recovers keeps any other veto on its service. Both would be silent misses, so instances that fire anew under a veto page. That took four tries.
+
+| it pages when | an audit found |
+|---|---|
+| Any symptom fires after the veto | 19 of 20 pages were only a new threshold, 11 at one edit |
+| It fires after too few series had it, which needs a flag on the veto | A new condition starts clear, so it still paged for nothing |
+| ... and a recovery made them too few | A recovery under a new condition moves no cell, so a page was **lost** |
+| **It fires after the veto, and the veto is one that can outlast a recovery** | Kept. No flag. One on a single series never pages, and a new threshold pages once for each vetoed service |
+
+Twice I made the page more exact, and the second time it erred towards silence. A needless page is the cheaper mistake.
 
 An instance that has left the inventory stops counting. If every failing instance is retired, the others' next healthy run ends the veto, though not a rollback's.
 The alternative is a veto that nothing can end.

@@ -33,7 +33,9 @@ def hand_down(old, twin, position):
     """To a rollback, unknown is as good as clear, so it stands for a clear series with a past."""
     for n, count in bad_samples(old):
         series = twin._unsettled.setdefault(n, c._Series())
-        if series.state is not c.State.FIRING:
+        if series.state not in (c.State.FIRING, c.State.PRESUMED) and count > series.carried + bad_run(
+            series
+        ):
             series.carried, twin._harmless[n] = max(0, count - bad_run(series)), 0
             twin._move(position, n, c.State.PRESUMED if count >= c.IN_A_ROW else c.State.UNKNOWN, c._NEVER)
 

@@ -407,15 +407,17 @@ def test_a_veto_from_earlier_rules_lasts_once_they_have_switched(monkeypatch, ru
     assert roll_back(rig, "v3", "v2")[-1] == "act"
 
 
-def test_a_new_condition_that_fires_under_a_veto_is_no_news():
+def test_a_relapse_under_a_veto_pages_though_its_condition_is_new():
     rig = Rig()
     rig.bad_deploy("s5", "v2")
     roll_back(rig, "v2", "v1")
     rig.record(records.Approve(rig.last_act().id, False))
+    assert (roll_back(rig, "v2", "v1")[-1], rig.gate.memory.totals.pages) == ("operator", {})
     rig.configure(default_policy_text().replace(b"service_errors", b"errors").replace(b"0.05", b"0.1"))
     for host in "h5", "h6":
-        rig.send("error_rate", 0.5, 0.5, 0.5, service="s5", host=host)
-    assert (roll_back(rig, "v2", "v1")[-1], rig.gate.memory.totals.pages) == ("operator", {})
+        rig.send("error_rate", 0, 0, 0, 0.5, 0.5, 0.5, service="s5", host=host)
+    assert roll_back(rig, "v2", "v1")[-1] == "operator"
+    assert list(rig.gate.memory.totals.pages) == ["vetoed rollback_deploy s5"]
 
 
 def test_a_veto_from_the_first_rules_lasts_though_its_undo_is_unfinished_at_the_switch(monkeypatch):

@@ -89,8 +89,6 @@ class Veto(msgspec.Struct, frozen=True):
     """The symptom has not been seen to end since. If it fires anew after a silence, it is still the same."""
     reverts: int | None = None
     """For a rollback, the position of the deploy that it would have undone."""
-    waned: bool = False
-    """Recoveries have left too few series with the symptom, at some time. If it fires again, that is news."""
 
 
 class Dossier(msgspec.Struct, omit_defaults=True, gc=False):

@@ -27,22 +27,20 @@ class Vetoes:
         self._world, self.lasting = seen.world, rules >= LASTING_VETOES
 
     def cast(self, key: str, need: Need, reverts: int | None = None) -> None:
-        veto = Veto(
-            self._clock.position, False, not self._actions.first_rules, reverts if self.lasting else None
-        )
-        self._actions.veto(key, need.kind, self._reviewed(veto, need, None))
+        same_symptom = not self._actions.first_rules and not self._is_over(need)
+        veto = Veto(self._clock.position, False, same_symptom, reverts if self.lasting else None)
+        self._actions.veto(key, need.kind, veto)
 
     def notice(self, need: Need, moved: Cell | None) -> None:
         """With no cell, it is a deploy. By the next record, the symptom may have ended and come back."""
-        if veto := self._actions.veto_on(key := self._world.key_of(need), need.kind):
-            veto = self._reviewed(veto, need, moved) if moved else replace(veto, same_symptom=False)
-            self._actions.veto(key, need.kind, veto)
+        veto = self._actions.veto_on(key := self._world.key_of(need), need.kind)
+        if veto and veto.same_symptom and (moved is None or self._is_over(need, moved)):
+            self._actions.veto(key, need.kind, replace(veto, same_symptom=False))
 
-    def _reviewed(self, veto: Veto, need: Need, moved: Cell | None) -> Veto:
-        if not _too_few_agree(need, self._seen, moved if self._rules >= RENAMES else None):
-            return veto
-        lasts = self.lasting and veto.same_symptom and not _has_gone(need, self._seen)
-        return replace(veto, same_symptom=lasts, waned=self.lasting)
+    def _is_over(self, need: Need, moved: Cell | None = None) -> bool:
+        if self.lasting:
+            return _has_gone(need, self._seen)
+        return _too_few_agree(need, self._seen, moved if self._rules >= RENAMES else None)
 
     # Questions
 
@@ -53,10 +51,14 @@ class Vetoes:
         if veto.shadow:
             return Block("shadow", f"{need.kind} is in shadow mode, and has been decided once")
         reason = f"a person went against {need.kind} at position {veto.position}"
-        if veto.waned:
+        if self.lasting and found.since > veto.position and self._outlasts_recoveries(need):
             reason += f", and {need.target} shows its symptom anew"
             return Block("operator", reason, page=f"vetoed {need.kind} {need.target}")
         return Block("operator", reason)
+
+    def _outlasts_recoveries(self, need: Need) -> bool:
+        """Otherwise a symptom that fires anew under a veto is only the same one, after silence or an edit."""
+        return self._deploy(need) is not None or any(series[1:] for *_, series in _terms(need, self._world))
 
     def standing(self) -> Iterator[tuple[Need, Veto]]:
         """People's vetoes that block an action now, or would if its symptom fired."""
@@ -124,7 +126,7 @@ def _has_gone(need: Need, seen: Observations) -> bool:
 
 
 def _too_few_agree(need: Need, seen: Observations, by: Cell | None) -> bool:
-    """Under earlier rules, this ended a veto. If a cell is given, it must be among those that disagree."""
+    """What ended a veto under earlier rules. If a cell is given, it must be among those that disagree."""
     for premise, series, enough in brief.premises if (brief := seen.world.brief(need)) else ():
         agreeing = _agreeing(premise, series, seen)
         denied = by is None or (by.condition == premise.condition and by.series in {*series} - agreeing)
