@@ -431,3 +431,18 @@ def test_a_veto_from_the_first_rules_lasts_though_its_undo_is_unfinished_at_the_
     rig.wait(130)
     rig.fail("h5")
     assert rig.vote("drain_host", "h5")[-1] == "operator"
+
+
+@pytest.mark.parametrize("rules", [3, 4])
+def test_a_vetoed_rollback_pages_even_for_a_single_instance(monkeypatch, rules):
+    monkeypatch.setattr(records, "RULES", rules)
+    inventory = small_inventory()
+    inventory["services"][5]["hosts"] = ["h5"]
+    rig = Rig(inventory=inventory)
+    rig.bad_deploy("s5", "v2")
+    roll_back(rig, "v2", "v1")
+    rig.record(records.Approve(rig.last_act().id, False))
+    rig.wait(130)
+    rig.send("error_rate", 0.5, 0.5, 0.5, service="s5", host="h5")
+    assert roll_back(rig, "v2", "v1")[-1] == "operator"
+    assert ("vetoed rollback_deploy s5" in rig.gate.memory.totals.pages) == (rules == 4)

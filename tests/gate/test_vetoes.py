@@ -82,3 +82,16 @@ def test_a_veto_ends_at_a_whole_recovery_and_no_sooner(seed):
     else:
         story.errors(0, story.hosts)
         assert story.is_restarted()
+
+
+@pytest.mark.parametrize(("instances", "pages"), [(1, []), (3, ["vetoed restart s0"])])
+def test_only_a_veto_over_several_instances_pages_when_they_fire_anew(instances, pages):
+    story = Story()
+    story.hosts = HOSTS[:instances]
+    story.configure(inventory=story.inventory())
+    assert story.is_restarted()
+    story.record(records.Approve(story.last_act().id, False))
+    assert (story.is_restarted(), story.gate.memory.totals.pages) == (False, {})
+    story.wait(130)
+    assert not story.is_restarted()
+    assert [key for key in story.gate.memory.totals.pages if key != "blind"] == pages
