@@ -357,7 +357,7 @@ checked each change to a test.
 |---|---|---|
 | `a9ca346` | 13, and two controls on 0.2.0 | Bugs 21 and 22. With renames and wipes, 0.2.0 logged 49 repairs and made 8 wrong rollbacks, and this commit none |
 | `5939889` | 14 | No product bug. The review beside it found 26 and 27 |
-| `7c21e51` | [11, and 33,000 seeds](../docs/chaos.md#results) | No product bug. A newcomer then renamed a kind that was in `approve` mode, and it went live |
+| `7c21e51` | 11, and 33,000 seeds | No product bug. A newcomer then renamed a kind that was in `approve` mode, and it went live |
 | `759399c` | 6 | [Handing the mode down](rules-version-2.md#version-3) was wrong. Seed 2003 **failed** `NEED_DECIDED`: the checker ended a veto at an inventory edit, and the gate rightly did not. The first audit had noted that as a miss, and I had left it |
 | `b26f4dd` | 4 | Every promise kept, 2003's old record too. Probes found that after an edit took a service from 2 failing of 3 to 2 of 6, the next instance to *start* failing ended a veto, and a cancelled rollback ran. The checker shared the flaw. Now only a listed instance's recovery ends one, in both |
 | `299ae33` | 2 | Every promise kept. Probes found the first fault below |
@@ -378,3 +378,32 @@ Left as they were at 0.3.0. The first and the last are fixed in the sixth round:
 - Rollbacks [just after a threshold changes](changing-a-threshold.md#a-deploy-just-after-the-edit): 34 to 64 in a run that changes one every 30 s. Holding back on
   those services would instead miss a bad deploy of one that sits between the two thresholds, which is the usual reason for raising one. I
   judged the missed rollback the worse harm, and did not measure the two against each other.
+
+## The sixth round: vetoes
+
+This round set out to close the two wrong answers that the fifth had left: [a veto that ended early](vetoes.md), and
+[a rollback just after a threshold changed](changing-a-threshold.md#a-deploy-just-after-the-edit). Each fix was given to a model-run review and to an audit
+under faults at once, since the two find different things. Reviews found the stories that no run draws. Only the audit could say that my fix covered a sixth of what happens.
+
+| commit | runs | result |
+|---|---|---|
+| `1fa210d` | 7 | No promise broken. 163 failing services were still rolled back, with their first run cut off by an edit. Seed 2302 **failed** P3: the checker took a refused cancellation for a veto. The review broke the new veto in two ways, and found that a merged undo cast none |
+| `4a8e897` | 4 | 0 of 80 such deploys rolled back. Seeds 2401 and 2402 **failed** P5 by my fix to the checker, which took a claim that the gate had ignored for a real one. The review had rejected that change minutes earlier. It also ran two vetoed actions across the switch of rules |
+| `2d12729` | 12 | Every promise kept, and the three failed records pass. 3 of 39,000 required actions missed, in an outage and then a stop. A probe lost a `vetoed` page |
+| `45e4044` | [12, and 33,000 seeds](../docs/chaos.md#results) | Every promise kept, and nothing missed |
+
+The auditor of 2302 had proposed the right fix to the checker. It failed an existing test, whose scene was unrealistic, and I wrote another
+fix so as to leave that test alone. Mine was looser, and cost two runs. The present one takes either as a veto, and a second model approved it.
+
+Logs under rules 1 to 3 gave the same decisions as 0.3.0 in 600 random stories, at three of these commits.
+
+Left as they are:
+
+- **No run on separate machines since 0.2.0.** The hours allowed for them were spent.
+- None of the last audit's 19 `vetoed` pages was a relapse, and such a page keeps its key quiet for an hour, through a real one. A veto on one series
+  blocks without a page, even if that series is the last instance of a service that has shrunk. The page for a vetoed undo speaks of a symptom where it means a recovery.
+- A retraction does not bring back a veto that the retracted recovery had ended.
+- A kind that is renamed while its vetoed target is out of the inventory loses that veto. So does a rollback that is renamed after its deploy has
+  left the window, if the same edit widens it, though replicas hold back on that deploy anyway.
+- Bad samples from two sources, one on each side of an edit, count as one run for a precedent.
+- The checker does not look for the `vetoed` page, and passes a gate that accepts a cancellation after a claim, if no call is ever sent.
