@@ -387,7 +387,7 @@ under faults at once, since the two find different things. Reviews found the sto
 
 | commit | runs | result |
 |---|---|---|
-| `1fa210d` | 7 | No promise broken. 163 failing services were still rolled back, with their first run cut off by an edit. Seed 2302 **failed** P3: the checker took a refused cancellation for a veto. The review broke the new veto in two ways, and found that a merged undo cast none |
+| `1fa210d` | 7 | The product broke no promise. 163 failing services were still rolled back, with their first run cut off by an edit. Seed 2302 **failed** P3: the checker took a refused cancellation for a veto. The review broke the new veto in two ways, and found that a merged undo cast none |
 | `4a8e897` | 4 | 0 of 80 such deploys rolled back. Seeds 2401 and 2402 **failed** P5 by my fix to the checker, which took a claim that the gate had ignored for a real one. The review had rejected that change minutes earlier. It also ran two vetoed actions across the switch of rules |
 | `2d12729` | 12 | Every promise kept, and the three failed records pass. 3 of 39,000 required actions missed, in an outage and then a stop. A probe lost a `vetoed` page |
 | `45e4044` | [12, and 33,000 seeds](../docs/chaos.md#results) | Every promise kept, and nothing missed |
@@ -395,7 +395,7 @@ under faults at once, since the two find different things. Reviews found the sto
 The auditor of 2302 had proposed the right fix to the checker. It failed an existing test, whose scene was unrealistic, and I wrote another
 fix so as to leave that test alone. Mine was looser, and cost two runs. The present one takes either as a veto, and a second model approved it.
 
-Logs under rules 1 to 3 gave the same decisions as 0.3.0 in 600 random stories, at three of these commits.
+Logs under rules 1 to 3 gave the same decisions as 0.3.0 in 600 random stories, at each of these commits.
 
 Left as they are:
 
