@@ -71,3 +71,11 @@ showed two: a slot closes on a lead of two, and the other calls are cancelled. T
 five traces in a reversal, which every replica has time to reason about during the hold-down. Leaving the
 interrupted incident to the seed failed too. On the smallest fleet the most sudden one had a period of 1.4 s,
 so the script now places one on the busiest service.
+
+## One release against another
+
+At commit `303c973`, `surface.py plain read --seconds 3`, in turn with 0.1.0, read 100,000 entries at the tail in 178 ms
+(142–186) against 290 ms (213–323), and sent 3.18 million events/s (3.04–3.35) against 2.19 (2.11–2.55).
+
+On a quiet host, in turn with 0.2.0 (`b26f4dd` against `3d1ac55`, seeds 9741 to 9743), the restart at 400,000 services took 7.6, 7.5 and 8.5 s
+against 7.9, 7.2 and 6.9. Acknowledgement p99 at 60,000 events/s was 13.2, 10.2 and 9.3 ms against 8.6, 9.5 and 10.2. The 13.2 met some CPU steal.
