@@ -62,6 +62,10 @@ def cut_off(scene, machines, seconds):
     scene.seen.append(Fault("partition", *span, machines, span))
 
 
+def run_on(scene, *hosts):
+    scene.configure(inventory=replace(INVENTORY, services=[Service("web", "g1", "t", [*hosts], "v1")]))
+
+
 def bad_deploy(scene, age=0.0):
     scene.deploy("v2", age)
     scene.errors("h0", "h1")
@@ -936,12 +940,8 @@ def drained_host_not_counted_in_its_new_rack(scene):
 @breaks(Check.ADMISSIBLE, "1 of its series fire")
 def counted_an_instance_that_had_left(scene):
     bad_deploy(scene)
-    scene.configure(inventory=replace(INVENTORY, services=[Service("web", "g1", "t", ["h1", "h2"], "v1")]))
+    run_on(scene, "h1", "h2")
     scene.act("rollback_deploy", "web", BACK)
-
-
-def run_on(scene, *hosts):
-    scene.configure(inventory=replace(INVENTORY, services=[Service("web", "g1", "t", [*hosts], "v1")]))
 
 
 def cancelled_rollback(scene, meanwhile=lambda: None):

@@ -18,6 +18,12 @@ def roll_back(rig, bad, good):
     return rig.vote("rollback_deploy", "s5", params={"from": bad, "to": good})
 
 
+def cancel_a_rollback(rig):
+    rig.bad_deploy("s5", "v2")
+    roll_back(rig, "v2", "v1")
+    rig.record(records.Approve(rig.last_act().id, False))
+
+
 @pytest.mark.parametrize("gap", ["silence", "new threshold"])
 def test_a_veto_outlasts_a_spell_of_not_knowing(version, gap):
     rig = Rig()
@@ -282,9 +288,7 @@ def test_a_kind_cannot_be_renamed_under_an_unfinished_action():
 def test_only_a_recovery_ends_a_veto_whose_service_has_grown(monkeypatch, rules, then):
     monkeypatch.setattr(records, "RULES", rules)
     rig, inventory = Rig(), small_inventory()
-    rig.bad_deploy("s5", "v2")
-    roll_back(rig, "v2", "v1")
-    rig.record(records.Approve(rig.last_act().id, False))
+    cancel_a_rollback(rig)
     hosts = inventory["services"][5]["hosts"] = [f"h{n}" for n in range(6, 12)]
     rig.configure(inventory=inventory)
     if then != "worse":
@@ -361,9 +365,7 @@ def test_a_kind_cannot_shed_a_veto_by_being_renamed(monkeypatch, rules, then):
 @pytest.mark.parametrize(("wait_s", "renamed"), [(890, False), (910, True)])
 def test_a_rollbacks_veto_holds_up_a_rename_only_while_its_deploy_is_recent(wait_s, renamed):
     rig = Rig()
-    rig.bad_deploy("s5", "v2")
-    roll_back(rig, "v2", "v1")
-    rig.record(records.Approve(rig.last_act().id, False))
+    cancel_a_rollback(rig)
     rig.wait(wait_s)
     rig.configure(default_policy_text().replace(b"rollback_deploy", b"revert"))
     assert ("revert" in rig.gate.world.policy.actions) == renamed
@@ -389,9 +391,7 @@ def test_an_undo_that_takes_over_the_agents_own_is_a_veto_too(monkeypatch, rules
 def test_a_veto_from_earlier_rules_lasts_once_they_have_switched(monkeypatch, rules, away):
     monkeypatch.setattr(records, "RULES", rules)
     rig = Rig()
-    rig.bad_deploy("s5", "v2")
-    roll_back(rig, "v2", "v1")
-    rig.record(records.Approve(rig.last_act().id, False))
+    cancel_a_rollback(rig)
     if away:
         rig.configure(inventory=small_inventory(4))
     monkeypatch.setattr(records, "RULES", 4)
@@ -409,9 +409,7 @@ def test_a_veto_from_earlier_rules_lasts_once_they_have_switched(monkeypatch, ru
 
 def test_a_relapse_under_a_veto_pages_though_its_condition_is_new():
     rig = Rig()
-    rig.bad_deploy("s5", "v2")
-    roll_back(rig, "v2", "v1")
-    rig.record(records.Approve(rig.last_act().id, False))
+    cancel_a_rollback(rig)
     assert (roll_back(rig, "v2", "v1")[-1], rig.gate.memory.totals.pages) == ("operator", {})
     rig.configure(default_policy_text().replace(b"service_errors", b"errors").replace(b"0.05", b"0.1"))
     for host in "h5", "h6":
@@ -439,9 +437,7 @@ def test_a_vetoed_rollback_pages_even_for_a_single_instance(monkeypatch, rules):
     inventory = small_inventory()
     inventory["services"][5]["hosts"] = ["h5"]
     rig = Rig(inventory=inventory)
-    rig.bad_deploy("s5", "v2")
-    roll_back(rig, "v2", "v1")
-    rig.record(records.Approve(rig.last_act().id, False))
+    cancel_a_rollback(rig)
     rig.wait(130)
     rig.send("error_rate", 0.5, 0.5, 0.5, service="s5", host="h5")
     assert roll_back(rig, "v2", "v1")[-1] == "operator"
