@@ -22,13 +22,13 @@ import numpy as np
 from google.protobuf import json_format
 from opentelemetry.proto.metrics.v1.metrics_pb2 import MetricsData
 
-from galewatch.bench.local import LocalCluster, statuses
-from galewatch.bench.usage import measure
 from galewatch.client.access import Access
 from galewatch.evidence.event import parse_lines
-from galewatch.fleet.inventory import Fleet
 from galewatch.ingest.otlp import decode_metrics
 from galewatch.ingest.remote_write import WriteRequest, decode_remote_write
+from galewatch.lab.bench.local import LocalCluster, statuses
+from galewatch.lab.bench.usage import measure
+from galewatch.lab.fleet.inventory import Fleet
 from galewatch.policy.parse import default_policy_text, parse_policy
 
 BATCH = 2000  # Prometheus's default.

@@ -12,8 +12,8 @@ from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
-from galewatch.bench.local import LocalCluster
 from galewatch.cluster.config import ReasonerSettings
+from galewatch.lab.bench.local import LocalCluster
 from tests.programs import eventually
 
 QUICK = ReasonerSettings(median_s=0.05, p99_s=0.2, error=0)

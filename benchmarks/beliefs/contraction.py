@@ -2,7 +2,7 @@
 
 from benchmarks.beliefs.stage import Stage
 from galewatch.cluster.config import ReasonerSettings
-from galewatch.fleet.workload import Workload
+from galewatch.lab.fleet.workload import Workload
 from galewatch.replica.memory import Memory
 from galewatch.replica.worker import COMPARE_EVERY_S
 

@@ -13,11 +13,11 @@ from unittest.mock import patch
 import typer
 
 from benchmarks.beliefs.restarts import seconds_to_ready
-from galewatch.bench.local import LocalCluster
-from galewatch.bench.run import TargetMode, run_local
-from galewatch.bench.scenarios import Plan, Scenario, kill_for_good, make_plan
 from galewatch.cli.bench import bench_report
 from galewatch.cluster.config import ReasonerSettings
+from galewatch.lab.bench.local import LocalCluster
+from galewatch.lab.bench.run import TargetMode, run_local
+from galewatch.lab.bench.scenarios import Plan, Scenario, kill_for_good, make_plan
 
 
 def main(folder: Path, rebuilding: bool = False, seed: int = 1, duration: float = 240) -> None:
@@ -32,7 +32,7 @@ def main(folder: Path, rebuilding: bool = False, seed: int = 1, duration: float 
         print(f"{len(times)} rebuilds took {sum(times):.0f} s", flush=True)
 
     plan = make_plan(Scenario.ORDINARY, seed=seed, scale=1, reasoner=ReasonerSettings(), duration_s=duration)
-    with patch("galewatch.bench.run.inject_faults", disturb):
+    with patch("galewatch.lab.bench.run.inject_faults", disturb):
         asyncio.run(run_local(plan, folder, TargetMode(), 1, print))
     bench_report(folder / "record")
 

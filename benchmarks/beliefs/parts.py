@@ -15,11 +15,11 @@ from unittest.mock import patch
 import typer
 
 from benchmarks.beliefs.stage import START, Stage
-from galewatch.bench.figures import LATE_S, spread
 from galewatch.cluster.config import ZONES, ReasonerSettings
-from galewatch.fleet.workload import Workload
 from galewatch.gate import support
 from galewatch.gate.teller import Teller
+from galewatch.lab.bench.figures import LATE_S, spread
+from galewatch.lab.fleet.workload import Workload
 from galewatch.replica import turns
 from galewatch.replica.beliefs import Beliefs
 

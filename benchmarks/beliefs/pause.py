@@ -11,8 +11,8 @@ import typer
 from benchmarks.beliefs.stage import Stage
 from galewatch import checkpoints
 from galewatch.cluster.config import ReasonerSettings
-from galewatch.fleet.workload import Burst, Workload
 from galewatch.gate import gate
+from galewatch.lab.fleet.workload import Burst, Workload
 from galewatch.replica import memory
 
 TRIES = 7

@@ -13,14 +13,14 @@ from pathlib import Path
 import numpy as np
 import typer
 
-from galewatch.bench.load import Load
-from galewatch.bench.local import LocalCluster, not_ready
-from galewatch.check.api import Host
-from galewatch.check.record import Run, start_record
 from galewatch.client import Client, Producer
-from galewatch.fleet.script import Script
-from galewatch.fleet.target import MockTarget
-from galewatch.fleet.workload import Workload
+from galewatch.lab.bench.load import Load
+from galewatch.lab.bench.local import LocalCluster, not_ready
+from galewatch.lab.check.api import Host
+from galewatch.lab.check.record import Run, start_record
+from galewatch.lab.fleet.script import Script
+from galewatch.lab.fleet.target import MockTarget
+from galewatch.lab.fleet.workload import Workload
 
 FILL_BATCH, FILLERS = 4000, 3
 SETTLE_S = 12

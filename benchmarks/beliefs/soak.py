@@ -13,12 +13,12 @@ from statistics import mean
 import psutil
 import typer
 
-from galewatch.bench.load import Load
-from galewatch.bench.local import LocalCluster, statuses
-from galewatch.check.record import Run, start_record
-from galewatch.fleet.script import Script
-from galewatch.fleet.target import MockTarget
-from galewatch.fleet.workload import Workload
+from galewatch.lab.bench.load import Load
+from galewatch.lab.bench.local import LocalCluster, statuses
+from galewatch.lab.check.record import Run, start_record
+from galewatch.lab.fleet.script import Script
+from galewatch.lab.fleet.target import MockTarget
+from galewatch.lab.fleet.workload import Workload
 
 ROLES = {"log", "gate", "replicas", "executor", "gateway"}
 SAMPLES_PER_MINUTE = 12

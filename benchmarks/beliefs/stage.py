@@ -18,12 +18,12 @@ from galewatch.cluster.config import ZONES, Machine, ReasonerSettings
 from galewatch.evidence.event import parse_lines
 from galewatch.evidence.frame import pack_frame
 from galewatch.evidence.index import SeriesIndex
-from galewatch.fleet.feed import Feed as Traffic
-from galewatch.fleet.script import Script
-from galewatch.fleet.workload import Workload
 from galewatch.gate import records
-from galewatch.gate.feed import Feeds
 from galewatch.gate.gate import Gate
+from galewatch.gate.server.feed import Feeds
+from galewatch.lab.fleet.feed import Feed as Traffic
+from galewatch.lab.fleet.script import Script
+from galewatch.lab.fleet.workload import Workload
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.parse import parse_policy
 from galewatch.replica.deltas import Delta, Excerpt

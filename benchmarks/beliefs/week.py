@@ -14,7 +14,7 @@ import psutil
 from benchmarks.beliefs.stage import Stage
 from galewatch import checkpoints
 from galewatch.cluster.config import ReasonerSettings
-from galewatch.fleet.workload import Workload
+from galewatch.lab.fleet.workload import Workload
 
 DAYS, DAY_S = 7, 86_400
 STEP_S = 1.4

@@ -26,10 +26,10 @@ import numpy as np
 import uvloop
 from traffic import Traffic, check, follow, send
 
-from galewatch.bench.local import LocalCluster, not_ready
-from galewatch.bench.usage import measure
 from galewatch.client import Client
-from galewatch.fleet.inventory import Fleet
+from galewatch.lab.bench.local import LocalCluster, not_ready
+from galewatch.lab.bench.usage import measure
+from galewatch.lab.fleet.inventory import Fleet
 
 PROCESSES = 4
 LEAD_IN_S = 2.0

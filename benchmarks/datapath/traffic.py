@@ -13,10 +13,10 @@ import msgspec
 import numpy as np
 import uvloop
 
-from galewatch.bench.courier import Courier
 from galewatch.client import Client
 from galewatch.client.access import Access
-from galewatch.fleet.inventory import Fleet
+from galewatch.lab.bench.courier import Courier
+from galewatch.lab.fleet.inventory import Fleet
 
 BATCHES_READ_BACK = 200
 EVENTS_RENDERED = 50_000

@@ -19,15 +19,15 @@ import msgspec
 import psutil
 import uvloop
 
-from galewatch.bench.local import LocalCluster
-from galewatch.bench.ports import free_ports
-from galewatch.bench.run import TargetMode, run_remote
-from galewatch.bench.scenarios import PEAK_S, Scenario, kill_for_good, make_plan
-from galewatch.bench.sender import Share
 from galewatch.cli.bench import bench_report
 from galewatch.cluster.config import PORTS_PER_MACHINE, ZONES, ReasonerSettings, load_cluster
 from galewatch.cluster.folder import write_cluster
-from galewatch.fleet.inventory import Fleet
+from galewatch.lab.bench.local import LocalCluster
+from galewatch.lab.bench.ports import free_ports
+from galewatch.lab.bench.run import TargetMode, run_remote
+from galewatch.lab.bench.scenarios import PEAK_S, Scenario, kill_for_good, make_plan
+from galewatch.lab.bench.sender import Share
+from galewatch.lab.fleet.inventory import Fleet
 
 STORM_S = 10.0
 

@@ -24,9 +24,9 @@ import msgspec
 
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import Event
+from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from galewatch.policy.parse import default_policy_text, parse_policy
-from galewatch.replay.rehearsal import Rehearsal
 
 HOSTS = 400
 DAY_S = 86_400

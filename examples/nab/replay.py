@@ -15,9 +15,9 @@ from pathlib import Path
 
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import Event
+from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.policy.inventory import Host, Inventory
 from galewatch.policy.parse import parse_policy
-from galewatch.replay.rehearsal import Rehearsal
 
 SIGNALS = {
     "rds_cpu": "db_cpu_percent",

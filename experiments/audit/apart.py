@@ -12,7 +12,6 @@ from bisect import bisect_right
 from pathlib import Path
 
 import numpy as np
-
 from galewatch.chaos.run import Plan
 from galewatch.check import judge as J
 from galewatch.check.api import Configure

@@ -15,10 +15,10 @@ from pathlib import Path
 from unittest import mock
 
 import psutil
-
 from galewatch.bench.local import LocalCluster
 from galewatch.chaos import run
 from galewatch.chaos.faults import both_ways
+
 from galewatch.cli.bench import run_until_signalled
 from galewatch.cli.chaos import _announce
 from galewatch.client.access import Access

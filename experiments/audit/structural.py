@@ -14,11 +14,11 @@ import sys
 import time
 from pathlib import Path
 
+from galewatch.chaos import faults, nemesis, orders, run
+from galewatch.check.record import Reconfigured
 from msgspec.structs import replace
 from ruamel.yaml import YAML
 
-from galewatch.chaos import faults, nemesis, orders, run
-from galewatch.check.record import Reconfigured
 from galewatch.cli.bench import run_until_signalled
 from galewatch.cli.chaos import _announce
 

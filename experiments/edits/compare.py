@@ -12,8 +12,8 @@ import time
 from collections import Counter
 
 import msgspec
-
 from galewatch.fleet.inventory import Fleet
+
 from galewatch.gate import memory as gate_memory
 from galewatch.replica import peers
 from galewatch.replica.memory import Checkpoint, Memory

@@ -9,7 +9,6 @@ and the system takes no time. Undos and the ends of look-alikes are taken to be 
 import math
 
 import numpy as np
-
 from galewatch.fleet.script import RUN, Script
 from galewatch.fleet.workload import Workload
 

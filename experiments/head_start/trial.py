@@ -12,17 +12,17 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from galewatch.fleet.feed import Feed
+from galewatch.fleet.script import Script
+from galewatch.fleet.workload import Burst, Workload
+from galewatch.replay.rehearsal import Rehearsal
 
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import parse_lines
 from galewatch.evidence.premises import symptoms_since
-from galewatch.fleet.feed import Feed
-from galewatch.fleet.script import Script
-from galewatch.fleet.workload import Burst, Workload
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import parse_policy
 from galewatch.policy.world import Need
-from galewatch.replay.rehearsal import Rehearsal
 
 START, STEP_S, REQUIRED_S = 1.8e9, 0.1, 15
 STORM = Burst(40)

@@ -16,12 +16,12 @@ import polars
 import pyarrow
 import pyarrow.json
 from cuckoo import HashTable
-
-from galewatch.evidence.event import Event
-from galewatch.evidence.index import SeriesIndex
 from galewatch.fleet.feed import Feed
 from galewatch.fleet.script import Script
 from galewatch.fleet.workload import Workload
+
+from galewatch.evidence.event import Event
+from galewatch.evidence.index import SeriesIndex
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy

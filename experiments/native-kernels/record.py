@@ -8,12 +8,12 @@ from pathlib import Path
 sys.path.insert(0, "benchmarks/beliefs")
 
 import msgspec
+from galewatch.fleet.workload import Burst, Workload
 from stage import START, Stage
 
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import parse_lines
 from galewatch.evidence.frame import pack_frame
-from galewatch.fleet.workload import Burst, Workload
 from galewatch.log.entries import Kind
 
 FRAME_EVENTS = 4000

@@ -23,7 +23,6 @@ import aiohttp
 import msgspec
 import numpy as np
 import psutil
-
 from galewatch.bench.load import Load
 from galewatch.bench.local import LocalCluster
 from galewatch.bench.usage import ROLES
@@ -32,10 +31,11 @@ from galewatch.check.api import Inventory, batch_digest
 from galewatch.check.judge import judge
 from galewatch.check.observe import Observer
 from galewatch.check.record import Answer, Batch, Fault, Record, write_seen
+from galewatch.fleet.workload import Workload
+
 from galewatch.cli.check import conclude
 from galewatch.client.access import Access
 from galewatch.cluster.config import ReasonerSettings
-from galewatch.fleet.workload import Workload
 
 BATCH_EVENTS = 5000
 FLOODERS = 4

@@ -2,7 +2,6 @@
 
 import numpy as np
 import xxhash
-
 from galewatch.fleet.feed import Feed
 
 POOL = 1 << 18

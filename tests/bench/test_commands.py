@@ -10,10 +10,10 @@ import time
 import msgspec
 import pytest
 
-from galewatch.bench.local import LocalCluster
-from galewatch.bench.ports import free_ports
-from galewatch.check.api import Inventory
 from galewatch.cluster.config import ReasonerSettings
+from galewatch.lab.bench.local import LocalCluster
+from galewatch.lab.bench.ports import free_ports
+from galewatch.lab.check.api import Inventory
 
 GALEWATCH = (sys.executable, "-m", "galewatch")
 FLEET = ("--scale", "0.02", "--seed", "2")

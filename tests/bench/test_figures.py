@@ -5,15 +5,15 @@ import math
 import msgspec
 import pytest
 
-from galewatch.bench import report
-from galewatch.bench.figures import compute, spread
-from galewatch.bench.run import Timing
-from galewatch.bench.scenarios import Plan, Scenario
-from galewatch.bench.usage import Usage
-from galewatch.check.api import Action, Decision, Inventory, Status
-from galewatch.check.record import Answer, Batch, DecisionsRead, Record, Run, StatusRead
-from galewatch.check.verdict import Need, Verdict
-from galewatch.fleet.workload import Burst, Workload
+from galewatch.lab.bench import report
+from galewatch.lab.bench.figures import compute, spread
+from galewatch.lab.bench.run import Timing
+from galewatch.lab.bench.scenarios import Plan, Scenario
+from galewatch.lab.bench.usage import Usage
+from galewatch.lab.check.api import Action, Decision, Inventory, Status
+from galewatch.lab.check.record import Answer, Batch, DecisionsRead, Record, Run, StatusRead
+from galewatch.lab.check.verdict import Need, Verdict
+from galewatch.lab.fleet.workload import Burst, Workload
 
 START = 1_000.0
 WORKLOAD = Workload(scale=0.001, duration_s=20, incidents_per_s=0, bursts=(Burst(5),))

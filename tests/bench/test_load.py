@@ -12,16 +12,16 @@ import numpy as np
 import pytest
 from aiohttp import web
 
-from galewatch.bench.courier import Courier
-from galewatch.bench.load import Load
-from galewatch.bench.producer import Producer
-from galewatch.bench.sender import Share
-from galewatch.check.api import batch_digest
-from galewatch.check.record import Batch
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.fleet.feed import Feed
-from galewatch.fleet.script import Script
-from galewatch.fleet.workload import Workload
+from galewatch.lab.bench.courier import Courier
+from galewatch.lab.bench.load import Load
+from galewatch.lab.bench.producer import Producer
+from galewatch.lab.bench.sender import Share
+from galewatch.lab.check.api import batch_digest
+from galewatch.lab.check.record import Batch
+from galewatch.lab.fleet.feed import Feed
+from galewatch.lab.fleet.script import Script
+from galewatch.lab.fleet.workload import Workload
 
 WORKLOAD = Workload(scale=0.01, duration_s=2, incidents_per_s=5)
 

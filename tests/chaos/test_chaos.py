@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 import galewatch
-from galewatch.check.record import LogRead, Record
+from galewatch.lab.check.record import LogRead, Record
 
 
 def galewatch_command(*arguments):

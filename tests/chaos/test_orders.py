@@ -2,7 +2,7 @@
 
 import json
 
-from galewatch.check.record import Reconfigured, Record
+from galewatch.lab.check.record import Reconfigured, Record
 from tests.chaos.test_chaos import galewatch_command
 
 

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from galewatch.check.api import (
+from galewatch.lab.check.api import (
     Action,
     ActionState,
     Approve,
@@ -15,8 +15,8 @@ from galewatch.check.api import (
     digest,
     line_hashes,
 )
-from galewatch.check.judge import judge
-from galewatch.check.record import (
+from galewatch.lab.check.judge import judge
+from galewatch.lab.check.record import (
     ActionRead,
     Answer,
     Batch,

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from galewatch.check.api import (
+from galewatch.lab.check.api import (
     ActionState,
     Approve,
     ControlsView,
@@ -15,8 +15,8 @@ from galewatch.check.api import (
     Status,
     Stop,
 )
-from galewatch.check.promises import Check
-from galewatch.check.record import (
+from galewatch.lab.check.promises import Check
+from galewatch.lab.check.record import (
     ActionRead,
     Answer,
     Batch,
@@ -30,7 +30,7 @@ from galewatch.check.record import (
     Settle,
     StatusRead,
 )
-from galewatch.check.terms import Terms
+from galewatch.lab.check.terms import Terms
 from tests.check.scene import INVENTORY, MACHINES, Scene
 
 CASES = []

@@ -8,14 +8,23 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from galewatch.check.api import ActionState, Approve, Hold, Resolve, SetMode, Stop
-from galewatch.check.conditions import State
-from galewatch.check.judge import judge
-from galewatch.check.log import Log
-from galewatch.check.promises import Findings
-from galewatch.check.record import Answer, Batch, Execute, Fault, Record, start_record, write_page, write_seen
-from galewatch.check.terms import Terms
 from galewatch.errors import InvalidInput
+from galewatch.lab.check.api import ActionState, Approve, Hold, Resolve, SetMode, Stop
+from galewatch.lab.check.conditions import State
+from galewatch.lab.check.judge import judge
+from galewatch.lab.check.log import Log
+from galewatch.lab.check.promises import Findings
+from galewatch.lab.check.record import (
+    Answer,
+    Batch,
+    Execute,
+    Fault,
+    Record,
+    start_record,
+    write_page,
+    write_seen,
+)
+from galewatch.lab.check.terms import Terms
 from tests.check.scene import INVENTORY, MACHINES, Scene
 
 

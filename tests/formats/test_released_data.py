@@ -10,11 +10,11 @@ import msgspec
 import pytest
 
 from galewatch import checkpoints
-from galewatch.bench.ports import free_ports
 from galewatch.cluster.config import PORTS_PER_MACHINE, load_cluster
 from galewatch.cluster.folder import write_cluster
 from galewatch.gate.gate import Gate
 from galewatch.gate.records import RULES
+from galewatch.lab.bench.ports import free_ports
 from galewatch.policy.parse import default_policy_text
 from galewatch.replica.memory import Checkpoint
 from tests.cluster import Cluster, samples, webhook

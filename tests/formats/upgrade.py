@@ -16,10 +16,10 @@ import time
 from pathlib import Path
 from unittest import mock
 
-from galewatch.bench.local import LocalCluster
-from galewatch.bench.ports import free_ports
-from galewatch.check.record import Fault, write_seen
-from galewatch.fleet.inventory import Fleet
+from galewatch.lab.bench.local import LocalCluster
+from galewatch.lab.bench.ports import free_ports
+from galewatch.lab.check.record import Fault, write_seen
+from galewatch.lab.fleet.inventory import Fleet
 from galewatch.policy.parse import default_policy_text
 
 NAMES = [f"n{number}" for number in range(1, 8)]

@@ -9,10 +9,10 @@ import pytest
 
 from galewatch import checkpoints
 from galewatch.errors import Malformed, Unavailable
-from galewatch.gate import recompute
 from galewatch.gate.gate import Gate
-from galewatch.gate.historian import Historian
-from galewatch.gate.history import History, remove
+from galewatch.gate.history import recompute
+from galewatch.gate.history.reader import Historian
+from galewatch.gate.history.store import History, remove
 from tests.cluster import running_cluster, samples, webhook
 from tests.gate.rig import Rig
 from tests.programs import eventually
@@ -106,8 +106,8 @@ def test_slow_peers_do_not_put_off_recomputing(tmp_path, monkeypatch):
     async def recompute(_):
         raise EOFError
 
-    monkeypatch.setattr("galewatch.gate.historian.PATIENCE_S", 0.04)
-    monkeypatch.setattr("galewatch.gate.historian.RETRY_S", 0)
+    monkeypatch.setattr("galewatch.gate.history.reader.PATIENCE_S", 0.04)
+    monkeypatch.setattr("galewatch.gate.history.reader.RETRY_S", 0)
     monkeypatch.setattr(Historian, "_recompute", recompute)
     (tmp_path / "gate").mkdir()
     site = SimpleNamespace(data=tmp_path, machine=SimpleNamespace(zone=0))

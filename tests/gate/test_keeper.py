@@ -11,7 +11,7 @@ from galewatch.cluster.config import Machine
 from galewatch.errors import Unavailable
 from galewatch.gate import api, client
 from galewatch.gate.gate import Gate
-from galewatch.gate.keeper import Keeper, Outrun
+from galewatch.gate.server.checkpointer import Keeper, Outrun
 
 
 class Peer:

@@ -11,9 +11,9 @@ import pytest
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import Event
 from galewatch.gate.records import Hold, Request
+from galewatch.lab.replay.rehearsal import UNERRING, Rehearsal
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
-from galewatch.replay.rehearsal import UNERRING, Rehearsal
 from tests.cluster import small_inventory
 
 START = 1_800_000_000.0

@@ -8,10 +8,10 @@ import pytest
 
 from galewatch.cluster.config import ZONES, ReasonerSettings
 from galewatch.evidence.event import Event
+from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import Need
-from galewatch.replay.rehearsal import Rehearsal
 from galewatch.replica.turns import Turn
 from tests.cluster import small_inventory
 

@@ -12,8 +12,8 @@ from contextlib import contextmanager
 
 import pytest
 
-from galewatch.bench.ports import free_ports
 from galewatch.client import Client, Producer
+from galewatch.lab.bench.ports import free_ports
 from tests.cluster import running_cluster, samples, small_inventory, webhook
 from tests.programs import eventually
 

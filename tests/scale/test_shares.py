@@ -5,8 +5,8 @@ import pytest
 from galewatch.cluster.config import Machine
 from galewatch.evidence.samples import Samples
 from galewatch.gate import api, records
-from galewatch.gate.errands import Errands
-from galewatch.gate.feed import Feeds
+from galewatch.gate.server.dispatch import Dispatcher
+from galewatch.gate.server.feed import Feeds
 from galewatch.policy.world import Need
 from tests.gate.rig import Rig
 
@@ -19,7 +19,7 @@ class Zone(Rig):
 
     def __init__(self):
         super().__init__()
-        self.feeds, self.errands, apply = Feeds(self.gate), Errands(self.gate), self.gate.apply
+        self.feeds, self.errands, apply = Feeds(self.gate), Dispatcher(self.gate), self.gate.apply
 
         def published(entries):
             output = apply(entries)
@@ -94,7 +94,7 @@ def test_a_feed_opened_between_rounds_gets_only_what_follows(zone):
 
 
 def test_a_worker_that_stops_collecting_loses_its_feed_and_no_other_does(zone, monkeypatch):
-    monkeypatch.setattr("galewatch.gate.feed.QUEUED_EVENTS_MAX", 100)
+    monkeypatch.setattr("galewatch.gate.server.feed.QUEUED_EVENTS_MAX", 100)
     idle, busy = (zone.feeds.open(name, "s") for name in ("n1", "n2"))
     for _ in range(40):
         zone.fail(*HOSTS)

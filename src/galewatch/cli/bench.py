@@ -18,18 +18,18 @@ import uvloop
 from rich.console import Console
 from typer import Argument, Option
 
-from galewatch.bench import figures, report
-from galewatch.bench.run import TargetMode, Timing, run_local, run_remote
-from galewatch.bench.scenarios import Scenario, make_plan
-from galewatch.bench.sender import Share
-from galewatch.check.judge import judge
-from galewatch.check.record import Record
-from galewatch.check.report import render
-from galewatch.check.verdict import Verdict
 from galewatch.cli.check import WORKERS
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.errors import InvalidInput
-from galewatch.fleet.inventory import Fleet
+from galewatch.lab.bench import figures, report
+from galewatch.lab.bench.run import TargetMode, Timing, run_local, run_remote
+from galewatch.lab.bench.scenarios import Scenario, make_plan
+from galewatch.lab.bench.sender import Share
+from galewatch.lab.check.judge import judge
+from galewatch.lab.check.record import Record
+from galewatch.lab.check.report import render
+from galewatch.lab.check.verdict import Verdict
+from galewatch.lab.fleet.inventory import Fleet
 
 Seed = Annotated[int, Option(min=0, help="Chooses the fleet, its incidents and the reasoner's draws.")]
 Scale = Annotated[float, Option(help="The fleet's size. 1 is 40,000 services and 60,000 events/s.")]

@@ -7,14 +7,14 @@ from typing import Annotated
 import typer
 from typer import Argument, Option
 
-from galewatch.chaos.faults import INJECTORS
-from galewatch.chaos.nemesis import KINDS
-from galewatch.chaos.run import NoRecovery, Plan, run_local, run_remote
-from galewatch.check.judge import judge
-from galewatch.check.record import Fault, Record
 from galewatch.cli.bench import Scale, parse_address, run_until_signalled
 from galewatch.cli.check import WORKERS, AsJson, conclude
 from galewatch.errors import InvalidInput
+from galewatch.lab.chaos.faults import INJECTORS
+from galewatch.lab.chaos.nemesis import KINDS
+from galewatch.lab.chaos.run import NoRecovery, Plan, run_local, run_remote
+from galewatch.lab.check.judge import judge
+from galewatch.lab.check.record import Fault, Record
 
 
 def chaos(

@@ -9,10 +9,10 @@ import msgspec
 import rich
 import typer
 
-from galewatch.check.judge import judge
-from galewatch.check.record import Record, load_faults
-from galewatch.check.report import render
-from galewatch.check.verdict import Verdict
+from galewatch.lab.check.judge import judge
+from galewatch.lab.check.record import Record, load_faults
+from galewatch.lab.check.report import render
+from galewatch.lab.check.verdict import Verdict
 
 WORKERS = min(8, os.cpu_count() or 1)
 

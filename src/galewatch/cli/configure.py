@@ -13,11 +13,11 @@ from typer import Argument, Option
 
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
 from galewatch.cli.output import plain, say, say_json, say_table
+from galewatch.lab.replay.trial import Findings, Trial, last_seconds, read_entries, read_world
 from galewatch.policy.difference import Change, inventory_changes, policy_changes
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import World
-from galewatch.replay.trial import Findings, Trial, last_seconds, read_entries, read_world
 
 PATIENCE_S = 90.0
 ROWS_SHOWN = 50

@@ -7,8 +7,8 @@ from rich.console import Console
 from typer import Exit, Option
 
 from galewatch.cli.bench import CORES, Seed, check_run, run_until_signalled, workspace
-from galewatch.demo.show import demo_workload, run_demo
-from galewatch.demo.summary import summary
+from galewatch.lab.demo.show import demo_workload, run_demo
+from galewatch.lab.demo.summary import summary
 
 
 def demo(

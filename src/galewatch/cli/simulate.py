@@ -6,8 +6,8 @@ from typing import Annotated
 import msgspec
 import typer
 
-from galewatch.simulation.campaign import Summary, run_seeds
-from galewatch.simulation.run import Scope
+from galewatch.lab.simulation.campaign import Summary, run_seeds
+from galewatch.lab.simulation.run import Scope
 
 
 def simulate(

@@ -19,8 +19,8 @@ log = logging.getLogger(__name__)
 MODULES = {
     "machine": __name__,
     "log": "galewatch.log.server",
-    "gate": "galewatch.gate.server",
-    "recompute": "galewatch.gate.recompute",
+    "gate": "galewatch.gate.server.process",
+    "recompute": "galewatch.gate.history.recompute",
     "replicas": "galewatch.replica.worker",
     "executor": "galewatch.executor.server",
     "gateway": "galewatch.gateway.server",

@@ -1,0 +1,63 @@
+"""Each executor's share of the actions and pages.
+
+An action or a page is offered to one executor in each zone: that of the machine which holds a group chosen by
+hash. So executors grow and heal with the placement of groups. An executor also hears of the actions that it
+names, so one that is under way stays with its claimant when the groups move. Which executors hear of an
+action never affects safety: the first claim in the log wins.
+"""
+
+from collections import deque
+
+import xxhash
+
+from galewatch.gate import api
+from galewatch.gate.actions import Act
+from galewatch.gate.gate import Gate, Output
+
+ACT_CHANGES_KEPT = 20_000
+
+
+class Dispatcher:
+    def __init__(self, gate: Gate) -> None:
+        self._gate = gate
+        self._changes: deque[tuple[int, str, Act]] = deque()
+        self._placement = gate.memory.roster.placements
+        self._changes_from = self._paged_index = self.newest_index = gate.clock.index
+
+    def publish(self, output: Output) -> None:
+        index, placement = self._gate.clock.index, self._gate.memory.roster.placements
+        if placement != self._placement:
+            self._changes.clear()
+            self._placement, self._changes_from = placement, index
+        self._changes.extend((index, self._group_of(act.id), act) for act in output.acts.values())
+        while len(self._changes) > ACT_CHANGES_KEPT:
+            self._changes_from = self._changes.popleft()[0]
+        if output.paged:
+            self._paged_index = index
+        if output.acts or output.paged or output.ordered or self._changes_from == index:
+            self.newest_index = index
+
+    def work(self, wanted: api.WorkWanted) -> api.Work:
+        gate, workers, after = self._gate, self._gate.memory.roster.workers, wanted.after
+        own = workers.get(wanted.machine)
+        groups, held = own.groups if own else {}, set(wanted.held)
+        acts, pages, whole = {}, None, not after or after < self._changes_from
+        if whole:
+            acts = {
+                a.id: a for a in gate.actions.live.values() if a.id in held or self._group_of(a.id) in groups
+            }
+        for index, group, act in () if whole else reversed(self._changes):
+            if index <= after:
+                break
+            if group in groups or act.id in held:
+                acts[act.id] = act
+        if whole or self._paged_index > after:
+            undelivered = (page for page in gate.memory.totals.pages.values() if not page.delivered)
+            pages = [page for page in undelivered if self._group_of(page.key) in groups]
+        zones = sorted({w.machine.zone for w in workers.values() if w.groups and w.is_heard(gate.clock)})
+        connected = gate.memory.controls.connected
+        return api.Work(gate.clock.index, whole, list(acts.values()), pages, connected, zones, len(workers))
+
+    def _group_of(self, key: str) -> str:
+        groups = self._gate.world.groups
+        return groups[xxhash.xxh3_64_intdigest(key.encode()) % len(groups)]

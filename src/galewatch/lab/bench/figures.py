@@ -1,0 +1,226 @@
+"""The benchmark's figures, from a record and the checker's verdict on it.
+
+Rates and times cover the run proper, not the tail of traffic after it. Promises and wrong actions cover both.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from itertools import pairwise
+
+import msgspec
+import numpy as np
+
+from galewatch.lab.bench.producer import TICK_S, Flooder
+from galewatch.lab.bench.run import Timing
+from galewatch.lab.bench.scenarios import Plan
+from galewatch.lab.check.api import Status
+from galewatch.lab.check.record import Batch, DecisionsRead, Record, StatusRead
+from galewatch.lab.check.verdict import Need, Verdict
+from galewatch.lab.fleet.script import Script
+
+LATE_S = 15.0
+MISSES_NAMED = 5
+FAST_PERIOD_S = 0.25
+"""A fast series fires within half a second of its first bad sample, so reasoning early gains little."""
+
+
+class Spread(msgspec.Struct, frozen=True):
+    """Seconds. Each percentile is a value that was observed. JSON shows an infinite one as null."""
+
+    count: int
+    p50: float
+    p99: float
+    max: float
+
+
+def spread(values: Iterable[float]) -> Spread | None:
+    if not (ordered := sorted(values)):
+        return None
+    p50, p99 = (ordered[math.ceil(len(ordered) * percent / 100) - 1] for percent in (50, 99))
+    return Spread(len(ordered), p50, p99, ordered[-1])
+
+
+class Decided(msgspec.Struct, frozen=True):
+    required: int
+    missed: int
+    """Required, and either never taken or escalated."""
+    first_missed: list[str]
+    late_share: float | None
+    time: Spread | None
+    time_at_peak: Spread | None
+    time_on_fast_series: Spread | None
+    time_by_kind: dict[str, Spread | None]
+    look_alikes: int
+    wrong: int
+    wrong_share: float | None
+    unscripted: int
+    """Actions on subjects to which the fleet did nothing that calls for one. The checker plays no part."""
+    scripted: int
+    """Incidents that by the fleet's script call for an action."""
+    scripted_and_right: int
+    """Those of them in which the checker found it right. In the rest a rule blocked it throughout."""
+    prefix_age: Spread | None
+
+
+class Ingested(msgspec.Struct, frozen=True):
+    events: int
+    events_per_s: float
+    ack: Spread | None
+    longest_gap_s: float
+    generator_lateness: Spread | None
+
+
+class Cost(msgspec.Struct, frozen=True):
+    events_per_cpu_s: float
+    cpu_s_by_process: dict[str, float]
+    peak_rss_bytes: int
+    disk_bytes_per_event: float | None
+
+
+class Figures(msgspec.Struct, frozen=True):
+    format: int
+    plan: Plan
+    broken: dict[str, int]
+    decided: Decided
+    ingested: Ingested
+    reasoner_calls: int
+    reasoner_calls_per_required: float | None
+    leader_changes: int
+    ready_share: float | None
+    """Of the status answers during the run."""
+    cost: Cost | None
+
+    @property
+    def passed(self) -> bool:
+        """A miss is a figure, not a failure: the reasoner's own errors and slowest calls cause a few."""
+        return not (self.broken or self.decided.unscripted)
+
+
+def compute(timing: Timing, record: Record, verdict: Verdict) -> Figures:
+    start, end = timing.start, timing.start + timing.plan.workload.duration_s
+    decided = _decided(timing, record, verdict)
+    ingested = _ingested(record.all(Batch), start, end)
+    views: dict[str, list[Status]] = defaultdict(list)
+    for read in sorted(record.all(StatusRead), key=lambda read: read.returned):
+        if read.view is not None and start <= read.returned <= end:
+            views[read.machine].append(read.view)
+    every_view = [view for machine in views.values() for view in machine]
+    calls = sum(_growth([view.reasoner_calls for view in machine]) for machine in views.values())
+    reigns = {(view.term, view.leader) for view in every_view if view.ready and view.leader}
+    cost = None
+    if (usage := timing.usage) is not None:
+        cost = Cost(
+            ingested.events / sum(usage.cpu_s.values()),
+            usage.cpu_s,
+            usage.peak_rss_bytes,
+            _share(usage.disk_bytes, verdict.events),
+        )
+    return Figures(
+        format=1,
+        plan=timing.plan,
+        broken=verdict.broken,
+        decided=decided,
+        ingested=ingested,
+        reasoner_calls=calls,
+        reasoner_calls_per_required=_share(calls, decided.required),
+        leader_changes=max(0, len(reigns) - 1),
+        ready_share=_share(sum(view.ready for view in every_view), len(every_view)),
+        cost=cost,
+    )
+
+
+def _decided(timing: Timing, record: Record, verdict: Verdict) -> Decided:
+    workload = timing.plan.workload
+    script = Script(workload)
+    names, series = script.fleet.names, script.series
+    required = [need for need in verdict.required if need.since <= timing.start + workload.duration_s]
+    fast = {
+        names[incident.subject]
+        for incident in script.incidents
+        if series.period[series.of(incident.subject)[0]] <= FAST_PERIOD_S
+    }
+
+    def at_peak(need: Need) -> bool:
+        return any(burst.start_s <= need.since - timing.start <= burst.end_s for burst in workload.bursts)
+
+    def times(needs: Iterable[Need]) -> Spread | None:
+        return spread(need.time_to_decision for need in needs)
+
+    struck = {names[incident.subject] for incident in script.incidents if incident.answer != "nothing"}
+    acted_on = {
+        decision.number: decision.action.target
+        for read in record.all(DecisionsRead)
+        for decision in read.decisions
+        if decision.outcome == "act" and decision.action is not None
+    }
+    right = {(need.kind, need.target) for need in verdict.needs}
+    scripted = [
+        (script.action(incident.subject), names[incident.subject])
+        for incident in script.incidents
+        if incident.answer == "act" and incident.due_s <= workload.duration_s
+    ]
+    missed = [need for need in required if math.isinf(need.time_to_decision)]
+    return Decided(
+        required=len(required),
+        missed=len(missed),
+        first_missed=[
+            f"{need.kind} {need.target}, right from position {need.position}"
+            + (", escalated" * need.escalated)
+            for need in missed[:MISSES_NAMED]
+        ],
+        late_share=_share(sum(need.time_to_decision > LATE_S for need in required), len(required)),
+        time=times(required),
+        time_at_peak=times(filter(at_peak, required)),
+        time_on_fast_series=times(need for need in required if need.cause == "event" and need.target in fast),
+        time_by_kind={
+            kind: times(need for need in required if need.kind == kind)
+            for kind in sorted({need.kind for need in required})
+        },
+        look_alikes=verdict.look_alikes,
+        wrong=len(verdict.wrong),
+        wrong_share=_share(len(verdict.wrong), verdict.look_alikes),
+        unscripted=sum(target not in struck for target in acted_on.values()),
+        scripted=len(scripted),
+        scripted_and_right=sum(action in right for action in scripted),
+        prefix_age=spread(verdict.prefix_ages),
+    )
+
+
+def _ingested(batches: list[Batch], start: float, end: float) -> Ingested:
+    by_producer: dict[str, list[Batch]] = defaultdict(list)
+    for batch in sorted(batches, key=lambda batch: batch.seq):
+        by_producer[batch.producer].append(batch)
+    events = 0
+    acks, waits, lateness = [start, end], list[float](), list[float]()
+    for producer, own in by_producer.items():
+        free_since = start
+        for batch, next_scheduled in zip(own, [*(batch.scheduled for batch in own[1:]), end], strict=True):
+            if batch.scheduled > end:
+                break
+            acked = min(
+                (answer.returned for answer in batch.answers if answer.status == 200), default=math.inf
+            )
+            if acked <= end:
+                events += batch.count
+                acks.append(acked)
+            sent = min((answer.invoked for answer in batch.answers), default=free_since)
+            lateness.append(max(0, sent - max(batch.scheduled, free_since)))
+            free_since = acked
+            waits.append(acked - batch.scheduled)
+            if not producer.startswith(Flooder.kind):
+                # A backlog stands for every tick in it. Counted once, a stall would hide in the percentiles.
+                covered_until = min(next_scheduled - TICK_S / 2, sent if acked < math.inf else end)
+                waits += (acked - np.arange(batch.scheduled + TICK_S, covered_until, TICK_S)).tolist()
+    gap_s = max(later - earlier for earlier, later in pairwise(sorted(acks)))
+    return Ingested(events, events / (end - start), spread(waits), gap_s, spread(lateness))
+
+
+def _growth(readings: list[int | None]) -> int:
+    """How much a counter rose, given that a restart sets it back to zero."""
+    known = [reading for reading in readings if reading is not None]
+    return sum(later - earlier if later >= earlier else later for earlier, later in pairwise(known))
+
+
+def _share(part: float, whole: float) -> float | None:
+    return part / whole if whole else None

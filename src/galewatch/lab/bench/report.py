@@ -1,0 +1,90 @@
+"""The figures as a table for people, and as one line for scripts."""
+
+from rich.table import Table
+
+from galewatch.lab.bench.figures import Figures, Spread
+
+
+def table(figures: Figures) -> Table:
+    decided, ingested, cost = figures.decided, figures.ingested, figures.cost
+    rows = [
+        ("Time to decision", _spread(decided.time)),
+        *([("  at peak", _spread(decided.time_at_peak))] if figures.plan.workload.bursts else []),
+        ("  on fast series", _spread(decided.time_on_fast_series)),
+        *((f"  {kind}", _spread(times)) for kind, times in decided.time_by_kind.items()),
+        (
+            "Required actions",
+            f"{decided.required:,}: {decided.missed:,} missed or escalated, "
+            f"{_number(decided.late_share, '.2%')} later than 15 s",
+        ),
+        *(("  missed", miss) for miss in decided.first_missed),
+        (
+            "Wrong actions",
+            f"{_number(decided.wrong_share, '.2%')}: {decided.wrong} of {decided.look_alikes} look-alikes",
+        ),
+        (
+            "Fleet's own script",
+            f"{decided.scripted_and_right:,} of {decided.scripted:,} actions found right, "
+            f"{decided.unscripted:,} taken for no cause",
+        ),
+        ("Reasoner calls", f"{_number(figures.reasoner_calls_per_required, '.1f')} for each required action"),
+        ("Age of prefix", _spread(decided.prefix_age, "ms")),
+        ("Acknowledged", f"{ingested.events_per_s:,.0f} events/s"),
+        ("  time", _spread(ingested.ack, "ms")),
+        ("  longest gap", f"{ingested.longest_gap_s:.2f} s"),
+        ("  generator's lateness", _spread(ingested.generator_lateness, "ms")),
+        ("Leader changes", str(figures.leader_changes)),
+        ("Ready", f"{_number(figures.ready_share, '.1%')} of status answers"),
+    ]
+    if cost is not None:
+        by_process = sorted(cost.cpu_s_by_process.items(), key=lambda item: -item[1])
+        rows += [
+            ("Events a CPU-second", f"{cost.events_per_cpu_s:,.0f}"),
+            ("  CPU-seconds", ", ".join(f"{name} {seconds:.0f}" for name, seconds in by_process)),
+            ("Peak memory", f"{cost.peak_rss_bytes / 1e6:,.0f} MB a machine"),
+            ("Disk", f"{_number(cost.disk_bytes_per_event, '.1f')} bytes an event"),
+        ]
+    grid = Table.grid(padding=(0, 2))
+    grid.add_column(style="bold", no_wrap=True)
+    for row in rows:
+        grid.add_row(*row)
+    return grid
+
+
+def summary_line(figures: Figures) -> str:
+    """`name=value` pairs. Names are only ever added, so that a pattern keeps matching later versions."""
+    decided, ingested, cost = figures.decided, figures.ingested, figures.cost
+    pairs = {
+        "scenario": figures.plan.scenario,
+        "promises": "BROKEN" if figures.broken else "kept",
+        "required": decided.required,
+        "missed": decided.missed,
+        "wrong": f"{decided.wrong}/{decided.look_alikes}",
+        "ttd_p50_s": _number(decided.time.p50 if decided.time else None, ".3f"),
+        "ttd_p99_s": _number(decided.time.p99 if decided.time else None, ".3f"),
+        "peak_p99_s": _number(decided.time_at_peak.p99 if decided.time_at_peak else None, ".3f"),
+        "fast_p99_s": _number(
+            decided.time_on_fast_series.p99 if decided.time_on_fast_series else None, ".3f"
+        ),
+        "calls_per_action": _number(figures.reasoner_calls_per_required, ".2f"),
+        "ack_p99_ms": _number(ingested.ack.p99 * 1000 if ingested.ack else None, ".1f"),
+        "gap_s": _number(ingested.longest_gap_s, ".2f"),
+        "events_per_s": _number(ingested.events_per_s, ".0f"),
+        "ready": _number(figures.ready_share, ".3f"),
+        "events_per_cpu_s": _number(cost.events_per_cpu_s if cost else None, ".0f"),
+        "rss_mb": _number(cost.peak_rss_bytes / 1e6 if cost else None, ".0f"),
+        "leader_changes": figures.leader_changes,
+    }
+    return " ".join(f"{name}={value}" for name, value in pairs.items())
+
+
+def _spread(spread: Spread | None, unit: str = "s") -> str:
+    if spread is None:
+        return "-"
+    factor, form = (1000, ".1f") if unit == "ms" else (1, ".2f")
+    p50, p99, most = (f"{value * factor:{form}} {unit}" for value in (spread.p50, spread.p99, spread.max))
+    return f"p50 {p50}, p99 {p99}, max {most} (of {spread.count:,})"
+
+
+def _number(value: float | None, form: str) -> str:
+    return "-" if value is None else format(value, form)

@@ -1,0 +1,100 @@
+"""The named scenarios: each is a workload and a schedule of faults."""
+
+import asyncio
+import enum
+import math
+import time
+from pathlib import Path
+
+import msgspec
+
+from galewatch.cluster.config import ReasonerSettings
+from galewatch.errors import InvalidInput
+from galewatch.lab.bench.local import LocalCluster
+from galewatch.lab.check.record import Fault, write_seen
+from galewatch.lab.fleet.workload import Burst, Workload
+
+FLOOD_PER_S = 6_000_000
+EVENTS_PER_PROCESS_S = 1_500_000
+PEAK_S = 4.0
+"""How far into a storm the leader is struck. Hundreds of decisions are in flight by then."""
+FROZEN_S = 10.0
+FOR_GOOD_S = 86_400.0
+
+
+class Scenario(enum.StrEnum):
+    ORDINARY = "ordinary"
+    STORM = "storm"
+    LEADER_KILLED = "leader-killed"
+    LEADER_FROZEN = "leader-frozen"
+    TWO_DOWN = "two-down"
+    THROUGHPUT = "throughput"
+
+    @property
+    def has_storm(self) -> bool:
+        return self in (Scenario.STORM, Scenario.LEADER_KILLED, Scenario.LEADER_FROZEN)
+
+    @property
+    def has_faults(self) -> bool:
+        return self in (Scenario.LEADER_KILLED, Scenario.LEADER_FROZEN, Scenario.TWO_DOWN)
+
+
+class Plan(msgspec.Struct, frozen=True):
+    scenario: Scenario
+    workload: Workload
+    reasoner: ReasonerSettings | None
+    """None for a cluster that someone else set up."""
+    flood_per_s: float = 0.0
+    columns: bool = False
+
+    def load_processes(self, shards: int) -> int:
+        """Enough for one shard of the top rate."""
+        factor = max((burst.factor for burst in self.workload.bursts), default=1)
+        top_per_s = self.workload.event_rate * factor + self.flood_per_s
+        return math.ceil(top_per_s / shards / EVENTS_PER_PROCESS_S)
+
+
+def make_plan(
+    scenario: Scenario,
+    *,
+    seed: int,
+    scale: float,
+    reasoner: ReasonerSettings | None,
+    duration_s: float | None = None,
+    events_per_s: float | None = None,
+    storms: int | None = None,
+    columns: bool = False,
+) -> Plan:
+    flooding = scenario is Scenario.THROUGHPUT
+    if columns and not flooding:
+        raise InvalidInput("--columns is for the throughput scenario")
+    duration_s = duration_s or (20.0 if flooding else 120.0)
+    storms = int(scenario.has_storm) if storms is None else storms
+    bursts = tuple(Burst((number + 1 / 3) * duration_s / storms) for number in range(storms))
+    workload = Workload(seed, scale, duration_s, None if flooding else events_per_s, bursts=bursts)
+    flood_per_s = max(0, (events_per_s or FLOOD_PER_S) - workload.event_rate) if flooding else 0
+    return Plan(scenario, workload, reasoner, flood_per_s, columns)
+
+
+async def inject_faults(plan: Plan, cluster: LocalCluster, record: Path, start: float) -> None:
+    if not plan.scenario.has_faults:
+        return
+    bursts = plan.workload.bursts
+    await asyncio.sleep(start + (bursts[0].start_s + PEAK_S if bursts else 1.0) - time.time())
+    leader = await cluster.leader()
+    if plan.scenario is Scenario.LEADER_FROZEN:
+        began = time.time()
+        cluster.freeze(leader)
+        await asyncio.sleep(FROZEN_S)
+        cluster.resume(leader)
+        write_seen(record, "faults", [Fault("freeze", began, time.time(), [leader])])
+        return
+    kill_for_good(cluster, record, leader)
+    if plan.scenario is Scenario.TWO_DOWN:
+        kill_for_good(cluster, record, cluster.running[0])
+
+
+def kill_for_good(cluster: LocalCluster, record: Path, name: str) -> None:
+    began = time.time()
+    cluster.kill(name)
+    write_seen(record, "faults", [Fault("kill", began, began + FOR_GOOD_S, [name])])

@@ -1,0 +1,142 @@
+"""One recorded run: a fleet, readers, an operator and a target, against a cluster that is being hurt."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from galewatch.client.access import Access
+from galewatch.cluster.config import ZONES, ReasonerSettings
+from galewatch.errors import Unavailable
+from galewatch.lab.bench.load import Load
+from galewatch.lab.bench.local import LocalCluster
+from galewatch.lab.chaos.nemesis import Nemesis
+from galewatch.lab.chaos.network import Network
+from galewatch.lab.chaos.operator import Operator
+from galewatch.lab.chaos.orders import OnCall
+from galewatch.lab.chaos.pager import MockPager
+from galewatch.lab.chaos.stage import Stage
+from galewatch.lab.check.api import Inventory
+from galewatch.lab.check.observe import Observer
+from galewatch.lab.check.record import Fault, Run, start_record
+from galewatch.lab.fleet.inventory import Fleet
+from galewatch.lab.fleet.target import MockTarget, Quirk
+from galewatch.lab.fleet.workload import Burst, Workload
+
+PROBE_EVERY_S = 0.25
+OVERLOAD_EVERY_S = 120
+OVERLOAD_S = 15.0
+QUIRKS = {Quirk.SLOW: 0.01, Quirk.REFUSES: 0.01, Quirk.DROPS_REQUEST: 0.01, Quirk.DROPS_ANSWER: 0.01}
+
+
+class NoRecovery(Unavailable):
+    """The cluster did not become ready after a round of faults, so no more were injected."""
+
+
+@dataclass(frozen=True)
+class Plan:
+    record: Path
+    seed: int
+    scale: float
+    duration_s: float
+    overload: float
+    """How many times the usual load comes in a storm, once every two minutes."""
+    settles: bool
+    orders: bool
+    """Whether a person on call gives orders, answers pages, and edits the policy and the inventory."""
+
+    @property
+    def workload(self) -> Workload:
+        starts = range(OVERLOAD_EVERY_S // 2, int(self.duration_s - OVERLOAD_S), OVERLOAD_EVERY_S)
+        bursts = tuple(Burst(start, OVERLOAD_S, self.overload) for start in starts)
+        return Workload(self.seed, self.scale, self.duration_s, bursts=bursts)
+
+    def target(self, host: str = "127.0.0.1", port: int = 0) -> MockTarget:
+        # A target that answers 202 can be followed up only by settling.
+        early = self.settles and self.seed % 2 == 0
+        return MockTarget(
+            self.record,
+            host=host,
+            port=port,
+            settles=self.settles,
+            accepts_early=early,
+            quirks=QUIRKS,
+            seed=self.seed,
+        )
+
+    def begin(self, machines: list[str], pager: bool) -> Inventory:
+        inventory = Fleet(self.scale, self.seed).inventory()
+        start_record(
+            self.record,
+            Run(1, inventory, "settles" if self.settles else "cannot_settle", machines, pager=pager),
+        )
+        return inventory
+
+
+async def run_local(plan: Plan, kinds: Sequence[str], announce: Callable[[Fault], None]) -> None:
+    """Hurts a new cluster in the record's folder. Raises `NoRecovery` with the record complete."""
+    stopped = None
+    cluster = LocalCluster(plan.record / "machines" / "init")
+    inventory = plan.begin(cluster.names, pager=True)
+    async with (
+        plan.target() as target,
+        MockPager(plan.record, plan.seed) as pager,
+        Network() as network,
+        cluster,
+    ):
+        stage = Stage(cluster, network, plan.record, announce)
+        await stage.found(inventory, target.url, pager.url, ReasonerSettings(seed=plan.seed))
+
+        async def hurt(observer: Observer, start: float) -> None:
+            nonlocal stopped
+            nemesis = Nemesis(stage, observer, kinds, plan.seed)
+            try:
+                await nemesis.run(start, plan.duration_s, plan.workload.bursts)
+            except* Unavailable as errors:
+                stopped = str(errors.exceptions[0])
+
+        await _record(plan, inventory, cluster.client, target, pager, hurt, stage.adopt)
+    if stopped:
+        raise NoRecovery(stopped)
+
+
+async def run_remote(plan: Plan, client: Path, host: str, port: int) -> None:
+    """Records a new cluster that something else hurts. Its actuator must be this host and port.
+
+    With orders, its pager must be the next port.
+    """
+    inventory = plan.begin(list(Access.load(client).urls)[:ZONES], pager=plan.orders)
+    async with (
+        plan.target(host, port) as target,
+        MockPager(plan.record, plan.seed, host, port + 1 if plan.orders else 0) as pager,
+    ):
+        await _record(plan, inventory, client, target, pager, lambda *_: asyncio.sleep(0), lambda _: None)
+
+
+async def _record(
+    plan: Plan,
+    inventory: Inventory,
+    client: Path,
+    target: MockTarget,
+    pager: MockPager,
+    hurt: Callable[[Observer, float], Awaitable[None]],
+    edited: Callable[[Inventory], None],
+) -> None:
+    async with (
+        Load(plan.workload, client, plan.record, processes=2) as load,
+        Observer(client, plan.record, PROBE_EVERY_S) as observer,
+    ):
+        start = time.time() + 1
+        operator = Operator(observer, inventory, plan.seed)
+        work = [load.run(start), operator.run(start + plan.duration_s), hurt(observer, start)]
+        if plan.orders:
+            on_call = OnCall(observer, operator, pager, target, plan.seed, edited)
+            work.append(on_call.run(start + plan.duration_s))
+        tasks = [asyncio.ensure_future(each) for each in work]
+        try:
+            await asyncio.gather(*tasks)
+        finally:
+            for task in tasks:  # A fault left running would start machines that nobody stops.
+                task.cancel()
+        await observer.collect()

@@ -1,0 +1,135 @@
+"""What a fault works on: a local cluster in which each machine has its own folder and its own links."""
+
+import contextlib
+import shutil
+import time
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+import psutil
+from msgspec.structs import replace
+
+from galewatch.client.access import Access
+from galewatch.cluster.config import Cluster, ReasonerSettings, Site, load_cluster
+from galewatch.cluster.folder import write_cluster, write_file
+from galewatch.lab.bench.local import LocalCluster
+from galewatch.lab.chaos.network import Network
+from galewatch.lab.check.api import Inventory
+from galewatch.lab.check.record import Fault, write_seen
+
+IN_FLIGHT_S = 0.1
+"""Time for a fault to take hold: signals to be delivered, and bytes already past a proxy to arrive."""
+
+
+class Stage:
+    """`cluster.folder` is the operator's copy, and `cluster.names` has the log's members by zone."""
+
+    def __init__(
+        self, cluster: LocalCluster, network: Network, record: Path, announce: Callable[[Fault], None]
+    ) -> None:
+        self.cluster = cluster
+        self.network = network
+        self.machines: list[str] = []
+        """All that are installed, running or not."""
+        self.groups = 0
+        self._record = record
+        self._announce = announce
+        cluster.client = cluster.folder.with_name("client.json")
+
+    async def found(
+        self, inventory: Inventory, actuator: str, pager: str, reasoner: ReasonerSettings
+    ) -> None:
+        self.adopt(inventory)
+        nodes = [word for _ in self.cluster.names for word in ("--node", (await self.new_machine())[1])]
+        await self.cluster.init(inventory, actuator, reasoner, [*nodes, "--pager", pager])
+        for name in self.cluster.names:
+            self.install(name)
+        await self.cluster.ready()
+
+    def adopt(self, inventory: Inventory) -> None:
+        """An edit may retire the last service of a group."""
+        self.groups = len({service.group for service in inventory.services})
+
+    @property
+    def workers(self) -> list[str]:
+        return self.others(self.cluster.names)
+
+    def others(self, machines: Sequence[str]) -> list[str]:
+        return [name for name in self.machines if name not in machines]
+
+    def other_members(self, machines: Sequence[str]) -> list[str]:
+        return [name for name in self.cluster.names if name not in machines]
+
+    async def new_machine(self) -> tuple[str, str]:
+        """Its name, and its NAME=HOST:PORT."""
+        name = f"n{len(self.network.hosts) + 1}"
+        return name, f"{name}={await self.network.attach(name)}:{self.network.port}"
+
+    def install(self, name: str) -> None:
+        """Copies the operator's folder to a new machine, and starts it."""
+        shutil.copytree(self.cluster.folder, self._folder(name), ignore=shutil.ignore_patterns("*.draft"))
+        self.copy_settings(name)
+        self.machines.append(name)
+        self._tell_clients()
+        self.start(name)
+
+    def copy_settings(self, name: str) -> None:
+        settings = self._settings(self.network.proxies | {name: self.network.hosts[name]})
+        write_file(self._folder(name) / "cluster.json", msgspec.json.encode(settings))
+
+    def put_operator_behind_proxies(self) -> None:
+        write_cluster(self.cluster.folder, self._settings(self.network.proxies))
+
+    def retire(self, name: str) -> None:
+        if name in self.cluster.running:
+            self.cluster.kill(name)
+        self.machines.remove(name)
+        self._tell_clients()
+        shutil.rmtree(self._folder(name))
+
+    def start(self, name: str) -> None:
+        self.cluster.start(name, self._folder(name))
+
+    def data(self, name: str) -> Path:
+        return Site.load(self._folder(name), name).data
+
+    def process(self, name: str, role: str) -> psutil.Process | None:
+        with contextlib.suppress(psutil.Error):
+            for child in psutil.Process(self.cluster.pid(name)).children():
+                if role in child.cmdline():
+                    return child
+        return None
+
+    @contextlib.contextmanager
+    def fault(
+        self,
+        kind: str,
+        machines: Sequence[str],
+        detail: str = "",
+        cut_off: bool = False,
+        joins: str | None = None,
+        leaves: str | None = None,
+    ) -> Iterator[None]:
+        """Records a fault that lasts as long as the block. With `cut_off`, its machines have no quorum."""
+        start, machines = time.time(), list(machines)
+        yield
+        end = time.time()
+        span = (start + IN_FLIGHT_S, end) if cut_off else None
+        fault = Fault(kind, start, end, machines, span, detail, joins=joins, leaves=leaves)
+        write_seen(self._record, "faults", [fault])
+        self._announce(fault)
+
+    def _settings(self, hosts: dict[str, str]) -> Cluster:
+        """Commands rewrite the operator's folder from the log, where the founder gave its own address."""
+        cluster = load_cluster(self.cluster.folder)
+        return replace(cluster, machines=[replace(one, host=hosts[one.name]) for one in cluster.machines])
+
+    def _tell_clients(self) -> None:
+        """They go round the proxies, and hear of a machine that was removed only once it is gone."""
+        urls = {name: f"http://{self.network.hosts[name]}:{self.network.port}" for name in self.machines}
+        access = Access(urls, load_cluster(self.cluster.folder).token)
+        write_file(self.cluster.client, msgspec.json.encode(access))
+
+    def _folder(self, name: str) -> Path:
+        return self.cluster.folder.with_name(name)

@@ -1,0 +1,151 @@
+"""What people had ordered, and what executors had claimed, at each position of the log."""
+
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field, replace
+from typing import NamedTuple
+
+import msgspec
+
+from galewatch.lab.check.api import (
+    Approve,
+    Claim,
+    Hold,
+    Mode,
+    Note,
+    Order,
+    Resolve,
+    Result,
+    SetMode,
+    Steps,
+    Stop,
+)
+from galewatch.lab.check.fleet import Fleet, Subject
+from galewatch.lab.check.terms import Epoch
+
+
+class Ordered(NamedTuple):
+    position: int
+    order: Order
+
+
+@dataclass(frozen=True)
+class Controls:
+    """The stop switch, the holds and the modes, from one position on."""
+
+    position: int = 0
+    stopped: bool = False
+    holds: frozenset[Subject] = frozenset()
+    modes: dict[str, tuple[int, SetMode]] = field(default_factory=dict)
+    """For each kind, the order that set its mode, and that order's position."""
+
+    def mode(self, kind: str) -> Mode:
+        return self.modes[kind][1].mode if kind in self.modes else "live"
+
+    def forbids(self, subject: Subject) -> str | None:
+        if self.stopped:
+            return "all actions are stopped"
+        return f"{subject.id} is on hold" if subject in self.holds else None
+
+    def after(self, position: int, order: Stop | Hold | SetMode) -> "Controls":
+        if isinstance(order, Stop):
+            return replace(self, position=position, stopped=order.stopped)
+        if isinstance(order, SetMode):
+            return replace(self, position=position, modes=self.modes | {order.kind: (position, order)})
+        target = {Subject(order.of, order.target)}
+        return replace(
+            self, position=position, holds=self.holds | target if order.held else self.holds - target
+        )
+
+
+class Orders:
+    def __init__(self, notes: list[tuple[int, Note]], epoch_at: Callable[[int], Epoch]) -> None:
+        self.all: list[Ordered] = []
+        self.about: dict[str, list[Ordered]] = defaultdict(list)
+        """The approvals, cancellations and resolutions of each action."""
+        self.claims: dict[tuple[str, int], list[int]] = {}
+        """Where executors tried to claim each attempt at each action."""
+        self._steps: dict[str, list[tuple[int, Claim | Result]]] = defaultdict(list)
+        self.lifts: list[tuple[Order, Order]] = []
+        """Each order that let the agent do more, after the one whose place it took."""
+        self._controls = [Controls()]
+        self._in_force: dict[object, Ordered] = {}
+        for position, note in notes:
+            if isinstance(note, Stop | Hold | SetMode):
+                self._switch(position, note, epoch_at(position).fleet)
+            elif isinstance(note, Approve | Resolve):
+                self.all.append(Ordered(position, note))
+                self.about[note.action].append(self.all[-1])
+            for step in note.steps if isinstance(note, Steps) else [note]:
+                if isinstance(step, Claim) and not step.to_settle:
+                    self.claims.setdefault((step.action, step.attempt), []).append(position)
+                    self._steps[step.action].append((position, step))
+                elif isinstance(step, Result) and step.outcome in ("void", "unsent"):
+                    self._steps[step.action].append((position, step))
+
+    def _switch(self, position: int, logged: Stop | Hold | SetMode, fleet: Fleet) -> None:
+        """An order that was refused is in the log too."""
+        order = msgspec.structs.replace(logged, prefix=None)
+        switch: object
+        match order:
+            case Stop():
+                switch, loosens, ends = "stop", not order.stopped, not order.stopped
+            case Hold():
+                switch, loosens, ends = Subject(order.of, order.target), not order.held, not order.held
+                if order.held and not fleet.knows(switch):
+                    return
+            case SetMode():
+                switch, loosens, ends = ("mode", order.kind), order.mode != "shadow", False
+        if loosens and (before := self._in_force.get(switch)):
+            if logged.prefix is not None and before.position > logged.prefix:
+                return
+            self.lifts.append((before.order, order))
+        self.all.append(Ordered(position, order))
+        self._controls.append(self._controls[-1].after(position, order))
+        self._in_force[switch] = self.all[-1]
+        if ends:
+            del self._in_force[switch]
+
+    def at(self, position: int) -> Controls:
+        return self._controls[self._index(position)]
+
+    def during(self, first: int, last: int) -> Iterator[Controls]:
+        """All that were in force at some position from `first` to `last`."""
+        return map(self._controls.__getitem__, range(self._index(first), self._index(last) + 1))
+
+    def approval(self, action: str, since: int, until: int) -> int | None:
+        """The first position in that span at which a person approved this action."""
+        return next(
+            (
+                position
+                for position, order in self.about.get(action, [])
+                if isinstance(order, Approve) and order.approved and since <= position <= until
+            ),
+            None,
+        )
+
+    def cancelled(self, action: str, ended: int) -> bool:
+        """Whether a person cancelled it. After a claim, that counts only if the action ended there."""
+        return any(
+            position == ended or not self.is_claimed(action, position)
+            for position, order in self.about.get(action, [])
+            if isinstance(order, Approve) and not order.approved and position <= ended
+        )
+
+    def is_claimed(self, action: str, position: int) -> bool:
+        """Whether its latest attempt had been claimed by then, and neither given back nor found void."""
+        attempt, claimed = 1, False
+        for at, step in self._steps.get(action, []):
+            if at < position and step.attempt == attempt:
+                claimed = isinstance(step, Claim)
+                attempt += isinstance(step, Result) and step.outcome == "void"
+        return claimed
+
+    def resolved_as(self, action: str, position: int | None) -> str | None:
+        """What a person said at this position had become of the action."""
+        orders = (order for at, order in self.about.get(action, []) if at == position)
+        return next((order.state for order in orders if isinstance(order, Resolve)), None)
+
+    def _index(self, position: int) -> int:
+        return bisect_right(self._controls, position, key=lambda controls: controls.position) - 1

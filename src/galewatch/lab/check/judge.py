@@ -1,0 +1,51 @@
+"""The checker's entry point."""
+
+from collections import Counter
+
+from galewatch.lab.check.fresh import check_fresh, prefix_age
+from galewatch.lab.check.history import History
+from galewatch.lab.check.live import check_live
+from galewatch.lab.check.log import Log
+from galewatch.lab.check.obeyed import check_obeyed
+from galewatch.lab.check.once import check_once
+from galewatch.lab.check.one_history import check_one_history
+from galewatch.lab.check.outages import Outages
+from galewatch.lab.check.paged import check_paged
+from galewatch.lab.check.promises import Findings
+from galewatch.lab.check.record import Record, uncollected
+from galewatch.lab.check.replay import Replay
+from galewatch.lab.check.saved import check_saved
+from galewatch.lab.check.stamps import read_stamps
+from galewatch.lab.check.verdict import Verdict
+
+
+@uncollected()
+def judge(record: Record, workers: int = 1) -> Verdict:
+    """Judges a run on a new cluster that began with the default policy. `workers` processes read the log."""
+    findings = Findings()
+    log = Log(record, workers, findings)
+    history = History(record, log, findings)
+    stamps = read_stamps(record, log, history)
+    outages = Outages(record, stamps)
+    replay = Replay(log, history, record.run.target == "shadow", findings)
+    check_saved(record, log, history, findings)
+    check_once(record, log, history, findings)
+    check_fresh(log, history, stamps, outages, findings)
+    check_one_history(record, log, history, outages, findings)
+    check_live(record, log, history, replay.needs, outages, findings)
+    check_obeyed(record, log, history, outages, findings)
+    check_paged(record, log, history, replay.limited, outages, findings)
+    return Verdict(
+        violations=sorted(findings.violations, key=lambda violation: (violation.promise, violation.check)),
+        broken=dict(findings.broken),
+        judged=dict(findings.judged),
+        entries=log.head,
+        events=int(log.is_event.sum()),
+        outcomes=dict(Counter(decision.outcome for decision in history.decisions)),
+        action_states=dict(Counter(view.state for view in history.states.values())),
+        faults=dict(Counter(fault.kind for fault in outages.faults)),
+        prefix_ages=[prefix_age(log, decision) for decision in history.decisions if decision.supporters],
+        needs=replay.needs,
+        look_alikes=len(replay.look_alikes),
+        wrong=sorted(replay.wrong.values()),
+    )

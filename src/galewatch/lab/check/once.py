@@ -1,0 +1,150 @@
+"""P2, as operators and the target saw it. The rules on the log's side are judged in the replay."""
+
+from collections import defaultdict
+from itertools import pairwise
+
+from galewatch.lab.check.fleet import Subject
+from galewatch.lab.check.history import ENDED, History
+from galewatch.lab.check.log import Log
+from galewatch.lab.check.promises import Check, Findings
+from galewatch.lab.check.record import ActionRead, Execute, OperatorRequest, Record, Settle
+from galewatch.lab.check.world import LOG_TIME_ERROR_S, rivals, subject_of
+
+
+def check_once(record: Record, log: Log, history: History, findings: Findings) -> None:
+    _check_identities(record, history, findings)
+    calls: dict[str, list[Execute]] = defaultdict(list)
+    for call in sorted(record.all(Execute), key=lambda call: call.time):
+        calls[call.id].append(call)
+    _check_calls(record, history, calls, findings)
+    _check_states(record, log, history, calls, findings)
+    _check_effects(log, history, calls, findings)
+
+
+def _check_identities(record: Record, history: History, findings: Findings) -> None:
+    owners: dict[tuple[str, str], int] = {}
+    for decision in history.decisions:
+        names = [("slot", decision.slot)]
+        if decision.outcome == "act" and decision.action:
+            names.append(("action", decision.action.id))
+        for name in names:
+            owner = owners.setdefault(name, decision.number)
+            findings.expect(
+                Check.ONE_PER_SLOT,
+                owner == decision.number,
+                lambda: f"decisions {owner} and {decision.number} share the {' '.join(name)}",
+            )
+    number_of: dict[str, int] = {}
+    for request in record.all(OperatorRequest):
+        if answer := request.decision:
+            action = answer.action
+            as_asked = action is None or (action.kind, action.target) == (request.kind, request.target)
+            findings.expect(
+                Check.OPERATOR_KEY,
+                number_of.setdefault(request.key, answer.number) == answer.number
+                and history.requests[answer.number].key == request.key
+                and as_asked,
+                lambda: f"key {request.key} first got decision {number_of[request.key]}; then {request}",
+            )
+
+
+def _check_calls(
+    record: Record, history: History, calls: dict[str, list[Execute]], findings: Findings
+) -> None:
+    voided: dict[tuple[str, int], float] = {}
+    for settle in sorted(record.all(Settle), key=lambda settle: settle.time):
+        if settle.state == "void":
+            voided.setdefault((settle.id, settle.attempt), settle.time)
+    for id_, made in calls.items():
+        effects = sum(call.runs_until is not None for call in made)
+        findings.expect(Check.RUNS_ONCE, effects <= 1, lambda: f"{id_} ran {effects} times: {made}")
+        # A paused executor's old attempt may arrive last, so go by attempt number and not by arrival.
+        tries = sorted(made, key=lambda call: call.attempt)
+        findings.expect(
+            Check.ATTEMPTS,
+            all(
+                earlier.attempt < later.attempt
+                and voided.get((id_, earlier.attempt), float("inf")) <= later.time
+                for earlier, later in pairwise(tries)
+            ),
+            lambda: f"{id_} was sent again with no void between: {made}",
+        )
+        decided = history.acts.get(id_)
+        if decided is None and made[0].time >= history.complete_until - record.run.clock_error_s:
+            continue
+        wanted = decided and (decided[1].kind, decided[1].target, decided[1].params)
+        for call in made:
+            findings.expect(
+                Check.ONLY_DECIDED,
+                record.run.target != "shadow" and (call.kind, call.target, call.params) == wanted,
+                lambda: f"the target got {call}, but what was decided is {wanted}",
+            )
+
+
+def _check_states(
+    record: Record, log: Log, history: History, calls: dict[str, list[Execute]], findings: Findings
+) -> None:
+    failed = {settle.id for settle in record.all(Settle) if settle.state == "failed"}
+    refused = {id_ for id_, made in calls.items() if any(400 <= call.status < 500 for call in made)}
+    for read in record.all(ActionRead):
+        if (view := read.view) is None:
+            continue
+        ends = [call.runs_until for call in calls.get(read.id, []) if call.runs_until is not None]
+        resolved = log.orders.resolved_as(read.id, view.finished_position)
+        true = {
+            "done": bool(ends) and ends[0] <= read.returned + record.run.clock_error_s,
+            "failed": read.id in failed or ((read.id in refused or resolved == "failed") and not ends),
+            "cancelled": not ends,
+            "unknown": record.run.target == "cannot_settle",
+            "shadow": record.run.target == "shadow"
+            or (read.id not in calls and _rehearsed(log, history, read.id)),
+        }.get(view.state, True)
+        dated = view.state not in ENDED or view.state == "shadow" or view.finished_position is not None
+        findings.expect(
+            Check.STATE_IS_TRUE,
+            true and dated,
+            lambda: f"{read}, but a target that {record.run.target} got {calls.get(read.id, [])}",
+        )
+
+
+def _rehearsed(log: Log, history: History, id_: str) -> bool:
+    """Whether any kind was in shadow mode at its commit. The replay judges whether the right one was."""
+    controls = log.orders.at(history.acts[id_][0].position if id_ in history.acts else 0)
+    return "shadow" in map(controls.mode, controls.modes)
+
+
+def _check_effects(log: Log, history: History, calls: dict[str, list[Execute]], findings: Findings) -> None:
+    effects: dict[Subject, list[tuple[Execute, float]]] = defaultdict(list)
+    fences: dict[Subject, int] = {}
+    epochs = {id_: log.epoch_at(decision.position) for id_, (decision, _) in history.acts.items()}
+    for id_, (_, action) in history.acts.items():
+        subject = subject_of(action.kind, action.target)
+        if subject is None or not epochs[id_].fleet.knows(subject) or id_ not in calls:
+            continue
+        used = [call.fence for call in calls[id_]]
+        before = fences.get(subject)
+        findings.expect(
+            Check.FENCE_RISES,
+            before is None or min(used) > before,
+            lambda: f"{id_} on {action.target} has fence {min(used)}, after {before}",
+        )
+        fences[subject] = max(used)
+        effects[subject] += [(call, call.runs_until) for call in calls[id_] if call.runs_until is not None]
+
+    for subject, ran in effects.items():
+        for (earlier, end), (later, _) in pairwise(ran):
+            findings.expect(
+                Check.APART_AT_TARGET,
+                later.time - end >= epochs[later.id].terms.hold_down_s - 2 * LOG_TIME_ERROR_S,
+                lambda: f"{later} began {later.time - end:.3f} s after the end of {earlier}",
+            )
+        for call, end in ran:
+            for kind, rival in rivals(epochs[call.id].fleet, call.kind, subject):
+                for other, other_end in effects.get(rival, []):
+                    if history.acts[other.id][0].number > history.acts[call.id][0].number:
+                        continue  # The inventory at the later commit says whether they are rivals.
+                    findings.expect(
+                        Check.APART_AT_TARGET,
+                        other.kind != kind or other_end <= call.time or end <= other.time,
+                        lambda: f"{call} overlapped {other}",
+                    )

@@ -1,0 +1,86 @@
+"""Every check that the checker makes, under the promise that it belongs to."""
+
+import enum
+from collections import Counter
+from collections.abc import Callable
+
+from galewatch.lab.check.verdict import Promise, Violation
+
+EXAMPLES_PER_CHECK = 10
+
+
+class Check(enum.Enum):
+    BATCH_KEPT = "P1", "An acknowledged batch is in the log, unchanged, where its answer said"
+    ONE_POSITION = "P1", "Every acknowledgement of a batch names the same positions, and they are its alone"
+    PRODUCER_ORDER = "P1", "A producer's batches are stored in the order of their numbers"
+    NOTHING_EXTRA = "P1", "Every stored event belongs to a whole batch that was sent, stored once"
+    ORDER_KEPT = "P1", "An acknowledged order, policy or inventory is in the log, after all seen before it"
+
+    ONE_PER_SLOT = "P2", "No two decisions share a slot or an action id"
+    COMPATIBLE = "P2", "A committed action breaks none of the five compatibility rules"
+    OPERATOR_KEY = "P2", "An operator's key gets one decision, and it is about what was asked"
+    RUNS_ONCE = "P2", "An action has its effect at most once"
+    ATTEMPTS = "P2", "No attempt is sent twice, and another follows only a void one"
+    ONLY_DECIDED = "P2", "The target is asked only for what a committed decision says"
+    FENCE_RISES = "P2", "The fence rises from each action on a target to the next"
+    APART_AT_TARGET = "P2", "Conflicting actions stay apart by the target's own clock"
+    STATE_IS_TRUE = "P2", "An action's state agrees with what the target did"
+    CLAIMED_FIRST = "P2", "The target is called only after that attempt's claim is in the log"
+    HELD = "P2", "Under a stop or a hold nothing commits, and nothing unclaimed is ever sent"
+    LATE_ORDER = "P2", "An order that its sender had given up on lifts no later stop, hold or mode"
+    APPROVED = "P2", "An action that needs approval is sent only if it got it in time, and never if cancelled"
+    SHADOW = "P2", "An action ends as shadow exactly if its kind is in that mode, and is then never sent"
+
+    FRESH = "P3", "A decision's prefix is at most 500 entries or 2 s behind it"
+    ADMISSIBLE_AT_PREFIX = "P3", "An agent's action is admissible at its prefix"
+    ADMISSIBLE = "P3", "An action is admissible at its own position"
+    ADMISSIBLE_AT_CLAIM = "P3", "An agent's action is sent only if its symptom still holds at the claim"
+    SUPPORTED = "P3", "An agent's action has two supporters, and names the oldest of their prefixes"
+    LOG_TIME = "P3", "Log time is within 0.5 s of the clients' clock"
+
+    LOG_DENSE = "P4", "Positions are dense from 1, and log time never falls"
+    SAME_LOG = "P4", "Every read of the log shows the same entries"
+    SAME_DECISIONS = "P4", "Every read of a decision shows the same decision"
+    DECISION_ORDER = "P4", "Decisions are numbered densely, in log order, at their entry's time"
+    READS_CURRENT = "P4", "A read shows all that any client had seen before it began"
+    CONTROLS_CURRENT = "P4", "A read of the stop switch, holds and modes shows every acknowledged order"
+    WRITES_IN_ORDER = "P4", "A write lands after all that any client had seen before it began"
+    ENDED_STAYS = "P4", "An action that has ended never changes state"
+    GATES_AGREE = "P4", "Machines report the same gate hash at the same index"
+
+    SLOT_CLOSES = "P5", "With a majority connected, a slot closes within 15 s"
+    NEED_DECIDED = "P5", "With a majority connected, a required action gets a decision within 15 s"
+    WRITES_RESUME = "P5", "With a majority connected, acknowledgements never stop for 15 s"
+    ACTION_ENDS = "P5", "With a majority connected, an action does not stay pending or claimed"
+    MINORITY_REFUSES = "P5", "A machine without a quorum answers 503, and is not ready, within 3 s"
+    FAILS_WITH_503 = "P5", "A good request that cannot be served gets 503, and no other error"
+    ESCALATION_PAGES = "P5", "An escalation pages a person"
+    LIMIT_PAGES = "P5", "An action that the rate limit or the fleet's budget blocks pages a person"
+    APPROVAL_PAGES = "P5", "An action that waits for approval pages a person"
+    OUTCOME_PAGES = "P5", "An action that failed, or whose outcome is unknown, pages a person"
+
+    RETURNS_CURRENT = "P6", "A machine that is hurt or just back gives no stale answer"
+    READY_IS_CAUGHT_UP = "P6", "A machine that says it is ready holds all it held before its fault"
+    REJOINS = "P6", "A machine that is whole again becomes ready by itself"
+
+    def __init__(self, promise: Promise, statement: str) -> None:
+        self.promise = promise
+        self.statement = statement
+
+
+class Findings:
+    """Counts the cases that each check judged, and keeps evidence of the first few that failed."""
+
+    def __init__(self) -> None:
+        self.judged: Counter[str] = Counter()
+        self.broken: Counter[str] = Counter()
+        self.violations: list[Violation] = []
+
+    def expect(self, check: Check, holds: bool, evidence: Callable[[], str]) -> bool:
+        """`evidence` is called at once or never, so it may close over a loop's variables."""
+        self.judged[check.name] += 1
+        if not holds:
+            self.broken[check.name] += 1
+            if self.broken[check.name] <= EXAMPLES_PER_CHECK:
+                self.violations.append(Violation(check.promise, check.name, evidence()))
+        return holds

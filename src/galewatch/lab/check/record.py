@@ -1,0 +1,254 @@
+"""The record of a run: everything that clients and the target saw, and nothing from inside the product.
+
+A record is a folder:
+
+    run.json              the `Run`: format version, inventory, kind of target
+    seen/WRITER.jsonl     observations, one a line, in any order; one file for each writing process
+    log/FIRST.jsonl.zst   the whole log as `/v1/log` gave it at the end, a page a file
+
+Times are Unix times on the recorder's clock unless they are called log time. An HTTP `status` of 0
+means that no answer came.
+"""
+
+import contextlib
+import gc
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal, TypeVar
+
+import msgspec
+import zstandard
+
+from galewatch.errors import InvalidInput
+from galewatch.lab.check.api import ActionState, ControlsView, Decision, Inventory, Order, Status
+from galewatch.lab.check.terms import Terms
+
+
+class Run(msgspec.Struct, frozen=True):
+    format: Literal[1]
+    inventory: Inventory
+    target: Literal["settles", "cannot_settle", "shadow"]
+    log_machines: list[str]
+    clock_error_s: float = 0.0
+    """How far apart the clocks of the recording hosts may be. Zero when there is only one."""
+    pager: bool = False
+    """Whether the cluster's pages were recorded."""
+
+
+class Call(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """One HTTP request, from the client's side."""
+
+    machine: str
+    invoked: float
+    returned: float
+    status: int
+
+
+class Answer(Call, frozen=True):
+    first: int = 0
+    count: int = 0
+
+
+class Batch(msgspec.Struct, frozen=True, tag="batch"):
+    """A batch of events and every try at sending it. Write it even if it was never acknowledged."""
+
+    producer: str
+    seq: int
+    scheduled: float
+    count: int
+    digest: int
+    """`api.batch_digest` of the body."""
+    answers: list[Answer]
+
+
+class LogRead(Call, frozen=True, tag="log"):
+    start: int
+    limit: int
+    count: int = 0
+    digest: int = 0
+    """`api.digest` of the body's `api.line_hashes`."""
+
+
+class DecisionsRead(Call, frozen=True, tag="decisions"):
+    after: int
+    limit: int
+    decisions: list[Decision] = []
+
+
+class StatusRead(Call, frozen=True, tag="status"):
+    view: Status | None = None
+
+
+class ActionRead(Call, frozen=True, tag="action"):
+    """`GET /v1/actions/ID`. The last read of an action is taken as its final state."""
+
+    id: str
+    view: ActionState | None = None
+
+
+class OperatorRequest(Call, frozen=True, tag="operator"):
+    """One try at `POST /v1/actions`. Only an answer marks a decision as an operator's, so retry."""
+
+    key: str
+    kind: str
+    target: str
+    params: dict[str, Any]
+    prefix: int
+    decision: Decision | None = None
+
+
+class OrderSent(Call, frozen=True, tag="order"):
+    """One try at giving an order."""
+
+    order: Order
+
+
+class ControlsRead(Call, frozen=True, tag="controls"):
+    view: ControlsView | None = None
+
+
+class Reconfigured(msgspec.Struct, frozen=True, tag="reconfigured", omit_defaults=True):
+    """A new policy or inventory that the cluster accepted, from the first try to the answer."""
+
+    sent: float
+    answered: float
+    replaces: int
+    terms: Terms | None = None
+    inventory: Inventory | None = None
+
+
+class PagerCall(msgspec.Struct, frozen=True, tag="page"):
+    time: float
+    key: str
+    taken: bool
+
+
+class Execute(msgspec.Struct, frozen=True, tag="execute"):
+    """A request to the target's `/execute`, written when it arrives."""
+
+    time: float
+    id: str
+    attempt: int
+    fence: int
+    kind: str
+    target: str
+    params: dict[str, Any]
+    status: int
+    runs_until: float | None
+    """When the effect will be complete, or None if this request had no effect."""
+
+
+class Settle(msgspec.Struct, frozen=True, tag="settle"):
+    time: float
+    id: str
+    attempt: int
+    status: int
+    state: Literal["done", "running", "failed", "void"] | None
+
+
+class Fault(msgspec.Struct, frozen=True, tag="fault", omit_defaults=True):
+    kind: str
+    start: float
+    end: float
+    """When the links were healed, or the machines were resumed or started again."""
+    machines: list[str]
+    """The machines that cannot be counted on meanwhile. Progress is demanded while three others remain."""
+    cut_off: tuple[float, float] | None = None
+    """A span in which those machines surely took part in no quorum, so that they had to refuse."""
+    detail: str = ""
+    joins: str | None = None
+    """A new machine, which must be ready after this."""
+    leaves: str | None = None
+    """One that need never be ready again. If it holds the log, `joins` takes its place: meanwhile both count
+    as members, and progress is demanded while four of the six remain."""
+    clocks: int = 0
+    """For the kind `clock`: the most members whose clocks were wrong within any 5 s."""
+
+
+Observation = (
+    Batch
+    | LogRead
+    | DecisionsRead
+    | StatusRead
+    | ActionRead
+    | OperatorRequest
+    | OrderSent
+    | ControlsRead
+    | Reconfigured
+    | PagerCall
+    | Execute
+    | Settle
+    | Fault
+)
+Kind = TypeVar("Kind", bound=Observation)
+Loaded = TypeVar("Loaded")
+Page = bytes | Path
+"""Consecutive log entries: JSON Lines in memory, or a compressed file of them."""
+
+
+@contextlib.contextmanager
+def uncollected() -> Iterator[None]:
+    """Judging builds millions of objects that all last, and the collector would walk them again and again."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
+
+
+@dataclass(frozen=True)
+class Record:
+    """What the checker judges. Load one from a folder, or build one in memory."""
+
+    run: Run
+    seen: Sequence[Observation]
+    log: Sequence[Page]
+
+    def all(self, kind: type[Kind]) -> list[Kind]:
+        return [seen for seen in self.seen if type(seen) is kind]
+
+    @classmethod
+    @uncollected()
+    def load(cls, folder: Path) -> "Record":
+        run = _load(folder / "run.json", msgspec.json.Decoder(Run).decode)
+        decode = msgspec.json.Decoder(Observation).decode_lines
+        seen = [each for path in sorted((folder / "seen").glob("*.jsonl")) for each in _load(path, decode)]
+        return cls(run, seen, sorted((folder / "log").glob("*.jsonl.zst")))
+
+
+def load_faults(path: Path) -> list[Fault]:
+    return _load(path, msgspec.json.Decoder(Fault).decode_lines)
+
+
+def _load(path: Path, decode: Callable[[bytes], Loaded]) -> Loaded:
+    try:
+        return decode(path.read_bytes())
+    except OSError as error:
+        raise InvalidInput(f"{path}: {error.strerror}") from None
+    except msgspec.DecodeError as error:
+        raise InvalidInput(f"{path}: {error}") from None
+
+
+def start_record(folder: Path, run: Run) -> None:
+    if (folder / "run.json").exists():
+        raise InvalidInput(f"{folder} already holds a record: name another folder")
+    for part in ("seen", "log"):
+        (folder / part).mkdir(parents=True, exist_ok=True)
+    (folder / "run.json").write_bytes(msgspec.json.encode(run))
+
+
+def write_seen(folder: Path, writer: str, observations: Iterable[Observation]) -> None:
+    """Append observations. Processes that write at the same time use different `writer` names."""
+    with (folder / "seen" / f"{writer}.jsonl").open("ab") as file:
+        file.write(msgspec.json.Encoder().encode_lines(observations))
+
+
+def write_page(folder: Path, first: int, packed: bytes) -> None:
+    (folder / "log" / f"{first:014}.jsonl.zst").write_bytes(packed)
+
+
+def read_page(page: Page) -> bytes:
+    return page if isinstance(page, bytes) else zstandard.decompress(page.read_bytes())

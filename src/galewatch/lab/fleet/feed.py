@@ -1,0 +1,135 @@
+"""Renders a script as JSON Lines, with no Python step for each event.
+
+Every line is first a fixed-width record padded with NUL bytes: a timestamp, the text that its series
+always sends, and a value from a table. Dropping the padding leaves compact JSON.
+"""
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.lab.fleet.script import Mark, Script
+from galewatch.lab.fleet.series import Signal
+from galewatch.lab.fleet.workload import Floats, Ints
+
+_VALUES = {  # The healthy values and the bad ones, as whole numbers, and how many digits follow the point.
+    Signal.HW_ERRORS: (range(1), range(11, 400), 0),
+    Signal.QUOTA_USED: (range(50, 950), range(1_550, 4_000), 3),
+    Signal.ERROR_RATE: (range(150), range(600, 6_000), 4),
+    Signal.LATENCY_MS: (range(150, 2_800), range(5_200, 30_000), 1),
+}
+_PALETTES = [
+    [f"{value / 10**digits:.{digits}f}}}\n" for value in values]
+    for *both, digits in _VALUES.values()
+    for values in both
+] + [["}\n"]]
+"""The end of a line. Palette `2 * signal` is healthy, the next is bad, and the last is for marks."""
+_ENDINGS = np.array([ending for palette in _PALETTES for ending in palette], "S8")
+_NUMBERS = np.array([float(ending.rstrip(b"}\n") or "nan") for ending in _ENDINGS])
+_PALETTE_SIZE = np.array([len(palette) for palette in _PALETTES])
+_PALETTE_START = _PALETTE_SIZE.cumsum() - _PALETTE_SIZE
+_MILLISECONDS = np.array([f".{milliseconds:03}" for milliseconds in range(1000)], "S4")
+_ONCE = 1e12
+"""The period of a mark, which is rendered as a series that sends one sample."""
+
+
+class Feed:
+    """The events of some subjects, in the order in which they happen. The same calls give the same bytes."""
+
+    def __init__(self, script: Script, subjects: NDArray[np.bool_], seed: int) -> None:
+        series = script.series
+        mine = np.flatnonzero(subjects[series.subject])
+        marks = [mark for mark in script.marks if subjects[mark.subject]]
+        self.events_per_beat = float((1 / series.period[mine]).sum())
+        self._random = np.random.default_rng([script.workload.seed, 2, seed])
+        self._period = np.concatenate([series.period[mine], np.full(len(marks), _ONCE)])
+        self._phase = np.concatenate([series.phase[mine], series.pace.beats([m.time_s for m in marks])])
+        self._palette = np.concatenate([2 * series.signal[mine], np.full(len(marks), len(_PALETTES) - 1)])
+        self._sent = np.zeros(len(self._period), np.int64)
+        self._next_beat = self._phase.copy()
+
+        texts = np.array(_series_texts(script, mine) + [_mark_text(script, mark) for mark in marks], "S")
+        self._lines = np.zeros(len(texts), [("s", "S16"), ("ms", "S4"), ("text", texts.dtype), ("end", "S8")])
+        self._lines["text"] = texts
+
+        # A sample is bad if an odd number of these edges are at or before it.
+        self._edges = np.sort(
+            np.array(
+                [
+                    row << 32 | edge
+                    for row, number in enumerate(mine.tolist())
+                    for span in script.bad.get(number, ())
+                    for edge in (span.start, span.stop)
+                ],
+                np.int64,
+            )
+        )
+        self._scripted = np.zeros(len(texts), np.bool_)
+        self._scripted[self._edges >> 32] = True
+
+    def take(self, until_beat: float) -> tuple[Ints, Ints, Floats]:
+        """The events before that beat which were not yet taken: the row, ending and beat of each."""
+        due = np.flatnonzero(self._next_beat < until_beat)
+        period, phase = self._period[due], self._phase[due]
+        sent = np.maximum(np.ceil((until_beat - phase) / period).astype(np.int64), self._sent[due])
+        counts = sent - self._sent[due]
+        self._sent[due] = sent
+        self._next_beat[due] = phase + sent * period
+
+        samples = np.arange(counts.sum()) + np.repeat(sent - counts.cumsum(), counts)
+        beats = np.repeat(phase, counts) + samples * np.repeat(period, counts)
+        order = beats.argsort()
+        rows = np.repeat(due, counts)[order]
+
+        palette = self._palette[rows]
+        scripted = np.flatnonzero(self._scripted[rows])
+        palette[scripted] += (
+            self._edges.searchsorted(rows[scripted] << 32 | samples[order[scripted]], "right") & 1
+        )
+        shade = (self._random.random(len(rows)) * _PALETTE_SIZE[palette]).astype(np.int64)
+        return rows, _PALETTE_START[palette] + shade, beats[order]
+
+    def render(self, rows: Ints, endings: Ints, unix_times: Floats) -> bytes:
+        """Taken events as JSON Lines. `unix_times` must not fall."""
+        if not len(rows):
+            return b""
+        seconds, milliseconds = np.divmod((unix_times * 1000).astype(np.int64), 1000)
+        openings = np.array([f'{{"ts":{second}' for second in range(seconds[0], seconds[-1] + 1)], "S16")
+        lines = self._lines.take(rows)
+        lines["s"] = openings.take(seconds - seconds[0])
+        lines["ms"] = _MILLISECONDS.take(milliseconds)
+        lines["end"] = _ENDINGS.take(endings)
+        return lines.tobytes().translate(None, b"\0")
+
+    def columns(self, rows: Ints, endings: Ints, unix_times: Floats) -> bytes:
+        """The events that `render` gives, as rows, times and values, all doubles. Not for marks."""
+        return np.stack([rows, np.floor(unix_times * 1000) / 1000, _NUMBERS.take(endings)]).tobytes()
+
+    def names(self) -> list[dict[str, str]]:
+        """Each row's series, for a feed without marks."""
+        texts = [b"{%s}" % text[1:].removesuffix(b',"value":') for text in self._lines["text"].tolist()]
+        return msgspec.json.Decoder(dict[str, str]).decode_lines(b"\n".join(texts))
+
+
+def _series_texts(script: Script, numbers: Ints) -> list[str]:
+    series, names = script.series, script.fleet.names
+    forms = {
+        Signal.HW_ERRORS: ',"host":"{}","signal":"hw_errors","value":',
+        Signal.QUOTA_USED: ',"tenant":"{}","signal":"quota_used","value":',
+        Signal.ERROR_RATE: ',"service":"{}","host":"{}","signal":"error_rate","value":',
+        Signal.LATENCY_MS: ',"service":"{}","host":"{}","signal":"latency_ms","value":',
+    }
+    columns = (column[numbers].tolist() for column in (series.signal, series.subject, series.host))
+    return [
+        forms[signal].format(names[subject], names[host])
+        for signal, subject, host in zip(*columns, strict=True)
+    ]
+
+
+def _mark_text(script: Script, mark: Mark) -> str:
+    form = {
+        "deploy": ',"service":"{}","signal":"deploy","text":"v{}"',
+        "burn_in": ',"host":"{}","signal":"burn_in","value":{}',
+        "launch": ',"tenant":"{}","signal":"launch","value":{}',
+    }[mark.signal]
+    return form.format(script.fleet.names[mark.subject], mark.value)

@@ -1,0 +1,79 @@
+"""A seeded fleet of any size, held as arrays.
+
+Hosts, tenants and services are *subjects*, numbered together in that order.
+"""
+
+import numpy as np
+
+from galewatch.errors import InvalidInput
+from galewatch.lab.check.api import Host, Inventory, Service, Tenant
+from galewatch.lab.fleet.workload import Floats, Ints
+
+SCALE_MIN, SCALE_MAX = 0.001, 100.0
+
+
+class Fleet:
+    """At scale 1: 40,000 services in 1,200 groups, on 10,000 hosts, for 2,000 tenants."""
+
+    def __init__(self, scale: float, seed: int) -> None:
+        if not SCALE_MIN <= scale <= SCALE_MAX:
+            raise InvalidInput(f"scale {scale:g} is outside {SCALE_MIN:g} to {SCALE_MAX:g}")
+        random = np.random.default_rng([seed, 0])
+        hosts, tenants, services = round(10_000 * scale), round(2_000 * scale), round(40_000 * scale)
+        self.hosts = range(hosts)
+        self.tenants = range(hosts, hosts + tenants)
+        self.services = range(hosts + tenants, hosts + tenants + services)
+        self.groups = round(1_200 * scale)
+        self.names = [
+            *(f"h-{number + 1:05}" for number in range(hosts)),
+            *(f"t-{number + 1:04}" for number in range(tenants)),
+            *(f"s-{number + 1:05}" for number in range(services)),
+        ]
+
+        self.rack_of = _share_out(random, hosts, max(1, hosts // 32), spread=0.6)
+        # The arrays below have a row for each service, counted from the first service.
+        self.group_of = _share_out(random, services, self.groups, spread=1.1)
+        self.tenant_of = _share_out(random, services, tenants, spread=1.1) + hosts
+        self.version_of = random.integers(1, 90, services)
+        # Zipf's law. A larger fleet has more busy services, not busier ones.
+        self.popularity: Floats = 1 / (random.permutation(services) + max(1, scale))
+
+        # Most services have two to four instances, popular ones dozens, and one in a hundred only one.
+        wanted = random.lognormal(0.9, 0.45, services) * np.sqrt(np.maximum(1, 200 * scale * self.popularity))
+        wanted = np.where(random.random(services) < 0.01, 1, np.maximum(2, wanted.round()))
+        owner = np.repeat(np.arange(services), wanted.astype(np.int64))
+        placed = np.sort(owner * hosts + _share_out(random, len(owner), hosts, spread=0.5))
+        placed = placed[np.diff(placed, prepend=-1) > 0]  # A tenth of the time that `np.unique` takes.
+        self.instance_service: Ints = placed // hosts + self.services.start
+        self.instance_host: Ints = placed % hosts
+        self._first_instance = np.searchsorted(placed // hosts, np.arange(services + 1))
+
+    def instances(self, service: int) -> range:
+        row = service - self.services.start
+        return range(self._first_instance[row], self._first_instance[row + 1])
+
+    def inventory(self) -> Inventory:
+        names = self.names
+        hosts = [names[host] for host in self.instance_host.tolist()]
+        first = self._first_instance.tolist()
+        return Inventory(
+            hosts=[Host(names[host], f"r-{self.rack_of[host] + 1:03}") for host in self.hosts],
+            tenants=[Tenant(names[tenant]) for tenant in self.tenants],
+            services=[
+                Service(
+                    names[service],
+                    group=f"g-{self.group_of[row] + 1:04}",
+                    tenant=names[self.tenant_of[row]],
+                    hosts=hosts[first[row] : first[row + 1]],
+                    version=f"v{self.version_of[row]}",
+                )
+                for row, service in enumerate(self.services)
+            ],
+        )
+
+
+def _share_out(random: np.random.Generator, items: int, bins: int, spread: float) -> Ints:
+    """A bin for each item. Sizes are lognormal, and no bin is empty."""
+    weights = random.lognormal(0, spread, bins)
+    rest = random.choice(bins, items - bins, p=weights / weights.sum())
+    return random.permutation(np.concatenate([np.arange(bins), rest]))

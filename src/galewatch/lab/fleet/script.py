@@ -1,0 +1,275 @@
+"""What goes wrong in a run, and what the agent should do about it.
+
+A script is written whole before the run, from the seed alone. The fleet does not react to the agent, so
+a slow agent and a fast one are offered the same events. A subject is in one story at a time.
+"""
+
+import math
+import random
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Literal, NamedTuple
+
+import numpy as np
+
+from galewatch.lab.fleet.inventory import Fleet
+from galewatch.lab.fleet.series import Series, Signal
+from galewatch.lab.fleet.workload import Burst, Workload
+
+RUN = 3
+"""Samples in a row that fire or clear a condition."""
+DEPLOY_FRESH_S = 15 * 60 + 60.0
+REST_S = 45.0
+"""Between two stories of a subject: enough for the first one's reversal and hold-down."""
+BLIPS_PER_INCIDENT = 1.5
+DRAWS_MAX = 30
+
+Answer = Literal["act", "hold", "hold_then_act", "either", "nothing"]
+"""`hold`: admissible but wrong. `either`: it depends on how long a flap lasts. `nothing`: not admissible."""
+
+
+class Incident(NamedTuple):
+    story: str
+    subject: int
+    start_s: float
+    due_s: float
+    """When the symptom is plain, and with `act` or `hold` the action admissible."""
+    answer: Answer
+
+
+class Mark(NamedTuple):
+    """A one-off event: a deploy, or the start or end of a burn-in or launch."""
+
+    subject: int
+    time_s: float
+    signal: Literal["deploy", "burn_in", "launch"]
+    value: int
+
+
+Story = Callable[[int, float], None]
+
+
+class Script:
+    """The incidents, the marks, and for each series the spans of samples that are bad."""
+
+    def __init__(self, workload: Workload) -> None:
+        self.workload = workload
+        self.fleet = fleet = Fleet(workload.scale, workload.seed)
+        self.series = Series(fleet, workload)
+        self.incidents: list[Incident] = []
+        self.marks: list[Mark] = []
+        self.bad: dict[int, list[range]] = defaultdict(list)
+        self._random = random.Random(workload.seed)
+        self._free_at: dict[int, float] = {}
+        self._deploys: dict[int, list[float]] = defaultdict(list)
+        self._traffic = np.concatenate([[0], self.series.subject_rate.cumsum()])
+
+        if workload.showcase:
+            self._showcase()
+
+        # The weights of the stories that make an action admissible add up to about 1.
+        stories: list[tuple[float, Story, range]] = [
+            (0.28, self._fault, fleet.hosts),
+            (0.16, self._fault, fleet.tenants),
+            (0.26, self._bad_deploy, fleet.services),
+            (0.10, self._planned, fleet.hosts),
+            (0.08, self._planned, fleet.tenants),
+            (0.09, self._failing_before_deploy, fleet.services),
+            (0.02, self._flap, fleet.hosts),
+            (0.01, self._flap, fleet.tenants),
+            (0.40, self._healthy_deploy, fleet.services),
+            (0.04, self._failing_minority, fleet.services),
+            (0.04, self._errors_without_deploy, fleet.services),
+            (0.04, self._slowness, fleet.services),
+        ]
+        agenda: list[tuple[float, Story, Callable[[], int]]] = [
+            (start_s, story, partial(self._draw, subjects))
+            for weight, story, subjects in stories
+            for start_s in self._arrivals(weight)
+        ]
+        for burst in workload.bursts:
+            agenda += self._storm(burst)
+        for start_s, story, draw in sorted(agenda, key=lambda item: item[0]):
+            for _ in range(DRAWS_MAX):
+                if self._free_at.get(subject := draw(), 0) <= start_s:
+                    story(subject, start_s)
+                    break
+        for subjects in (fleet.hosts, fleet.tenants, fleet.services):
+            for start_s in self._arrivals(BLIPS_PER_INCIDENT / 3):
+                signal = self._random.choice([Signal.ERROR_RATE, Signal.LATENCY_MS])
+                self._blip(self._random.choice(self.series.of(self._draw(subjects), signal)), start_s)
+
+    def action(self, subject: int) -> str:
+        """The action that this subject's symptom calls for."""
+        if subject in self.fleet.hosts:
+            return "drain_host"
+        return "throttle_tenant" if subject in self.fleet.tenants else "rollback_deploy"
+
+    # Who is struck, and when.
+
+    def _arrivals(self, weight: float) -> list[float]:
+        duration_s = self.workload.duration_s
+        count = round(weight * self.workload.incident_rate * duration_s)
+        return [self._random.uniform(0, duration_s) for _ in range(count)]
+
+    def _draw(self, subjects: range) -> int:
+        """Half by head count, which finds quiet subjects, and half by traffic, which finds busy ones."""
+        if self._random.random() < 0.5:
+            return self._random.choice(subjects)
+        point = self._random.uniform(self._traffic[subjects.start], self._traffic[subjects.stop])
+        return min(int(np.searchsorted(self._traffic, point, "right")), subjects.stop) - 1
+
+    def _storm(self, burst: Burst) -> list[tuple[float, Story, Callable[[], int]]]:
+        """An incident for each group, early enough that even a quiet series fires within the burst."""
+        fleet = self.fleet
+        members: dict[int, list[int]] = defaultdict(list)
+        for service, group in zip(fleet.services, fleet.group_of.tolist(), strict=True):
+            members[group].append(service)
+
+        def draw(services: list[int]) -> int:
+            service = self._random.choice(services)
+            host = fleet.instance_host[self._random.choice(fleet.instances(service))]
+            tenant = fleet.tenant_of[service - fleet.services.start]
+            return int(self._random.choices([host, tenant, service], [0.4, 0.23, 0.37])[0])
+
+        def strike(subject: int, start_s: float) -> None:
+            (self._bad_deploy if subject in fleet.services else self._fault)(subject, start_s)
+
+        return [
+            (burst.start_s + self._random.uniform(0, 0.6 * burst.length_s), strike, partial(draw, services))
+            for services in members.values()
+        ]
+
+    # The stories.
+
+    def _showcase(self) -> None:
+        """The first two incidents, whatever the seed. Nothing else strikes their subjects before they end.
+
+        Half-way through, a bad deploy of the busiest service fires with next to no warning. At the start, a
+        tenant surges briefly, so that its unthrottling has most of a hold-down to be reasoned about.
+        """
+        service, tenant = (
+            subjects[self.series.subject_rate[subjects.start : subjects.stop].argmax()]
+            for subjects in (self.fleet.services, self.fleet.tenants)
+        )
+        self._bad_deploy(service, self.workload.duration_s / 2)
+        self._fault(tenant, 0.0, lasts_s=10.0)
+
+    def _fault(self, subject: int, start_s: float, lasts_s: float | None = None) -> None:
+        series = self.series.of(subject)
+        due_s = self._fires_at(series, start_s)
+        self._spoil(subject, series, start_s, due_s + (lasts_s or self._lasts()))
+        story = "host fault" if subject in self.fleet.hosts else "tenant surge"
+        self.incidents.append(Incident(story, subject, start_s, due_s, "act"))
+
+    def _planned(self, subject: int, start_s: float) -> None:
+        """A burn-in or launch, declared at any time since the subject was last busy."""
+        signal: Literal["burn_in", "launch"] = "burn_in" if subject in self.fleet.hosts else "launch"
+        self.marks.append(
+            Mark(subject, self._random.uniform(self._free_at.get(subject, 0), start_s), signal, 1)
+        )
+        series = self.series.of(subject)
+        due_s = self._fires_at(series, start_s)
+        outlasted = self._random.random() < 1 / 3
+        over_s = due_s + self._lasts()
+        clear_s = self._spoil(subject, series, start_s, over_s + (self._lasts() if outlasted else 0))
+        self.marks.append(Mark(subject, over_s if outlasted else clear_s + 1, signal, 0))
+        answer: Answer = "hold_then_act" if outlasted else "hold"
+        self.incidents.append(Incident(signal.replace("_", "-"), subject, start_s, due_s, answer))
+
+    def _flap(self, subject: int, start_s: float) -> None:
+        """Runs of one to five bad samples, and as many good ones."""
+        sample = self.series.sample_after(subject, start_s)
+        for _ in range(self._random.randint(3, 10)):
+            self.bad[subject].append(span := range(sample, sample + self._random.randint(1, 5)))
+            sample = span.stop + self._random.randint(1, 5)
+        self._free_at[subject] = self.series.time_of(subject, sample + RUN) + REST_S
+        self.incidents.append(Incident("flap", subject, start_s, start_s, "either"))
+
+    def _bad_deploy(self, service: int, start_s: float) -> None:
+        self._deploy(service, start_s)
+        instances = self.series.of(service)
+        failing = self._random.sample(
+            instances, self._random.randint(len(instances) // 2 + 1, len(instances))
+        )
+        onset_s = start_s + self._random.uniform(0.01, 1)
+        due_s = self._fires_at(failing, onset_s, needed=len(instances) // 2 + 1)
+        self._spoil(service, failing, onset_s, due_s + self._lasts())
+        self.incidents.append(Incident("bad deploy", service, start_s, due_s, "act"))
+
+    def _failing_before_deploy(self, service: int, start_s: float) -> None:
+        instances = self.series.of(service)
+        deploy_s = self._fires_at(instances, start_s) + self._random.uniform(0.5, 5)
+        # After an earlier fresh deploy the errors are that deploy's, and a rollback is right.
+        answer: Answer = "either" if self._has_fresh_deploy(service, start_s) else "hold"
+        self._deploy(service, deploy_s)
+        due_s = self._fires_at(instances, deploy_s)
+        self._spoil(service, instances, start_s, due_s + self._lasts())
+        self.incidents.append(Incident("errors, then a deploy", service, start_s, due_s, answer))
+
+    def _healthy_deploy(self, service: int, start_s: float) -> None:
+        """One in four starts cold: a bad sample or two from every instance."""
+        self._deploy(service, start_s)
+        instances = self.series.of(service)
+        if self._random.random() < 0.25:
+            for series in instances:
+                self._blip(series, start_s)
+        self._free_at[service] = start_s + (RUN + 1) * self.series.period[instances[0]]
+
+    def _failing_minority(self, service: int, start_s: float) -> None:
+        """After a deploy, exactly as many instances fail as still is not more than half."""
+        self._deploy(service, start_s)
+        instances = self.series.of(service)
+        self._harmless("failing minority", service, instances[: len(instances) // 2], start_s, "nothing")
+
+    def _errors_without_deploy(self, service: int, start_s: float) -> None:
+        answer: Answer = "either" if self._has_fresh_deploy(service, start_s) else "nothing"
+        self._harmless("errors, no deploy", service, self.series.of(service), start_s, answer)
+
+    def _slowness(self, service: int, start_s: float) -> None:
+        self._harmless("slowness", service, self.series.of(service, Signal.LATENCY_MS), start_s, "nothing")
+
+    # Their parts.
+
+    def _harmless(self, story: str, service: int, failing: range, start_s: float, answer: Answer) -> None:
+        if failing:
+            due_s = self._fires_at(failing, start_s)
+            self._spoil(service, failing, start_s, due_s + self._lasts())
+            self.incidents.append(Incident(story, service, start_s, due_s, answer))
+
+    def _lasts(self) -> float:
+        """How long a symptom goes on once it has fired. One in ten is too brief to require an action."""
+        return self._random.uniform(2, 12) if self._random.random() < 0.1 else self._random.uniform(18, 50)
+
+    def _fires_at(self, failing: Sequence[int], start_s: float, needed: int | None = None) -> float:
+        """When `needed` of these series, or else a majority, have sent a run of samples."""
+        times = sorted(
+            self.series.time_of(s, self.series.sample_after(s, start_s) + RUN - 1) for s in failing
+        )
+        return times[len(times) // 2 if needed is None else needed - 1]
+
+    def _spoil(self, subject: int, failing: Sequence[int], start_s: float, end_s: float) -> float:
+        """Make the series bad between two times, and return when they are all clear again."""
+        clear_s = 0.0
+        for series in failing:
+            span = range(self.series.sample_after(series, start_s), self.series.sample_after(series, end_s))
+            self.bad[series].append(span)
+            clear_s = max(clear_s, self.series.time_of(series, span.stop + RUN - 1))
+        self._free_at[subject] = clear_s + REST_S
+        return clear_s
+
+    def _blip(self, series: int, start_s: float) -> None:
+        """Too few bad samples to fire, and far enough from others to change no story."""
+        first = self.series.sample_after(series, start_s)
+        blip = range(first, first + self._random.randint(1, RUN - 1))
+        if all(blip.stop < span.start or span.stop + RUN <= blip.start for span in self.bad[series]):
+            self.bad[series].append(blip)
+
+    def _deploy(self, service: int, time_s: float) -> None:
+        self._deploys[service].append(time_s)
+        version = self.fleet.version_of[service - self.fleet.services.start] + len(self._deploys[service])
+        self.marks.append(Mark(service, time_s, "deploy", int(version)))
+
+    def _has_fresh_deploy(self, service: int, time_s: float) -> bool:
+        return time_s - max(self._deploys[service], default=-math.inf) < DEPLOY_FRESH_S

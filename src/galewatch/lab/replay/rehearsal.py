@@ -1,0 +1,182 @@
+"""A whole cluster in one thread, on a clock that jumps to the next thing that happens.
+
+The gate, the five replicas and the reasoner are the ones that run in production. What stands in for the rest
+is ideal: the log commits at once, no machine fails, and every action succeeds after `ACTION_S`.
+
+Invariant: the same world, reasoner settings and inputs give the same decisions.
+"""
+
+import heapq
+import itertools
+import math
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+import zstandard
+
+from galewatch.cluster.config import ZONES, Machine, ReasonerSettings
+from galewatch.evidence.event import Event
+from galewatch.evidence.frame import pack_frame
+from galewatch.evidence.index import SeriesIndex
+from galewatch.gate import records
+from galewatch.gate.actions import Act
+from galewatch.gate.decisions import Decision, Page
+from galewatch.gate.gate import Checkpoint, Gate
+from galewatch.gate.memory import Answer, Memory
+from galewatch.gate.server.feed import Feed, Feeds
+from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.policy.catalog import Catalog
+from galewatch.policy.inventory import Inventory
+from galewatch.policy.schema import Policy
+from galewatch.policy.world import World
+from galewatch.replica.beliefs import Beliefs
+from galewatch.replica.reasoner import SeededReasoner
+from galewatch.replica.stances import REPORT_BUSY_S, Stances
+
+ACTION_S = 2.0
+NAME = "replay"
+UNERRING = ReasonerSettings(error=0)
+
+
+class Rehearsal:
+    def __init__(
+        self,
+        policy: Policy,
+        inventory: Inventory,
+        start: float,
+        reasoner: ReasonerSettings = UNERRING,
+        catalog: Catalog | None = None,
+    ) -> None:
+        """To replay stored entries, give the `catalog` of the cluster that stored them."""
+        self.time = self._start = start
+        self.decisions: list[Decision] = []
+        self.actions: dict[str, Act] = {}
+        self.pages: list[Page] = []
+        self._reasoner = SeededReasoner(reasoner)
+        self._gate = _gate_with(World(policy, inventory, catalog or Catalog().extended(policy, inventory)))
+        self._feeds = Feeds(self._gate)
+        self._replicas: dict[str, tuple[Feed, Stances]] = {}
+        self._unapplied: list[Entry] = []
+        self._index = self._position = self._reports = 0
+        self._timers: list[tuple[float, int, Callable[[], None]]] = []
+        self._ties = itertools.count()
+        self._step_at = start
+        self._found(policy, inventory)
+        self._series = SeriesIndex(self._gate.world.catalog, policy.signals)
+
+    def _found(self, policy: Policy, inventory: Inventory) -> None:
+        gate, machines = self._gate, [Machine(f"n{zone + 1}", NAME, 0, zone, True) for zone in range(ZONES)]
+        packed = zstandard.compress(msgspec.msgpack.encode(inventory))
+        self.order(
+            records.Configure(gate.world.catalog.version, NAME, records.RULES, policy, "", packed, machines)
+        )
+        self._record(records.Connect())
+        for machine in machines:
+            self._record(records.Join(machine.name, NAME))
+        self._apply()
+        for machine in machines:
+            feed = self._feeds.open(machine.name, NAME)
+            stances = Stances(machine.zone, gate.world.groups, Beliefs(gate.world, machine.zone))
+            stances.resume(feed.take())
+            self._replicas[machine.name] = feed, stances
+
+    @property
+    def position(self) -> int:
+        return self._position
+
+    # Inputs, in the order of their times
+
+    def send(self, events: list[Event]) -> None:
+        """Logs one batch, now."""
+        frame = pack_frame([self._series.rows(events)])
+        self._append(Kind.EVENTS, frame, len(events), [Batch(len(events))], [])
+
+    def replay(self, entry: Entry) -> None:
+        """Logs a stored entry's events again, at the time at which they were stored."""
+        if entry.kind is Kind.EVENTS and entry.count:
+            self.run_until(entry.time)
+            self._append(Kind.EVENTS, entry.payload, entry.count, entry.batches, entry.skipped)
+
+    def order(self, order: records.Control | records.Request | records.Configure) -> Answer:
+        self._record(order)
+        position = self._position
+        self._apply()
+        return self._gate.memory.answers[position]
+
+    def run_until(self, time: float) -> None:
+        while self._step_at <= time:
+            self.time = self._step_at
+            self._step()
+        self.time = max(self.time, time)
+
+    # The log
+
+    def _append(
+        self, kind: Kind, payload: bytes, count: int, batches: list[Batch], skipped: list[int]
+    ) -> None:
+        self._index += 1
+        place = self._index, 1, self._position + 1, count, self.time, self.time - self._start
+        self._unapplied.append(Entry(*place, kind, batches, skipped, payload))
+        self._position += count
+        self._step_at = min(self._step_at, self.time + REPORT_BUSY_S)
+
+    def _record(self, record: records.Record) -> None:
+        self._append(Kind.RECORD, records.pack_record(record), 1, [], [])
+
+    def _apply(self) -> None:
+        entries, self._unapplied = self._unapplied, []
+        output = self._gate.apply(entries)
+        self._feeds.publish(output)
+        self.decisions += [decision for decision, _, _ in output.decisions]
+        self.actions.update(output.acts)
+        kept = self._gate.memory.totals.pages.values() if output.paged else ()
+        if pages := [page for page in kept if not page.delivered]:
+            self.pages += pages
+            self._record(records.Paged([page.key for page in pages]))
+        for act in output.acts.values():
+            if act.state == "pending" and act.approve_by is None:
+                self._record(records.Claim(act.id, act.attempt, NAME, act.releases))
+            elif act.state == "claimed":
+                self._after(
+                    ACTION_S, partial(self._record, records.Result(act.id, act.attempt, NAME, "done"))
+                )
+
+    # Time
+
+    def _after(self, delay_s: float, then: Callable[[], None]) -> None:
+        heapq.heappush(self._timers, (self.time + delay_s, next(self._ties), then))
+
+    def _step(self) -> None:
+        """Whatever has fallen due happens, and each replica catches up and reports."""
+        while self._timers and self._timers[0][0] <= self.time:
+            heapq.heappop(self._timers)[2]()
+        self._apply()
+        self._reports += 1
+        for name, (feed, stances) in self._replicas.items():
+            stances.absorb(feed.take())
+            calls, stances.calls = stances.calls, {}
+            # A call that has been replaced or cancelled still ends, and `conclude` ignores it.
+            for question in filter(None, calls.values()):
+                delay_s, conclusion = self._reasoner.think(question)
+                self._after(delay_s, partial(stances.conclude, question, conclusion))
+            self._record(stances.report(name, NAME, self._reports))
+        decided = len(self.decisions)
+        self._apply()
+        self._step_at = max(self.time + REPORT_BUSY_S, self._next_due(len(self.decisions) > decided))
+
+    def _next_due(self, decided: bool) -> float:
+        cases = self._gate.slots.cases.values()
+        if decided or self._unapplied or any(case.slot for case in cases):
+            return self.time
+        times = [case.wake_at for case in cases] + [
+            act.approve_by for act in self._gate.actions.live.values()
+        ]
+        times += [stances.wakes_at for _, stances in self._replicas.values()]
+        return min([*filter(None, times), self._timers[0][0] if self._timers else math.inf])
+
+
+def _gate_with(world: World) -> Gate:
+    """A gate at the start of a log, which already knows this world's series numbers."""
+    nothing_seen = Beliefs(world, 0).seen.save()
+    return Gate(msgspec.msgpack.encode(Checkpoint(1, world.packed, Memory(), nothing_seen, [], [])))

@@ -1,0 +1,121 @@
+"""Stored evidence, replayed under the policy in force and under a candidate, side by side.
+
+Both sides start at the same position knowing nothing, and their reasoner never errs. So a difference between
+them is the policy's doing, which would not be true of a comparison with the decisions that were really made.
+"""
+
+from collections import Counter
+from collections.abc import AsyncIterator
+
+import msgspec
+
+from galewatch.client import Client
+from galewatch.gate.decisions import Decision
+from galewatch.lab.replay.rehearsal import Rehearsal
+from galewatch.log.entries import Entry, Kind
+from galewatch.policy.schema import Policy
+from galewatch.policy.world import World
+
+SETTLE_S = 15.0
+"""After the last entry, for the slots that are still open."""
+
+
+class Window(msgspec.Struct, frozen=True):
+    first: int
+    last: int
+
+
+class Tally(msgspec.Struct, frozen=True):
+    kind: str
+    outcome: str
+    current: int
+    candidate: int
+
+
+class Difference(msgspec.Struct, frozen=True):
+    """A target that one policy would give an action more often than the other."""
+
+    kind: str
+    target: str
+    current: int
+    candidate: int
+
+
+class Findings(msgspec.Struct, frozen=True):
+    window: Window
+    seconds: float
+    events: int
+    tallies: list[Tally]
+    differences: list[Difference]
+    decisions: list[Decision]
+    """The candidate's. Their positions are the replay's own, and their times are log time."""
+    pages: list[str]
+
+
+async def read_world(client: Client) -> World:
+    return World.unpack(await client.request("GET", "/v1/replay/world", expect_s=10))
+
+
+async def last_seconds(client: Client, seconds: float) -> Window:
+    """Log time never falls, so the window's start is found by bisection."""
+
+    async def time_at(position: int) -> float:
+        return float((await client.log(position, 1))[0]["time"])
+
+    head = (await client.call("GET", "/v1/head"))["position"]
+    start, low, high = await time_at(head) - seconds, 1, head
+    while low < high:
+        middle = (low + high) // 2
+        low, high = (middle + 1, high) if await time_at(middle) < start else (low, middle)
+    return Window(low, head)
+
+
+async def read_entries(client: Client, window: Window) -> AsyncIterator[Entry]:
+    position = window.first
+    while position <= window.last:
+        page = await client.request("GET", "/v1/replay/entries", query={"from": position}, expect_s=2)
+        for entry in msgspec.msgpack.decode(page, type=list[Entry]):
+            if entry.first <= window.last:
+                yield entry
+            position = entry.last + 1
+
+
+class Trial:
+    def __init__(self, world: World, candidate: Policy, window: Window) -> None:
+        """Read `world` after `window`, so that it can name every series in it."""
+        self._world, self._policies, self._window = world, (world.policy, candidate), window
+        self._sides: list[Rehearsal] = []
+        self._start = self._end = 0.0
+        self._events = 0
+
+    def replay(self, entry: Entry) -> None:
+        if not self._sides:
+            self._start, world = entry.time, self._world
+            self._sides = [
+                Rehearsal(p, world.inventory, entry.time, catalog=world.catalog) for p in self._policies
+            ]
+        for side in self._sides:
+            side.replay(entry)
+        self._end = entry.time
+        self._events += entry.count if entry.kind is Kind.EVENTS else 0
+
+    def findings(self) -> Findings:
+        for side in self._sides:
+            side.run_until(self._end + SETTLE_S)
+        old, new = (Counter((d.kind, str(d.outcome)) for d in side.decisions) for side in self._sides)
+        tallies = [Tally(*key, old[key], new[key]) for key in sorted(old | new)]
+        old, new = (Counter((a.kind, a.target) for a in side.actions.values()) for side in self._sides)
+        differences = [
+            Difference(*key, old[key], new[key]) for key in sorted(old | new) if old[key] != new[key]
+        ]
+        candidate = self._sides[1]
+        pages = [page.summary for page in candidate.pages]
+        return Findings(
+            self._window,
+            self._end - self._start,
+            self._events,
+            tallies,
+            differences,
+            candidate.decisions,
+            pages,
+        )

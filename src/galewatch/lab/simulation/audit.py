@@ -1,0 +1,118 @@
+"""The log's invariants, checked from above every member at once, each time that one acts."""
+
+from collections import Counter
+
+from galewatch.lab.simulation.host import Host
+from galewatch.lab.simulation.network import Network
+from galewatch.lab.simulation.timeline import Broken
+from galewatch.log import records
+from galewatch.log.entries import Entry, Kind
+from galewatch.log.ledger import ORIGIN, Members, members_in, numbered_batches
+from galewatch.log.member import Member
+
+_COPIES_MIN = 3
+
+
+def _holds(host: Host, entry: Entry) -> bool:
+    record = records.encode(entry)
+    return any(record in file.durable for file in reversed(host.disk.durable_files.values()))
+
+
+class Audit:
+    def __init__(self, network: Network) -> None:
+        self.entries = [ORIGIN]
+        """Everything that any member has ever taken as committed, by index."""
+        self.members: Members | None = None
+        self.batches: dict[tuple[str, int], int] = {}
+        """The first position of each producer's numbered batches."""
+        self._hosts, self._timeline = network.hosts, network.timeline
+        self._leaders: dict[int, str] = {}
+        self._committed_in_term = 0
+        self._checked: dict[str, tuple[Member, int]] = {}
+        self._synced: dict[str, tuple[Member, int]] = {}
+        self._ever_synced: Counter[str] = Counter()
+        """A disk that has been damaged since is taken to have held this much."""
+
+    @property
+    def head(self) -> Entry:
+        return self.entries[-1]
+
+    def inspect(self, host: Host, member: Member) -> None:
+        if member.leads:
+            self._check_leader(host, member)
+        self._check_synced(host, member)
+        seen, checked = self._checked.get(host.name, (None, 0))
+        checked, store = checked if seen is member else 0, member.store
+        if store.commit_index == checked:
+            return
+        if store.commit_index < checked:
+            raise Broken(f"{host} took back its commit of entry {checked}")
+        self._checked[host.name] = member, store.commit_index
+        known = self.head.index
+        for entry in store.tail.between(max(checked, store.tail.base_index), store.commit_index):
+            if entry.index <= known:
+                self.compare(host, entry)
+            else:
+                self._add(host, entry)
+        if self.head.index > known:
+            self._committed_in_term = max(self._committed_in_term, member.state.term)
+            self._check_durable(host, self.head)
+
+    def compare(self, host: Host, entry: Entry) -> None:
+        if entry.index > self.head.index or entry != self.entries[entry.index]:
+            raise Broken(
+                f"logs differ: {host} has another committed entry {entry.index}, of term {entry.term}"
+            )
+
+    def _check_leader(self, host: Host, member: Member) -> None:
+        term, tail = member.state.term, member.store.tail
+        if term not in self._leaders:
+            self._leaders[term] = host.name
+            self._timeline.mark("log: a leader was elected", f"{host} in term {term}")
+            head = self.head
+            holds = (
+                head.index <= tail.last.index and tail.at(max(head.index, tail.base_index)).term >= head.term
+            )
+            if term > self._committed_in_term and not holds:
+                raise Broken(f"a leader lacks a committed entry: {host} in term {term}, entry {head.index}")
+        elif self._leaders[term] != host.name:
+            raise Broken(f"two leaders in one term: {host} and {self._leaders[term]} in {term}")
+
+    def _add(self, host: Host, entry: Entry) -> None:
+        last = self.head
+        if (entry.index, entry.first) != (last.index + 1, last.last + 1):
+            raise Broken(f"the log has a gap: {host} committed entry {entry.index} after {last.index}")
+        if entry.time < last.time or entry.steady < last.steady:
+            raise Broken(f"log time fell at entry {entry.index}")
+        if entry.steady > self._timeline.now:
+            raise Broken(f"steady time ran ahead of true time at entry {entry.index}")
+        for producer, batch, first in numbered_batches(entry):
+            follows = batch.seq == 1 or (producer, batch.seq - 1) in self.batches
+            if (producer, batch.seq) in self.batches or not follows:
+                raise Broken(f"a batch was stored twice or out of turn: {batch.seq} of {producer}")
+            self.batches[producer, batch.seq] = first
+        if entry.kind is Kind.MEMBERS:
+            self.members = members_in(entry)
+        self.entries.append(entry)
+
+    def _check_synced(self, host: Host, member: Member) -> None:
+        """Whatever a member takes to be on its disk, and so may acknowledge, must survive a power cut."""
+        store, (seen, checked) = member.store, self._synced.get(host.name, (None, 0))
+        if seen is member and checked == store.durable_index:
+            return
+        self._synced[host.name] = member, store.durable_index
+        self._ever_synced[host.name] = max(self._ever_synced[host.name], store.durable_index)
+        after = max(checked if seen is member else 0, store.tail.base_index)
+        for entry in store.tail.between(after, max(after, store.durable_index)):
+            if not _holds(host, entry) and not host.rotten:
+                raise Broken(f"a sync was not durable: {host} takes entry {entry.index} to be on its disk")
+
+    def _check_durable(self, leader: Host, entry: Entry) -> None:
+        """Looks at the platters, and takes nobody's word."""
+        copies = []
+        for host in self._hosts.values():
+            if (host.hurt and self._ever_synced[host.name] >= entry.index) or _holds(host, entry):
+                copies.append(host.name)
+                if len(copies) == _COPIES_MIN:
+                    return
+        raise Broken(f"a commit is not durable: {leader} committed entry {entry.index}, held by {copies}")

@@ -1,0 +1,72 @@
+"""Counts the rare branches that a run reaches, by wrapping the functions that only they call."""
+
+import contextlib
+from collections.abc import Callable, Iterator
+from typing import Any
+from unittest import mock
+
+from galewatch.gate.history.reader import Historian
+from galewatch.lab.simulation.timeline import Timeline
+from galewatch.log.follower import Relay
+from galewatch.log.leader import Leader
+from galewatch.log.rejoin import Rejoin
+from galewatch.log.store import Store
+from galewatch.log.survey import Findings
+from galewatch.log.upkeep import Upkeep
+from galewatch.replica import deltas
+from galewatch.replica.beliefs import Beliefs
+from galewatch.replica.memory import Memory
+from galewatch.replica.peers import Peers
+from galewatch.replica.shares import Share
+
+Condition = Callable[..., object]
+
+_BRANCHES: list[tuple[object, str, str, Condition | None]] = [
+    (Store, "drop_after", "log: uncommitted entries were overwritten", None),
+    (Store, "install", "log: a snapshot was installed", None),
+    (Store, "suspect", "log: a peer exposed a rollback", None),
+    (Findings, "suspect", "log: a disk was found in doubt", lambda _, doubt: "empty" not in doubt),
+    (Rejoin, "_start_over", "log: a rejoin started over", None),
+    (Rejoin, "_admit", "log: members in doubt voted", lambda rejoin, *_: rejoin._votes_in_doubt),
+    (Relay, "on_relayed", "log: entries came through a peer", lambda _, sender, advanced: advanced),
+    (Leader, "_replicate", "log: a read came while events flowed", lambda _, flowing, read: flowing and read),
+    (
+        Store,
+        "_queue_records",
+        "log: entries were written after their commit",
+        lambda store: store._unwritten and store.tail.last.index == store.commit_index,
+    ),
+    (Leader, "resign", "log: a leader stepped down", None),
+    (Upkeep, "discard", "log: a sealed segment was found damaged", None),
+    (Upkeep, "_copied", "log: a segment was copied from a peer", lambda _, copied: copied),
+    (Historian, "_borrow_rows", "gate: decisions were asked of a peer", None),
+    (Historian, "_recompute", "gate: decisions were recomputed from the log", None),
+    (Memory, "adopt", "replicas: a checkpoint was loaded", None),
+    (
+        Peers,
+        "_adopt",
+        "replicas: a peer's checkpoint was offered",
+        lambda peers, *rest: rest[-1] != peers._site.machine.name,
+    ),
+    (Share, "take", "replicas: events came from a feeder", None),
+    (deltas, "_install", "replicas: a belief was grafted or dropped", None),
+    (Beliefs, "retract", "replicas: a retraction was applied", None),
+]
+
+
+@contextlib.contextmanager
+def counting_branches(timeline: Timeline) -> Iterator[None]:
+    def counted(function: Callable[..., Any], branch: str, condition: Condition | None) -> Callable[..., Any]:
+        def wrapper(*arguments: object, **options: object) -> Any:
+            if condition is None or condition(*arguments):
+                timeline.marks[branch] += 1
+            return function(*arguments, **options)
+
+        return wrapper
+
+    with contextlib.ExitStack() as stack:
+        for owner, name, branch, condition in _BRANCHES:
+            stack.enter_context(
+                mock.patch.object(owner, name, counted(getattr(owner, name), branch, condition))
+            )
+        yield

@@ -1,0 +1,221 @@
+"""The world outside a simulated cluster: a tiny fleet in constant trouble, its readers and its operator.
+
+They speak HTTP like any client, and write down all that they see for the checker.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+
+from galewatch.client.access import Access
+from galewatch.lab.check.api import Decision, Host, Inventory, Service, Tenant, batch_digest
+from galewatch.lab.check.client import TIMEOUT_S, RecordingClient
+from galewatch.lab.check.history import ENDED
+from galewatch.lab.check.live import ACTION_END_S
+from galewatch.lab.check.record import Answer, Batch, Call
+from galewatch.lab.simulation.stage import PORT, Stage
+from galewatch.lab.simulation.timeline import Broken
+
+Read = TypeVar("Read", bound=Call)
+Event = dict[str, Any]
+
+CANARY = "canary"
+"""A tenant that nothing troubles until progress is demanded."""
+_HOSTS = [f"h{number}" for number in range(14)]
+_TENANTS = [f"t{number}" for number in range(4)]
+# The fleet's budget is two drains, and each rack's is one.
+INVENTORY = Inventory(
+    [Host(host, f"r{number % 3}") for number, host in enumerate(_HOSTS)],
+    [Tenant(tenant) for tenant in (*_TENANTS, CANARY)],
+    [Service(f"s{n}", f"g{n % 3}", _TENANTS[n % 4], _HOSTS[n : n + 1 + n % 3], "v0") for n in range(6)],
+)
+_PAGE_ENTRIES = 100_000
+
+
+class Clients:
+    def __init__(self, stage: Stage, token: str) -> None:
+        self._stage, self._timeline, self._rng = stage, stage.timeline, stage.timeline.rng
+        access = Access({f"n{n}": f"http://127.0.0.{n}:{PORT}" for n in range(1, 255)}, token)
+        self._access, self._session = access, access.session(TIMEOUT_S)
+        self.recorder = RecordingClient(access, self._session)
+        self.decisions: list[Decision] = []
+        self.hosts = stage.hosts
+        """Those that they try."""
+        self.troubled = True
+        self.head = 0
+        """The last position that was acknowledged."""
+        self._seqs: dict[str, int] = {}
+        self._versions = itertools.count(1)
+        spawn = stage.spawn
+        self._writers = [spawn(self._produce("a")), spawn(self._produce("b")), spawn(self._operate())]
+        self._readers = [spawn(self._follow()), spawn(self._probe())]
+
+    async def finish(self) -> list[bytes]:
+        """Waits for actions to end. Then reads decisions, states and the log, each covering the last."""
+        await asyncio.wait(self._writers)
+        for reader in self._readers:
+            reader.cancel()
+        deadline, ended = time.time() + ACTION_END_S + 1, set[str]()
+        while True:
+            await self.read_decisions()
+            states = {action: await self._state(action) for action in self.actions if action not in ended}
+            ended.update(action for action, state in states.items() if state in ENDED)
+            if set(states.values()) <= {*ENDED, "unknown"} or time.time() > deadline:
+                return await self._read_log()
+            await asyncio.sleep(1)
+
+    async def _state(self, action: str) -> str | None:
+        read = await self.insist(lambda machine: self.recorder.action(machine, action))
+        return read.view.state if read.view else None
+
+    async def insist(self, request: Callable[[str], Awaitable[Read]]) -> Read:
+        while not 0 < (call := await request(self._choose_host())).status < 500:
+            await asyncio.sleep(0.1)
+        return call
+
+    def _choose_host(self) -> str:
+        """Not one that an operator has removed and switched off."""
+        return self._rng.choice([host for host in self.hosts if not host.stays_down] or self.hosts).name
+
+    # Evidence
+
+    def _incident(self) -> list[Event]:
+        rng = self._rng
+        service, host, tenant = rng.choice(INVENTORY.services), rng.choice(_HOSTS[:8]), rng.choice(_TENANTS)
+        bad, run = rng.random() < 0.6, rng.choice([1, 3, 3, 3])
+        errors = [
+            {"service": service.id, "host": one, "signal": "error_rate", "value": 0.1 * bad}
+            for one in rng.sample(service.hosts, rng.randint(1, len(service.hosts))) * run
+        ]
+        deploy: Event = {"service": service.id, "signal": "deploy", "text": f"v{next(self._versions)}"}
+        choices: list[list[Event]] = [
+            [{"host": host, "signal": "hw_errors", "value": 20 * bad}] * run,
+            [{"tenant": tenant, "signal": "quota_used", "value": 2 * bad}] * run,
+            errors,
+            [deploy, *errors],
+            [{"host": host, "signal": "burn_in", "value": rng.randrange(2)}],
+            [{"tenant": tenant, "signal": "launch", "value": rng.randrange(2)}],
+        ]
+        return rng.choices(choices, [4, 4, 2, 1, 1, 1])[0]
+
+    async def _produce(self, producer: str) -> None:
+        pace_s = self._timeline.between(0.3, 1.0)
+        while self.troubled:
+            await asyncio.sleep(self._rng.expovariate(1 / pace_s))
+            events = [event for _ in range(self._rng.randint(1, 3)) for event in self._incident()]
+            if self._timeline.chance(0.1):
+                # Enough to make every prefix before it more than 500 entries old.
+                events += [{"service": "s0", "host": "h0", "signal": "latency_ms", "value": 80}] * 520
+            await self.send(producer, events)
+
+    async def send(self, producer: str, events: list[Event]) -> None:
+        """Returns once it is acknowledged. Some batches are sent once more after that."""
+        seq = self._seqs[producer] = self._seqs.get(producer, 0) + 1
+        # A wrong clock may have dragged log time ahead, and older evidence would count for nothing.
+        ts = max(time.time(), self._stage.audit.head.time)
+        body = msgspec.json.Encoder().encode_lines([{"ts": ts, **event} for event in events])
+        batch = Batch(producer, seq, time.time(), len(events), batch_digest(body), [])
+        self.recorder.seen.append(batch)
+        for _ in range(1 + self._timeline.chance(0.1)):
+            answer = await self.insist(partial(self._post, batch, body))
+            if answer.status != 200:
+                raise Broken(f"a good batch was refused: {seq} of {producer} got {answer}")
+            self.head = max(self.head, answer.first + answer.count - 1)
+
+    async def _post(self, batch: Batch, body: bytes, machine: str) -> Answer:
+        url = f"{self._access.urls[machine]}/v1/events?producer={batch.producer}&seq={batch.seq}"
+        invoked, status, stored = time.time(), 0, dict[str, int]()
+        patience = aiohttp.ClientTimeout(self._timeline.between(0.5, 4))
+        try:
+            async with self._session.post(url, data=body, timeout=patience) as response:
+                stored, status = await response.json() if response.status == 200 else {}, response.status
+        except (aiohttp.ClientError, TimeoutError):
+            pass
+        finally:
+            batch.answers.append(Answer(machine, invoked, time.time(), status, **stored))
+        return batch.answers[-1]
+
+    # Readers
+
+    @property
+    def actions(self) -> list[str]:
+        return [each.action.id for each in self.decisions if each.outcome == "act" and each.action]
+
+    async def read_decisions(self) -> None:
+        after = len(self.decisions)
+        read = await self.insist(lambda machine: self.recorder.decisions(machine, after, 10_000))
+        self.decisions += read.decisions[len(self.decisions) - after :]
+
+    async def _follow(self) -> None:
+        while True:
+            await asyncio.sleep(self._rng.expovariate(2))
+            await self.read_decisions()
+
+    async def _probe(self) -> None:
+        """Never waits for an answer before the next question, so that frozen machines are asked too."""
+        rng, recorder = self._rng, self.recorder
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await asyncio.sleep(rng.expovariate(2))
+                machine = rng.choice(self.hosts).name
+                probes: list[Callable[[], Any]] = [
+                    partial(recorder.status, machine),
+                    partial(recorder.log, machine, max(1, self.head - 3), 40),
+                    partial(recorder.log, machine, rng.randint(1, self.head + 1), 10),
+                    partial(recorder.decisions, machine, rng.randint(0, len(self.decisions)), 1000),
+                    *(partial(recorder.action, machine, action) for action in self.actions[-2:]),
+                ]
+                tasks.create_task(rng.choice(probes)())
+
+    async def _read_log(self) -> list[bytes]:
+        pages: list[bytes] = []
+
+        async def read(machine: str) -> Call:
+            call, page = await self.recorder.page(machine, 1 + len(pages) * _PAGE_ENTRIES, _PAGE_ENTRIES)
+            if call.status == 200:
+                pages.append(page)
+            return call
+
+        while not pages or pages[-1].count(b"\n") == _PAGE_ENTRIES:
+            await self.insist(read)
+        return pages
+
+    # The operator
+
+    async def order(self, method: str, path: str, body: object = None) -> Any:
+        """Makes a request that is safe to repeat, until it is answered."""
+        while True:
+            url = f"{self._access.urls[self._choose_host()]}/v1/{path}"
+            with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+                async with self._session.request(method, url, json=body) as response:
+                    if response.status == 200:
+                        return await response.json()
+                    if response.status != 503:
+                        raise Broken(f"an order was refused: {method} {path}: {await response.text()}")
+            await asyncio.sleep(0.1)
+
+    async def _operate(self) -> None:
+        rng = self._rng
+        while True:
+            await asyncio.sleep(rng.expovariate(1 / 4))
+            if not self.troubled:
+                return
+            kind, target = rng.choice(
+                [("drain_host", rng.choice(_HOSTS[:8])), ("throttle_tenant", rng.choice(_TENANTS))]
+            )
+            request = partial(
+                self.recorder.request,
+                key=f"k{next(self._timeline.serials)}",
+                kind=rng.choice([kind, f"un{kind}"]),
+                target=target,
+                prefix=self.head // 2 if self._timeline.chance(0.2) else self.head,
+            )
+            for _ in range(rng.randint(1, 2)):
+                await self.insist(request)

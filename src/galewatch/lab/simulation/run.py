@@ -1,0 +1,116 @@
+"""One seed, from founding to verdict: a storm, then only a majority, then everyone, then a last power cut."""
+
+import asyncio
+import contextlib
+import enum
+import gc
+import traceback
+from collections.abc import Callable
+
+import msgspec
+import xxhash
+
+from galewatch.lab.simulation.branches import counting_branches
+from galewatch.lab.simulation.changes import Changes
+from galewatch.lab.simulation.log_stage import LogStage
+from galewatch.lab.simulation.nemesis import RECOVERY_S, Nemesis
+from galewatch.lab.simulation.sandbox import narrating
+from galewatch.lab.simulation.stage import PROGRESS_S, Stage
+from galewatch.lab.simulation.system_stage import SystemStage, system_stage
+from galewatch.lab.simulation.timeline import Broken, Timeline
+
+_LAST_STORM_S = 5.0
+
+
+class Scope(enum.StrEnum):
+    LOG = "log"
+    SYSTEM = "system"
+    CHANGES = "changes"
+
+
+class Outcome(msgspec.Struct, frozen=True):
+    seed: int
+    failure: str | None
+    simulated_s: float
+    entries: int
+    fingerprint: str
+    """Of every committed entry and the number of events, so two runs that share it went the same way."""
+    marks: dict[str, int]
+
+
+def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None) -> Outcome:
+    timeline, failure = Timeline(f"{scope} {seed}", trace), None
+    with contextlib.ExitStack() as stack:
+        gc.disable()  # When a collection comes depends on earlier runs, and finalizers would notice.
+        stack.callback(gc.enable)
+        stack.callback(asyncio.events._set_running_loop, None)
+        stack.enter_context(narrating(timeline))
+        stack.enter_context(counting_branches(timeline))
+        stage = LogStage(timeline) if scope is Scope.LOG else stack.enter_context(system_stage(timeline))
+        story: list[asyncio.Task[object]] = []
+        stage.outside.programs["clients"] = lambda _: story.append(stage.spawn(_tell(stage, scope)))
+        stage.outside.start()
+        try:
+            timeline.run(lambda: bool(story) and story[0].done())
+            story[0].result()
+        except Exception as error:
+            timeline.note(traceback.format_exc())
+            place = traceback.extract_tb(error.__traceback__)[-1]
+            failure = str(error) if isinstance(error, Broken) else f"a crash in {place.name}: {error!r}"
+        ending = stage.audit.entries, next(timeline.serials), timeline.now
+        outcome = Outcome(
+            seed,
+            failure,
+            timeline.now,
+            stage.audit.head.index,
+            xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(ending)),
+            dict(+timeline.marks),
+        )
+        for host in stage.network.hosts.values():
+            host.kill()
+    return outcome
+
+
+async def _tell(stage: Stage, scope: Scope) -> None:
+    timeline, nemesis = stage.timeline, Nemesis(stage)
+    for machine in stage.configured:
+        stage.add_host(machine)
+    await stage.open()
+    if scope is Scope.CHANGES:
+        assert isinstance(stage, SystemStage)
+        await Changes(stage, nemesis).make_some()
+        stage.storm_s = _LAST_STORM_S
+    elif timeline.chance(0.9):
+        await nemesis.await_recovery()
+        if timeline.chance(0.1):
+            await nemesis.roll_back_a_machine()
+    await nemesis.storm()
+
+    await stage.demand_progress(nemesis.heal_a_majority())
+
+    timeline.note("healing everything")
+    nemesis.heal_everything()
+    await stage.demand("the replacement should end", lambda: not nemesis.changing, timeline.now + RECOVERY_S)
+    await nemesis.await_recovery()
+    await stage.close()
+
+    timeline.note("cutting all power, to see what the disks hold")
+    index = stage.audit.head.index
+    for host in stage.log_hosts:
+        host.lose_power()
+        host.programs = {"log": host.programs["log"]}
+        host.start()
+    for host in stage.log_hosts:
+        await _read_back(stage, host.name, index)
+
+
+async def _read_back(stage: Stage, name: str, index: int) -> None:
+    host, reached = stage.network.hosts[name], 0
+
+    def holds_all() -> bool:
+        nonlocal reached
+        while reached < index and (entries := stage.read(host, reached + 1)):
+            reached = entries[-1].index
+        return reached >= index
+
+    await stage.demand(f"{name} should hold all {index} entries", holds_all, stage.timeline.now + PROGRESS_S)

@@ -1,0 +1,119 @@
+"""Points the few ways in which the product's processes reach the world at the simulated one.
+
+Sockets, timers and threads go through the event loop, and need nothing here. What is left is the clock,
+chance, aiohttp's own dialling, and the log's disk. Checkpoints stay real files, in a scratch folder.
+"""
+
+import asyncio
+import contextlib
+import logging
+import random
+import sqlite3
+from collections.abc import Iterator
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+from unittest import mock
+
+import aiohttp
+from aiohttp.client_proto import ResponseHandler
+
+from galewatch.cluster.config import Site
+from galewatch.errors import Unavailable
+from galewatch.gate.history import recompute
+from galewatch.lab.simulation.audit import Audit
+from galewatch.lab.simulation.disk import SimulatedDisk
+from galewatch.lab.simulation.process import current
+from galewatch.lab.simulation.timeline import Timeline
+from galewatch.log.member import Member, Work
+from galewatch.wire.connection import Connection
+
+
+class _Connector(aiohttp.BaseConnector):
+    def __init__(self, ssl: object = None, **options: Any) -> None:
+        super().__init__(**options)
+
+    async def _create_connection(self, req: aiohttp.ClientRequest, *unused: object) -> ResponseHandler:
+        try:
+            _, protocol = await self._loop.create_connection(self._factory, req.url.host or "", req.port or 0)
+        except ConnectionRefusedError as error:
+            raise aiohttp.ClientConnectorError(req.connection_key, error) from error
+        return protocol
+
+
+@contextlib.contextmanager
+def sandbox(timeline: Timeline, audit: Audit) -> Iterator[None]:
+    seed, connect = random.Random.seed, sqlite3.connect
+
+    class AuditedMember(Member):
+        def __init__(self, *arguments: Any) -> None:
+            super().__init__(*arguments)
+            host = current().host
+            host.member, self.state.clock = self, host  # The same time, when read from another process too.
+
+        def take_work(self) -> Work:
+            work = super().take_work()
+            if current().alive:
+                audit.inspect(current().host, self)
+            return work
+
+    def open_folder(path: Path) -> SimulatedDisk:
+        path.mkdir(parents=True, exist_ok=True)
+        return current().host.disk if path.name == "log" else current().host.witness
+
+    def open_database(*arguments: Any, **options: Any) -> sqlite3.Connection:
+        connection: sqlite3.Connection = connect(*arguments, **options)
+        current().resources[connection.close] = None
+        return connection
+
+    async def recompute_here(site: Site) -> bool:
+        with contextlib.suppress(Unavailable):
+            await recompute.serve(site)
+            return True
+        return False
+
+    def seed_from_timeline(rng: random.Random, given: Any = None) -> None:
+        seed(rng, timeline.rng.getrandbits(64) if given is None else given)
+
+    stand_ins = {
+        "time.time": lambda: current().host.time(),
+        "time.monotonic": lambda: current().time(),
+        "aiohttp.connector.monotonic": lambda: current().time(),
+        "secrets.token_bytes": timeline.rng.randbytes,
+        "random.Random.seed": seed_from_timeline,
+        "sqlite3.connect": open_database,
+        "aiohttp.TCPConnector": _Connector,
+        "os.nice": lambda _: 0,
+        "galewatch.gate.history.recompute.in_child_process": recompute_here,
+        "gc.freeze": lambda: None,
+        "sys.setswitchinterval": lambda _: None,
+        "galewatch.log.server.Folder": open_folder,
+        "galewatch.log.server.DiskThread": lambda _: SimpleNamespace(run=current().in_thread),
+        "galewatch.log.server.Member": AuditedMember,
+    }
+    with contextlib.ExitStack() as stack:
+        for name, stand_in in stand_ins.items():
+            stack.enter_context(mock.patch(name, stand_in))
+        # A server that stops closes a set of connections, in an order that must not come from addresses.
+        stack.enter_context(mock.patch.object(Connection, "__hash__", lambda one: one.transport.serial))
+        stack.callback(random.setstate, random.getstate())
+        random.seed(timeline.rng.getrandbits(64))
+        yield
+
+
+@contextlib.contextmanager
+def narrating(timeline: Timeline) -> Iterator[None]:
+    """The product's own messages go to the trace, if there is one."""
+
+    class Narrator(logging.Handler):
+        def emit(self, record: logging.LogRecord) -> None:
+            timeline.note(f"{asyncio.events._get_running_loop()}: {self.format(record)}")
+
+    level = logging.INFO if timeline.trace else logging.CRITICAL
+    root, before = logging.getLogger(), logging.getLogger().level
+    root.setLevel(level)
+    try:
+        with mock.patch.object(root, "handlers", [Narrator()]):
+            yield
+    finally:
+        root.setLevel(before)

@@ -1,0 +1,147 @@
+"""The faults that only the whole system can have."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING
+from unittest import mock
+
+import msgspec
+
+from galewatch import checkpoints
+from galewatch.actuators.base import Attempt, Outcome
+from galewatch.actuators.webhook import Webhook
+from galewatch.cluster.config import ZONES, Machine
+from galewatch.lab.simulation.clients import INVENTORY
+from galewatch.lab.simulation.host import Host
+from galewatch.lab.simulation.process import current
+from galewatch.lab.simulation.stage import Fault
+from galewatch.replica.peers import open_checkpoint
+
+if TYPE_CHECKING:
+    from galewatch.lab.simulation.system_stage import SystemStage
+
+
+def address(machine: Machine) -> str:
+    return f"{machine.name}={machine.host}:{machine.port}"
+
+
+class SystemFaults:
+    def __init__(self, stage: "SystemStage") -> None:
+        self._stage, self._timeline, self._rng = stage, stage.timeline, stage.timeline.rng
+        self.ambush_share = self._rng.choice([0, 0.1, 0.4])
+        self.forgot = False
+        """Whether a replica was made to lose beliefs."""
+        self.retracts_premises = self._timeline.chance(0.25)
+        """Otherwise only evidence that no action reads is retracted."""
+        self._change: asyncio.Task[object] | None = None
+
+    def all(self) -> list[Fault]:
+        usual = [
+            self._add_or_remove_machine,
+            self._cut_off_the_target,
+            self._damage_a_checkpoint,
+            self._retract,
+        ]
+        return [*usual, *[self._forget] * self._timeline.chance(0.3)]
+
+    async def _add_or_remove_machine(self) -> None:
+        stage = self._stage
+        if self._change is not None and not self._change.done():
+            return
+        extra = [host for host in stage.hosts if "log" not in host.programs]
+        if extra and self._timeline.chance(0.6):
+            self._change = stage.spawn(self._remove(self._rng.choice(extra)))
+        else:
+            machine = stage.new_machine(self._rng.randrange(ZONES), holds_log=False)
+            self._timeline.mark("fault: machine added", stage.add_host(machine))
+            body = {"machine": address(machine), "zone": machine.zone}
+            self._change = stage.spawn(stage.clients.order("POST", "machines", body))
+
+    async def _remove(self, host: Host) -> None:
+        self._timeline.mark("fault: machine removed", host)
+        await self._stage.clients.order("DELETE", f"machines/{host}")
+        await self._stage.retire(host)
+
+    async def _cut_off_the_target(self) -> None:
+        stage = self._stage
+        self._timeline.mark("fault: target out of reach")
+        links = [link for host in stage.hosts for link in ((host.name, "target"), ("target", host.name))]
+        cut = {link for link in links if self._timeline.chance(0.6)}
+        stage.network.cuts |= cut
+        await asyncio.sleep(self._timeline.between(0.5, stage.fault_s_max))
+        stage.network.cuts -= cut
+
+    def _checkpoint(self, role: str) -> tuple[Host, Path | None]:
+        host = self._rng.choice(self._stage.hosts)
+        path = host.checkpoints and host.checkpoints / role / "checkpoint"
+        return host, path if path and path.exists() else None
+
+    async def _damage_a_checkpoint(self) -> None:
+        role = self._rng.choice(["gate", "replicas"])
+        host, path = self._checkpoint(role)
+        if path is not None:
+            self._timeline.mark("fault: checkpoint damaged", f"{host}'s {role}")
+            content = bytearray(path.read_bytes())
+            content[self._rng.randrange(len(content))] ^= 1 << self._rng.randrange(8)
+            path.write_bytes(content)
+            host.kill(role)
+            host.start()
+
+    async def _forget(self) -> None:
+        """A checkpoint that is well formed, and lacks every fact. Once in a run, so that others remember."""
+        host, path = self._checkpoint("replicas")
+        if path and not self.forgot and (saved := open_checkpoint(path.read_bytes(), host.name)):
+            self._timeline.mark("fault: beliefs forgotten", host)
+            self.forgot = True
+            saved.remembered.kept.clear()
+            host.kill("replicas")
+            checkpoints.save(path, msgspec.msgpack.encode(saved))
+            host.start()
+
+    async def _retract(self) -> None:
+        rng, clients = self._rng, self._stage.clients
+        host, tenant = rng.choice(INVENTORY.hosts[:8]).id, rng.choice(INVENTORY.tenants[:-1]).id
+        subjects = [
+            {"signal": "hw_errors", "host": host},
+            {"signal": "burn_in", "host": host},
+            {"signal": "quota_used", "tenant": tenant},
+            {"signal": "launch", "tenant": tenant},
+            {"signal": "error_rate", "service": rng.choice(INVENTORY.services).id},
+        ]
+        subject = (
+            rng.choice(subjects) if self.retracts_premises else {"signal": "latency_ms", "service": "s0"}
+        )
+        if clients.head:
+            first, last = sorted(
+                [rng.randint(1, clients.head), rng.choice([rng.randint(1, clients.head), clients.head])]
+            )
+            self._timeline.mark("fault: evidence retracted", f"{subject} from {first} to {last}")
+            await clients.order("POST", "retractions", {**subject, "first": first, "last": last})
+
+    @contextlib.contextmanager
+    def ambushing(self) -> Iterator[None]:
+        """Freezes or kills executors between the claim and the call, and between the call and the result."""
+        execute = Webhook.execute
+
+        async def ambushed(webhook: Webhook, attempt: Attempt) -> Outcome:
+            await self._ambush("before")
+            outcome = await execute(webhook, attempt)
+            await self._ambush("after")
+            return outcome
+
+        with mock.patch.object(Webhook, "execute", ambushed):
+            yield
+
+    async def _ambush(self, when: str) -> None:
+        timeline, process = self._timeline, current()
+        if timeline.chance(self.ambush_share / 2):
+            if timeline.chance(0.6):
+                timeline.mark(f"fault: executor paused {when} its call", process)
+                process.pause(timeline.rng.uniform(1, 15))
+            else:
+                timeline.mark(f"fault: executor killed {when} its call", process)
+                process.pause(float("inf"))
+                timeline.after(0, process.host.crash, process)
+            await asyncio.sleep(0)

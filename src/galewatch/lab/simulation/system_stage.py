@@ -1,0 +1,217 @@
+"""The whole system: every process of every machine runs its own `serve`, down to the bytes on the wire.
+
+Clients see it only through HTTP, and what they saw goes to the same checker that judges real runs.
+"""
+
+import asyncio
+import contextlib
+import importlib
+import tempfile
+import time
+from collections.abc import Iterator
+from dataclasses import replace
+from pathlib import Path
+from unittest import mock
+
+import msgspec
+
+from galewatch import checkpoints
+from galewatch.cluster.config import ZONES, Cluster, Machine, ReasonerSettings, Site
+from galewatch.gate import records
+from galewatch.gate.server import checkpointer as keeper
+from galewatch.lab.check import record
+from galewatch.lab.check.judge import judge
+from galewatch.lab.check.promises import Check
+from galewatch.lab.fleet.target import MockTarget, Quirk
+from galewatch.lab.simulation.clients import CANARY, INVENTORY, Clients
+from galewatch.lab.simulation.gates import GateAudit, check_voters
+from galewatch.lab.simulation.host import Host
+from galewatch.lab.simulation.process import Process
+from galewatch.lab.simulation.replicas import ReplicaAudit
+from galewatch.lab.simulation.sandbox import sandbox
+from galewatch.lab.simulation.stage import PORT, PROGRESS_S, Fault, Stage
+from galewatch.lab.simulation.system_faults import SystemFaults, address
+from galewatch.lab.simulation.timeline import EPOCH, Broken, Timeline
+from galewatch.log import server
+from galewatch.log.entries import Kind
+from galewatch.node.supervisor import MODULES
+from galewatch.policy.parse import default_policy_text
+from galewatch.replica import peers, worker
+
+_LAST_READS_S = 120.0
+_SERVES = {role: importlib.import_module(module).serve for role, module in MODULES.items()}
+_BLIND_TO_RETRACTIONS = {
+    Check.ADMISSIBLE.name,
+    Check.ADMISSIBLE_AT_PREFIX.name,
+    Check.ADMISSIBLE_AT_CLAIM.name,
+    Check.NEED_DECIDED.name,
+}
+"""The checker counts evidence that was retracted, so these say nothing once a premise has been."""
+
+
+@contextlib.contextmanager
+def system_stage(timeline: Timeline) -> Iterator["SystemStage"]:
+    rng = timeline.rng
+    with contextlib.ExitStack() as stack:
+        folder = stack.enter_context(tempfile.TemporaryDirectory(prefix="galewatch-simulation-"))
+        stage = SystemStage(timeline, Path(folder))
+        for context in (
+            sandbox(timeline, stage.audit),
+            stage.gates.watching(),
+            stage.replicas.watching(),
+            stage.faults.ambushing(),
+        ):
+            stack.enter_context(context)
+        # A short run would otherwise seldom load a checkpoint, and never a peer's.
+        stack.enter_context(mock.patch.object(checkpoints, "EVERY_S", rng.choice([1.0, 3.0, 10.0])))
+        stack.enter_context(mock.patch.object(keeper, "COMPARE_EVERY_S", checkpoints.EVERY_S))
+        stack.enter_context(
+            mock.patch.object(checkpoints, "REPLAY_POSITIONS_MAX", rng.choice([50, 1000, 10**6]))
+        )
+        stack.enter_context(mock.patch.object(worker, "COMPARE_EVERY_S", rng.choice([0.5, 2.0])))
+        # Nor would its few events ever be packed, read ahead, or dealt on another thread.
+        stack.enter_context(mock.patch("galewatch.evidence.samples.PACKED_ROWS_MIN", 10))
+        stack.enter_context(
+            mock.patch("galewatch.evidence.passes.THREAD_EVENTS_MIN", rng.choice([0, 20, 10**6]))
+        )
+        yield stage
+
+
+class SystemStage(Stage):
+    clients: Clients
+
+    def __init__(self, timeline: Timeline, folder: Path) -> None:
+        super().__init__(timeline)
+        rng = timeline.rng
+        self.settings = replace(self.settings, segment_entries=4 * self.settings.segment_entries, scrub_s=0.3)
+        self.storm_s, self.fault_s_max = rng.choice([12, 20, 45]), timeline.between(2, 15)
+        self.fault_gap_s = timeline.between(0.7, 4)
+        self.gates, self.replicas, self.faults = (
+            GateAudit(timeline),
+            ReplicaAudit(timeline),
+            SystemFaults(self),
+        )
+        self._folder, self._record = folder, folder / "record"
+        for _ in range(rng.choice([0, 0, 0, 0, 1, ZONES])):
+            self.configured.append(self.new_machine(len(self.configured) % ZONES, holds_log=False))
+        median_s, error = timeline.between(0.05, 1), rng.choice([0, 0, 0.05, 0.2])
+        reasoner = ReasonerSettings(median_s, 4 * median_s, error, seed=rng.getrandbits(32))
+        self._cluster = Cluster(
+            1, "simulated", [], "token", "secret", False, reasoner, f"http://target:{PORT}"
+        )
+        (folder / "policy.yaml").write_bytes(default_policy_text())
+        (folder / "inventory.json").write_bytes(msgspec.json.encode(INVENTORY))
+
+    def equip(self, host: Host, machine: Machine) -> None:
+        data = host.checkpoints = self._folder / "data" / host.name
+
+        def serve(process: Process) -> None:
+            cluster = msgspec.structs.replace(self._cluster, machines=host.configured)
+            site, role = Site(self._folder, cluster, machine, data), process.role
+            data.mkdir(parents=True, exist_ok=True)
+            process.run(self._serve_log(site, host) if role == "log" else _SERVES[role](site))
+
+        for role in ["log", "gate"] * machine.holds_log + ["replicas", "executor", "gateway"]:
+            host.programs[role] = serve
+
+    async def _serve_log(self, site: Site, host: Host) -> None:
+        try:
+            await server.serve(site, self.settings)
+        except SystemExit:
+            self.timeline.after(0, host.kill, "log")
+
+    async def open(self) -> None:
+        timeline, members = self.timeline, [host.name for host in self.log_hosts]
+        settles = timeline.chance(0.6)
+        record.start_record(
+            self._record, record.Run(1, INVENTORY, "settles" if settles else "cannot_settle", members)
+        )
+        target = MockTarget(
+            self._record,
+            port=PORT,
+            settles=settles,
+            accepts_early=timeline.chance(0.3),
+            quirks={quirk: timeline.rng.choice([0, 0.03, 0.15]) for quirk in Quirk},
+            seed=timeline.rng.getrandbits(32),
+        )
+        host = Host("target", self.network)
+        host.programs["target"] = lambda process: process.run(target.__aenter__())
+        host.start()
+        self.clients = Clients(self, self._cluster.token)
+
+    @property
+    def takes_orders(self) -> bool:
+        """Not before a gateway has answered: until then no command would write a successor's folder."""
+        return self.clients.head > 0
+
+    def own_faults(self) -> list[Fault]:
+        return self.faults.all()
+
+    async def replace_member(self, old: Host, new: Machine) -> None:
+        path, body = f"machines/{old}/successor", {"machine": address(new)}
+        while not (await self.clients.order("POST", path, body))["replaced"]:
+            await asyncio.sleep(0.5)
+
+    async def demand_progress(self, healed: list[Host]) -> None:
+        clients, timeline = self.clients, self.timeline
+        self.faults.ambush_share, clients.troubled, clients.hosts = 0, False, healed
+        deadline = timeline.now + PROGRESS_S
+        surge = [{"tenant": CANARY, "signal": "quota_used", "value": 2}] * 3
+        await self.demand_end("an acknowledgement", clients.send(CANARY, surge), deadline)
+        if self._cluster.reasoner.error:
+            # Replicas that disagree may need all the time that a slot has.
+            deadline = timeline.now + PROGRESS_S
+
+        async def watch() -> None:
+            while not any(decision.about == CANARY for decision in clients.decisions):
+                await asyncio.sleep(0.2)
+                await clients.read_decisions()
+
+        await self.demand_end("a decision", watch(), deadline)
+
+    async def close(self) -> None:
+        clients, whole_at = self.clients, time.time()
+        clients.hosts = self.hosts
+        if self.faults.forgot:
+            await asyncio.sleep(len(self.hosts) * (worker.COMPARE_EVERY_S + peers.ANSWER_S))
+            self.replicas.excuse_the_past()
+            await asyncio.sleep(2)
+        pages = await self.demand_end("the last reads", clients.finish(), self.timeline.now + _LAST_READS_S)
+        targets = record.Record.load(self._record)
+        outages = [record.Fault("storm", EPOCH, whole_at, targets.run.log_machines)]
+        if jumps := self.timeline.marks["fault: clock jump"]:
+            outages.append(record.Fault("clock", EPOCH, whole_at, [], clocks=jumps))
+        check_voters(self.audit.entries)
+        self._judge(record.Record(targets.run, [*targets.seen, *clients.recorder.seen, *outages], pages))
+        self.replicas.check(self.audit.entries, self.gates.check(self.audit.entries).world)
+        self._count_records()
+
+    def _judge(self, seen: record.Record) -> None:
+        marks, verdict, faults = self.timeline.marks, judge(seen), self.faults
+        for violation in verdict.violations:
+            if not (faults.retracts_premises and violation.check in _BLIND_TO_RETRACTIONS):
+                raise Broken(f"{violation.promise} {violation.check}: {violation.evidence}")
+        if verdict.wrong and not (self._cluster.reasoner.error or faults.forgot or faults.retracts_premises):
+            raise Broken(f"a faultless reasoner acted on a look-alike: decision {verdict.wrong[0]}")
+        answers = [answer for batch in seen.all(record.Batch) for answer in batch.answers]
+        for call in *answers, *seen.seen:
+            if isinstance(call, record.Call) and call.status == 500:
+                raise Broken(f"a gateway failed: {call}")
+        marks.update({f"decision: {outcome}": count for outcome, count in verdict.outcomes.items()})
+        marks.update({f"action: {state}": count for state, count in verdict.action_states.items()})
+        marks["decision: a look-alike arose"] += verdict.look_alikes
+
+    def _count_records(self) -> None:
+        marks = self.timeline.marks
+        logged = [records.unpack_record(e.payload) for e in self.audit.entries if e.kind is Kind.RECORD]
+        logged += [step for one in logged if isinstance(one, records.Steps) for step in one.steps]
+        for one in logged:
+            match one:
+                case records.Result(outcome=outcome):
+                    marks[f"executor: reported {outcome}"] += 1
+                case records.Claim(to_settle=True):
+                    marks["executor: asked to settle another's attempt"] += 1
+                case records.Report(withdrawals=[_, *_]):
+                    marks["replicas: withdrew a proposal"] += 1
+                case records.Retract():
+                    marks["replicas: a retraction committed"] += 1
