@@ -18,6 +18,7 @@ COMMANDS = {
         "up": ("machines:up", "Run every machine of a cluster on this one."),
         "node": ("machines:node", "Run one machine's processes."),
         "demo": ("demo:demo", "Watch five machines handle a fleet, and lose their leader."),
+        "recover": ("recover:recover", "Make a working cluster from the disks that are left."),
         "machine": ("grow:app", "Add, remove and replace machines, and rotate their keys."),
     },
     "Use": {
@@ -43,6 +44,7 @@ COMMANDS = {
     "Configure": {
         "policy": ("configure:policy", "Check, compare, test and apply a policy."),
         "inventory": ("configure:inventory", "Check, compare and apply an inventory."),
+        "settings": ("settings:app", "Show and change the actuator, pager, reasoner and archive."),
         "token": ("orders:tokens", "Create, list and revoke bearer tokens."),
     },
     "Test": {

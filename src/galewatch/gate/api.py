@@ -14,6 +14,7 @@ from galewatch.gate.support import Mood
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.schema import Policy, Target
 from galewatch.policy.world import Need
+from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Method
 
 WAIT_S = 1.0
@@ -164,6 +165,7 @@ class GateStatus(msgspec.Struct, frozen=True):
     """Of its checkpoint."""
     newest_rules: int = 1
     """The version that it could switch to."""
+    troubles: list[Trouble] = []
 
 
 class InForce(msgspec.Struct, frozen=True):

@@ -157,7 +157,7 @@ class Gate:
 
     def _control(self, entry: Entry) -> None:
         self._advance(entry)
-        if entry.kind is Kind.RECORD:
+        if entry.holds_record:
             record = records.unpack_record(entry.payload)
             if isinstance(record, records.Order):
                 self._answer(record)

@@ -19,7 +19,6 @@ from galewatch.gateway.decisions import read_decision
 from galewatch.gateway.http import BACKEND, authorize, json_response, read_json
 from galewatch.gateway.scan import Found, scan
 from galewatch.gateway.why import read_proposal
-from galewatch.log.entries import Kind
 from galewatch.policy.schema import Policy, Target
 
 SERIES_MAX = 2000
@@ -137,7 +136,7 @@ def _continues(before: Found, found: Found) -> bool:
 
 async def _read(backend: Backend, position: int) -> Retract:
     (entry,) = [entry for entry in await backend.log.entries_at(position, 1) if entry.count]
-    record = unpack_record(entry.payload) if entry.kind is Kind.RECORD else None
+    record = unpack_record(entry.payload) if entry.holds_record else None
     if not isinstance(record, Retract):
         raise web.HTTPNotFound(text=f"position {position} holds no retraction")
     return record

@@ -8,6 +8,8 @@ import enum
 
 import msgspec
 
+from galewatch.trouble import Trouble
+
 
 class Kind(enum.IntEnum):
     EVENTS = 0
@@ -18,6 +20,8 @@ class Kind(enum.IntEnum):
     """The leader's own, at one position: it opens each term, and keeps log time moving."""
     MEMBERS = 3
     """A change of the log's membership, at one position."""
+    STOP = 4
+    """A control record that stops all actions. The log takes one even when its disks are full."""
 
 
 class Batch(msgspec.Struct, frozen=True, array_like=True):
@@ -50,6 +54,10 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
     def last(self) -> int:
         return self.first + self.count - 1
 
+    @property
+    def holds_record(self) -> bool:
+        return self.kind in (Kind.RECORD, Kind.STOP) and self.count > 0
+
 
 class Stored(msgspec.Struct, frozen=True, array_like=True, tag=0):
     first: int
@@ -72,6 +80,8 @@ class Appended(msgspec.Struct, frozen=True, array_like=True):
 class Head(msgspec.Struct, frozen=True, array_like=True):
     index: int
     position: int
+    stop_index: int = 0
+    """Of the newest committed `Kind.STOP` entry."""
 
 
 class LogStatus(msgspec.Struct, frozen=True):
@@ -82,3 +92,4 @@ class LogStatus(msgspec.Struct, frozen=True):
     term: int
     committed: Head
     waiting_for: str | None = None
+    troubles: list[Trouble] = []

@@ -123,7 +123,7 @@ class Memory:
         for entry in entries:
             if entry.count and entry.kind is Kind.EVENTS:
                 events.append(entry)
-            elif entry.count and entry.kind is Kind.RECORD:
+            elif entry.holds_record:
                 record = unpack_record(entry.payload)
                 if isinstance(record, Retract | Configure):
                     self._fold(events)
