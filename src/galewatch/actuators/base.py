@@ -1,7 +1,7 @@
 """What an executor may ask of a target, and what it can learn.
 
 An actuator sends each attempt at most once, and reports a target's trouble as an outcome, never by raising.
-Only `VOID` and `UNSENT` prove that an attempt did not run and cannot run later.
+Only `VOID` allows another attempt, and only `UNSENT` allows the same one to be sent again.
 """
 
 import enum
@@ -25,19 +25,42 @@ class Attempt:
 class Outcome(enum.StrEnum):
     DONE = "done"
     RUNNING = "running"  # It started. Settle it until it ends.
-    FAILED = "failed"  # It started, and will not succeed.
+    FAILED = "failed"  # It started, and will not succeed. What it changed stays in force until it is undone.
+    OVERRULED = "overruled"  # It started, and then a person put the target back. Nothing is left to undo.
     VOID = "void"  # It never started, and the target refuses it from now on.
-    REFUSED = "refused"  # The target declined to execute it: it did not run and never will.
-    UNSENT = "unsent"  # This request never left the machine. From `settle`, that says nothing of the attempt.
-    LOST = "lost"  # No usable answer. The request may or may not have taken effect.
+    REFUSED = "refused"  # The target declined the action: it did not run and never will.
+    DEFERRED = "deferred"  # The target turned this attempt away for now. Once it is void, try another.
+    UNSENT = "unsent"  # This machine could not reach the target, and the call changed nothing there.
+    LOST = "lost"  # No usable answer. The call may or may not have taken effect.
     CANNOT_SETTLE = "cannot_settle"  # The target has no way to say what became of an attempt.
 
 
-class Actuator(Protocol):
-    async def execute(self, attempt: Attempt) -> Outcome:
-        """Send the attempt, once. The answer is `DONE`, `RUNNING`, `REFUSED`, `UNSENT` or `LOST`."""
+@dataclass(frozen=True, slots=True)
+class Reply:
+    outcome: Outcome
+    note: str = ""
+    """Why, in the target's own words. It is logged and shown to people, so it must hold no secret."""
 
-    async def settle(self, attempt: Attempt) -> Outcome:
-        """Ask what became of an attempt. Safe to repeat, from any machine. Never answers `REFUSED`."""
+
+class Actuator(Protocol):
+    """Making one connects to nothing. If a file that it needs is missing or wrong, that raises `InvalidInput`."""
+
+    async def execute(self, attempt: Attempt) -> Reply:
+        """Send the attempt, once. Answers `DONE`, `RUNNING`, `REFUSED`, `DEFERRED`, `UNSENT` or `LOST`."""
+
+    async def settle(self, attempt: Attempt) -> Reply:
+        """Ask what became of an attempt. Safe to repeat, from any machine, and from several at once.
+
+        Never answers `REFUSED` or `DEFERRED`. With `RUNNING`, the note says what the attempt waits for.
+        """
+
+    async def abort(self, attempt: Attempt, reason: str) -> Reply:
+        """Like `settle`, but first stop whatever the attempt has yet to do. It undoes nothing.
+
+        An attempt that was cut short has `FAILED`. One that cannot be stopped is still `RUNNING`.
+        """
+
+    async def probe(self) -> str | None:
+        """Why this machine cannot use the target now, or `None` if it can. It changes nothing there."""
 
     async def close(self) -> None: ...
