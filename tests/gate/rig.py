@@ -123,6 +123,8 @@ class Rig:
         self.finish()
 
     def request(self, kind, target, **fields):
-        answer = self.record(records.Request(str(self.head), kind, target, self.head, author="ann", **fields))
+        answer = self.record(
+            records.Request(kind, target, self.head, key=str(self.head), author="ann", **fields)
+        )
         assert answer.error is None, answer.message
         return self.decisions[answer.decision - 1]

@@ -90,7 +90,7 @@ class Walk:
         rig, pick, (kind, of, target) = self.rig, self.rng.choice, self.need()
         act = pick([*rig.gate.actions.live, "none"])
         params = pick([{}, {"to": "v0"}]) if of == "service" else {}
-        request = records.Request(str(rig.head), kind, target, rig.head, params, pick([False, True]))
+        request = records.Request(kind, target, rig.head, params, pick([False, True]), key=str(rig.head))
         mode = records.SetMode(kind, pick(["live", "live", "shadow", "approve"]), 8)
         seldom = pick([True, False, False, False])
         switch = pick([records.Stop(seldom), records.Hold(of, target, seldom)])

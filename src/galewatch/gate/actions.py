@@ -33,6 +33,8 @@ _UNTOUCHED = Standing()
 
 class Act(msgspec.Struct, kw_only=True, gc=False):
     id: str
+    number: int
+    """Of its decision."""
     kind: str
     of: Target
     target: str
@@ -53,6 +55,12 @@ class Act(msgspec.Struct, kw_only=True, gc=False):
     releases: int = 0
     """How often a claimant gave its claim back, having sent nothing."""
     claimant: str | None = None
+    actuator: str = ""
+    """Where the present attempt was claimed for. No other may settle it."""
+    started: bool = False
+    """The target has said that it began."""
+    abort: str = ""
+    """Why it should go no further."""
     settling: bool = False
     never_ran: Literal["refused", "unsent"] | None = None
     approve_by: float | None = None
@@ -190,6 +198,10 @@ class Actions:
         match result.outcome:
             case "done" | "failed":
                 return self.end(act, result.outcome)
+            case "started":
+                act.started = True
+            case "void" if act.started:
+                act.state = "unknown"
             case "void":
                 act.attempt += 1
                 _reopen(act)

@@ -3,7 +3,7 @@
 import msgspec
 
 from galewatch.errors import InvalidInput
-from galewatch.gate.records import Grant, Hold, Mode, Revoke, SetMode, Stop
+from galewatch.gate.records import Grant, Hold, Mode, Revoke, SetMode, Setting, SettingName, Stop
 from galewatch.policy.schema import Target
 from galewatch.policy.world import target_key
 
@@ -13,6 +13,8 @@ TOKENS_MAX = 10_000
 
 class Controls(msgspec.Struct):
     connected: bool = False
+    generation: int = 0
+    settings: dict[SettingName, Setting] = {}
     stop: Stop | None = None
     holds: dict[str, Hold] = {}
     modes: dict[str, SetMode] = {}
@@ -21,8 +23,11 @@ class Controls(msgspec.Struct):
     set_at: dict[str, int] = {}
     """The position of the stop, and of each hold and mode."""
 
+    def setting(self, name: SettingName) -> str | None:
+        return self.settings[name].value if name in self.settings else None
+
     def mode(self, kind: str) -> Mode:
-        if not self.connected:
+        if not (self.connected or self.setting("actuator")):
             return "shadow"
         return self.modes[kind].mode if kind in self.modes else "live"
 

@@ -63,6 +63,10 @@ class Page(msgspec.Struct):
     details: dict[str, str]
     steady: float
     delivered: bool = False
+    number: int = 0
+    """New each time that the key is raised."""
+    time: float = 0
+    resolved: bool = False
 
 
 class Slot(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -75,6 +79,7 @@ class Totals(msgspec.Struct):
 
     slots: int = 0
     decisions: int = 0
+    raised: int = 0
     digest: str = ""
     """A rolling hash of all decisions. Members compare it."""
     pages: dict[str, Page] = {}
@@ -147,7 +152,10 @@ class Outlet:
         if key not in pages:
             if len(pages) == PAGES_MAX:
                 del pages[next(iter(pages))]
-            pages[key] = Page(key, summary, details, self._clock.steady)
+            self._totals.raised += 1
+            pages[key] = Page(
+                key, summary, details, self._clock.steady, False, self._totals.raised, self._clock.time
+            )
             self.paged = True
 
     def delivered(self, keys: list[str]) -> None:

@@ -54,6 +54,7 @@ class Desk:
         declared = policy.actions[need.kind]
         act = Act(
             id=f"{self._cluster}-{number}",
+            number=number,
             kind=need.kind,
             of=declared.target,
             target=need.target,
@@ -243,6 +244,7 @@ class Desk:
             if reason := self._why_not(act):
                 self._actions.end(act, "cancelled", reason)
             else:
+                act.actuator = claim.actuator
                 self._actions.claim(act, claim.incarnation)
 
     def _why_not(self, act: Act) -> str | None:

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 import msgspec
+import xxhash
 
 from galewatch.capture import Captures, Parts
 from galewatch.errors import InvalidInput, Malformed
@@ -61,6 +62,8 @@ class Output:
     acts: dict[str, Act] = field(default_factory=dict)
     targets: set[str] = field(default_factory=set)
     needs: set[Need] = field(default_factory=set)
+    digests: list[tuple[int, str]] = field(default_factory=list)
+    """For each entry that decided something or changed an action: its index, and the digest after it."""
     paged: bool = False
     ordered: bool = False
     """Whether an operator's record was among them."""
@@ -69,6 +72,7 @@ class Output:
 class Gate:
     def __init__(self, checkpoint: bytes | None = None) -> None:
         self._output, self._captures = Output(), Captures()
+        self._acted: list[tuple[str, str, str | None]] = []
         if checkpoint is None:
             self.memory = Memory()
             self._assemble(World.empty(), [])
@@ -82,6 +86,17 @@ class Gate:
     def _state(self) -> Checkpoint:
         cases, due = list(self.slots.cases.values()), sorted(self.slots.due)
         return Checkpoint(1, self.world.packed, self.memory, self.seen.save(), cases, due)
+
+    @property
+    def digest(self) -> str:
+        return self.memory.digest
+
+    def set_aside(self, entry: Entry) -> Output:
+        """Passes an entry that cannot be folded, and fails safe."""
+        self._advance(entry)
+        self.memory.controls.stop = records.Stop(True, author="agent", reason="an entry was set aside")
+        self._outlet.page(f"set aside {entry.first}", f"The entry at position {entry.first} was set aside")
+        return Output(paged=True, ordered=True)
 
     def checkpoint(self) -> bytes:
         return msgspec.msgpack.encode(self._state())
@@ -168,6 +183,12 @@ class Gate:
             for need in due:
                 self.slots.consider(need)
         output = self._output
+        if self._outlet.decided or self._acted:
+            self.memory.digest = xxhash.xxh3_64_hexdigest(
+                repr((self.digest, self.memory.totals.digest, self._acted)).encode()
+            )
+            output.digests.append((entry.index, self.digest))
+            self._acted = []
         output.decisions += self._outlet.decided
         output.needs |= self.slots.changed
         output.paged |= self._outlet.paged
@@ -178,6 +199,7 @@ class Gate:
         actions, targets = self.actions, self.actions.retitled
         for act in actions.changed:
             self._output.acts[act.id] = act
+            self._acted.append((act.id, act.state, act.claimant))
             if act.finished is not None or act.position == self.clock.position:
                 targets.add(act.key)
             if act.finished is not None:
@@ -203,7 +225,10 @@ class Gate:
                 for step in record.steps:
                     self._note(step)
             case records.Paged():
-                self._outlet.delivered(record.keys)
+                self._outlet.delivered(
+                    record.keys
+                    + [p.key for p in self.memory.totals.pages.values() if p.number in record.numbers]
+                )
             case records.Connect():
                 self.memory.controls.connected = True
                 self._controls_changed()
@@ -259,6 +284,8 @@ class Gate:
             raise
         memory.cluster, memory.policy_text = configure.cluster, configure.policy_text or memory.policy_text
         memory.rules = rules
+        for name, value in configure.settings.items():
+            memory.controls.settings[name] = records.Setting(name, value, author=configure.author)
         seen, vetoes, cases = self.seen, self._vetoes, list(self.slots.cases.values())
         self._assemble(World(policy, inventory, old.catalog.extended(policy, inventory)), cases)
         self.seen.restore(seen.save())

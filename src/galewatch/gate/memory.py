@@ -32,6 +32,7 @@ class Memory(msgspec.Struct):
     """All of the gate's state, but for the world, the observations and the cases."""
 
     cluster: str = ""
+    digest: str = ""
     rules: int = 1
     policy_text: str = ""
     clock: Clock = msgspec.field(default_factory=Clock)

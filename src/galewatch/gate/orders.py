@@ -41,6 +41,17 @@ def obey(order: records.Control, memory: Memory, seen: Observations, desk: Desk)
             memory.note_retraction(order.retraction)
             # No vote counts again until its worker has read this record from the log, and rechecked.
             memory.roster.end_sessions()
+        case records.Setting():
+            controls.settings[order.name] = order
+        case records.NewGeneration() if order.generation > controls.generation:
+            controls.generation, controls.stop = (
+                order.generation,
+                records.Stop(True, author=order.author, reason=order.cause),
+            )
+            if order.machines:
+                memory.roster.workers.clear()
+                memory.roster.enlist(records.Enlist(order.machines), memory.clock)
+                memory.roster.place(world.groups, memory.clock)
         case records.Grant():
             controls.grant(order)
         case records.Revoke():

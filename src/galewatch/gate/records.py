@@ -25,6 +25,9 @@ LASTING_VETOES = 4
 """A veto ends only with its deploy, or once its symptom has wholly gone. See `vetoes.py`."""
 
 Mode = Literal["live", "approve", "shadow"]
+Learnt = Literal["running", "started", "done", "failed", "overruled", "refused", "void", "unsent", "unknown"]
+"""`running` says only that the claimant is still at work. `started` says that the target has begun."""
+SettingName = Literal["actuator", "pager", "reasoner", "archive"]
 Role = Literal["send", "read", "operate"]
 
 
@@ -104,13 +107,17 @@ class Claim(Tagged, frozen=True):
     incarnation: str
     releases: int
     to_settle: bool = False
+    actuator: str = ""
+    """The setting that the executor acts under. A claim to send is granted only if it is the current one."""
 
 
 class Result(Tagged, frozen=True):
     action: str
     attempt: int
     incarnation: str
-    outcome: Literal["running", "done", "failed", "refused", "void", "unsent", "unknown"]
+    outcome: Learnt
+    note: str = ""
+    """The target's own words."""
 
 
 class Steps(Tagged, frozen=True):
@@ -120,7 +127,8 @@ class Steps(Tagged, frozen=True):
 
 
 class Paged(Tagged, frozen=True):
-    keys: list[str]
+    keys: list[str] = []
+    numbers: list[int] = []
 
 
 class Connect(Tagged, frozen=True):
@@ -133,6 +141,8 @@ class Connect(Tagged, frozen=True):
 class Order(Tagged, frozen=True, kw_only=True):
     author: str = ""
     reason: str = ""
+    key: str = ""
+    """Chosen by the sender. An order under a key that was used before gets that order's answer."""
 
 
 class Configure(Order, frozen=True):
@@ -145,6 +155,8 @@ class Configure(Order, frozen=True):
     inventory: bytes = b""
     """MessagePack in a zstd frame, or empty for no change."""
     founders: list[Machine] = []
+    settings: dict[SettingName, str] = {}
+    """Those that the cluster is founded with."""
 
     def applied_to(self, world: World) -> tuple[Policy, Inventory]:
         if not self.inventory:
@@ -161,7 +173,6 @@ class Enlist(Order, frozen=True):
 
 
 class Request(Order, frozen=True):
-    key: str
     kind: str
     target: str
     prefix: int
@@ -182,6 +193,8 @@ class Hold(Switch, frozen=True):
     of: Target
     target: str
     held: bool
+    kind: str | None = None
+    """The one kind of action that it keeps off the target, if not all."""
 
 
 class SetMode(Switch, frozen=True, tag="mode"):
@@ -209,6 +222,21 @@ class Retract(Order, frozen=True):
     retraction: Retraction
 
 
+class Setting(Order, frozen=True):
+    name: SettingName
+    value: str | None
+    """It holds no secret. None unsets it."""
+
+
+class NewGeneration(Order, frozen=True, tag="generation"):
+    """The cluster may have lost entries, or be a copy. It stops until a person resumes it."""
+
+    generation: int
+    cause: str
+    machines: list[Machine] = []
+    """If given, these replace all that the cluster had."""
+
+
 class Grant(Order, frozen=True):
     name: str
     digest: str
@@ -219,7 +247,9 @@ class Revoke(Order, frozen=True):
     name: str
 
 
-Control = Retract | Enlist | Stop | Hold | SetMode | Approve | Resolve | Grant | Revoke
+Control = (
+    Retract | Enlist | Stop | Hold | SetMode | Approve | Resolve | Setting | NewGeneration | Grant | Revoke
+)
 Record = Join | Report | Claim | Result | Steps | Paged | Connect | Configure | Request | Control
 
 
