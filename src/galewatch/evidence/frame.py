@@ -16,6 +16,7 @@ import numpy as np
 import zstandard
 
 from galewatch.evidence.event import EXACT_BELOW, Event
+from galewatch.evidence.variants import PLAIN, UNLABELLED, Origin
 from galewatch.log.entries import Entry
 from galewatch.native.library import Columns, Floats, Integers, new_columns
 from galewatch.native.planes import Packed, pack, unpack
@@ -42,15 +43,19 @@ class Rows(msgspec.Struct, frozen=True):
     details: list[Detail]
     catalog_version: int
     source: str | None = None
-    """Set for senders that repeat samples and come in twins: see `Observations`."""
+    """The protocol that brought them, unless it was JSON Lines."""
+    variants: Integers | None = None
+    """Each row's: see `variants.py`. None if all are plain."""
 
 
 class _Stored(msgspec.Struct, frozen=True, array_like=True):
-    format: Literal[1]
+    format: Literal[1, 2]
     catalog_version: int
     sources: list[str | None]
     columns: bytes
     details: bytes
+    variants: Packed | None = None
+    """New in format 2."""
 
 
 class _PerThread(threading.local):
@@ -72,13 +77,18 @@ def pack_frame(batches: Sequence[Rows]) -> bytes:
     ts, value = np.concatenate([r.ts for r in batches]), np.concatenate([r.value for r in batches])
     columns = [pack(column, [len(series)])[0] for column in (series, ts, value)]
     details = [rows.details for rows in batches]
+    variants = None
+    if any(rows.variants is not None for rows in batches):
+        each = [np.zeros_like(rows.series) if rows.variants is None else rows.variants for rows in batches]
+        (variants,) = pack(np.concatenate(each), [len(series)])
     return msgspec.msgpack.encode(
         _Stored(
-            1,
+            2,
             min(rows.catalog_version for rows in batches),
             [rows.source for rows in batches],
             _compressor.compress(msgspec.msgpack.encode(columns)),
             _compressor.compress(msgspec.msgpack.encode(details)) if any(details) else b"",
+            variants,
         )
     )
 
@@ -125,6 +135,21 @@ class Frame:
                 yield number, row
                 row += batch.count
 
+    def variants(self) -> Integers | None:
+        """Each row's, or None if all are plain."""
+        stored, batches = self._stored, self.entry.batches
+        if stored.variants is None and (stored.format > 1 or not any(stored.sources)):
+            return None
+        counts = [batch.count for batch in batches]
+        if stored.variants is None:
+            column = np.repeat(np.array(list(map(_unlabelled, stored.sources)), np.int64), counts)
+        else:
+            column = np.empty(sum(counts), np.int64)
+            unpack([stored.variants], [len(column)], column)
+        if self.entry.skipped:
+            return column[np.repeat([n not in self.entry.skipped for n in range(len(batches))], counts)]
+        return column
+
     def sources(self) -> list[tuple[int, str | None]]:
         """Each first row of a source, with that source."""
         if self._stored.sources.count(None) == len(self._stored.sources):
@@ -154,6 +179,13 @@ class Frame:
                 if detail.integer is not None:
                     event.value = int(detail.integer)
         return events
+
+
+def _unlabelled(source: str | None) -> int:
+    """The variant of a batch in format 1."""
+    if source is None:
+        return PLAIN
+    return UNLABELLED | (Origin.ALERT if source.startswith("alertmanager") else Origin.SCRAPE)
 
 
 def _as_sent(value: Floats) -> list[Any]:

@@ -1,9 +1,10 @@
 """From events, which name their series, to `Rows`, which number them."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 from itertools import starmap
 
+import msgspec
 import numpy as np
 
 from galewatch.evidence.event import EXACT_BELOW, Event, parse_pieces
@@ -33,8 +34,14 @@ class SeriesIndex:
         series: Integers = self._table.columns(list(_named(keys)))[0][0]
         return series
 
-    def rows(self, events: list[Event], source: str | None = None) -> Rows:
-        return self._rows([events], source)
+    def rows(self, events: list[Event], source: str | None = None, variants: Sequence[int] = ()) -> Rows:
+        """`variants` has one for each event, or is empty if all are plain."""
+        rows = self._rows([events], source)
+        if not variants:
+            return rows
+        if len(variants) != len(events):
+            raise ValueError(f"{len(events)} events came with {len(variants)} variants")
+        return msgspec.structs.replace(rows, variants=np.array(variants, np.int64))
 
     def rows_of_lines(self, body: bytes) -> Rows:
         """Each piece's events are dropped before the next is decoded, so they never leave the cache."""

@@ -136,6 +136,10 @@ class Policy(Declared, frozen=True):
     rules: dict[str, Rule] = {}
     unknown_after_s: Positive = 120
     labels: Labels = Labels()
+    scrape_interval_s: Annotated[float, Meta(gt=0, le=3600)] | None = None
+    """Of Prometheus and OTLP input. Unset, it is read off the samples, and is 15 s under a recording rule."""
+    resolved_for_s: Annotated[float, Meta(ge=0, le=86400)] = 300
+    """How long an alert must stay resolved before it supports an undo."""
 
     def undo_of(self, kind: str) -> str | None:
         """The action that ends `kind`. An action that has one stays in force until then."""

@@ -1,0 +1,52 @@
+"""Variants: the series that share one signal and one subject, such as the disks of a host.
+
+Each row of a frame carries its variant as one number, so the fold needs no labels. From the top, it has 32 bits
+of a hash of the labels that tell variants apart, 14 of a hash of the replica label, and 2 of the `Origin`.
+Two variants that differ only in the replica label are *twins*: an HA pair's two views of the same thing.
+"""
+
+import enum
+import hashlib
+from collections.abc import Mapping
+
+import msgspec
+
+
+class Origin(enum.IntEnum):
+    PLAIN = 0
+    """Every sample is a reading of its own."""
+    SCRAPE = 1
+    """An HA pair with no replica label may send each reading twice."""
+    RULE = 2
+    """A recording rule, which may run more often than the scrape that it reads."""
+    ALERT = 3
+    """1 at each notification that says firing, and 0 at one that says resolved."""
+
+
+PLAIN = 0
+"""The one variant of events that come as JSON Lines."""
+UNLABELLED = 1 << 2
+"""With an origin added: stored by 0.4.0, which kept no labels. The next variant to report takes it over."""
+
+
+def variant(origin: Origin, labels: Mapping[str, str], replica: str | None = None) -> int:
+    """`labels` are those left once the signal, the subject and the replica have been named."""
+    return (
+        (_hash(sorted(labels.items())) or 1) << 16 | (_hash(replica) & 0x3FFF if replica else 0) << 2 | origin
+    )
+
+
+def origin_of(variant: int) -> int:
+    return variant & 3
+
+
+def are_twins(one: int, other: int) -> bool:
+    return one >> 16 == other >> 16
+
+
+def is_unlabelled(variant: int) -> bool:
+    return variant & ~3 == UNLABELLED
+
+
+def _hash(value: object) -> int:
+    return int.from_bytes(hashlib.blake2s(msgspec.msgpack.encode(value), digest_size=4).digest(), "little")
