@@ -204,11 +204,9 @@ class Stage:
             assert self.now < deadline, {name: member.status() for name, member in self.members.items()}
             self.run(self.settings.beat_s)
 
-    def submit(self, payload=b"x", batches=(), at=None):
+    def submit(self, payload=b"x", batches=(), at=None, kind=Kind.RECORD):
         request = next(self._requests)
-        self.members[at or self.leader].append(
-            request, Kind.EVENTS if batches else Kind.RECORD, payload, batches
-        )
+        self.members[at or self.leader].append(request, Kind.EVENTS if batches else kind, payload, batches)
         self.settle()
         return request
 
@@ -218,9 +216,9 @@ class Stage:
         self.settle()
         return request
 
-    def write(self, payload=b"x", batches=()):
+    def write(self, payload=b"x", batches=(), kind=Kind.RECORD):
         self.until(lambda: self.leader)
-        request = self.submit(payload, batches)
+        request = self.submit(payload, batches, kind=kind)
         self.until(lambda: request in self.answers)
         assert isinstance(self.answers[request], Appended), self.answers[request]
         return self.answers[request]

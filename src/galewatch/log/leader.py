@@ -28,6 +28,8 @@ from galewatch.log.sequencer import Sequencer
 from galewatch.log.state import READING_LASTS_S, State
 
 _DURABLE, _ROUND = attrgetter("durable"), attrgetter("round")
+_ERA_BYTES = 4
+"""Random, in each term's opening tick. Two copies of one cluster differ from their next election on."""
 
 
 class _Read(NamedTuple):
@@ -60,8 +62,11 @@ class Leader:
         self._heir_asked_at = -math.inf
         self._marked_at = state.now
         """When the last entry that is not events was appended."""
-        opening, _ = self._append(Kind.TICK, b"")
-        self._opening = Head(opening.index, opening.last)
+        store = state.store
+        inherited = store.tail.between(store.commit_index, store.tail.last.index)
+        stops = [entry.index for entry in inherited if entry.kind == Kind.STOP]
+        opening, _ = self._append(Kind.TICK, state.rng.randbytes(_ERA_BYTES))
+        self._opening = Head(opening.index, opening.last, max(stops, default=store.ledger.stop_index))
         if state.store.ledger.members is None and state.store.tail.latest_change is None:
             self._change_members(state.members)
 
@@ -74,8 +79,7 @@ class Leader:
 
     def read(self, request: int) -> None:
         store = self._state.store
-        last = store.ledger.last
-        head = Head(last.index, last.last) if last.index > self._opening.index else self._opening
+        head = store.ledger.head if store.commit_index > self._opening.index else self._opening
         self._reads.append(_Read(request, head, self._round + 1, store.tail.last.index + 1))
 
     def replace(self, old: str, new: Machine) -> bool:

@@ -12,7 +12,7 @@ import msgspec
 
 from galewatch.cluster.config import Machine
 from galewatch.log import records
-from galewatch.log.entries import Batch, Entry, Kind, Refused, Stored
+from galewatch.log.entries import Batch, Entry, Head, Kind, Refused, Stored
 from galewatch.wire.frames import unpack
 
 BATCHES_REMEMBERED = 64
@@ -104,6 +104,7 @@ class _Snapshot(msgspec.Struct, frozen=True):
     members: Members | None
     term_starts: list[tuple[int, int]]
     producers: list[tuple[str, bytes]]
+    stop_index: int = 0
 
 
 _SNAPSHOT = msgspec.msgpack.Decoder(_Snapshot)
@@ -113,10 +114,15 @@ class Ledger:
     def __init__(self, producers_max: int) -> None:
         self.last = ORIGIN
         self.members: Members | None = None
+        self.stop_index = 0
         self.producers: OrderedDict[str, bytes] = OrderedDict()
         """The one that has been silent the longest comes first, and is the first to be forgotten."""
         self._producers_max = producers_max
         self._term_starts: list[tuple[int, int]] = []
+
+    @property
+    def head(self) -> Head:
+        return Head(self.last.index, self.last.last, self.stop_index)
 
     def apply(self, entry: Entry) -> None:
         if entry.term != self.last.term:
@@ -124,6 +130,8 @@ class Ledger:
             del self._term_starts[:-_TERMS_REMEMBERED]
         if entry.kind == Kind.MEMBERS:
             self.members = members_in(entry)
+        elif entry.kind == Kind.STOP:
+            self.stop_index = entry.index
         for producer, batch, first in numbered_batches(entry):
             self.producers[producer] = extend(self.producers.pop(producer, None), batch, first)
             if len(self.producers) > self._producers_max:
@@ -137,7 +145,8 @@ class Ledger:
 
     def snapshot(self) -> bytes:
         last = msgspec.structs.replace(self.last, batches=[], skipped=[], payload=b"")
-        return records.encode(_Snapshot(last, self.members, self._term_starts, list(self.producers.items())))
+        producers = list(self.producers.items())
+        return records.encode(_Snapshot(last, self.members, self._term_starts, producers, self.stop_index))
 
     @classmethod
     def restore(cls, data: bytes, producers_max: int) -> "Ledger":
@@ -145,6 +154,7 @@ class Ledger:
         ledger = cls(producers_max)
         ledger.last = snapshot.last
         ledger.members = snapshot.members
+        ledger.stop_index = snapshot.stop_index
         ledger.producers = OrderedDict(snapshot.producers)
         ledger._term_starts = snapshot.term_starts
         return ledger

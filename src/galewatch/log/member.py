@@ -17,7 +17,7 @@ from galewatch.errors import InvalidInput
 from galewatch.log import messages
 from galewatch.log.disk import Disk
 from galewatch.log.election import Election
-from galewatch.log.entries import Batch, Entry, Head, Kind, LogStatus
+from galewatch.log.entries import Batch, Entry, Kind, LogStatus
 from galewatch.log.follower import Follower, Relay
 from galewatch.log.leader import Leader
 from galewatch.log.ledger import Members
@@ -83,10 +83,10 @@ class Member:
         return self._rejoin.done and self.state.keeping_up
 
     def status(self) -> LogStatus:
-        state, last = self.state, self.store.ledger.last
+        state = self.state
         self._read_clock()
         leader = state.leader if state.hears_leader or state.keeping_up else None
-        return LogStatus(self.ready, leader, state.term, Head(last.index, last.last), self._waiting_for())
+        return LogStatus(self.ready, leader, state.term, self.store.ledger.head, self._waiting_for())
 
     def read(self, span: Span) -> list[Entry] | Segment | None:
         """Committed entries, possibly none yet; or the sealed segment to read them from; or None if it is
@@ -302,7 +302,7 @@ class Member:
 def check_append(kind: Kind, payload: bytes, batches: Sequence[Batch]) -> None:
     if len(payload) > PAYLOAD_BYTES_MAX:
         raise InvalidInput(f"an entry of {len(payload):,} bytes is over the limit of {PAYLOAD_BYTES_MAX:,}")
-    if kind not in (Kind.EVENTS, Kind.RECORD):
+    if kind in (Kind.TICK, Kind.MEMBERS):
         raise InvalidInput(f"only the leader itself appends a {kind.name} entry")
     if bool(batches) != (kind == Kind.EVENTS):
         raise InvalidInput("events come in one or more batches, and a record in none")

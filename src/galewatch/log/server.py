@@ -73,7 +73,7 @@ class _Process:
             disk,
             witness,
             time,
-            random.Random(),
+            random.SystemRandom(),
             settings,
         )
         self._site = site
