@@ -1,6 +1,6 @@
 """The Python client. `docs/client.md` shows its use."""
 
-from galewatch.client.client import Client, Rejected
-from galewatch.client.producer import Producer
+from galewatch.client.client import Client, HistoryChanged, Rejected
+from galewatch.client.producer import Batch, BatchRejected, Producer
 
-__all__ = ["Client", "Producer", "Rejected"]
+__all__ = ["Batch", "BatchRejected", "Client", "HistoryChanged", "Producer", "Rejected"]

@@ -1,7 +1,8 @@
 """Requests to a cluster, sent again on other machines until one answers."""
 
 import asyncio
-import contextlib
+import logging
+import math
 import random
 import secrets
 from collections import deque
@@ -13,7 +14,7 @@ from urllib.parse import quote
 import aiohttp
 import msgspec
 
-from galewatch.client.access import Access
+from galewatch.client.access import Access, AccessFiles
 from galewatch.errors import InvalidInput, Unavailable
 
 Json = dict[str, Any]
@@ -23,6 +24,11 @@ HEDGE_AFTER_S = 0.3
 """Silence for this long brings in the next machine. The first request is left running."""
 PAUSE_S, PAUSE_MAX_S = 0.02, 1.0
 FOLLOW_WAIT_S = 2.0
+GENERATION_HEADER = "Galewatch-Generation"
+_IDENTITY = "number", "position", "time"
+"""What tells a decision from one that took its number after a restore."""
+
+log = logging.getLogger("galewatch.client")
 
 
 class Rejected(InvalidInput):
@@ -33,8 +39,24 @@ class Rejected(InvalidInput):
         self.status, self.code = status, code
 
 
+class HistoryChanged(Exception):
+    """The cluster has lost a decision that was seen. Following from `after` skips none of its new ones."""
+
+    def __init__(self, lost: int, after: int) -> None:
+        super().__init__(
+            f"the cluster no longer has decision {lost} as it was seen: it was restored, or is another"
+            f" cluster. Numbers after {after} may now name other decisions"
+        )
+        self.after = after
+
+
 class _NotSent(Unavailable):
     pass
+
+
+class _Problem(msgspec.Struct):
+    error: str
+    message: str
 
 
 class Client:
@@ -43,11 +65,13 @@ class Client:
     def __init__(
         self, client_json: Path | str, *, token: str | None = None, patience_s: float = 30.0
     ) -> None:
-        access = Access.load(Path(client_json))
-        self.access = msgspec.structs.replace(access, token=token or access.token)
+        self._files = AccessFiles(Path(client_json), token)
         self._patience_s = patience_s
-        self._machines = deque(random.sample(list(access.urls), len(access.urls)))
+        self._machines = deque[str]()
         self._usual_wait_s = 0.0
+        self._distrusted = False
+        self.generation: int | None = None
+        """The highest that any answer has named."""
 
     async def __aenter__(self) -> Self:
         self._session = self.access.session(timeout_s=self._patience_s + FOLLOW_WAIT_S)
@@ -57,8 +81,14 @@ class Client:
         await self._session.close()
 
     @property
+    def access(self) -> Access:
+        return self._files.access
+
+    @property
     def machine(self) -> str:
         """The machine that last answered, which is asked first."""
+        if self.access.urls.keys() != set(self._machines):
+            self._machines = deque(random.sample(list(self.access.urls), len(self.access.urls)))
         return self._machines[0]
 
     async def status(self, machine: str) -> Json:
@@ -75,13 +105,42 @@ class Client:
         query = {"after": after, "limit": limit, "wait": wait_s}
         return _lines(await self.request("GET", "/v1/decisions", query=query, expect_s=wait_s))
 
-    async def follow(self, after: int = 0) -> AsyncIterator[Json]:
-        """Every decision from number `after` + 1, once and in order. It waits out any outage."""
+    async def follow(self, after: int | Json = 0) -> AsyncIterator[Json]:
+        """Every later decision, once and in order. It waits out any outage, and logs that it does.
+
+        `after` is a number, or better the last decision seen: then a restore since is always noticed.
+        Raises `HistoryChanged` if the cluster no longer has that decision.
+        """
+        last: Json = {"number": after} if isinstance(after, int) else after
         while True:
-            with contextlib.suppress(Unavailable):
-                for decision in await self.decisions(after, wait_s=FOLLOW_WAIT_S):
-                    after = decision["number"]
-                    yield decision
+            try:
+                page = await self.decisions(last["number"], wait_s=FOLLOW_WAIT_S)
+                # Checked after the page was read, so the page cannot be of another history.
+                last = await self._still_held(last)
+            except Unavailable as error:
+                log.warning("still waiting for decisions after number %d: %s", last["number"], error)
+                continue
+            for decision in page:
+                last = {name: decision[name] for name in _IDENTITY}
+                yield decision
+
+    async def _still_held(self, seen: Json) -> Json:
+        """The cluster's own copy of a decision, of which perhaps only the number is known."""
+        if not seen["number"]:
+            return seen
+        for held in await self.decisions(seen["number"] - 1, 1):
+            if all(held[name] == seen[name] for name in _IDENTITY if name in seen):
+                return held
+        # Times never fall, and whatever was decided after a restore is later than what was lost in it.
+        shared, most = 0, seen["number"] - 1
+        while shared < most:
+            middle = (shared + most + 1) // 2
+            found = await self.decisions(middle - 1, 1)
+            if found and found[0]["time"] <= seen.get("time", -math.inf):
+                shared = middle
+            else:
+                most = middle - 1
+        raise HistoryChanged(seen["number"], shared)
 
     async def act(self, kind: str, target: str, *, key: str | None = None, **fields: Any) -> Json:
         """An operator's own action. Give `prefix` to have it refused if the log has moved far past that."""
@@ -123,13 +182,16 @@ class Client:
         """Unless it is a GET or `repeatable`, it moves on only from a machine that it never reached."""
         repeatable, loop = repeatable or method == "GET", asyncio.get_running_loop()
         hedge_s = expect_s + max(HEDGE_AFTER_S, 4 * self._usual_wait_s) if repeatable else None
+        headers = {"Content-Type": content_type}
+        if method != "GET":  # So that an order which reaches several machines takes effect once.
+            headers["Idempotency-Key"] = secrets.token_hex(16)
         flying: dict[asyncio.Task[bytes], tuple[str, float]] = {}
         trouble, pause_s = "no machine answered", PAUSE_S
         try:
             async with asyncio.timeout(self._patience_s + expect_s):
                 while True:
-                    if (machine := self._machines[0]) not in [name for name, _ in flying.values()]:
-                        attempt = self._try(machine, method, path, query, body, content_type)
+                    if (machine := self.machine) not in [name for name, _ in flying.values()]:
+                        attempt = self._try(machine, method, path, query, body, headers)
                         flying[asyncio.create_task(attempt)] = machine, loop.time()
                     done, _ = await asyncio.wait(flying, timeout=hedge_s, return_when=asyncio.FIRST_COMPLETED)
                     for task in done:
@@ -143,7 +205,8 @@ class Client:
                                     f"{trouble}. The request may or may not have taken effect"
                                 ) from None
                         else:
-                            self._machines.rotate(-self._machines.index(answered))
+                            if answered in self._machines:
+                                self._machines.rotate(-self._machines.index(answered))
                             if not expect_s:
                                 self._usual_wait_s += (loop.time() - sent - self._usual_wait_s) / 16
                             return answer
@@ -168,25 +231,46 @@ class Client:
         path: str,
         query: Query | None = None,
         body: bytes | None = None,
-        content_type: str = "application/json",
+        headers: Mapping[str, str] | None = None,
     ) -> bytes:
-        url, headers = self.access.urls[machine] + path, {"Content-Type": content_type}
+        self._files.refresh()
+        if machine not in self.access.urls:
+            raise _NotSent(f"client.json names no machine {machine}")
+        url = self.access.urls[machine] + path
+        headers = {"Authorization": f"Bearer {self.access.token}", **(headers or {})}
         try:
             async with self._session.request(
-                method, url, params=query, data=body, headers=headers
+                method, url, params=query, data=body, headers=headers, ssl=self._files.tls
             ) as response:
                 answer = await response.read()
+        except aiohttp.ClientConnectorCertificateError as error:
+            trouble = (
+                f"{machine}: {error.certificate_error}: copy the cluster's current ca.pem to {self.access.ca}"
+            )
+            if not self._distrusted:
+                log.warning("%s", trouble)
+            self._distrusted = True
+            raise _NotSent(trouble) from None
         except (aiohttp.ClientError, TimeoutError) as error:
             kind = _NotSent if isinstance(error, aiohttp.ClientConnectorError) else Unavailable
-            raise kind(f"{machine}: {error or 'no answer'}") from None
+            raise kind(f"{machine}: {str(error) or 'no answer'}") from None
         if response.ok:
+            self._distrusted = False
+            self._note_generation(response.headers.get(GENERATION_HEADER, ""))
             return answer
-        problem = {"error": "http", "message": f"{response.status} {response.reason}"}
-        if response.content_type == "application/json":
-            problem = msgspec.json.decode(answer)
-        if response.status >= 500 or response.status == 408:
-            raise Unavailable(f"{machine}: {problem['message']}")
-        raise Rejected(response.status, problem["error"], problem["message"])
+        try:
+            problem = msgspec.json.decode(answer, type=_Problem)
+        except ValueError:  # A proxy answered, or the server did before any route saw the request.
+            problem = _Problem("http", f"{response.status} {response.reason}")
+        if response.status >= 500 or response.status in (408, 429):
+            raise Unavailable(f"{machine}: {problem.message}")
+        raise Rejected(response.status, problem.error, problem.message)
+
+    def _note_generation(self, header: str) -> None:
+        if header.isdecimal():
+            if self.generation is not None and int(header) > self.generation:
+                log.warning("the cluster was restored or recovered, and is now in generation %s", header)
+            self.generation = max(self.generation or 0, int(header))
 
 
 def _lines(body: bytes) -> list[Json]:

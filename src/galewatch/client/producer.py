@@ -1,6 +1,7 @@
 """Sends events in order, and has each stored exactly once however often it must be sent."""
 
 import asyncio
+import hashlib
 import secrets
 from collections import deque
 from collections.abc import Iterable
@@ -11,8 +12,9 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
-from galewatch.client.client import Client, Rejected
-from galewatch.errors import InvalidInput
+from galewatch.client.client import Client, Rejected, log
+from galewatch.errors import InvalidInput, Unavailable
+from galewatch.evidence.event import parse_lines
 
 COLUMNS = "application/vnd.galewatch.columns.v1"
 LINES = "application/x-ndjson"
@@ -26,17 +28,41 @@ class Stored:
     count: int
 
 
+@dataclass(frozen=True)
+class Batch:
+    body: bytes
+    content_type: str = LINES
+
+
+class BatchRejected(Rejected):
+    """Nothing in `batches` was stored, and the producer has dropped them. It has dropped nothing else."""
+
+    def __init__(self, status: int, code: str, message: str, batches: list[Batch]) -> None:
+        super().__init__(status, code, message)
+        self.batches = batches
+
+
+@dataclass
+class _Queued:
+    batch: Batch
+    awaited: bool = False
+    """Whether a call to `send` is waiting to report its outcome."""
+    outcome: Stored | BatchRejected | None = None
+
+
 class Producer:
     """One numbered stream of batches, with one in flight. Use several for more throughput.
 
-    If a call raises `Unavailable` or is cancelled, its batch stays queued, and goes first on the next call:
-    do not send those events again. If it raises `Rejected`, none of that batch was stored.
+    If a call raises `Unavailable` or is cancelled, its events stay queued, and go first on the next call:
+    do not send them again. `send` is rejected only for its own batch. Other batches' rejections are kept
+    for the next `add` or `flush`.
     """
 
     def __init__(self, client: Client, name: str | None = None, next_seq: int = 1) -> None:
         self._client = client
         self.name, self.next_seq = name or f"python-{secrets.token_hex(8)}", next_seq
-        self._queue: deque[tuple[bytes, str, list[Stored]]] = deque()
+        self._queue: deque[_Queued] = deque()
+        self._unreported: list[BatchRejected] = []
         self._turn = asyncio.Lock()
         self._buffer = bytearray()
         self._flusher: asyncio.Task[None] | None = None
@@ -46,32 +72,53 @@ class Producer:
         return self
 
     async def __aexit__(self, failure: type[BaseException] | None, *_: object) -> None:
-        if failure is None:
-            await self.flush()
-        elif self._flusher:
-            self._flusher.cancel()
+        try:
+            # One event's rejection must not cost the events that were added before it.
+            if failure is None or issubclass(failure, Rejected):
+                await self.flush()
+        finally:
+            if self._flusher:
+                self._flusher.cancel()
+
+    @property
+    def unsent(self) -> list[Batch]:
+        """What is not yet known to be stored, oldest first. Only the first may be stored already."""
+        return [queued.batch for queued in self._queue] + [Batch(bytes(self._buffer))] * bool(self._buffer)
 
     async def add(self, event: object) -> None:
-        """Batches an event with its neighbours, in the background. It waits only while a full batch does."""
-        if len(self._buffer) >= BATCH_BYTES or (self._flusher and self._flusher.done()):
-            await self.flush()
-        self._buffer += self._encoder.encode(event) + b"\n"
-        if self._flusher is None:
+        """Batches an event with its neighbours, in the background. It waits only while a full batch does.
+
+        A wrong event is rejected here, alone. Whatever else this raises, the event has been taken.
+        """
+        line = self._encoder.encode(event) + b"\n"
+        try:
+            parse_lines(line)
+        except InvalidInput as error:
+            cause = str(error).removeprefix("line 1: ")
+            raise BatchRejected(400, "invalid", f"this event is wrong: {cause}", [Batch(line)]) from None
+        if full := len(self._buffer) + len(line) > BATCH_BYTES:
+            self._queue_buffer()
+        self._buffer += line
+        if self._flusher is None or self._flusher.done():
             self._flusher = asyncio.create_task(self._flush_soon())
+        if full or self._unreported:
+            await self.flush()
 
     async def flush(self) -> None:
         """Returns once everything given to this producer is stored."""
-        flusher, self._flusher = self._flusher, None
-        if flusher:
-            await flusher
         await self._deliver()
+        if rejections := self._unreported:
+            self._unreported, first = [], rejections[0]
+            more = f" (and {len(rejections) - 1} later batches)" if len(rejections) > 1 else ""
+            batches = [batch for rejection in rejections for batch in rejection.batches]
+            raise BatchRejected(first.status, first.code, f"{first}{more}", batches)
 
     async def send(self, events: Iterable[object]) -> Stored:
         """Stores dictionaries or structs as one batch."""
         return await self.send_lines(self._encoder.encode_lines(events))
 
     async def send_lines(self, body: bytes) -> Stored:
-        return await self._send(body, LINES)
+        return await self.send_batch(Batch(body))
 
     async def send_columns(self, series: ArrayLike, ts: ArrayLike, value: ArrayLike) -> Stored:
         """The cheapest way in, for both ends. `Client.series` gives the series' numbers."""
@@ -79,45 +126,74 @@ class Producer:
             columns = np.broadcast_arrays(
                 np.asarray(ts, "<f8"), np.asarray(value, "<f8"), np.asarray(series, "<u4")
             )
-        except ValueError as error:
+        except (ValueError, TypeError, OverflowError) as error:
             raise InvalidInput(f"the columns must be numbers, and equally long: {error}") from None
-        return await self._send(b"".join(column.tobytes() for column in columns), COLUMNS)
+        return await self.send_batch(Batch(b"".join(column.tobytes() for column in columns), COLUMNS))
 
-    async def _send(self, body: bytes, content_type: str) -> Stored:
+    async def send_batch(self, batch: Batch) -> Stored:
         self._queue_buffer()
-        receipt: list[Stored] = []
-        self._queue.append((body, content_type, receipt))
-        await self._deliver(receipt)
-        return receipt[0]
+        self._queue.append(own := _Queued(batch, awaited=True))
+        try:
+            await self._deliver(own)
+        finally:
+            own.awaited = False
+        if isinstance(own.outcome, BatchRejected):
+            raise own.outcome
+        assert own.outcome
+        return own.outcome
 
     async def _flush_soon(self) -> None:
         await asyncio.sleep(LINGER_S)
-        await self._deliver()
+        try:
+            await self._deliver()
+        except Unavailable as error:  # The next call tries again, and `flush` raises if that fails too.
+            log.warning("%s", error)
 
     def _queue_buffer(self) -> None:
         if self._buffer:
-            self._queue.append((bytes(self._buffer), LINES, []))
+            self._queue.append(_Queued(Batch(bytes(self._buffer))))
             self._buffer.clear()
 
-    async def _deliver(self, until: list[Stored] | None = None) -> None:
+    async def _deliver(self, until: _Queued | None = None) -> None:
         async with self._turn:
-            while not until and (self._queue or self._buffer):
+            while not (until and until.outcome) and (self._queue or self._buffer):
                 if not self._queue:
                     self._queue_buffer()
-                body, content_type, receipt = self._queue[0]
-                query: dict[str, str | int] = {"producer": self.name, "seq": self.next_seq}
-                try:
-                    answer = await self._client.request(
-                        "POST",
-                        "/v1/events",
-                        query=query,
-                        body=body,
-                        content_type=content_type,
-                        repeatable=True,
-                    )
-                except Rejected:
-                    self._queue.popleft()
-                    raise
+                queued = self._queue[0]
+                queued.outcome = await self._store(queued.batch)
                 self._queue.popleft()
-                self.next_seq += 1
-                receipt.append(msgspec.json.decode(answer, type=Stored))
+                if isinstance(queued.outcome, BatchRejected) and not queued.awaited:
+                    self._unreported.append(queued.outcome)
+
+    async def _store(self, batch: Batch) -> Stored | BatchRejected:
+        which = f"batch {self.next_seq} of producer {self.name}"
+        try:
+            answer = await self._client.request(
+                "POST",
+                "/v1/events",
+                query={"producer": self.name, "seq": self.next_seq},
+                body=batch.body,
+                content_type=batch.content_type,
+                repeatable=True,
+            )
+        except Unavailable as error:
+            raise Unavailable(f"{which} stays queued: {error}") from None
+        except Rejected as error:
+            if error.code == "gap" and self.next_seq > 1:
+                self._start_afresh(error)
+                return await self._store(batch)
+            return BatchRejected(error.status, error.code, f"{which}: {error}", [batch])
+        self.next_seq += 1
+        return msgspec.json.decode(answer, type=Stored)
+
+    def _start_afresh(self, gap: Rejected) -> None:
+        """With one batch in flight, a gap means that the log was restored or has forgotten this producer.
+
+        Going back to the number that the log expects could meet a delayed copy of an old batch. The new name
+        follows from the old name and number, so a program that resumes from those repeats nothing.
+        """
+        suffix = hashlib.sha256(f"{self.name}/{self.next_seq}".encode()).hexdigest()[:16]
+        self.name, self.next_seq = f"{self.name.partition('~')[0][:180]}~{suffix}", 1
+        log.warning(
+            "%s. If the cluster was restored, earlier batches are lost. Going on as %s", gap, self.name
+        )

@@ -34,7 +34,7 @@ from galewatch.log.ledger import members_in
 
 PRODUCER_CHARACTERS_MAX = 200
 LOG_LIMIT_MAX = 100_000
-LOG_PAGE_BYTES_MAX = 256 << 20
+LOG_PAGE_BYTES_MAX = 64 << 20
 
 routes = web.RouteTableDef()
 _lines = msgspec.json.Encoder()
@@ -48,9 +48,11 @@ async def post_events(request: web.Request) -> web.Response:
         raise InvalidInput("give both producer and seq, or neither")
     if producer is not None and not (0 < len(producer) <= PRODUCER_CHARACTERS_MAX and producer.isprintable()):
         raise InvalidInput(f"producer: give 1 to {PRODUCER_CHARACTERS_MAX} printable characters")
-    intake, series = request.app[INTAKE], request.app[BACKEND].series
-    with intake.room_for(sender) as hold:
-        body = await read_body(request, BODY_BYTES_MAX, hold)
+    intake = request.app[INTAKE]
+    intake.admit(sender, min(request.content_length or 0, BODY_BYTES_MAX))
+    body = await read_body(request, BODY_BYTES_MAX)
+    with intake.room_for(sender, len(body)):
+        series = request.app[BACKEND].series
         rows = _from_columns(body, series) if request.content_type == COLUMNS else series.rows_of_lines(body)
         if not len(rows.series):
             raise InvalidInput("the body holds no event")
@@ -86,8 +88,8 @@ class SeriesName(msgspec.Struct, forbid_unknown_fields=True, gc=False):
 @routes.post("/v1/series")
 async def post_series(request: web.Request) -> web.Response:
     """The lasting number of each series named, for sending columns; 0 for one that is not declared."""
-    with request.app[INTAKE].room_for(authorize_sender(request)) as hold:
-        names = await read_json(request, list[SeriesName], BODY_BYTES_MAX, hold)
+    request.app[INTAKE].admit(authorize_sender(request))
+    names = await read_json(request, list[SeriesName], BODY_BYTES_MAX)
     found = request.app[BACKEND].series.find([(n.signal, n.service, n.host, n.tenant) for n in names])
     return json_response(found.tolist())
 
@@ -114,7 +116,7 @@ async def get_log(request: web.Request) -> web.Response:
     stop = min(position + limit, (await backend.log.barrier()).position + 1)
     page = bytearray()
     async with backend.log_readers:
-        while position < stop and len(page) < LOG_PAGE_BYTES_MAX:
+        while position < stop and len(page) < LOG_PAGE_BYTES_MAX and request.transport:
             for entry in await backend.log.entries_at(position, stop - position):
                 end = min(stop, entry.last + 1)
                 if position < end and len(page) < LOG_PAGE_BYTES_MAX:
@@ -124,7 +126,7 @@ async def get_log(request: web.Request) -> web.Response:
             response = lines_response(await asyncio.to_thread(zstandard.compress, page, 1))
             response.headers["Content-Encoding"] = "zstd"
             return response
-    return lines_response(bytes(page))
+    return lines_response(page)
 
 
 async def _render(backend: Backend, entry: Entry, start: int, stop: int) -> bytes:

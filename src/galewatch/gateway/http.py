@@ -1,23 +1,23 @@
 """What all routes share: tokens and roles, errors, query numbers and bodies."""
 
-import asyncio
-import contextlib
 import functools
 import hashlib
 import hmac
+import logging
 import math
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 import msgspec
 from aiohttp import web
-from aiohttp.http import HttpProcessingError
 
+from galewatch.client.client import GENERATION_HEADER
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate.controls import FIRST_TOKEN
 from galewatch.gate.desk import Refusal
 from galewatch.gate.records import Role
 from galewatch.gateway.backend import Backend
+from galewatch.gateway.bodies import read_body as read_body
 from galewatch.gateway.intake import Intake
 
 T = TypeVar("T")
@@ -27,7 +27,10 @@ BACKEND = web.AppKey("backend", Backend)
 INTAKE = web.AppKey("intake", Intake)
 
 JSON_BYTES_MAX = 64 << 10
-BODY_PATIENCE_S = 60.0
+MESSAGE_CHARACTERS_MAX = 2000
+"""An error may quote its input, which may be megabytes long."""
+
+log = logging.getLogger(__name__)
 
 
 def token_digest(token: str) -> str:
@@ -75,18 +78,32 @@ async def as_json_errors(request: web.Request, handler: Handler) -> web.StreamRe
         headers = {"WWW-Authenticate": "Bearer"} if error.status == 401 else {}
         code = "too_large" if error.status == 413 else error.reason.lower().replace(" ", "_")
         return _error(error.status, code, error.text or error.reason, headers)
+    except web.HTTPException:
+        raise  # A redirect.
+    except Exception as error:
+        log.exception("%s %s failed", request.method, request.path)
+        return _error(500, "internal", f"a fault in Galewatch, which this machine has logged: {error!r}")
 
 
 def _error(status: int, code: str, message: str, headers: dict[str, str] | None = None) -> web.Response:
+    if len(message) > MESSAGE_CHARACTERS_MAX:
+        half = MESSAGE_CHARACTERS_MAX // 2
+        message = f"{message[:half]} ... {message[-half:]}"
     # The standard encoder, since a message may quote input that is not valid Unicode.
     return web.json_response({"error": code, "message": message}, status=status, headers=headers)
+
+
+async def name_generation(request: web.Request, response: web.StreamResponse) -> None:
+    """Positions and decision numbers from one generation may mean something else in the next."""
+    if (backend := request.app[BACKEND]).configured:
+        response.headers[GENERATION_HEADER] = str(backend.settings.controls.generation)
 
 
 def json_response(value: object) -> web.Response:
     return web.Response(body=msgspec.json.encode(value), content_type="application/json")
 
 
-def lines_response(body: bytes) -> web.Response:
+def lines_response(body: bytes | bytearray) -> web.Response:
     return web.Response(body=body, content_type="application/x-ndjson")
 
 
@@ -110,43 +127,8 @@ def query_limit(request: web.Request, default: int, most: int) -> int:
     return min(query_number(request, "limit", default, 0), most)
 
 
-async def read_body(request: web.Request, limit: int, hold: Callable[[int], None] = lambda _: None) -> bytes:
-    """The limit also holds after decompression. A body that says that it is too large is refused unread.
-
-    `hold` is told the size as soon as it is known, and again as it grows, and may raise.
-    """
-    if (declared := request.content_length or 0) > limit:
-        raise _too_large(limit)
-    hold(declared)
-    chunks, size, stream = [], 0, request.content
+async def read_json(request: web.Request, shape: type[T], limit: int = JSON_BYTES_MAX) -> T:
     try:
-        # A small body comes with its headers, and needs no timer.
-        async with contextlib.nullcontext() if stream.is_eof() else asyncio.timeout(BODY_PATIENCE_S):
-            while chunk := await stream.readany():
-                chunks.append(chunk)
-                if (size := size + len(chunk)) > limit:
-                    raise _too_large(limit)
-                hold(size)
-    except TimeoutError:
-        raise web.HTTPRequestTimeout(text=f"the body did not arrive within {BODY_PATIENCE_S:g} s") from None
-    except (HttpProcessingError, web.RequestPayloadError, ConnectionError) as error:
-        raise InvalidInput(f"the body cannot be read: {error}") from None
-    return b"".join(chunks)
-
-
-async def read_json(
-    request: web.Request,
-    shape: type[T],
-    limit: int = JSON_BYTES_MAX,
-    hold: Callable[[int], None] = lambda _: None,
-) -> T:
-    try:
-        return msgspec.json.decode(await read_body(request, limit, hold), type=shape)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        return msgspec.json.decode(await read_body(request, limit), type=shape)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InvalidInput(str(error)) from None
-
-
-def _too_large(limit: int) -> web.HTTPError:
-    return web.HTTPRequestEntityTooLarge(
-        limit, limit + 1, text=f"the body is larger than the limit of {limit} bytes"
-    )

@@ -10,7 +10,7 @@ import asyncio
 import contextlib
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import NoReturn
 
 import msgspec
@@ -26,7 +26,7 @@ from galewatch.log.entries import Batch, Kind, Refused, Stored
 
 BODY_BYTES_MAX = 16 << 20
 HELD_BYTES_MAX = 96 << 20
-"""Of request bodies, from their first byte to their answer. Beyond it, requests are turned away."""
+"""Of request bodies, from their last byte to their answer. Beyond it, requests are turned away."""
 HELD_BYTES_RESERVED = 16 << 20
 """More room, for modest senders only."""
 HELD_BYTES_EACH = 4096
@@ -64,26 +64,23 @@ class Intake:
         self._pace, self._shares = Pace(backend, self._bell), Shares()
         self.events_stored = 0
 
-    @contextlib.contextmanager
-    def room_for(self, sender: int, body_bytes: int = 0) -> Iterator[Callable[[int], None]]:
-        """Holds room until the block ends. What it yields raises the room held to a larger size."""
+    def admit(self, sender: int, size: int = 0) -> None:
+        """Raises if there is no room now. Asking before a body is read saves reading it in vain."""
         modest = self._shares.is_modest(sender, time.monotonic())
         if self._pace.gate_lags and not modest:
             self._refuse(sender, "the gate is more than a second behind the log")
-        held = 0
+        if self._held_bytes + size + HELD_BYTES_EACH > HELD_BYTES_MAX + modest * HELD_BYTES_RESERVED:
+            self._refuse(sender, "too many events are waiting to be stored")
 
-        def grow_to(size: int) -> None:
-            nonlocal held
-            more = max(0, size + HELD_BYTES_EACH - held)
-            if self._held_bytes + more > HELD_BYTES_MAX + modest * HELD_BYTES_RESERVED:
-                self._refuse(sender, "too many events are waiting to be stored")
-            self._held_bytes, held = self._held_bytes + more, held + more
-
-        grow_to(body_bytes)
+    @contextlib.contextmanager
+    def room_for(self, sender: int, size: int) -> Iterator[None]:
+        """Holds room for a body that has arrived, until the block ends."""
+        self.admit(sender, size)
+        self._held_bytes += size + HELD_BYTES_EACH
         try:
-            yield grow_to
+            yield
         finally:
-            self._held_bytes -= held
+            self._held_bytes -= size + HELD_BYTES_EACH
 
     async def store_rows(self, sender: int, rows: Rows, batch: Batch, size: int) -> Stored:
         now, lane = time.monotonic(), self._lanes[batch.producer is not None]

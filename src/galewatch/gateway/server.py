@@ -7,6 +7,7 @@ from aiohttp import web
 
 from galewatch.cluster.config import Port, Site
 from galewatch.gateway import (
+    bodies,
     configuration,
     console,
     controls,
@@ -22,8 +23,9 @@ from galewatch.gateway import (
     why,
 )
 from galewatch.gateway.backend import Backend
-from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors
+from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors, name_generation
 from galewatch.gateway.intake import Intake
+from galewatch.gateway.transfers import Transfers
 
 ROUTES = [
     configuration.routes,
@@ -43,7 +45,10 @@ ROUTES = [
 
 
 async def serve(site: Site) -> None:
-    app = web.Application(middlewares=[metrics.measured, as_json_errors])
+    app = web.Application(middlewares=[metrics.measured, as_json_errors, bodies.bounded_answers])
+    app.on_response_prepare.append(name_generation)
+    app[bodies.UPLOADS] = Transfers(bodies.UPLOAD_ROOM_BYTES)
+    app[bodies.DOWNLOADS] = Transfers(bodies.DOWNLOAD_ROOM_BYTES)
     backend = app[BACKEND] = Backend(site)
     intake = app[INTAKE] = Intake(backend)
     app[metrics.METERS], app[configuration.ONE_INVENTORY] = metrics.Meters(), asyncio.Lock()
@@ -53,7 +58,8 @@ async def serve(site: Site) -> None:
     if site.cluster.tls:
         tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         tls.load_cert_chain(site.identity)
-    runner = web.AppRunner(app, access_log=None, read_bufsize=1 << 20)
+    # The server's own decompression takes a body that was cut short for a whole one.
+    runner = web.AppRunner(app, access_log=None, read_bufsize=1 << 20, auto_decompress=False)
     await runner.setup()
     await web.TCPSite(
         runner, site.machine.host, site.machine.port + Port.HTTP, ssl_context=tls, backlog=4096

@@ -82,8 +82,9 @@ async def _take(
 ) -> None:
     """Stores a request's events. If any of it is wrong, none is stored."""
     backend, intake = request.app[BACKEND], request.app[INTAKE]
-    with intake.room_for(sender) as hold:
-        body = await read_body(request, limit, hold)
+    intake.admit(sender)
+    body = await read_body(request, limit, leave="snappy")
+    with intake.room_for(sender, len(body)):
         try:
             if len(body) <= DECODE_IN_LINE_BYTES_MAX:
                 collected = decode(body, backend.settings.policy)

@@ -1,0 +1,122 @@
+"""Request bodies in and large answers out, each within a size, a deadline and its share of memory."""
+
+import asyncio
+import mmap
+
+import cramjam
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+from aiohttp.typedefs import Handler
+
+from galewatch.errors import InvalidInput, Unavailable
+from galewatch.gateway.transfers import STEP_BYTES, Transfers
+
+UPLOADS = web.AppKey("uploads", Transfers)
+DOWNLOADS = web.AppKey("downloads", Transfers)
+
+UPLOAD_ROOM_BYTES = 64 << 20
+DOWNLOAD_ROOM_BYTES = 128 << 20
+UPLOAD_PATIENCE_S = 60.0
+"""For a whole body."""
+DOWNLOAD_PATIENCE_S = 30.0
+"""For each step of an answer."""
+INFLATE_IN_LINE_BYTES_MAX = 256 << 10
+
+_CODECS = {"gzip": cramjam.gzip, "x-gzip": cramjam.gzip, "deflate": cramjam.zlib, "zstd": cramjam.zstd}
+_threads = asyncio.Semaphore(2)
+
+
+def encoding_of(request: web.Request) -> str:
+    return request.headers.get("Content-Encoding", "").strip().lower() or "identity"
+
+
+async def read_body(request: web.Request, limit: int, leave: str = "identity") -> bytes:
+    """The whole body, decompressed unless its encoding is `leave`. The limit holds before and after."""
+    encoding = encoding_of(request)
+    if encoding not in (*_CODECS, "identity", leave):
+        raise web.HTTPUnsupportedMediaType(text=f"Content-Encoding {encoding!r}: send gzip, deflate or zstd")
+    if (request.content_length or 0) > limit:
+        raise _too_large(limit)
+    try:
+        body = await _receive(request, limit)
+    except TimeoutError:
+        raise web.HTTPRequestTimeout(text=f"the body did not arrive within {UPLOAD_PATIENCE_S:g} s") from None
+    except (HttpProcessingError, web.RequestPayloadError, ConnectionError) as error:
+        raise InvalidInput(f"the body cannot be read: {error}") from None
+    if encoding not in _CODECS:
+        return body
+    if len(body) <= INFLATE_IN_LINE_BYTES_MAX:
+        return inflate(body, encoding, limit)
+    async with _threads:
+        return await asyncio.to_thread(inflate, body, encoding, limit)
+
+
+async def _receive(request: web.Request, limit: int) -> bytes:
+    stream, uploads, size = request.content, request.app[UPLOADS], 0
+    if stream.is_eof() and stream.total_bytes <= limit:
+        return stream.read_nowait()  # A small body comes with its headers, and needs no timer.
+    chunks: list[bytes] = []
+
+    def cut_off() -> None:
+        chunks.clear()
+        stream.set_exception(Unavailable("overloaded: too many bodies are arriving, or this one stalled"))
+
+    with uploads.open(cut_off) as upload:
+        async with asyncio.timeout(UPLOAD_PATIENCE_S):
+            while chunk := await stream.readany():
+                chunks.append(chunk)
+                if (size := size + len(chunk)) > limit:
+                    raise _too_large(limit)
+                uploads.moved(upload, len(chunk))
+                uploads.hold(upload, size)
+    if error := stream.exception():  # It was cut off just as its last bytes came.
+        raise error
+    return b"".join(chunks)
+
+
+def inflate(body: bytes, encoding: str, limit: int) -> bytes:
+    """Every member or frame of the body. One that lacks its end is an error, and yields nothing."""
+    with mmap.mmap(-1, limit) as plain:  # Only the pages that are written take memory.
+        try:
+            return plain[: _CODECS[encoding].decompress_into(body, plain)]
+        except cramjam.DecompressionError as error:
+            if "whole buffer" in str(error):
+                raise _too_large(limit) from None
+            raise InvalidInput(f"the body is not whole, valid {encoding}: {error}") from None
+
+
+def _too_large(limit: int) -> web.HTTPError:
+    return web.HTTPRequestEntityTooLarge(
+        limit, limit + 1, text=f"the body is larger than the limit of {limit} bytes"
+    )
+
+
+@web.middleware
+async def bounded_answers(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """Sends a large answer a step at a time. Left to itself, the server would keep two copies for ever."""
+    whole = await handler(request)
+    body = whole.body if isinstance(whole, web.Response) and request.method != "HEAD" else None
+    if not isinstance(body, bytes | bytearray) or len(body) <= STEP_BYTES:
+        return whole
+    response, downloads = (
+        web.StreamResponse(status=whole.status, headers=whole.headers),
+        request.app[DOWNLOADS],
+    )
+    response.content_length = len(body)
+
+    def cut_off() -> None:
+        if response.prepared and request.transport:
+            request.transport.abort()
+
+    with downloads.open(cut_off) as download:
+        if not downloads.hold(download, len(body)):
+            raise Unavailable("overloaded: too many large answers are being read")
+        try:
+            await response.prepare(request)
+            for start in range(0, len(body), STEP_BYTES):
+                async with asyncio.timeout(DOWNLOAD_PATIENCE_S):
+                    await response.write(body[start : start + STEP_BYTES])
+                downloads.moved(download, STEP_BYTES)
+        except (TimeoutError, ConnectionError):
+            cut_off()
+    return response
