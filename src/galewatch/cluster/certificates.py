@@ -8,15 +8,26 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from galewatch.cluster.config import Machine
+from galewatch.cluster.config import Machine, Site
+from galewatch.trouble import Trouble
 
 LIFETIME = timedelta(days=3650)
 CLOCK_SLACK = timedelta(days=2)
+WARNING = timedelta(days=60)
 
 
 def make_authority(cluster: str) -> tuple[bytes, bytes]:
     """Its certificate and its private key, as PEM."""
-    key, name = ec.generate_private_key(ec.SECP256R1()), _name(f"Galewatch {cluster}")
+    key = ec.generate_private_key(ec.SECP256R1())
+    return _self_signed(_name(f"Galewatch {cluster}"), key), _pem(key)
+
+
+def renew_authority(authority_pem: bytes, authority_key_pem: bytes) -> bytes:
+    """The same name and key with new dates, so that either certificate vouches for what the other signed."""
+    return _self_signed(x509.load_pem_x509_certificate(authority_pem).subject, _signer(authority_key_pem))
+
+
+def _self_signed(name: x509.Name, key: ec.EllipticCurvePrivateKey) -> bytes:
     usage = x509.KeyUsage(False, False, False, False, False, True, True, False, False)  # Signs certificates.
     certificate = (
         _draft(name, name, key)
@@ -24,7 +35,7 @@ def make_authority(cluster: str) -> tuple[bytes, bytes]:
         .add_extension(usage, critical=True)
         .sign(key, hashes.SHA256())
     )
-    return certificate.public_bytes(serialization.Encoding.PEM), _pem(key)
+    return certificate.public_bytes(serialization.Encoding.PEM)
 
 
 def make_identity(machine: Machine, authority_pem: bytes, authority_key_pem: bytes) -> bytes:
@@ -32,8 +43,7 @@ def make_identity(machine: Machine, authority_pem: bytes, authority_key_pem: byt
 
     Of several authorities, the first is the one that signs.
     """
-    signer = serialization.load_pem_private_key(authority_key_pem, None)
-    assert isinstance(signer, ec.EllipticCurvePrivateKey)
+    signer = _signer(authority_key_pem)
     key = ec.generate_private_key(ec.SECP256R1())
     address: x509.GeneralName
     try:
@@ -56,6 +66,31 @@ def make_identity(machine: Machine, authority_pem: bytes, authority_key_pem: byt
 def is_issued_by(identity_pem: bytes, authority_pem: bytes) -> bool:
     load = x509.load_pem_x509_certificate
     return load(identity_pem).issuer == load(authority_pem).subject
+
+
+def expiry(site: Site) -> datetime:
+    """When this machine's certificate, or the authority that signed it, stops being accepted."""
+    own = x509.load_pem_x509_certificate(site.identity.read_bytes())
+    issuers = [
+        a for a in x509.load_pem_x509_certificates(site.authority.read_bytes()) if a.subject == own.issuer
+    ]
+    return min(certificate.not_valid_after_utc for certificate in (own, *issuers))
+
+
+def warning(machine: str, expires: datetime, now: datetime) -> Trouble | None:
+    if expires - now > WARNING:
+        return None
+    return Trouble(
+        "certificate_expiry",
+        f"{machine}'s certificate {'expires' if now < expires else 'expired'} on {expires:%Y-%m-%d at %H:%M} UTC. "
+        "After that nothing can connect to it: run `galewatch machine renew`.",
+    )
+
+
+def _signer(key_pem: bytes) -> ec.EllipticCurvePrivateKey:
+    key = serialization.load_pem_private_key(key_pem, None)
+    assert isinstance(key, ec.EllipticCurvePrivateKey)
+    return key
 
 
 def _draft(subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:

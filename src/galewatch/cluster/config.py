@@ -3,6 +3,7 @@
 import enum
 import hashlib
 import ipaddress
+import os
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -15,6 +16,8 @@ ZONES = 5
 PORTS_PER_MACHINE = 20
 STARTED_WITH = "GALEWATCH_STARTED_WITH"
 """A variable that gives a machine's processes its `fingerprint` from before any of them started."""
+INSTANCE = "GALEWATCH_INSTANCE"
+"""A variable that gives a machine's processes its `Site.instance`."""
 
 
 class Port(enum.IntEnum):
@@ -24,6 +27,8 @@ class Port(enum.IntEnum):
     LOG = 1
     GATE = 2
     REPLICAS = 3
+    EXECUTOR = 4
+    SUPERVISOR = 5
 
 
 class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -54,7 +59,7 @@ class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     id: str
     machines: list[Machine]
     token: str
-    """The first bearer token, with every role."""
+    """The first bearer token, with every role. Empty where `token_digest` stands for it."""
     secret: str
     """What one process shows another when it connects. Clients never see it."""
     tls: bool
@@ -64,6 +69,18 @@ class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     archive: str | None = None
     divergence_max: int = 16
     """A worker whose lasting beliefs are wrong about more series than this is silent until it is repaired."""
+    token_digest: str = ""
+    generation: int = 0
+    """The one that `recover` began when it last rewrote this folder. The log may be in a later one."""
+
+    @property
+    def lineage(self) -> str:
+        """Names one history. Data folders and witnesses carry it, so none from before a recovery is used."""
+        return f"{self.id}-{self.generation}" if self.generation else self.id
+
+    @property
+    def first_token_digest(self) -> str:
+        return self.token_digest or token_digest(self.token)
 
     @property
     def log_machines(self) -> list[Machine]:
@@ -76,6 +93,10 @@ class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         raise InvalidInput(
             f"no machine is named {name!r}: there are {', '.join(m.name for m in self.machines)}"
         )
+
+
+def token_digest(token: str) -> str:
+    return hashlib.sha256(token.encode(errors="replace")).hexdigest()
 
 
 def load_cluster(folder: Path) -> Cluster:
@@ -96,11 +117,14 @@ class Site:
     cluster: Cluster
     machine: Machine
     data: Path
+    instance: str = ""
+    """Random, and new at each start of the machine. It is empty in a tool that is no part of one."""
 
     @classmethod
     def load(cls, folder: Path, name: str, data: Path | None = None) -> "Site":
         cluster = load_cluster(folder)
-        return cls(folder, cluster, cluster.machine(name), data or folder / "data" / name)
+        data = data or folder / "data" / name
+        return cls(folder, cluster, cluster.machine(name), data, os.environ.get(INSTANCE, ""))
 
     def locate(self, machine: Machine) -> Machine:
         """This folder's address for a machine wins over the one in the log."""
@@ -110,6 +134,11 @@ class Site:
     def witness(self) -> Path:
         """A file outside the data folder, so that restoring that folder from a copy does not restore it."""
         return self.folder / "witness" / self.machine.name
+
+    @property
+    def roster(self) -> Path:
+        """The machines that the log last listed, for processes that do not read it."""
+        return self.data / "roster.json"
 
     @property
     def authority(self) -> Path:

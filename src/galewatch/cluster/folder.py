@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 from itertools import combinations
 from pathlib import Path
 
@@ -81,3 +82,25 @@ def write_file(path: Path, contents: bytes, mode: int = 0o600) -> None:
         file.flush()
         os.fsync(file.fileno())
     draft.replace(path)
+    sync(path.parent)
+
+
+def copy_tree(source: Path, target: Path) -> None:
+    """Copies a file or a folder, durably. The copy belongs to whoever runs this, and only they can read it."""
+    if source.is_dir():
+        target.mkdir(mode=0o700, exist_ok=True)
+        for path in source.iterdir():
+            copy_tree(path, target / path.name)
+    else:
+        target.touch(mode=0o600)
+        shutil.copyfile(source, target)
+    sync(target)
+
+
+def sync(path: Path) -> None:
+    """Makes a file's bytes, or the names in a folder, survive a power cut."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

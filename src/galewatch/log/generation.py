@@ -1,0 +1,59 @@
+"""When a log must assume that it has lost entries, or is a copy of another, and what it then does.
+
+It begins a new *generation*, which stops all actions until a person resumes them. The stop goes in before the
+leader's opening tick. Nothing commits in a term before that tick does, so no claim can get ahead of the stop,
+and a leader that fails sooner leaves its successor the same reasons to do the same.
+
+A generation's number is the Unix second at which it began. Counting would give the same number twice to a
+backup that is restored twice.
+"""
+
+import msgspec
+
+from galewatch.cluster.config import Machine
+from galewatch.log.entries import Entry, Kind
+from galewatch.log.ledger import Members
+
+RESTORED = "most of the log's members have lost their witnesses, as after a restore from backups"
+MOVED = "most of the log's members are not at the addresses that it knew, as in a copy of the cluster"
+
+
+class _NewGeneration(msgspec.Struct, frozen=True, tag="generation"):
+    """The one record that the log writes itself. The gate reads it as its `NewGeneration`."""
+
+    generation: int
+    cause: str
+    machines: list[Machine]
+    author: str = "the log"
+
+
+def next_generation(previous: int, now: float) -> int:
+    return max(previous + 1, int(now))
+
+
+def opening_entries(
+    members: Members, configured: list[Machine], last: Entry, restored: bool, now: float
+) -> list[tuple[Kind, bytes]]:
+    """What a new leader appends before its tick. For a cluster that merely restarted, nothing."""
+    places = {machine.name: machine for machine in configured}
+    voters = [_at(voter, places.get(voter.name, voter)) for voter in members.voters]
+    # Fewer than a majority could elect nobody without the original's members, which refuse a twin.
+    moved = sum(new != old for new, old in zip(voters, members.voters, strict=True)) >= members.majority
+    # `recover` numbers its term after the generation that it begins, and leaves no witnesses.
+    just_recovered = last.term == members.generation
+    if not moved and (just_recovered or not restored):
+        return []
+    generation = next_generation(members.generation, now)
+    machines = voters + [machine for machine in configured if not machine.holds_log] if moved else []
+    record = _NewGeneration(generation, MOVED if moved else RESTORED, machines)
+    members = msgspec.structs.replace(
+        members, voters=voters if moved else members.voters, generation=generation
+    )
+    return [
+        (Kind.STOP, b"\x01" + msgspec.msgpack.encode(record)),
+        (Kind.MEMBERS, msgspec.msgpack.encode(members)),
+    ]
+
+
+def _at(machine: Machine, place: Machine) -> Machine:
+    return msgspec.structs.replace(machine, host=place.host, port=place.port)
