@@ -26,6 +26,8 @@ class MemoryDisk:
     def __init__(self):
         self.files, self.synced_files = {}, {}
         self.full = False
+        """It takes no write at all, whatever is freed."""
+        self.capacity = 1 << 30
 
     def lose_power(self):
         self.files = dict(self.synced_files)
@@ -59,6 +61,15 @@ class MemoryDisk:
     def size(self, name):
         return len(self._file(name).data)
 
+    def room(self):
+        return max(0, self.capacity - sum(len(file.data) for file in self.files.values())), 1 << 30
+
+    def fill(self):
+        self.capacity -= self.room()[0]
+
+    def allocate(self, name, size):
+        self.write(name, 0, bytes(size))
+
     def identity(self, name):
         return self._file(name).identity
 
@@ -66,9 +77,9 @@ class MemoryDisk:
         return bytes(self._file(name).data[offset : offset + length])
 
     def write(self, name, offset, data):
-        if self.full:
-            raise DiskFull
         content = self.files.setdefault(name, self.File()).data
+        if self.full or offset + len(data) - len(content) > self.room()[0]:
+            raise DiskFull
         content += bytes(max(0, offset - len(content)))
         content[offset : offset + len(data)] = data
 
@@ -111,7 +122,7 @@ class Stage:
     """Messages and disk work take no time, unless a test holds them back."""
 
     def __init__(self, size=5, **settings):
-        self.settings = Settings(**{"segment_entries": 50} | settings)
+        self.settings = Settings(**{"segment_entries": 50, "reserve_bytes": 64 << 10} | settings)
         self.names = list("abcde"[:size])
         self.now = 0.0
         self.skew = {}

@@ -4,6 +4,7 @@ import asyncio
 from typing import Annotated
 
 import typer
+from rich.filesize import decimal
 from typer import Option
 
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
@@ -52,14 +53,15 @@ async def _overview(client: Client, limit: int) -> Json | None:
 def _say_machines(machines: list[Json], has_quorum: bool) -> None:
     def row(machine: Json) -> list[object]:
         if "error" in machine:
-            return [machine["node"], plain("no answer", "red"), "", "", "", ""]
+            return [machine["node"], plain("no answer", "red"), *[""] * 5]
         state = (
             plain("ready", "green")
             if machine["ready"]
             else plain(f"waits for {machine['waiting_for']}", "yellow")
         )
         counts = [f"{machine[name]:,}" for name in ("head", "decisions", "reasoner_calls")]
-        return [machine["node"], state, machine["leader"] or "none", *counts]
+        room = "" if machine["free_bytes"] is None else decimal(machine["free_bytes"])
+        return [machine["node"], state, machine["leader"] or "none", *counts, room]
 
     ready = f"{sum(machine['ready'] for machine in machines)} of {len(machines)} machines are ready"
     say(
@@ -67,8 +69,18 @@ def _say_machines(machines: list[Json], has_quorum: bool) -> None:
         style="" if has_quorum else "bold red",
     )
     say_table(
-        "Machines", ["name", "state", "leader", "head", "decisions", "reasoner calls"], map(row, machines)
+        "Machines",
+        ["name", "state", "leader", "head", "decisions", "reasoner calls", "room"],
+        map(row, machines),
     )
+    # Each counts only the disks that it is in touch with, so the highest count is the best informed.
+    if copies := [
+        machine["fewest_copies"] for machine in machines if machine.get("fewest_copies") is not None
+    ]:
+        say(f"Fewest copies of any acknowledged entry: {max(copies)}.")
+    for machine in machines:
+        for trouble in machine.get("troubles", ()):
+            say(f"{machine['node']}: {trouble['summary']}", style="bold red")
 
 
 def _say_overview(overview: Json) -> None:

@@ -118,11 +118,18 @@ def _labelled(name: str, meaning: str, label: str, values: dict[str, float]) -> 
 
 
 def _of_machine(status: Status, events_stored: int) -> Iterator[Metric]:
-    yield _gauge("ready", "Whether this machine has a quorum and has caught up.", status.ready)
+    yield _gauge("ready", "Whether this machine has caught up, and holds all the history.", status.ready)
     yield _gauge("leader", "Whether this machine leads the log.", status.leader == status.node)
     yield _gauge("term", "The log's term, which rises with each election.", status.term)
     yield _gauge("head_position", "The last committed position that this machine knows.", status.head)
     yield _counter("events_stored", "Events acknowledged by this gateway.", events_stored)
+    if status.fewest_copies is not None:
+        meaning = "The disks in touch that hold the rarest acknowledged entry."
+        yield _gauge("log_fewest_copies", meaning, status.fewest_copies)
+    if status.free_bytes is not None:
+        yield _gauge("disk_free_bytes", "Room left on the disk of the data folder.", status.free_bytes)
+    troubles = {trouble.key: 1.0 for trouble in status.troubles}
+    yield _labelled("trouble", "Something on this machine that a person must put right.", "key", troubles)
     if gate := status.gate:
         yield _gauge(
             "gate_lag_seconds", "This machine's clock, less its gate's log time.", time.time() - gate.time

@@ -12,6 +12,7 @@ from galewatch.gate import api as gate_api
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.http import BACKEND, json_response
 from galewatch.replica import api as replica_api
+from galewatch.trouble import Trouble
 
 T = TypeVar("T")
 
@@ -23,12 +24,16 @@ routes = web.RouteTableDef()
 class Status(msgspec.Struct):
     node: str
     ready: bool
+    """It has a quorum and has caught up, and no other member's disk holds anything that its own lacks."""
     leader: str | None
     head: int
     decisions: int
     reasoner_calls: int
     term: int
     waiting_for: str | None
+    fewest_copies: int | None
+    free_bytes: int | None
+    troubles: list[Trouble]
     gate: gate_api.GateStatus | None
     replicas: replica_api.WorkerStatus | None
 
@@ -40,12 +45,14 @@ async def read_status(backend: Backend) -> Status:
         _or_none(backend.gates.ask(gate_api.STATUS, None, PATIENCE_S)),
         _or_none(backend.replicas.call(replica_api.STATUS, head, PATIENCE_S)),
     )
-    if log is None or not log.ready:
-        waiting_for: str | None = (log.waiting_for or "a quorum") if log else "its log to answer"
+    if log is None or log.waiting_for:
+        waiting_for = log.waiting_for if log else "its log to answer"
     elif gate is None or replicas is None:
         waiting_for = f"its {'replicas' if gate else 'gate'} to answer"
     elif not backend.configured:
         waiting_for = "the policy and inventory"
+    elif not gate.history_complete:
+        waiting_for = "its gate's copy of earlier decisions"
     else:
         waiting_for = replicas.waiting_for or (
             "its replicas to reach the head" if replicas.prefix < head else None
@@ -59,6 +66,9 @@ async def read_status(backend: Backend) -> Status:
         reasoner_calls=replicas.reasoner_calls if replicas else 0,
         term=log.term if log else 0,
         waiting_for=waiting_for,
+        fewest_copies=log.fewest_copies if log else None,
+        free_bytes=log.free_bytes if log else None,
+        troubles=[trouble for part in (log, gate) if part for trouble in part.troubles],
         gate=gate,
         replicas=replicas,
     )

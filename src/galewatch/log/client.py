@@ -5,6 +5,8 @@ import contextlib
 from collections.abc import Sequence
 from typing import TypeVar
 
+import msgspec
+
 from galewatch.cluster.config import ZONES, Machine, Site
 from galewatch.errors import Unavailable
 from galewatch.log import api
@@ -83,7 +85,9 @@ class LogClient:
                     break
         if status is None:
             raise Unavailable("no member of the log answers")
-        return status
+        # What ails that member's disk is not this machine's to report.
+        waiting_for = None if status.ready else status.waiting_for
+        return msgspec.structs.replace(status, waiting_for=waiting_for, troubles=[], free_bytes=None)
 
     async def members(self) -> list[Machine]:
         """The voters, as the leader has them."""

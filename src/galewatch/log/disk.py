@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 from pathlib import Path
 from typing import Protocol
 
@@ -23,6 +24,9 @@ class Disk(Protocol):
 
     def size(self, name: str) -> int: ...
 
+    def room(self) -> tuple[int, int]:
+        """The bytes that are free, and the size of the whole disk."""
+
     def identity(self, name: str) -> str:
         """Something that stays the same while the file is left alone, and that a copy does not share."""
 
@@ -30,6 +34,9 @@ class Disk(Protocol):
 
     def write(self, name: str, offset: int, data: bytes | bytearray) -> None:
         """Creates the file if need be. May raise `DiskFull`, having written part of the data."""
+
+    def allocate(self, name: str, size: int) -> None:
+        """Makes the file take up that much room, or raises `DiskFull`."""
 
     def truncate(self, name: str, size: int) -> None: ...
 
@@ -73,6 +80,10 @@ class Folder:
     def size(self, name: str) -> int:
         return (self._path / name).stat().st_size
 
+    def room(self) -> tuple[int, int]:
+        usage = shutil.disk_usage(self._path)
+        return usage.free, usage.total
+
     def identity(self, name: str) -> str:
         status = (self._path / name).stat()
         return f"{status.st_ino}:{status.st_ctime_ns}"
@@ -88,6 +99,12 @@ class Folder:
             written = os.pwrite(descriptor, data, offset)
             while written < len(data):
                 written += os.pwrite(descriptor, memoryview(data)[written:], offset + written)
+        except OSError as error:
+            raise _noticing_full(error) from None
+
+    def allocate(self, name: str, size: int) -> None:
+        try:
+            os.posix_fallocate(self._open(name), 0, size)
         except OSError as error:
             raise _noticing_full(error) from None
 

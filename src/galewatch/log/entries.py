@@ -22,6 +22,10 @@ class Kind(enum.IntEnum):
     """A change of the log's membership, at one position."""
     STOP = 4
     """A control record that stops all actions. The log takes one even when its disks are full."""
+    MARK = 5
+    """A gate's note to the other gates. It takes no position."""
+    ARCHIVE = 6
+    """A change of the archive. It takes no position."""
 
 
 class Batch(msgspec.Struct, frozen=True, array_like=True):
@@ -84,12 +88,28 @@ class Head(msgspec.Struct, frozen=True, array_like=True):
     """Of the newest committed `Kind.STOP` entry."""
 
 
+class Archives(msgspec.Struct, frozen=True):
+    """Where old segments go, and where they have gone before."""
+
+    current: str | None = None
+    opened: bool = False
+    """The cluster's folder has been made there. If it is missing from now on, the archive is not mounted."""
+    former: list[str] = []
+    """The newest first."""
+
+
 class LogStatus(msgspec.Struct, frozen=True):
     """One member's own view, given without a quorum too."""
 
     ready: bool
+    """It has a quorum, votes and answers."""
     leader: str | None
     term: int
     committed: Head
     waiting_for: str | None = None
+    """None only if it also holds all that any member does, and its disk takes writes."""
     troubles: list[Trouble] = []
+    fewest_copies: int | None = None
+    """Of any committed entry that is not archived, among the members that are in touch."""
+    free_bytes: int | None = None
+    archives: Archives = Archives()

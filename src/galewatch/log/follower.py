@@ -78,7 +78,10 @@ class Follower:
         durable = min(self._matched, state.store.durable_index)
         if state.leader is not None and (durable > self._acknowledged or even_if_repeated):
             self._acknowledged = durable
-            state.send(state.leader, Accepted(state.name, state.term, self._matched, durable))
+            state.send(
+                state.leader,
+                Accepted(state.name, state.term, self._matched, durable, state.store.short_of_room),
+            )
 
     def _learn(self, commit: int) -> None:
         self._newest_commit = max(self._newest_commit, commit)
@@ -100,6 +103,7 @@ class Relay:
         if (
             not state.talks_with_leader
             and state.peers
+            and not state.store.short_of_room
             and state.now - self._asked_at >= state.settings.election_s
         ):
             others = [name for name in state.peers if name not in (self._source, state.leader)]

@@ -7,6 +7,8 @@ Invariants:
   was made after the read arrived: a heartbeat, or an entry. No lease is involved.
 - Membership changes by one voter at a time, each change after the last has committed and after this term has
   committed an entry. A leader never removes itself: it hands over first.
+- A member that is short of room is sent nothing while a majority can do without it. Once none can, only stops
+  and what they need are appended, and go to everyone. So the reserves are spent on nothing else.
 """
 
 import math
@@ -30,6 +32,7 @@ from galewatch.log.state import READING_LASTS_S, State
 _DURABLE, _ROUND = attrgetter("durable"), attrgetter("round")
 _ERA_BYTES = 4
 """Random, in each term's opening tick. Two copies of one cluster differ from their next election on."""
+_FROM_RESERVE = Kind.STOP, Kind.MARK, Kind.ARCHIVE
 
 
 class _Read(NamedTuple):
@@ -72,7 +75,7 @@ class Leader:
 
     def append(self, request: int, kind: Kind, payload: bytes, batches: Sequence[Batch]) -> None:
         state = self._state
-        if declined := self._obstacle():
+        if declined := self._obstacle(kind):
             state.requests.answer(request, declined)
             return
         state.requests.answer_on_commit(request, *self._append(kind, payload, batches))
@@ -124,6 +127,7 @@ class Leader:
             case HeartbeatReply():
                 stream.round = max(stream.round, reply.round)
                 stream.stalled, stream.fit, stream.whole = reply.stalled, reply.fit, reply.whole
+                stream.short_of_room = reply.short_of_room
                 if (since := self._round - reply.round) in range(len(self._rounds_at)):
                     self._state.note_wall_clock(reply.sender, reply.wall, self._rounds_at[-1 - since])
 
@@ -146,11 +150,12 @@ class Leader:
 
     def tick(self) -> None:
         state, store, settings = self._state, self._state.store, self._state.settings
-        if store.stalled(state.now) and (store.full or self._outpaced()):
+        stuck = store.stalled(state.now) and (store.full or self._outpaced())
+        if stuck or (store.short_of_room and not self._needs_reserves()):
             self.hand_over()
         busy = store.tail.last.kind == Kind.EVENTS
         due = state.now - self._marked_at >= (settings.busy_tick_s if busy else settings.idle_tick_s)
-        if due and not self._obstacle():
+        if due and not self._obstacle(Kind.TICK):
             self._append(Kind.TICK, b"")
         if state.members.leaving is not None and self._may_change_members():
             self._continue_replacement()
@@ -193,7 +198,10 @@ class Leader:
         self._by_speed.sort(key=_DURABLE, reverse=True)
         quickest = self._by_speed[: state.members.majority - 1]
         news = self._has_news and not flowing
+        needs_reserves = self._needs_reserves()
         for stream in self._streams.values():
+            if stream.short_of_room and not needs_reserves:
+                continue
             if everyone or stream in quickest:
                 stream.pump(last)
             elif news or stream.sent < awaited or state.now - stream.sent_at >= settings.unhurried_s:
@@ -211,9 +219,19 @@ class Leader:
         values = sorted([measure(streams[v.name]) if v.name in streams else own for v in members.voters])
         return values[-members.majority]
 
-    def _obstacle(self) -> Declined | None:
+    def _needs_reserves(self) -> bool:
+        """Whether no majority can take an entry without a member that is short of room."""
+        state, followers = self._state, self._by_speed
+        if not state.store.short_of_room and not any(stream.short_of_room for stream in followers):
+            return False
+        able = sum(stream.answers and not (stream.short_of_room or stream.stalled) for stream in followers)
+        return able + (not state.store.short_of_room) < state.members.majority
+
+    def _obstacle(self, kind: Kind) -> Declined | None:
         state, store = self._state, self._state.store
-        if store.full:
+        if kind not in _FROM_RESERVE and self._needs_reserves():
+            return Declined("the log's disks are full, so it takes nothing but a stop", overloaded=True)
+        if store.full or (kind not in _FROM_RESERVE and store.short_of_room):
             return Declined(f"the disk of {state.name} is full")
         if state.now < self._handing_over_until:
             return Declined(f"{state.name} is handing over leadership")
@@ -282,10 +300,9 @@ class Leader:
     def _may_change_members(self) -> bool:
         store = self._state.store
         change = store.tail.latest_change
-        return (
-            store.commit_index >= max(self._opening.index, change[0] if change else 0)
-            and not self._obstacle()
-        )
+        return store.commit_index >= max(
+            self._opening.index, change[0] if change else 0
+        ) and not self._obstacle(Kind.MEMBERS)
 
     def _continue_replacement(self) -> None:
         state, members = self._state, self._state.members

@@ -15,10 +15,12 @@ from typing import NamedTuple
 from galewatch.cluster.config import Machine
 from galewatch.errors import InvalidInput
 from galewatch.log import messages
+from galewatch.log.census import Census
 from galewatch.log.disk import Disk
 from galewatch.log.election import Election
 from galewatch.log.entries import Batch, Entry, Kind, LogStatus
 from galewatch.log.follower import Follower, Relay
+from galewatch.log.health import Health, describe
 from galewatch.log.leader import Leader
 from galewatch.log.ledger import Members
 from galewatch.log.messages import LogEnd, Message
@@ -60,7 +62,9 @@ class Member:
         self._rejoin = Rejoin(self.state)
         self._election = Election(self.state, self._rejoin)
         self._relay = Relay(self.state)
-        self._upkeep = Upkeep(self.state, disk)
+        self.census = Census(self.state, self._rejoin.incarnation)
+        self._upkeep = Upkeep(self.state, disk, self.census)
+        self._health = Health(self.state, self.census, self._upkeep)
         self._role: Leader | Follower = Follower(self.state)
         self._role_term = self.state.term
         self._tick_due_at = self.state.now + settings.beat_s
@@ -86,7 +90,16 @@ class Member:
         state = self.state
         self._read_clock()
         leader = state.leader if state.hears_leader or state.keeping_up else None
-        return LogStatus(self.ready, leader, state.term, self.store.ledger.head, self._waiting_for())
+        return LogStatus(
+            self.ready,
+            leader,
+            state.term,
+            self.store.ledger.head,
+            self._waiting_for(),
+            self._health.troubles(),
+            self.census.fewest_copies(),
+            self.store.reserve.free_bytes,
+        )
 
     def read(self, span: Span) -> list[Entry] | Segment | None:
         """Committed entries, possibly none yet; or the sealed segment to read them from; or None if it is
@@ -134,7 +147,9 @@ class Member:
         elif self._rejoin.admitted:
             self._election.tick()
             self._relay.tick()
+        self.census.tick()
         self._upkeep.tick()
+        self._health.tick()
         self._settle_role()
         calm = (
             not self.leads and self._rejoin.done and state.now - state.leader_heard_at < settings.calm_beat_s
@@ -155,10 +170,16 @@ class Member:
             case messages.Report():
                 self._election.on_starts(message.starts)
                 self._rejoin.on_report(message)
+            case messages.Holdings():
+                self.census.on_holdings(message)
             case messages.WantPiece():
                 self._upkeep.on_want(message)
             case messages.Piece():
                 self._upkeep.on_piece(message)
+            case messages.Markers():
+                self._upkeep.on_markers(message)
+            case messages.Scrub():
+                self._upkeep.on_scrub(message)
             case _ if self._rejoin.admitted:
                 self._receive_raft(message)
             case _:
@@ -239,12 +260,13 @@ class Member:
     def _reply_to_heartbeat(self, to: str, answered: int) -> None:
         state = self.state
         stalled = self.store.stalled(state.now)
-        fit = self._rejoin.done and not stalled
-        whole = fit and self.ready and self._upkeep.missing_index is None
+        short = self.store.short_of_room
+        fit = self._rejoin.done and not stalled and not short
+        whole = fit and self.ready and self.census.whole
         state.send(
             to,
             messages.HeartbeatReply(
-                state.name, state.term, answered, state.clock.time(), stalled, fit, whole
+                state.name, state.term, answered, state.clock.time(), stalled, fit, whole, short
             ),
         )
 
@@ -279,7 +301,7 @@ class Member:
 
     def _waiting_for(self) -> str | None:
         state = self.state
-        if self.store.full:
+        if self.store.short_of_room:
             return "space: its disk is full"
         if self.store.stalled(state.now):
             return "its disk, which has stalled"
@@ -291,8 +313,10 @@ class Member:
                 if state.hears_leader
                 else "a majority to elect a leader"
             )
-        if index := self._upkeep.missing_index:
-            return f"a peer's copy of the segment from entry {index}, in the background"
+        if obtainable := self.census.obtainable:
+            return f"its peers' copies of entries {describe(obtainable)}"
+        if not self.census.whole:
+            return f"{', '.join(self.census.unheard)}, which may have entries {describe(self.census.missing)}"
         return None
 
     def _read_clock(self) -> None:

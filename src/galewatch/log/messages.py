@@ -6,6 +6,8 @@ import msgspec
 
 from galewatch.log.entries import Entry
 from galewatch.log.ledger import Members
+from galewatch.log.ranges import Ranges
+from galewatch.log.segment import Segment
 
 
 class LogEnd(NamedTuple):
@@ -54,7 +56,8 @@ class HeartbeatReply(_Message, frozen=True):
     fit: bool
     """It has rejoined and its disk works, so it could lead."""
     whole: bool
-    """It also lacks no sealed segment."""
+    """It also lacks no sealed segment that another member has."""
+    short_of_room: bool
 
 
 class Append(_Message, frozen=True):
@@ -74,6 +77,7 @@ class Accepted(_Message, frozen=True):
     matched: int
     durable: int
     """The sender's log equals the leader's up to `matched`, and is on disk up to here."""
+    short_of_room: bool
 
 
 class Rejected(_Message, frozen=True):
@@ -108,6 +112,15 @@ class Report(_Message, frozen=True):
     starts: list[int]
 
 
+class Holdings(_Message, frozen=True):
+    incarnation: int
+    serial: int
+    addressee: int
+    """The receiver's incarnation, as the sender last heard it."""
+    on_disk: Ranges
+    archived: Ranges
+
+
 class WantPiece(_Message, frozen=True):
     """Asks for part of the sealed segment that holds `index`."""
 
@@ -124,6 +137,18 @@ class Piece(_Message, frozen=True):
     data: bytes
 
 
+class Markers(_Message, frozen=True):
+    """The segment that was asked for is archived, and so are these after it."""
+
+    markers: list[Segment]
+
+
+class Scrub(_Message, frozen=True):
+    """A copy of the segment that holds `index` arrived damaged, so the receiver should check its own."""
+
+    index: int
+
+
 Message = (
     Canvass
     | Vote
@@ -137,6 +162,9 @@ Message = (
     | Follow
     | Inquiry
     | Report
+    | Holdings
     | WantPiece
     | Piece
+    | Markers
+    | Scrub
 )

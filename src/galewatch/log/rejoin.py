@@ -53,8 +53,8 @@ class Starts:
 class Rejoin:
     def __init__(self, state: State) -> None:
         self._state = state
-        self._incarnation = state.rng.getrandbits(63)
-        self.starts = Starts(self._incarnation)
+        self.incarnation = state.rng.getrandbits(63)
+        self.starts = Starts(self.incarnation)
         self.admitted = False
         self.done = False
         self._reports: dict[str, Report] = {}
@@ -127,7 +127,7 @@ class Rejoin:
 
     def on_report(self, report: Report) -> None:
         state, store = self._state, self._state.store
-        if report.incarnation != self._incarnation or self.done:
+        if report.incarnation != self.incarnation or self.done:
             return
         if store.promises.doubt is None and report.seen > (state.term, store.tail.last.index):
             store.suspect(f"its disk has gone back: {report.sender} has seen more from it")
@@ -152,7 +152,7 @@ class Rejoin:
             self._asked_at = state.now
             callers, self._callers = self._callers, set()
             for name in sorted(callers.union(self._voting_peers())):
-                state.send(name, Inquiry(state.name, state.term, self._incarnation))
+                state.send(name, Inquiry(state.name, state.term, self.incarnation))
 
     def _voting_peers(self) -> list[str]:
         return [voter.name for voter in self.members.voters if voter.name != self._state.name]

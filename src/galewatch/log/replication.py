@@ -20,6 +20,7 @@ class Stream:
         self.stalled = False
         self.fit = False
         self.whole = False
+        self.short_of_room = False
         self._state = state
         self._to = to
         self.sent = self._window_start = state.store.tail.last.index
@@ -46,6 +47,7 @@ class Stream:
 
     def on_accepted(self, accepted: Accepted) -> None:
         self.durable = max(self.durable, accepted.durable)
+        self.short_of_room = accepted.short_of_room
         self._window_start = max(self._window_start, accepted.durable)
         if accepted.matched >= self.sent:
             self.sent, self._probing = accepted.matched, False

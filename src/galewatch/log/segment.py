@@ -16,6 +16,7 @@ import msgspec
 from galewatch.errors import Malformed
 from galewatch.log import records
 from galewatch.log.entries import Entry
+from galewatch.log.ranges import Ranges
 
 _BLOCK_BYTES = 64 << 10
 _TRAILER_BYTES = 8
@@ -39,6 +40,10 @@ class Segment(NamedTuple):
         suffix = "archived" if self.archived else "segment"
         numbers = (self.first_index, self.last_index, self.first_position, self.last_position)
         return "-".join(f"{number:016}" for number in numbers) + f".{suffix}"
+
+    @property
+    def indexes(self) -> Ranges:
+        return [(self.first_index, self.last_index)]
 
     @classmethod
     def of(cls, entries: Sequence[Entry]) -> "Segment":

@@ -37,7 +37,8 @@ class Sequencer:
         skipped: list[int] = []
         count = 0
         if kind != Kind.EVENTS:
-            verdicts, count = [Stored(first, 1)], 1
+            count = 0 if kind in (Kind.MARK, Kind.ARCHIVE) else 1
+            verdicts = [Stored(first, count)]
         for number, batch in enumerate(batches):
             verdict = self._deduplicate(batch, index, first + count)
             if verdict is None:
@@ -48,7 +49,7 @@ class Sequencer:
             verdicts.append(verdict)
         passed = state.now - state.appended_at if last.index else 0.0
         time = max(state.wall_clock(), last.time + passed * _SLOWEST_RATE)
-        payload = payload if count else b""
+        payload = payload if count or kind != Kind.EVENTS else b""
         entry = Entry(
             index, state.term, first, count, time, last.steady + passed, kind, list(batches), skipped, payload
         )

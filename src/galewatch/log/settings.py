@@ -57,6 +57,13 @@ class Settings:
     unsynced_bytes_max: int = 192 << 20
     producers_max: int = 65_536
 
+    reserve_bytes: int = 16 << 20
+    """Kept back for a stop, and for the entries that were ahead of it when the disk filled."""
+
+    census_s: float = 1.0
+    trouble_s: float = 10.0
+    """How long a stalled disk, too few copies or a failing archive may last before it is a trouble."""
+    piece_bytes: int = 4 << 20
     copy_timeout_s: float = 2.0
     scrub_s: float = 30.0
     """One sealed segment is read back and checked this often."""

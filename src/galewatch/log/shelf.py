@@ -1,8 +1,11 @@
-"""Which sealed segments a member holds, and which it lacks."""
+"""Which sealed segments a member holds."""
 
 import bisect
+import itertools
 from collections.abc import Iterable
 
+from galewatch.log import ranges
+from galewatch.log.ranges import Ranges
 from galewatch.log.segment import Segment, Span
 
 
@@ -13,8 +16,8 @@ class Shelf:
         """Those of them that are not archived."""
         self.last_index = 0
         """The end of the newest segment that it has held, even if that has been discarded since."""
-        self._unbroken = 0
-        """This many segments are known to follow each other from index 1."""
+        self.on_disk: Ranges = []
+        self.archived: Ranges = []
         # A crash can leave both a marker and the local copy. The copy wins, so that it is archived again.
         for segment in sorted(segments, key=lambda segment: (segment.first_index, not segment.archived)):
             self.add(segment)
@@ -24,14 +27,18 @@ class Shelf:
             self.discard(held)
         bisect.insort(self.segments, segment)
         self.last_index = max(self.last_index, segment.last_index)
-        if not segment.archived:
+        if segment.archived:
+            self.archived = ranges.union(self.archived, segment.indexes)
+        else:
+            self.on_disk = ranges.union(self.on_disk, segment.indexes)
             bisect.insort(self.local, segment)
 
     def discard(self, held: Segment) -> None:
-        at = bisect.bisect_left(self.segments, held)
-        del self.segments[at]
-        self._unbroken = min(self._unbroken, at)
-        if not held.archived:
+        del self.segments[bisect.bisect_left(self.segments, held)]
+        if held.archived:
+            self.archived = ranges.difference(self.archived, held.indexes)
+        else:
+            self.on_disk = ranges.difference(self.on_disk, held.indexes)
             del self.local[bisect.bisect_left(self.local, held)]
 
     def holding(self, index: int) -> Segment | None:
@@ -45,9 +52,9 @@ class Shelf:
         at = bisect.bisect_right(self.segments, span.start, key=lambda segment: segment.first_position)
         return self.segments[at - 1] if at and span.start <= self.segments[at - 1].last_position else None
 
-    def first_missing_index(self) -> int:
-        while True:
-            index = self.segments[self._unbroken - 1].last_index + 1 if self._unbroken else 1
-            if self._unbroken == len(self.segments) or self.segments[self._unbroken].first_index != index:
-                return index
-            self._unbroken += 1
+    def markers_from(self, first: Segment, count_max: int) -> list[Segment]:
+        """`first`, and the markers that follow it without a gap."""
+        at = bisect.bisect_left(self.segments, first)
+        end = next(last for _, last in self.archived if last >= first.last_index)
+        following = self.segments[at : at + count_max]
+        return list(itertools.takewhile(lambda marker: marker.last_index <= end, following))

@@ -24,6 +24,7 @@ from galewatch.log.disk import Disk, replace_file
 from galewatch.log.entries import Entry
 from galewatch.log.ledger import Ledger
 from galewatch.log.messages import LogEnd
+from galewatch.log.reserve import Reserve
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
 from galewatch.log.shelf import Shelf
@@ -39,6 +40,7 @@ class Job:
     If a step raises `DiskFull`, run the job again later. Any other error must end the process.
     """
 
+    reserve: Reserve
     steps: deque[Step] = field(default_factory=deque)
     sealed: list[Segment] = field(default_factory=list)
     size: int = 0
@@ -47,7 +49,7 @@ class Job:
     started_at: float = 0.0
 
     def step(self) -> None:
-        self.steps[0]()
+        self.reserve.cover(self.steps[0])
         self.steps.popleft()
 
     def run(self) -> None:
@@ -66,14 +68,16 @@ class Store:
         self.durable_index = found.tail.base_index
         self.testimony = witness.found
         self.running: Job | None = None
+        self.reserve = Reserve(disk, settings.reserve_bytes)
         self.full = False
+        """Even the reserve is spent, and a job waits for room."""
         self._disk = disk
         self._witness = witness
         self._settings = settings
         self._offsets = found.offsets
         self._damaged = set(found.damaged)
         self._saved_promises: Promises | None = None
-        self._next = Job(deque(found.repairs))
+        self._next = Job(self.reserve, deque(found.repairs))
         self._unwritten = bytearray()
         """Records for the end of the last open segment."""
         self._identity: str | None = None
@@ -100,6 +104,10 @@ class Store:
     @property
     def backlogged(self) -> bool:
         return self._next.size >= self._settings.unsynced_bytes_max
+
+    @property
+    def short_of_room(self) -> bool:
+        return self.reserve.short
 
     def stalled(self, now: float) -> bool:
         return self.full or (
@@ -170,15 +178,17 @@ class Store:
         self._queue_records()
         if not self.promises_saved:
             job.steps.appendleft(partial(replace_file, self._disk, PROMISES, records.encode(self.promises)))
-        if not job.steps and not (due and self._witness_unsynced):
+        if not job.steps and not due:
             return None
         sync = due or not self.promises_saved
-        self._queue_testimony(self.tail.end, sync)
+        if job.steps or self._witness_unsynced:
+            self._queue_testimony(self.tail.end, sync)
         self._witness_unsynced = not sync
         if sync:
             self._witness_due_at = now + self._settings.witness_sync_s
+            job.steps.append(self.reserve.top_up)
         job.promises, job.last_index, job.started_at = self.promises, self.tail.last.index, now
-        self.running, self._next = job, Job()
+        self.running, self._next = job, Job(self.reserve)
         return job
 
     def job_done(self) -> None:

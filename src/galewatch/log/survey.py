@@ -5,6 +5,7 @@
     snapshot        the ledger, as of the end of a sealed segment
     N.open          the entries from index N on, of a segment that is not sealed yet
     *.segment       sealed segments, which are not opened here
+    reserve         room that is kept back for a full disk
     *.damaged       what could not be used, kept until it has been replaced from peers
 
 Nothing is changed here. The repairs that are needed are returned, and become the store's first job.
@@ -89,8 +90,22 @@ def survey(disk: Disk, testimony: Testimony | None, cluster: str, settings: Sett
     for first_index, offsets in found.offsets.items():
         data, last_index = contents[first_index], first_index + len(offsets) - 2
         if offsets[-1] < len(data) or last_index > synced_index:
-            found.repairs.append(partial(replace_file, disk, open_name(first_index), data[: offsets[-1]]))
+            vouched = offsets[max(0, min(synced_index, last_index) - first_index + 1)]
+            found.repairs.append(
+                partial(_write_anew, disk, open_name(first_index), data[: offsets[-1]], vouched)
+            )
     return found
+
+
+def _write_anew(disk: Disk, name: str, data: bytes, vouched_bytes: int) -> None:
+    """A new file is safest, since a crash then cannot touch the old one. A full disk has no room for it."""
+    if disk.room()[0] > 2 * len(data):
+        replace_file(disk, name, data)
+    else:
+        disk.write(name, vouched_bytes, data[vouched_bytes:])
+        disk.truncate(name, len(data))
+        disk.sync(name)
+        disk.sync_folder()
 
 
 def _read_promises(disk: Disk, names: list[str], found: Findings, cluster: str) -> None:

@@ -11,6 +11,7 @@ from galewatch.lab.simulation.timeline import Timeline
 from galewatch.log.disk import DiskFull
 
 _SECTOR_BYTES = 512
+_DRIVE_BYTES = 1 << 30
 
 
 class Interrupted(BaseException):
@@ -40,6 +41,10 @@ class Drive:
         timeline = self.timeline
         extra_s = min(self.slow_s, max(0.0, self.slow_until - timeline.now))
         return self._usual_s * timeline.rng.uniform(0.3, 1.7) + extra_s
+
+    def give_back(self, size: int) -> None:
+        if self.free_bytes is not None:
+            self.free_bytes += max(0, size)
 
     def step(self) -> None:
         if self.steps_to_crash is not None:
@@ -104,6 +109,10 @@ class SimulatedDisk:
     def size(self, name: str) -> int:
         return len(self._file(name).cached)
 
+    def room(self) -> tuple[int, int]:
+        free_bytes = self._drive.free_bytes
+        return _DRIVE_BYTES if free_bytes is None else free_bytes, _DRIVE_BYTES
+
     def identity(self, name: str) -> str:
         return str(self._file(name).identity)
 
@@ -128,19 +137,25 @@ class SimulatedDisk:
             self._timeline.marks["disk: a write found no space"] += 1
             raise DiskFull(errno.ENOSPC, "No space left on device")
 
+    def allocate(self, name: str, size: int) -> None:
+        self.write(name, 0, bytes(size))
+
     def truncate(self, name: str, size: int) -> None:
         file = self._open(name)
+        self._drive.give_back(len(file.cached) - size)
         _change(file.cached, size, None)
         file.unsynced.append((size, None))
         file.overwritten(size, math.inf)
 
     def rename(self, name: str, new_name: str) -> None:
         self._drive.step()
+        if new_name in self.files:
+            self._drive.give_back(self.size(new_name))
         self._relink({name: None, new_name: self._file(name)})
 
     def remove(self, name: str) -> None:
         self._drive.step()
-        self._file(name)
+        self._drive.give_back(self.size(name))
         self._relink({name: None})
 
     def sync(self, name: str) -> None:

@@ -52,6 +52,8 @@ class Stage(abc.ABC):
             message_bytes=rng.choice([2048, 1 << 20]),
             window_bytes=rng.choice([16 << 10, 16 << 20]),
             scrub_s=0.1,
+            piece_bytes=rng.choice([2048, 1 << 20]),
+            reserve_bytes=64 << 10,
         )
 
     @property

@@ -1,0 +1,134 @@
+"""Who holds which entries. Each member tells all the others, once a second and whenever its segments change.
+
+From that a member knows what it can still copy and from whom, what nobody has, and how many copies of the
+rarest entry there are.
+
+Invariant: an entry is called lost only once every other member has said that it lacks it, and has said so
+after this process started. A message that was on its way before then proves nothing.
+"""
+
+import math
+from collections import deque
+from typing import NamedTuple
+
+from galewatch.log import ranges
+from galewatch.log.messages import Holdings
+from galewatch.log.ranges import Ranges
+from galewatch.log.state import State
+
+_ROUNDS_FRESH = 3
+"""A member that has missed this many rounds no longer counts as a copy."""
+
+
+class _Heard(NamedTuple):
+    holdings: Holdings
+    at: float
+
+
+class Census:
+    def __init__(self, state: State, incarnation: int) -> None:
+        self._state = state
+        self._incarnation = incarnation
+        self._incarnations: dict[str, int] = {}
+        self._heard: dict[str, _Heard] = {}
+        self._serial = 0
+        self._told: tuple[Ranges, Ranges] | None = None
+        self._told_at = -math.inf
+        self._commits = deque([(-math.inf, state.store.commit_index)])
+        """When each round began and what had committed, back to one that all fresh holdings are newer than."""
+
+    @property
+    def missing(self) -> Ranges:
+        """The sealed entries that this member should hold, and does not."""
+        store = self._state.store
+        sealed = ranges.span(1, max(store.tail.base_index, store.shelf.last_index))
+        return ranges.difference(sealed, ranges.union(store.shelf.on_disk, store.shelf.archived))
+
+    @property
+    def obtainable(self) -> Ranges:
+        """The missing entries that a peer has, or knows to be archived."""
+        missing = self.missing
+        return missing and ranges.intersection(missing, ranges.union(*map(self._known_to, self._state.peers)))
+
+    @property
+    def lost(self) -> Ranges:
+        return [] if self.unheard else ranges.difference(self.missing, self.obtainable)
+
+    @property
+    def unheard(self) -> list[str]:
+        """A member that is being replaced may be gone for good, so nobody waits for its word."""
+        leaving = self._state.members.leaving
+        return [name for name in self._state.peers if name not in self._heard and name != leaving]
+
+    @property
+    def whole(self) -> bool:
+        """Whether this member holds everything that any other still does."""
+        return self.missing == self.lost
+
+    def sources(self, index: int) -> list[str]:
+        """The peers that can give the segment with that entry, or its marker."""
+        return [name for name in self._state.peers if ranges.contains(self._known_to(name), index)]
+
+    def with_a_copy(self, index: int) -> list[str]:
+        """The peers that are up, and have that entry on their own disks."""
+        return [one.sender for one in self._fresh() if ranges.contains(one.on_disk, index)]
+
+    def fewest_copies(self) -> int:
+        """Of any committed entry that is not archived, on the disks of the members that are in touch.
+
+        The last few seconds' entries are left out, since the holdings may be older than they are.
+        """
+        everyone = [self._holdings(0), *self._fresh()]
+        archived = ranges.union(*(one.archived for one in everyone))
+        counted = ranges.difference(ranges.span(1, self._commits[0][1]), archived)
+        # The count can fall only where a counted range begins, or just after one that somebody holds.
+        edges = [first for first, _ in counted] + [last + 1 for one in everyone for _, last in one.on_disk]
+        return min(
+            (
+                sum(ranges.contains(one.on_disk, index) for one in everyone)
+                for index in edges
+                if ranges.contains(counted, index)
+            ),
+            default=len(everyone),
+        )
+
+    def tick(self) -> None:
+        state, shelf, round_s = self._state, self._state.store.shelf, self._state.settings.census_s
+        gap_s = round_s if self._told == (shelf.on_disk, shelf.archived) else state.settings.resend_s
+        if state.now - self._told_at < gap_s or not state.store.repaired:
+            return
+        self._told, self._told_at = (shelf.on_disk, shelf.archived), state.now
+        self._commits.append((state.now, state.store.commit_index))
+        while state.now - self._commits[1][0] > (_ROUNDS_FRESH + 1) * round_s:
+            self._commits.popleft()
+        self._serial += 1
+        for name in state.peers:
+            state.send(name, self._holdings(self._incarnations.get(name, 0)))
+
+    def on_holdings(self, holdings: Holdings) -> None:
+        name = holdings.sender
+        if self._incarnations.get(name) != holdings.incarnation or holdings.addressee != self._incarnation:
+            self._told = None  # One of us has just started, and should not wait for the next round.
+        self._incarnations[name] = holdings.incarnation
+        last = self._heard[name].holdings if name in self._heard else None
+        overtaken = last and last.incarnation == holdings.incarnation and last.serial >= holdings.serial
+        if holdings.addressee == self._incarnation and not overtaken:
+            self._heard[name] = _Heard(holdings, self._state.now)
+
+    def _holdings(self, addressee: int) -> Holdings:
+        state, store = self._state, self._state.store
+        unsealed = ranges.span(max(store.tail.base_index, store.shelf.last_index) + 1, store.durable_index)
+        on_disk = ranges.union(store.shelf.on_disk, unsealed)
+        return Holdings(
+            state.name, state.term, self._incarnation, self._serial, addressee, on_disk, store.shelf.archived
+        )
+
+    def _known_to(self, name: str) -> Ranges:
+        heard = self._heard.get(name)
+        return ranges.union(heard.holdings.on_disk, heard.holdings.archived) if heard else []
+
+    def _fresh(self) -> list[Holdings]:
+        state = self._state
+        since = state.now - _ROUNDS_FRESH * state.settings.census_s
+        heard = (self._heard[name] for name in state.peers if name in self._heard)
+        return [one.holdings for one in heard if one.at >= since]

@@ -1,0 +1,56 @@
+"""What is wrong with a member that a person must put right."""
+
+from galewatch.log.census import Census
+from galewatch.log.ranges import Ranges
+from galewatch.log.state import State
+from galewatch.log.upkeep import Upkeep
+from galewatch.trouble import Trouble
+
+_RANGES_NAMED = 3
+
+
+class Health:
+    def __init__(self, state: State, census: Census, upkeep: Upkeep) -> None:
+        self._state = state
+        self._census = census
+        self._upkeep = upkeep
+        self._look_at = state.now
+        self._enough_copies_at = self._disk_worked_at = state.now
+
+    def tick(self) -> None:
+        state = self._state
+        if state.now < self._look_at:
+            return
+        self._look_at = state.now + state.settings.census_s
+        # A member that is out of touch cannot tell how many copies there are.
+        if not state.keeping_up or self._census.fewest_copies() >= state.members.majority:
+            self._enough_copies_at = state.now
+        if not state.store.stalled(state.now):
+            self._disk_worked_at = state.now
+
+    def troubles(self) -> list[Trouble]:
+        state, store, patience_s = self._state, self._state.store, self._state.settings.trouble_s
+        found = []
+        if store.short_of_room or self._upkeep.lacks_room:
+            free_mb = store.reserve.free_bytes // 10**6
+            summary = f"The disk of {state.name} is full ({free_mb:,} MB free). Make room, or add an archive."
+            found.append(Trouble("disk_full", summary))
+        elif state.now - self._disk_worked_at > patience_s:
+            found.append(Trouble("disk_stalled", f"The disk of {state.name} has stopped finishing writes."))
+        if lost := self._census.lost:
+            summary = (
+                f"No member has entries {describe(lost)} of the log. Restore their segments from a backup."
+            )
+            found.append(Trouble("history_lost", summary))
+        elif state.now - self._enough_copies_at > patience_s:
+            copies = self._census.fewest_copies()
+            summary = (
+                f"Part of the log is on only {copies} of the disks that are in touch. Replace no disk now."
+            )
+            found.append(Trouble("too_few_copies", summary))
+        return found
+
+
+def describe(indexes: Ranges) -> str:
+    named = ", ".join(f"{first} to {last}" for first, last in indexes[:_RANGES_NAMED])
+    return named + " and more" * (len(indexes) > _RANGES_NAMED)
