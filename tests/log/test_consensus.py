@@ -269,7 +269,7 @@ def test_full_disks_refuse_clearly_and_lose_nothing():
     for disk in stage.disks.values():
         disk.full = True
     stage.run(1)
-    assert stage.answers[stage.submit(b"refused")] == Declined(f"the disk of {stage.leader} is full")
+    assert "disks are full" in stage.answers[stage.submit(b"refused")].reason
     stage.run(2)
     assert all(
         "full" in member.status().waiting_for and not member.ready for member in stage.members.values()

@@ -3,6 +3,7 @@
 import msgspec
 
 from galewatch.cluster.config import Machine, Site
+from galewatch.log.attestations import Attested
 from galewatch.log.entries import Appended, Batch, Entry, Head, Kind, LogStatus
 from galewatch.log.ledger import Members
 from galewatch.log.messages import Message
@@ -71,6 +72,7 @@ READ: Method[Read, list[Entry] | None] = Method("log.read", Read, list[Entry] | 
 """None means "I have none of that, but I am out of touch, so another member might"."""
 VIEW: Method[None, View] = Method("log.view", None, View)
 STATUS: Method[None, LogStatus] = Method("log.status", None, LogStatus)
+ATTESTED: Method[None, Attested] = Method("log.attested", None, Attested)
 HAND_OVER: Method[None, bool] = Method("log.hand_over", None, bool)
 
 

@@ -4,7 +4,7 @@ From that a member knows what it can still copy and from whom, what nobody has, 
 rarest entry there are.
 
 Invariant: an entry is called lost only once every other member has said that it lacks it, and has said so
-after this process started. A message that was on its way before then proves nothing.
+after hearing that this member does. Anything that it said before may be out of date.
 """
 
 import math
@@ -12,7 +12,7 @@ from collections import deque
 from typing import NamedTuple
 
 from galewatch.log import ranges
-from galewatch.log.messages import Holdings
+from galewatch.log.messages import Holdings, Stamp
 from galewatch.log.ranges import Ranges
 from galewatch.log.state import State
 
@@ -28,14 +28,14 @@ class _Heard(NamedTuple):
 class Census:
     def __init__(self, state: State, incarnation: int) -> None:
         self._state = state
-        self._incarnation = incarnation
-        self._incarnations: dict[str, int] = {}
+        self._stamp = self._asked = Stamp(incarnation, 0)
+        self._asked_about: Ranges = []
+        """What has been missing ever since the holdings with the stamp `_asked` were sent."""
         self._heard: dict[str, _Heard] = {}
-        self._serial = 0
         self._told: tuple[Ranges, Ranges] | None = None
         self._told_at = -math.inf
         self._commits = deque([(-math.inf, state.store.commit_index)])
-        """When each round began and what had committed, back to one that all fresh holdings are newer than."""
+        """When each round began and what had committed, back to one older than all fresh holdings."""
 
     @property
     def missing(self) -> Ranges:
@@ -52,13 +52,15 @@ class Census:
 
     @property
     def lost(self) -> Ranges:
-        return [] if self.unheard else ranges.difference(self.missing, self.obtainable)
+        asked = ranges.intersection(self.missing, self._asked_about)
+        return ranges.difference(asked, self.obtainable) if asked and not self.unheard else []
 
     @property
     def unheard(self) -> list[str]:
         """A member that is being replaced may be gone for good, so nobody waits for its word."""
-        leaving = self._state.members.leaving
-        return [name for name in self._state.peers if name not in self._heard and name != leaving]
+        state, heard = self._state, (one.holdings for one in self._heard.values())
+        answered = {one.sender for one in heard if one.after and one.after.follows(self._asked)}
+        return [name for name in state.peers if name not in answered and name != state.members.leaving]
 
     @property
     def whole(self) -> bool:
@@ -78,9 +80,9 @@ class Census:
 
         The last few seconds' entries are left out, since the holdings may be older than they are.
         """
-        everyone = [self._holdings(0), *self._fresh()]
+        everyone = [self._holdings(None), *self._fresh()]
         archived = ranges.union(*(one.archived for one in everyone))
-        counted = ranges.difference(ranges.span(1, self._commits[0][1]), archived)
+        counted = ranges.difference(ranges.span(1, max(one.settled for one in everyone)), archived)
         # The count can fall only where a counted range begins, or just after one that somebody holds.
         edges = [first for first, _ in counted] + [last + 1 for one in everyone for _, last in one.on_disk]
         return min(
@@ -101,27 +103,30 @@ class Census:
         self._commits.append((state.now, state.store.commit_index))
         while state.now - self._commits[1][0] > (_ROUNDS_FRESH + 1) * round_s:
             self._commits.popleft()
-        self._serial += 1
+        self._stamp = self._stamp._replace(serial=self._stamp.serial + 1)
+        if ranges.difference(self.missing, self._asked_about):
+            self._asked = self._stamp
+        self._asked_about = self.missing
         for name in state.peers:
-            state.send(name, self._holdings(self._incarnations.get(name, 0)))
+            state.send(name, self._holdings(self._last_stamp(name)))
 
     def on_holdings(self, holdings: Holdings) -> None:
-        name = holdings.sender
-        if self._incarnations.get(name) != holdings.incarnation or holdings.addressee != self._incarnation:
+        last = self._last_stamp(holdings.sender)
+        if last is None or last.incarnation != holdings.stamp.incarnation:
             self._told = None  # One of us has just started, and should not wait for the next round.
-        self._incarnations[name] = holdings.incarnation
-        last = self._heard[name].holdings if name in self._heard else None
-        overtaken = last and last.incarnation == holdings.incarnation and last.serial >= holdings.serial
-        if holdings.addressee == self._incarnation and not overtaken:
-            self._heard[name] = _Heard(holdings, self._state.now)
+        if last is None or not last.follows(holdings.stamp):
+            self._heard[holdings.sender] = _Heard(holdings, self._state.now)
 
-    def _holdings(self, addressee: int) -> Holdings:
+    def _holdings(self, after: Stamp | None) -> Holdings:
         state, store = self._state, self._state.store
         unsealed = ranges.span(max(store.tail.base_index, store.shelf.last_index) + 1, store.durable_index)
         on_disk = ranges.union(store.shelf.on_disk, unsealed)
         return Holdings(
-            state.name, state.term, self._incarnation, self._serial, addressee, on_disk, store.shelf.archived
+            state.name, state.term, self._stamp, after, self._commits[0][1], on_disk, store.shelf.archived
         )
+
+    def _last_stamp(self, name: str) -> Stamp | None:
+        return self._heard[name].holdings.stamp if name in self._heard else None
 
     def _known_to(self, name: str) -> Ranges:
         heard = self._heard.get(name)

@@ -10,6 +10,7 @@ import msgspec
 from galewatch.cluster.config import ZONES, Machine, Site
 from galewatch.errors import Unavailable
 from galewatch.log import api
+from galewatch.log.attestations import Attested
 from galewatch.log.entries import Appended, Batch, Entry, Head, Kind, LogStatus
 from galewatch.log.routing import Router
 from galewatch.log.segment import Span
@@ -88,6 +89,14 @@ class LogClient:
         # What ails that member's disk is not this machine's to report.
         waiting_for = None if status.ready else status.waiting_for
         return msgspec.structs.replace(status, waiting_for=waiting_for, troubles=[], free_bytes=None)
+
+    async def attested(self, min_index: int) -> Attested:
+        """What the gates' marks say, from the nearest member that has committed as far as `min_index`."""
+        for name in self._nearest_first():
+            with contextlib.suppress(Unavailable):
+                if (attested := await self._ask(name, api.ATTESTED)).index >= min_index:
+                    return attested
+        raise Unavailable(f"no member within reach has committed entry {min_index}")
 
     async def members(self) -> list[Machine]:
         """The voters, as the leader has them."""

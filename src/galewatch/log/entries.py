@@ -27,6 +27,10 @@ class Kind(enum.IntEnum):
     ARCHIVE = 6
     """A change of the archive. It takes no position."""
 
+    @property
+    def takes_positions(self) -> bool:
+        return self not in (Kind.MARK, Kind.ARCHIVE)
+
 
 class Batch(msgspec.Struct, frozen=True, array_like=True):
     """One request's events within a frame."""
@@ -78,7 +82,7 @@ class Appended(msgspec.Struct, frozen=True, array_like=True):
 
     index: int
     verdicts: list[Stored | Refused]
-    """One for each batch. A record has exactly one."""
+    """One for each batch. A record has exactly one, and an entry without a position has none."""
 
 
 class Head(msgspec.Struct, frozen=True, array_like=True):

@@ -21,6 +21,7 @@ class Follower:
         self._state = state
         self._matched = state.store.commit_index
         self._acknowledged = 0
+        self._said_short = False
         self._newest_commit = 0
         self._round = 0
 
@@ -76,12 +77,11 @@ class Follower:
     def acknowledge(self, even_if_repeated: bool = False) -> None:
         state = self._state
         durable = min(self._matched, state.store.durable_index)
-        if state.leader is not None and (durable > self._acknowledged or even_if_repeated):
-            self._acknowledged = durable
-            state.send(
-                state.leader,
-                Accepted(state.name, state.term, self._matched, durable, state.store.short_of_room),
-            )
+        short = state.store.short_of_room
+        news = durable > self._acknowledged or short != self._said_short
+        if state.leader is not None and (news or even_if_repeated):
+            self._acknowledged, self._said_short = durable, short
+            state.send(state.leader, Accepted(state.name, state.term, self._matched, durable, short))
 
     def _learn(self, commit: int) -> None:
         self._newest_commit = max(self._newest_commit, commit)

@@ -64,7 +64,9 @@ class Leader:
         self._handing_over_until = -math.inf
         self._heir_asked_at = -math.inf
         self._marked_at = state.now
-        """When the last entry that is not events was appended."""
+        """When the last record or tick was appended."""
+        self._busy = False
+        """Events have come since then."""
         store = state.store
         inherited = store.tail.between(store.commit_index, store.tail.last.index)
         stops = [entry.index for entry in inherited if entry.kind == Kind.STOP]
@@ -153,8 +155,7 @@ class Leader:
         stuck = store.stalled(state.now) and (store.full or self._outpaced())
         if stuck or (store.short_of_room and not self._needs_reserves()):
             self.hand_over()
-        busy = store.tail.last.kind == Kind.EVENTS
-        due = state.now - self._marked_at >= (settings.busy_tick_s if busy else settings.idle_tick_s)
+        due = state.now - self._marked_at >= (settings.busy_tick_s if self._busy else settings.idle_tick_s)
         if due and not self._obstacle(Kind.TICK):
             self._append(Kind.TICK, b"")
         if state.members.leaving is not None and self._may_change_members():
@@ -247,9 +248,10 @@ class Leader:
         if state.store.commit_index == state.store.tail.last.index:
             self._waiting_since = state.now
         if kind == Kind.EVENTS:
-            self.flows_until = state.now + state.settings.lull_s
+            self.flows_until, self._busy = state.now + state.settings.lull_s, True
         else:
-            self._marked_at = state.now
+            if kind.takes_positions:
+                self._marked_at, self._busy = state.now, False
             self._hurry |= state.now >= self.flows_until
         return self._sequencer.append(kind, payload, batches)
 

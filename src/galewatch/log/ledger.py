@@ -12,6 +12,7 @@ import msgspec
 
 from galewatch.cluster.config import Machine
 from galewatch.log import records
+from galewatch.log.attestations import Attested
 from galewatch.log.entries import Batch, Entry, Head, Kind, Refused, Stored
 from galewatch.wire.frames import unpack
 
@@ -105,6 +106,7 @@ class _Snapshot(msgspec.Struct, frozen=True):
     term_starts: list[tuple[int, int]]
     producers: list[tuple[str, bytes]]
     stop_index: int = 0
+    attested: Attested = msgspec.field(default_factory=Attested)
 
 
 _SNAPSHOT = msgspec.msgpack.Decoder(_Snapshot)
@@ -115,6 +117,7 @@ class Ledger:
         self.last = ORIGIN
         self.members: Members | None = None
         self.stop_index = 0
+        self.attested = Attested()
         self.producers: OrderedDict[str, bytes] = OrderedDict()
         """The one that has been silent the longest comes first, and is the first to be forgotten."""
         self._producers_max = producers_max
@@ -136,6 +139,7 @@ class Ledger:
             self.producers[producer] = extend(self.producers.pop(producer, None), batch, first)
             if len(self.producers) > self._producers_max:
                 self.producers.popitem(last=False)
+        self.attested.apply(entry)
         self.last = entry
 
     def includes(self, entry: Entry) -> bool:
@@ -146,7 +150,9 @@ class Ledger:
     def snapshot(self) -> bytes:
         last = msgspec.structs.replace(self.last, batches=[], skipped=[], payload=b"")
         producers = list(self.producers.items())
-        return records.encode(_Snapshot(last, self.members, self._term_starts, producers, self.stop_index))
+        return records.encode(
+            _Snapshot(last, self.members, self._term_starts, producers, self.stop_index, self.attested)
+        )
 
     @classmethod
     def restore(cls, data: bytes, producers_max: int) -> "Ledger":
@@ -155,6 +161,8 @@ class Ledger:
         ledger.last = snapshot.last
         ledger.members = snapshot.members
         ledger.stop_index = snapshot.stop_index
+        ledger.attested = snapshot.attested
+        ledger.attested.index = snapshot.last.index
         ledger.producers = OrderedDict(snapshot.producers)
         ledger._term_starts = snapshot.term_starts
         return ledger

@@ -316,7 +316,8 @@ class Member:
         if obtainable := self.census.obtainable:
             return f"its peers' copies of entries {describe(obtainable)}"
         if not self.census.whole:
-            return f"{', '.join(self.census.unheard)}, which may have entries {describe(self.census.missing)}"
+            unheard = ", ".join(self.census.unheard) or "its peers"
+            return f"word from {unheard} about entries {describe(self.census.missing)}, which it lacks"
         return None
 
     def _read_clock(self) -> None:

@@ -112,11 +112,21 @@ class Report(_Message, frozen=True):
     starts: list[int]
 
 
-class Holdings(_Message, frozen=True):
+class Stamp(NamedTuple):
     incarnation: int
     serial: int
-    addressee: int
-    """The receiver's incarnation, as the sender last heard it."""
+
+    def follows(self, other: "Stamp") -> bool:
+        """Or is the same."""
+        return self.incarnation == other.incarnation and self.serial >= other.serial
+
+
+class Holdings(_Message, frozen=True):
+    stamp: Stamp
+    after: Stamp | None
+    """Of the newest holdings that the sender had from the receiver."""
+    settled: int
+    """This much had committed some seconds ago, so any holdings that are still fresh can speak of it."""
     on_disk: Ranges
     archived: Ranges
 

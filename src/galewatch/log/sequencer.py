@@ -36,9 +36,8 @@ class Sequencer:
         verdicts: list[Stored | Refused] = []
         skipped: list[int] = []
         count = 0
-        if kind != Kind.EVENTS:
-            count = 0 if kind in (Kind.MARK, Kind.ARCHIVE) else 1
-            verdicts = [Stored(first, count)]
+        if kind != Kind.EVENTS and kind.takes_positions:
+            verdicts, count = [Stored(first, 1)], 1
         for number, batch in enumerate(batches):
             verdict = self._deduplicate(batch, index, first + count)
             if verdict is None:
@@ -49,7 +48,7 @@ class Sequencer:
             verdicts.append(verdict)
         passed = state.now - state.appended_at if last.index else 0.0
         time = max(state.wall_clock(), last.time + passed * _SLOWEST_RATE)
-        payload = payload if count or kind != Kind.EVENTS else b""
+        payload = payload if count or not kind.takes_positions else b""
         entry = Entry(
             index, state.term, first, count, time, last.steady + passed, kind, list(batches), skipped, payload
         )

@@ -18,6 +18,7 @@ from galewatch.bell import Bell
 from galewatch.cluster.config import Machine, Port, Site
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.log import api, messages
+from galewatch.log.attestations import Attested
 from galewatch.log.disk import DiskFull, Folder
 from galewatch.log.door import Door
 from galewatch.log.entries import Appended, Entry, Head, Kind, LogStatus
@@ -100,6 +101,7 @@ class _Process:
         server.on(api.READ, self._on_read)
         server.on(api.VIEW, self._on_view)
         server.on(api.STATUS, self._on_status)
+        server.on(api.ATTESTED, self._on_attested)
         server.on(api.HAND_OVER, self._on_hand_over)
         terminated = asyncio.Event()
         self._loop.add_signal_handler(signal.SIGTERM, terminated.set)
@@ -321,6 +323,9 @@ class _Process:
 
     async def _on_status(self, _: None) -> LogStatus:
         return self._member.status()
+
+    async def _on_attested(self, _: None) -> Attested:
+        return self._member.store.ledger.attested
 
     async def _on_hand_over(self, _: None) -> bool:
         """Returns whether this member has stopped leading. It stays to vote for its heir."""
