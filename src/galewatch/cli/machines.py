@@ -13,14 +13,12 @@ from galewatch.actuators.open import check_actuator_url
 from galewatch.actuators.pager import open_pager
 from galewatch.cluster.config import (
     PORTS_PER_MACHINE,
-    ZONES,
     Cluster,
-    Machine,
     ReasonerSettings,
     Site,
     load_cluster,
 )
-from galewatch.cluster.folder import parse_machine, write_cluster
+from galewatch.cluster.folder import check_machines, parse_machines, write_cluster, write_file
 from galewatch.errors import InvalidInput
 from galewatch.log.archive import check_address
 from galewatch.node import supervisor
@@ -51,7 +49,7 @@ def init(
     ] = None,
     reasoner_median: Annotated[float, Option(help="Seconds.")] = _USUAL.median_s,
     reasoner_p99: Annotated[float | None, Option(help="Seconds. By default, four times the median.")] = None,
-    reasoner_error: Annotated[float, Option(min=0, max=1)] = _USUAL.error,
+    reasoner_error: Annotated[float, Option(min=0, max=1, help="How often it errs on purpose.")] = 0,
     reasoner_correlation: Annotated[float, Option(min=0, max=1, help="Share of errors in common.")] = 0,
     seed: int = 0,
 ) -> None:
@@ -79,7 +77,7 @@ def init(
     parse_policy(policy_text)
     parse_inventory(inventory_text)
     addresses = node or [f"n{n + 1}=127.0.0.1:{base_port + n * PORTS_PER_MACHINE}" for n in range(nodes or 0)]
-    machines: list[Machine] = [parse_machine(text, n % ZONES, n < ZONES) for n, text in enumerate(addresses)]
+    machines = parse_machines(addresses)
     cluster = Cluster(
         format=1,
         id=secrets.token_hex(8),
@@ -92,9 +90,11 @@ def init(
         pager=pager,
         archive=archive,
     )
+    check_machines(machines)
+    folder.mkdir(parents=True, exist_ok=True)
+    write_file(folder / "policy.yaml", policy_text, mode=0o644)
+    write_file(folder / "inventory.json", inventory_text, mode=0o644)
     write_cluster(folder, cluster)
-    (folder / "policy.yaml").write_bytes(policy_text)
-    (folder / "inventory.json").write_bytes(inventory_text)
     mode = "" if actuator else " It has no actuator, so it will decide and not act."
     typer.echo(f"Wrote a cluster of {len(machines)} machines to {folder}.{mode}")
 

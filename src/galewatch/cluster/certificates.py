@@ -45,15 +45,10 @@ def make_identity(machine: Machine, authority_pem: bytes, authority_key_pem: byt
     """
     signer = _signer(authority_key_pem)
     key = ec.generate_private_key(ec.SECP256R1())
-    address: x509.GeneralName
-    try:
-        address = x509.IPAddress(ipaddress.ip_address(machine.host))
-    except ValueError:
-        address = x509.DNSName(machine.host)
     purposes = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
     certificate = (
         _draft(_name(machine.name), x509.load_pem_x509_certificate(authority_pem).subject, key)
-        .add_extension(x509.SubjectAlternativeName([address]), critical=False)
+        .add_extension(x509.SubjectAlternativeName([_address(machine)]), critical=False)
         .add_extension(purposes, critical=False)
         .add_extension(
             x509.AuthorityKeyIdentifier.from_issuer_public_key(signer.public_key()), critical=False
@@ -82,9 +77,29 @@ def warning(machine: str, expires: datetime, now: datetime) -> Trouble | None:
         return None
     return Trouble(
         "certificate_expiry",
-        f"{machine}'s certificate {'expires' if now < expires else 'expired'} on {expires:%Y-%m-%d at %H:%M} UTC. "
-        "After that nothing can connect to it: run `galewatch machine renew`.",
+        f"{machine}'s certificate {'expires' if now < expires else 'expired'} on {expires:%Y-%m-%d}. "
+        "From then on nothing can connect to it: run `galewatch machine renew`.",
     )
+
+
+def has_expired(pem: bytes) -> bool:
+    return x509.load_pem_x509_certificate(pem).not_valid_after_utc <= datetime.now(UTC)
+
+
+def is_fit(site: Site) -> bool:
+    """Whether the folder has a certificate for this machine that is valid at its address."""
+    if not (site.identity.exists() and site.authority.exists()):
+        return False
+    own = x509.load_pem_x509_certificate(site.identity.read_bytes())
+    names = own.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    return _address(site.machine) in names and expiry(site) > datetime.now(UTC)
+
+
+def _address(machine: Machine) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(machine.host))
+    except ValueError:
+        return x509.DNSName(machine.host)
 
 
 def _signer(key_pem: bytes) -> ec.EllipticCurvePrivateKey:

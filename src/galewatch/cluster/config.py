@@ -86,6 +86,9 @@ class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def log_machines(self) -> list[Machine]:
         return [machine for machine in self.machines if machine.holds_log]
 
+    def recovered_in(self, folder: Path) -> Path:
+        return folder / "recovered" / str(self.generation)
+
     def machine(self, name: str) -> Machine:
         for machine in self.machines:
             if machine.name == name:
@@ -136,8 +139,17 @@ class Site:
         return self.folder / "witness" / self.machine.name
 
     @property
+    def recovered(self) -> Path:
+        return self.cluster.recovered_in(self.folder)
+
+    @property
+    def pending_recovery(self) -> Path:
+        """Exists from `recover` until this machine has taken what that left for it."""
+        return self.recovered / "pending" / self.machine.name
+
+    @property
     def roster(self) -> Path:
-        """The machines that the log last listed, for processes that do not read it."""
+        """Machines that the log lists and this folder does not, for processes that do not read the log."""
         return self.data / "roster.json"
 
     @property

@@ -2,6 +2,7 @@
 
 import os
 import re
+import secrets
 import shutil
 from itertools import combinations
 from pathlib import Path
@@ -9,13 +10,17 @@ from pathlib import Path
 import msgspec
 from yarl import URL
 
-from galewatch.cluster.certificates import make_authority, make_identity
-from galewatch.cluster.config import PORTS_PER_MACHINE, ZONES, Cluster, Machine
+from galewatch.cluster import certificates
+from galewatch.cluster.config import PORTS_PER_MACHINE, ZONES, Cluster, Machine, Site
 from galewatch.errors import InvalidInput
 
 _ADDRESS = re.compile(
     r"(?P<name>\w[\w.-]{0,62})=(?:\[(?P<v6>[0-9a-fA-F:]+)\]|(?P<host>[\w.-]+)):(?P<port>\d{1,5})", re.A
 )
+
+
+class _Client(msgspec.Struct):
+    token: str
 
 
 def parse_machine(text: str, zone: int, holds_log: bool) -> Machine:
@@ -25,6 +30,11 @@ def parse_machine(text: str, zone: int, holds_log: bool) -> Machine:
             f"{text!r} is not NAME=HOST:PORT, with a name of letters, digits, '_', '.' and '-'"
         )
     return Machine(match["name"], match["v6"] or match["host"], int(match["port"]), zone, holds_log)
+
+
+def parse_machines(addresses: list[str]) -> list[Machine]:
+    """Zones are dealt out in turn, and the first machine of each holds the log."""
+    return [parse_machine(text, number % ZONES, number < ZONES) for number, text in enumerate(addresses)]
 
 
 def check_machines(machines: list[Machine]) -> None:
@@ -47,31 +57,64 @@ def check_machines(machines: list[Machine]) -> None:
 def write_cluster(folder: Path, cluster: Cluster, token: str | None = None) -> None:
     """Writes the settings and `client.json`, and makes whichever certificates are missing.
 
-    `client.json` gets `token`, or else the cluster's first.
+    `client.json` gets `token`, or else keeps the one that it has, or else gets the cluster's first.
     """
     check_machines(cluster.machines)
     folder.mkdir(parents=True, exist_ok=True)
-    authority, authority_key = folder / "ca.pem", folder / "ca.key"
-    if cluster.tls and not authority.exists():
-        certificate, key = make_authority(cluster.id)
-        write_file(authority_key, key)
-        write_file(authority, certificate, mode=0o644)
-    for machine in cluster.machines if cluster.tls else ():
-        identity = folder / "machines" / f"{machine.name}.pem"
-        if not identity.exists():
-            identity.parent.mkdir(exist_ok=True)
-            write_file(identity, make_identity(machine, authority.read_bytes(), authority_key.read_bytes()))
+    if (folder / "ca.key").exists() or not (folder / "ca.pem").exists():
+        prepare_certificates(folder, cluster)
     scheme = "https" if cluster.tls else "http"
     client = {
         "urls": {
             m.name: f"{scheme}://{URL.build(host=m.host).host_subcomponent}:{m.port}"
             for m in cluster.machines
         },
-        "token": token or cluster.token,
-        "ca": authority.name if cluster.tls else None,
+        "token": token or client_token(folder, cluster),
+        "ca": "ca.pem" if cluster.tls else None,
     }
-    for name, contents in ("client.json", client), ("cluster.json", cluster):
-        write_file(folder / name, msgspec.json.format(msgspec.json.encode(contents)) + b"\n")
+    write_json(folder / "client.json", client)
+    write_json(folder / "cluster.json", cluster)
+
+
+def client_token(folder: Path, cluster: Cluster) -> str:
+    """The operator's token, as far as this folder knows it. A bundle does not."""
+    path = folder / "client.json"
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=_Client).token if path.exists() else cluster.token
+    except msgspec.DecodeError as error:
+        raise InvalidInput(f"{path}: {error}") from None
+
+
+def prepare_certificates(folder: Path, cluster: Cluster, renew: bool = False) -> bool:
+    """Gives each machine a valid certificate for its address, or with `renew` a fresh one in any case.
+
+    If that takes the authority's key, and the folder has none, it makes a new authority and returns True.
+    """
+    sites = [Site(folder, cluster, machine, folder) for machine in cluster.machines if cluster.tls]
+    wanting = [site for site in sites if renew or not certificates.is_fit(site)]
+    if not wanting:
+        return False
+    authority, key = wanting[0].authority, folder / "ca.key"
+    (folder / "machines").mkdir(parents=True, exist_ok=True)
+    if new := not (authority.exists() and key.exists()):
+        trusted, key_pem = certificates.make_authority(f"{cluster.id} {secrets.token_hex(4)}")
+        write_file(key, key_pem)
+        write_file(authority, trusted, mode=0o644)
+    elif renew or certificates.has_expired(authority.read_bytes()):
+        write_file(
+            authority, certificates.renew_authority(authority.read_bytes(), key.read_bytes()), mode=0o644
+        )
+    if new or renew:
+        (folder / "ca.old.pem").unlink(missing_ok=True)  # That ends any rotation that was under way.
+    for site in sites if new else wanting:
+        write_file(
+            site.identity, certificates.make_identity(site.machine, authority.read_bytes(), key.read_bytes())
+        )
+    return new
+
+
+def write_json(path: Path, contents: object) -> None:
+    write_file(path, msgspec.json.format(msgspec.json.encode(contents)) + b"\n")
 
 
 def write_file(path: Path, contents: bytes, mode: int = 0o600) -> None:
@@ -86,7 +129,7 @@ def write_file(path: Path, contents: bytes, mode: int = 0o600) -> None:
 
 
 def copy_tree(source: Path, target: Path) -> None:
-    """Copies a file or a folder, durably. The copy belongs to whoever runs this, and only they can read it."""
+    """Copies a file or a folder, durably. Only whoever runs this can read the copy."""
     if source.is_dir():
         target.mkdir(mode=0o700, exist_ok=True)
         for path in source.iterdir():

@@ -8,11 +8,12 @@ from typing import Generic, Literal, TypeVar
 
 import msgspec
 
+from galewatch.cluster.config import Machine
 from galewatch.errors import InvalidInput, Malformed
 
 T = TypeVar("T")
 
-VERSION = 1
+VERSION = 2
 FRAME_BYTES_MAX = 256 << 20
 GREETING_BYTES_MAX = 1024
 """The limit until the greeting has been accepted, so that a stranger cannot make us buffer anything."""
@@ -23,10 +24,19 @@ class Hello(msgspec.Struct, array_like=True, tag=0):
     version: int
     cluster: str
     secret: str
+    generation: int = 0
+    machine: Machine | None = None
+    instance: str = ""
 
 
 class Welcome(msgspec.Struct, array_like=True, tag=1):
     refusal: str | None = None
+    generation: int = 0
+    """The newest that the sender knows of, if the two belong to one cluster."""
+    name: str = ""
+    instance: str = ""
+    twin: bool = False
+    """The refusal is because another instance answers at the caller's address."""
 
 
 class Call(msgspec.Struct, Generic[T], array_like=True, tag=2):

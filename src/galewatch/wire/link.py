@@ -10,7 +10,7 @@ import msgspec
 
 from galewatch.cluster.config import Machine, Port, Site
 from galewatch.errors import InvalidInput, Malformed, Unavailable
-from galewatch.wire import frames, tls
+from galewatch.wire import frames, instances, tls
 from galewatch.wire.connection import CALLS_IN_FLIGHT_MAX, Connection
 from galewatch.wire.frames import Call, Failure, Hello, Notice, Pulse, Received, Reply, Welcome
 from galewatch.wire.methods import Method, Rep, Req, Topic
@@ -19,7 +19,7 @@ _DIAL_TIMEOUT_S = 1.5
 """A fresh attempt finds a healed network sooner than the kernel's backed-off retransmissions do."""
 _REDIAL_GAP_S = 0.05
 _DISTRUST_S = 1.0
-"""A certificate is as bad a moment later, and each handshake costs the other side a millisecond or more."""
+"""A bad certificate, or a twin, is the same a moment later, and each handshake costs the other side."""
 _UNANSWERED_BEATS_MAX = 5
 _IDLE_BEATS = 25
 """A connection that nobody is using is tried this often, which also keeps the other side from closing it."""
@@ -38,6 +38,8 @@ class Link:
 
     def __init__(self, site: Site, machine: Machine, port: Port) -> None:
         self.machine = machine
+        self.welcome: Welcome | None = None
+        """The answer to the last greeting that had one."""
         self._site = site
         self._port = port
         self._label = f"the {port.name.lower()} process of {machine.name}"
@@ -84,6 +86,12 @@ class Link:
         elif connection.writable.is_set():
             connection.send(Notice(topic.name, message))
 
+    async def greet(self) -> Welcome | None:
+        """Dials once. None if nothing answers."""
+        self.welcome = None
+        await self._start_dialling()
+        return self.welcome
+
     def close(self) -> None:
         if self._dialling is not None:
             self._dialling.cancel()
@@ -128,7 +136,7 @@ class Link:
 
     async def _dial(self) -> str | None:
         """Returns why we were refused. Mere silence is no refusal: the caller may dial again."""
-        cluster = self._site.cluster
+        site, cluster = self._site, self._site.cluster
         connection = None
         try:
             if time.monotonic() < self._distrusted_until:
@@ -141,13 +149,21 @@ class Link:
                     ssl=tls.dialling(self._site),
                     local_addr=(self._site.machine.host, 0),
                 )
-                connection.send(Hello(frames.VERSION, cluster.id, cluster.secret))
-                refusal = await connection.greeting
-            if refusal is None:
+                who = cluster.generation, site.machine, site.instance
+                connection.send(Hello(frames.VERSION, cluster.id, cluster.secret, *who))
+                welcome = await connection.greeting
+            if welcome is None:
+                return "it closed the connection"
+            self.welcome = welcome
+            if welcome.refusal is None:
                 self._connection = connection
+                if welcome.name == self.machine.name:
+                    instances.confirm(welcome.name, welcome.instance, connection)
                 for topic, message in self._held:
                     connection.send(Notice(topic, message))
-            return refusal
+            elif welcome.twin:
+                self._distrust, self._distrusted_until = welcome.refusal, time.monotonic() + _DISTRUST_S
+            return welcome.refusal
         except TimeoutError:
             return None
         except ssl.SSLCertVerificationError as error:
@@ -166,7 +182,7 @@ class _Dialled(Connection):
 
     def __init__(self, label: str) -> None:
         super().__init__()
-        self.greeting: asyncio.Future[str | None] = asyncio.get_running_loop().create_future()
+        self.greeting: asyncio.Future[Welcome | None] = asyncio.get_running_loop().create_future()
         self.waiting: dict[int, asyncio.Future[msgspec.Raw]] = {}
         self._label = label
         self._retired = False
@@ -196,7 +212,7 @@ class _Dialled(Connection):
                 pass
             case Welcome() if not self.greeting.done():
                 self.reader.limit = frames.FRAME_BYTES_MAX
-                self.greeting.set_result(frame.refusal)
+                self.greeting.set_result(frame)
             case _:
                 raise Malformed(f"{type(frame).__name__} is out of place")
 
@@ -213,7 +229,7 @@ class _Dialled(Connection):
 
     def on_closed(self) -> None:
         if not self.greeting.done():
-            self.greeting.set_result("it closed the connection")
+            self.greeting.set_result(None)
         for future in self.waiting.values():
             if not future.done():
                 future.set_exception(Unavailable(f"the connection to {self._label} was lost"))

@@ -1,4 +1,4 @@
-"""Typed calls between the processes of one cluster. This is all that other packages import from `wire`."""
+"""Typed calls between the processes of one cluster."""
 
 from galewatch.wire.link import Link, NotSent
 from galewatch.wire.methods import Method, Topic

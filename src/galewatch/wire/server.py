@@ -10,8 +10,9 @@ import msgspec
 
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import InvalidInput, Malformed, Unavailable
-from galewatch.wire import frames, tls
+from galewatch.wire import frames, instances, tls
 from galewatch.wire.connection import CALLS_IN_FLIGHT_MAX, Connection
+from galewatch.wire.dial_back import DialBack
 from galewatch.wire.frames import Call, Failure, Hello, Notice, Pulse, Received, Reply, Welcome
 from galewatch.wire.methods import Method, Rep, Req, Topic
 
@@ -29,6 +30,9 @@ class Server:
 
     def __init__(self, site: Site) -> None:
         self.site = site
+        self.generation = site.cluster.generation
+        """Only callers of this generation are let in."""
+        self.dial_back = DialBack(site)
         self.methods: dict[str, tuple[Method[Any, Any], Callable[[Any], Awaitable[Any]]]] = {}
         self.topics: dict[str, tuple[Topic[Any], Callable[[Any], None]]] = {}
         self.connections: set[_Accepted] = set()
@@ -54,6 +58,7 @@ class Server:
             raise await self.failures.get()
         finally:
             listener.close()
+            self.dial_back.close()
             for connection in list(self.connections):
                 connection.transport.abort()
             for answer in self.answers:
@@ -97,19 +102,42 @@ class _Accepted(Connection):
                 raise Malformed(f"{type(frame).__name__} is out of place")
 
     def _greet(self, hello: Hello) -> None:
-        cluster = self._server.site.cluster
+        site, generation, caller = self._server.site, self._server.generation, hello.machine
         if hello.version != frames.VERSION:
-            refusal = f"it speaks wire version {frames.VERSION}, not {hello.version}"
-        elif hello.cluster != cluster.id or not hmac.compare_digest(
-            hello.secret.encode(), cluster.secret.encode()
+            self._refuse(Welcome(f"it speaks wire version {frames.VERSION}, not {hello.version}"))
+        elif hello.cluster != site.cluster.id or not hmac.compare_digest(
+            hello.secret.encode(), site.cluster.secret.encode()
         ):
-            refusal = "it belongs to another cluster, or has another secret"
+            self._refuse(Welcome("it belongs to another cluster, or has another secret"))
+        elif hello.generation != generation:
+            self._refuse(Welcome(f"it is in generation {generation}, not {hello.generation}", generation))
+        elif caller is None or hello.instance in ("", site.instance):
+            self._admit()
+        elif instances.live(caller.name) == hello.instance:
+            instances.confirm(caller.name, hello.instance, self)
+            self._admit()
         else:
-            self._greeted = True
-            self.reader.limit = frames.FRAME_BYTES_MAX
-            self.send(Welcome())
+            self._server.dial_back.ask(caller).add_done_callback(partial(self._judge, caller.name, hello))
+
+    def _judge(self, name: str, hello: Hello, answer: "asyncio.Future[str | None]") -> None:
+        if answer.cancelled() or self.closed:
             return
-        self.send(Welcome(refusal))
+        if answer.result() == hello.instance:
+            instances.confirm(name, hello.instance, self)
+            self._admit()
+        elif answer.result() is None:
+            self._refuse(Welcome(f"it cannot reach {name}'s supervisor at {name}'s address"))
+        else:
+            self._refuse(Welcome(f"it reaches another {name} at {name}'s address", twin=True))
+
+    def _admit(self) -> None:
+        site = self._server.site
+        self._greeted = True
+        self.reader.limit = frames.FRAME_BYTES_MAX
+        self.send(Welcome(None, self._server.generation, site.machine.name, site.instance))
+
+    def _refuse(self, welcome: Welcome) -> None:
+        self.send(welcome)
         self.transport.close()
 
     def _deliver(self, notice: Notice[msgspec.Raw]) -> None:

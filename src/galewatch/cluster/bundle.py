@@ -1,0 +1,33 @@
+"""One machine's share of a cluster's folder: all that it needs, and nothing that opens more than itself."""
+
+from pathlib import Path
+
+import msgspec
+
+from galewatch.cluster.config import Site
+from galewatch.cluster.folder import copy_tree, sync, write_json
+from galewatch.errors import InvalidInput
+
+
+def write_bundle(site: Site, target: Path) -> None:
+    """It may be copied over the machine's present folder, whose witness and data it leaves alone."""
+    cluster, folder = site.cluster, site.folder
+    if target.resolve() == folder.resolve():
+        raise InvalidInput(f"{target} is the cluster's own folder: choose another for the bundle")
+    needed = [site.authority, site.identity] * cluster.tls
+    if missing := [path for path in needed if not path.exists()]:
+        raise InvalidInput(f"{missing[0]} does not exist: make the bundle from the folder that `init` wrote")
+    optional = [folder / "policy.yaml", folder / "inventory.json", folder / "secrets"]
+    if site.pending_recovery.exists():
+        optional += [site.recovered / "data"] * site.machine.holds_log + [site.pending_recovery]
+    target.mkdir(mode=0o700, parents=True, exist_ok=True)
+    for path in filter(Path.exists, needed + optional):
+        copy = target / path.relative_to(folder)
+        copy.parent.mkdir(parents=True, exist_ok=True)
+        copy_tree(path, copy)
+        for parent in path.relative_to(folder).parents:
+            sync(target / parent)
+    write_json(
+        target / "cluster.json",
+        msgspec.structs.replace(cluster, token="", token_digest=cluster.first_token_digest),
+    )

@@ -1,0 +1,48 @@
+"""Tells a machine from a copy of it.
+
+A copy has every file that the real one has, keys included. The one thing that it lacks is the address. So a
+server that is greeted by an instance that it does not know dials the caller's name, and sees who answers.
+"""
+
+import asyncio
+import contextlib
+import dataclasses
+
+import msgspec
+
+from galewatch.cluster.config import Machine, Port, Site
+from galewatch.wire.link import Link
+
+
+class DialBack:
+    def __init__(self, site: Site) -> None:
+        # With no instance of our own, the other side has no reason to dial back in turn.
+        self._site = dataclasses.replace(site, instance="")
+        self._asking: dict[str, asyncio.Task[str | None]] = {}
+
+    def ask(self, caller: Machine) -> "asyncio.Task[str | None]":
+        """The instance at the address that we have for the caller's name, or None if nothing answers."""
+        if caller.name not in self._asking:
+            task = self._asking[caller.name] = asyncio.create_task(self._find(caller))
+            task.add_done_callback(lambda _: self._asking.pop(caller.name))
+        return self._asking[caller.name]
+
+    def close(self) -> None:
+        for task in self._asking.values():
+            task.cancel()
+
+    async def _find(self, caller: Machine) -> str | None:
+        known = [one for one in (*self._site.cluster.machines, *self._logged()) if one.name == caller.name]
+        # Only a newcomer, of which this machine has not heard yet, is taken at its word about its address.
+        for machine in dict.fromkeys(known or [caller]):
+            with contextlib.closing(Link(self._site, machine, Port.SUPERVISOR)) as link:
+                welcome = await link.greet()
+            if welcome is not None and welcome.name == caller.name:
+                return welcome.instance
+        return None
+
+    def _logged(self) -> list[Machine]:
+        try:
+            return msgspec.json.decode(self._site.roster.read_bytes(), type=list[Machine])
+        except (OSError, msgspec.DecodeError):
+            return []

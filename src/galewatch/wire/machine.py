@@ -1,0 +1,41 @@
+"""What a machine's supervisor answers on its port."""
+
+import contextlib
+
+import msgspec
+
+from galewatch.cluster.config import Port, Site
+from galewatch.errors import Unavailable
+from galewatch.trouble import Trouble
+from galewatch.wire.link import Link
+from galewatch.wire.methods import Method
+
+PATIENCE_S = 0.5
+
+
+class MachineStatus(msgspec.Struct, frozen=True):
+    troubles: list[Trouble] = []
+    pages: bool = True
+    """Whether its executor runs, and so pages for its troubles."""
+    unpaged: list[Trouble] = []
+    """The troubles of peers that cannot page for themselves."""
+
+
+STATUS: Method[None, MachineStatus] = Method("machine.status", None, MachineStatus)
+
+
+class MachineClient:
+    """A process's way to its own supervisor."""
+
+    def __init__(self, site: Site) -> None:
+        self._link = Link(site, site.machine, Port.SUPERVISOR)
+        self._last = MachineStatus()
+
+    async def status(self) -> MachineStatus:
+        """The last answer stands while the supervisor does not give another."""
+        with contextlib.suppress(Unavailable):
+            self._last = await self._link.call(STATUS, None, PATIENCE_S)
+        return self._last
+
+    def close(self) -> None:
+        self._link.close()
