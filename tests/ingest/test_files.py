@@ -13,8 +13,8 @@ NOON = 1_801_396_800  # 2027-01-31T12:00:00Z
 UTC = ZoneInfo("UTC")
 
 
-def read(text, defaults=None, **spelling):
-    return list(read_events(io.StringIO(text, newline=""), Spelling(**spelling), defaults or {}))
+def read(text, defaults=None, columns=(), **spelling):
+    return list(read_events(io.StringIO(text, newline=""), Spelling(**spelling), defaults or {}, columns))
 
 
 @pytest.mark.parametrize(
@@ -27,6 +27,7 @@ def read(text, defaults=None, **spelling):
         f'"Value", "Host", "Metric", "Timestamp"\r\n"5E-01", "007", " a ", "{NOON}"\r\n',
         f"sep=;\r\nts;signal;host;value;;\r\n;;;;;\r\n{NOON};a;007;0,5;;\r\n",
         f"Errors by time\n\n\tts\tsignal\thost\tvalue\n0\t{NOON}\ta\t007\t.5\n",
+        f"time,signal,host,value\ns,,,count\n{NOON},a,007,0.5\n",
         "time|signal|host|value\ntime|signal|host|value\n31 Jan 2027 12:00 UTC|a|007|0.5",
     ],
 )
@@ -40,6 +41,48 @@ def test_other_columns_are_labels_and_options_fill_what_is_missing():
         Event(NOON, "cpu", host="a", text="two\nlines", labels={"Rack": "r1"}),
         Event(NOON, "cpu", host="b", value=1),
     ]
+
+
+@pytest.mark.parametrize(
+    ("text", "columns"),
+    [
+        ("time,metric,h1,h2\n{0},a,1,3\n{0},b,2,\n", "host"),
+        ("Report\nHost;Time;a;b\nh1;{0};1;2\nh2;{0};3;\n", "signal"),
+        ("host,h1,h1,h2\nmetric,a,b,a\nunix_timestamp,,,\n{0},1,2,3\n", "host,metric"),
+        ("Report,,,\ntime,h1,,h2\n,a,b,a\ns,n,n,n\n{0},1,2,3\n", "host,signal,-"),
+        (",h1,,h2\n,a,b,a\ntime,value,value,value\n{0},1,2,3\n", "host,signal,-"),
+    ],
+    ids=["by host", "by signal", "pandas", "merged cells and units", "time heading last"],
+)
+def test_each_number_of_a_wide_table_becomes_a_value_and_never_a_label(text, columns):
+    text = text.format(NOON)
+    events = read(text, columns=columns.split(","))
+
+    assert sorted(events, key=lambda event: event.value) == [
+        Event(NOON, "a", host="h1", value=1),
+        Event(NOON, "b", host="h1", value=2),
+        Event(NOON, "a", host="h2", value=3),
+    ]
+    with pytest.raises(InvalidInput, match="--columns host"):
+        read(text, {"signal": "a"})
+
+
+def test_two_header_rows_that_name_the_signal_are_joined():
+    events = read(f"time,wait,wait\n,p50,p99\n{NOON},1,2\n", columns=["signal", "signal"])
+    assert [event.signal for event in events] == ["wait_p50", "wait_p99"]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (f",h1,h2\ntime,a,a\n{NOON},1,2\n", "has 2 rows of headings, and --columns names 1"),
+        (f"time,h1,h1\n{NOON},1,2\n", "same headings"),
+        (f"time,h1,h2\n{NOON},1,2\n{NOON},1,high\n", "line 3: 'high' is not a plain"),
+    ],
+)
+def test_a_wide_table_that_leaves_a_doubt_is_refused(text, message):
+    with pytest.raises(InvalidInput, match=message):
+        read(text, {"signal": "a"}, ["host"])
 
 
 @pytest.mark.parametrize(

@@ -17,6 +17,7 @@ from opentelemetry.proto.metrics.v1.metrics_pb2 import MetricsData
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.event import Event
+from galewatch.evidence.variants import Origin, are_twins, origin_of
 from galewatch.ingest import limits
 from galewatch.ingest.alertmanager import decode_alerts
 from galewatch.ingest.limits import TooLarge
@@ -58,15 +59,13 @@ def test_a_declared_signal_keeps_only_its_subject_and_any_other_keeps_everything
     names = ["error_rate", "hw_errors", "quota_used", "up"]
     body = write_request(*[(name, labels, [1]) for name in names], ("error_rate", {"service": "s"}, [1]))
 
-    assert decode_remote_write(body, POLICY).by_source == {
-        "prometheus": [
-            Event(1, "error_rate", service="s", host="h", value=1),
-            Event(1, "hw_errors", host="h", value=1),
-            Event(1, "quota_used", tenant="t", value=1),
-            Event(1, "up", "s", "h", "t", 1, labels=labels),
-            Event(1, "error_rate", service="s", value=1, labels={"service": "s"}),
-        ]
-    }
+    assert decode_remote_write(body, POLICY).events == [
+        Event(1, "error_rate", service="s", host="h", value=1),
+        Event(1, "hw_errors", host="h", value=1),
+        Event(1, "quota_used", tenant="t", value=1),
+        Event(1, "up", "s", "h", "t", 1, labels=labels),
+        Event(1, "error_rate", service="s", value=1, labels={"service": "s"}),
+    ]
 
 
 def test_the_policy_renames_metrics_and_chooses_labels_in_order():
@@ -75,18 +74,53 @@ def test_the_policy_renames_metrics_and_chooses_labels_in_order():
         ("node_edac_errors", {"instance": "a:9100", "node": "a"}, [1]),
         ("node_edac_errors", {"instance": "b", "node": ""}, [1]),
     )
-    events = decode_remote_write(body, msgspec.structs.replace(POLICY, labels=names)).by_source["prometheus"]
+    events = decode_remote_write(body, msgspec.structs.replace(POLICY, labels=names)).events
     assert [(event.signal, event.host) for event in events] == [("hw_errors", "a"), ("hw_errors", "b")]
 
 
-def test_twins_are_separate_sources():
-    body = write_request(*[("hw_errors", {"host": "h", "prometheus_replica": twin}, [1]) for twin in "ab"])
-    assert list(decode_remote_write(body, POLICY).by_source) == ["prometheus/a", "prometheus/b"]
+def test_other_labels_and_metric_names_tell_a_subjects_series_apart_and_a_replica_label_makes_twins():
+    policy = msgspec.structs.replace(POLICY, labels=Labels(signals={"host:errors:rate": "hw_errors"}))
+    body = write_request(
+        ("hw_errors", {"host": "h", "disk": "a", "job": "j", "__replica__": "1"}, [1]),
+        ("hw_errors", {"job": "j", "disk": "a", "host": "h", "__replica__": "1", "unset": ""}, [1]),
+        ("hw_errors", {"host": "h", "disk": "a", "job": "j", "__replica__": "2"}, [1]),
+        ("hw_errors", {"host": "h", "disk": "b", "job": "j", "__replica__": "1"}, [1]),
+        ("host:errors:rate", {"host": "h", "disk": "a", "job": "j", "__replica__": "1"}, [1]),
+    )
+    first, same, twin, other_disk, rule = decode_remote_write(body, policy).variants
+
+    assert first == same != twin
+    assert [are_twins(first, one) for one in (twin, other_disk, rule)] == [True, False, False]
+    assert [origin_of(first), origin_of(rule)] == [Origin.SCRAPE, Origin.RULE]
+
+
+@pytest.mark.parametrize(
+    ("name", "labels", "cause"),
+    [
+        ("", {}, "a record has no name"),
+        ("a", {f"l{n}": "v" for n in range(300)}, "'a' has over 256 labels"),
+        ("a", {"big": "x" * limits.EVENT_BYTES_MAX}, "'a' has over 4 MiB"),
+    ],
+    ids=["nameless", "labels", "size"],
+)
+def test_a_wrong_series_is_left_out_and_its_neighbours_are_kept(name, labels, cause):
+    good = "hw_errors", {"host": "h"}, [1]
+    collected = decode_remote_write(write_request(good, (name, labels, [1, 2]), good), POLICY)
+
+    assert collected.events == [Event(1, "hw_errors", host="h", value=1)] * 2
+    assert collected.rejected == 2
+    assert cause in collected.complaint
+
+
+def test_bulk_that_no_policy_reads_cannot_crowd_out_a_declared_signal():
+    body = write_request(("a", {"big": "x" * (2**20 - 4)}, [0] * 50), ("hw_errors", {"host": "h"}, [7]))
+    collected = decode_remote_write(body, POLICY)
+    assert (collected.rejected, collected.events[-1].value) == (2, 7)
 
 
 def test_stale_markers_and_divisions_by_zero_have_no_value():
     body = write_request(("hw_errors", {"host": "h"}, [STALE, math.nan, math.inf, 0]))
-    assert [event.value for event in decode_remote_write(body, POLICY).by_source["prometheus"]] == [
+    assert [event.value for event in decode_remote_write(body, POLICY).events] == [
         None,
         None,
         None,
@@ -95,7 +129,7 @@ def test_stale_markers_and_divisions_by_zero_have_no_value():
 
 
 def test_a_request_with_only_metadata_holds_no_events():
-    assert decode_remote_write(snappy(b"\x1a\x06\x08\x01\x12\x02up"), POLICY).by_source == {}
+    assert decode_remote_write(snappy(b"\x1a\x06\x08\x01\x12\x02up"), POLICY).events == []
 
 
 @pytest.mark.parametrize(
@@ -103,16 +137,8 @@ def test_a_request_with_only_metadata_holds_no_events():
     [
         (lambda: bytes(cramjam.snappy.compress(b"framed")), InvalidInput, "block format"),
         (lambda: snappy(b"\x0a\xff"), InvalidInput, "not a remote write"),
-        (lambda: write_request(("", {}, [1])), InvalidInput, "series 1 has no __name__"),
-        (lambda: write_request(("a", {f"l{n}": "v" for n in range(300)}, [1])), InvalidInput, "301 labels"),
-        (
-            lambda: write_request(*[("a", {"__replica__": str(n)}, [1]) for n in range(17)]),
-            InvalidInput,
-            "replica",
-        ),
-        (lambda: snappy(bytes(limits.PROTOBUF_BYTES_MAX + 1)), TooLarge, "8 MiB after decompression"),
-        (lambda: write_request(("a", {}, [0] * (limits.EVENTS_MAX + 1))), TooLarge, "100,000 events"),
-        (lambda: write_request(("a", {"big": "x" * 2**20}, [0] * 33)), TooLarge, "labels add up"),
+        (lambda: snappy(bytes(limits.REMOTE_WRITE_BYTES_MAX + 1)), TooLarge, "8 MiB after decompression"),
+        (lambda: write_request(("a", {}, [0] * (limits.EVENTS_MAX + 1))), TooLarge, "250,000 events"),
     ],
 )
 def test_a_bad_remote_write_is_refused_with_its_cause(body, error, cause):
@@ -138,7 +164,7 @@ def test_otlp_metrics_of_every_type(as_json):
     protobuf = json_format.ParseDict(request, ExportMetricsServiceRequest()).SerializeToString()
     body = json.dumps({**request, "newField": 1}).encode() if as_json else protobuf
 
-    events = decode_metrics(body, POLICY, as_json=as_json).by_source["otlp"]
+    events = decode_metrics(body, POLICY, as_json=as_json).events
     assert {event.ts for event in events} == {2}
     assert [(event.signal, event.host, event.value) for event in events] == [
         ("hw_errors", "a", 12),
@@ -163,7 +189,7 @@ def test_otlp_logs_become_deploys_facts_and_plain_lines():
     resource = {"attributes": attributes(service="s", host="h")}
     body = json.dumps({"resourceLogs": [{"resource": resource, "scopeLogs": [{"logRecords": records}]}]})
 
-    assert decode_logs(body.encode(), POLICY, as_json=True, now=3).by_source["otlp"] == [
+    assert decode_logs(body.encode(), POLICY, as_json=True, now=3).events == [
         Event(1, "deploy", service="s", text="v42"),
         Event(2, "burn_in", host="h", value=1),
         Event(
@@ -252,38 +278,100 @@ def test_otlp_json_of_any_depth_is_decoded_or_refused():
         value = '{"arrayValue":{"values":[' * depth + "]}}" * depth
         body = '{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"body":' + value + "}]}]}]}"
         try:
-            outcomes.add(len(decode_logs(body.encode(), POLICY, as_json=True, now=1).by_source))
+            outcomes.add(len(decode_logs(body.encode(), POLICY, as_json=True, now=1).events))
         except InvalidInput:
             outcomes.add("refused")
     assert outcomes == {1, "refused"}
 
 
-def test_an_otlp_point_needs_a_time():
-    body = json.dumps(metrics({"name": "a", "gauge": {"dataPoints": [{"asInt": 1}]}})).encode()
-    with pytest.raises(InvalidInput, match="'a' has no time"):
-        decode_metrics(body, POLICY, as_json=True)
+def test_an_otlp_point_with_no_time_is_left_out_alone():
+    points = [{"asInt": 1}, {"asInt": 2, "timeUnixNano": 10**9}]
+    body = json.dumps(metrics({"name": "a", "gauge": {"dataPoints": points}})).encode()
+    collected = decode_metrics(body, POLICY, as_json=True)
+
+    assert (collected.events, collected.rejected) == ([Event(1, "a", value=2)], 1)
+    assert "'a' has no time" in collected.complaint
 
 
-def test_each_alert_has_its_own_status_and_time():
-    def alert(status, host, ends_at):
-        labels = {"alertname": "hw_errors", "host": host}
-        return {
-            "status": status,
-            "labels": labels,
-            "startsAt": "1970-01-01T00:00:05.123456789Z",
-            "endsAt": ends_at,
-        }
+@pytest.mark.parametrize(
+    ("monotonic", "temporality", "is_level"),
+    [
+        (True, 2, False),
+        (True, 0, False),
+        (False, 1, False),
+        (False, 2, True),
+        (True, 1, True),
+        (True, "AGGREGATION_TEMPORALITY_DELTA", True),
+    ],
+)
+def test_no_condition_reads_a_running_total(monotonic, temporality, is_level):
+    points = [{"timeUnixNano": 10**9, "asInt": 11}]
+    data = {"isMonotonic": monotonic, "aggregationTemporality": temporality, "dataPoints": points}
+    body = json.dumps(metrics({"name": "hw_errors", "sum": data}, host="h")).encode()
+    collected = decode_metrics(body, POLICY, as_json=True)
 
-    alerts = [
-        alert("firing", "a", "0001-01-01T00:00:00Z"),
-        alert("resolved", "b", "1970-01-01T01:00:09+01:00"),
+    assert [(e.signal, e.value) for e in collected.events] == [
+        ("hw_errors" if is_level else "hw_errors:total", 11)
     ]
-    body = json.dumps({"version": "4", "status": "firing", "alerts": alerts}).encode()
+    assert bool(collected.notices) != is_level
 
-    assert decode_alerts(body, POLICY).by_source["alertmanager"] == [
-        Event(5.123457, "hw_errors", host="a", value=1),
-        Event(9, "hw_errors", host="b", value=0),
+
+def logs(*records):
+    resource = {"attributes": attributes(service="s")}
+    return {"resourceLogs": [{"resource": resource, "scopeLogs": [{"logRecords": list(records)}]}]}
+
+
+@pytest.mark.parametrize(("as_json", "wrong"), [(False, b"\xe9"), (True, b"\xe9"), (True, rb"\ud83d")])
+def test_a_line_that_is_not_unicode_costs_neither_itself_nor_a_deploy(as_json, wrong):
+    lines = [{"body": {"stringValue": text}} for text in ("caf~", "\U0001f600 \\ud83d")]
+    request = logs(*lines, {"eventName": "deploy", "body": {"stringValue": "v2"}})
+    body = (
+        json.dumps(request).encode()
+        if as_json
+        else json_format.ParseDict(request, LogsData()).SerializeToString()
+    )
+    events = decode_logs(body.replace(b"caf~", b"caf" + wrong), POLICY, as_json=as_json, now=1).events
+
+    assert [event.text for event in events] == ["caf\ufffd", "\U0001f600 \\ud83d", "v2"]
+
+
+@pytest.mark.parametrize("version", [{"intValue": "420"}, {"doubleValue": 420}])
+def test_a_build_number_is_a_version(version):
+    body = json.dumps(logs({"eventName": "deploy", "body": version})).encode()
+    assert decode_logs(body, POLICY, as_json=True, now=1).events == [Event(1, "deploy", "s", text="420")]
+
+
+def alert(status="firing", name="hw_errors", **more):
+    labels = {"alertname": name, "host": "h", "service": "s"}
+    return {"status": status, "labels": labels, "startsAt": "1970-01-01T01:00:05.5+01:00", **more}
+
+
+def notify(*alerts, **more):
+    return decode_alerts(json.dumps({"version": "4", "alerts": alerts, **more}).encode(), POLICY)
+
+
+@pytest.mark.parametrize("version", ["4", "1"], ids=["Alertmanager", "Grafana"])
+def test_each_alert_has_its_own_status_and_time(version):
+    collected = notify(alert("resolved", endsAt="1970-01-01T00:00:09Z"), alert(), version=version)
+
+    assert collected.events == [
+        Event(9, "hw_errors", host="h", value=0),
+        Event(5.5, "hw_errors", host="h", value=1),
     ]
+    assert [origin_of(variant) for variant in set(collected.variants)] == [Origin.ALERT]
+
+
+def test_a_grafana_rule_that_fires_for_want_of_data_is_no_symptom():
+    (event,) = notify(alert(annotations={"grafana_state_reason": "NoData"}), version="1").events
+    assert event.value is None
+
+
+def test_a_wrong_alert_is_left_out_alone_and_truncation_is_noticed():
+    collected = notify(alert("pending"), alert(), truncatedAlerts=3)
+
+    assert (len(collected.events), collected.rejected) == (1, 1)
+    assert "alert 1" in collected.complaint
+    assert "left out 3 alerts" in collected.notices["truncated_alerts"]
 
 
 KEYS = "resourceMetrics resourceLogs scopeMetrics metrics gauge dataPoints asInt name version alerts"
@@ -307,6 +395,7 @@ def test_any_body_is_decoded_or_refused_but_never_crashes_a_decoder(body):
         lambda: decode_alerts(body, POLICY),
     ]:
         try:
-            assert all(decode().by_source.values())
+            collected = decode()
+            assert len(collected.events) == len(collected.variants)
         except InvalidInput as error:
             assert str(error)

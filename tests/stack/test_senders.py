@@ -11,17 +11,21 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import cramjam
 import pytest
+import zstandard
 from google.rpc.status_pb2 import Status
 from opentelemetry.exporter.otlp.proto.http import Compression
 from opentelemetry.exporter.otlp.proto.http.log_exporter import OTLPLogExporter
 from opentelemetry.exporter.otlp.proto.http.metric_exporter import OTLPMetricExporter
+from opentelemetry.proto.collector.logs.v1.logs_service_pb2 import ExportLogsServiceResponse
+from opentelemetry.proto.common.v1.common_pb2 import KeyValue
+from opentelemetry.proto.logs.v1.logs_pb2 import LogsData
 from opentelemetry.sdk.logs import LoggerProvider
 from opentelemetry.sdk.logs.export import SimpleLogRecordProcessor
 from opentelemetry.sdk.metrics import MeterProvider
 from opentelemetry.sdk.metrics.export import PeriodicExportingMetricReader
 from opentelemetry.sdk.resources import Resource
 
-from galewatch.ingest.limits import JSON_BYTES_MAX, PROTOBUF_BYTES_MAX
+from galewatch.ingest.limits import ALERTS_BYTES_MAX, OTLP_BYTES_MAX, REMOTE_WRITE_BYTES_MAX
 from galewatch.ingest.remote_write import WriteRequest
 from tests.cluster import running_cluster, samples, small_inventory
 from tests.monitoring import prometheus
@@ -127,23 +131,46 @@ def snappy(data):
     return bytes(cramjam.snappy.compress_raw(data))
 
 
-def good_then_nameless():
-    good = {"labels": [{"name": "__name__", "value": "refused"}], "samples": [{"value": 1, "timestamp": 1}]}
-    return snappy(WriteRequest(timeseries=[good, {"samples": good["samples"]}]).SerializeToString())
+@pytest.mark.parametrize(("encoding", "compress"), [("snappy", snappy), ("zstd", zstandard.compress)])
+def test_remote_write_keeps_the_sound_series_and_names_the_wrong_one(cluster, encoding, compress):
+    good = {"labels": [{"name": "__name__", "value": encoding}], "samples": [{"value": 1, "timestamp": 1}]}
+    body = compress(WriteRequest(timeseries=[good, {"samples": good["samples"]}]).SerializeToString())
+    status, text = cluster.ask("POST", "/api/v1/write", body, headers={"Content-Encoding": encoding})
+
+    assert (status, len(stored(cluster, signal=encoding))) == (400, 1)
+    assert "has no name" in json.loads(text)["message"]
+
+
+def test_a_collectors_default_batch_is_stored_but_for_its_one_wrong_record(cluster):
+    data = LogsData()
+    records = data.resource_logs.add().scope_logs.add().log_records
+    for number in range(8190):
+        records.add(event_name="trace").body.string_value = f"{number:02000}"
+    records.add(event_name="trace", time_unix_nano=1).attributes.extend(
+        KeyValue(key=str(n)) for n in range(300)
+    )
+    records.add(event_name="trace").body.string_value = "caf~"
+    body = zstandard.compress(data.SerializeToString().replace(b"caf~", b"caf\xe9"))
+    status, text = cluster.ask("POST", "/v1/logs", body, headers=PROTOBUF | {"Content-Encoding": "zstd"})
+
+    assert status == 200
+    assert ExportLogsServiceResponse.FromString(text).partial_success.rejected_log_records == 1
+    traces = stored(cluster, signal="trace")
+    assert (len(traces), traces[-1]["event"]["text"]) == (8191, "caf\ufffd")
 
 
 @pytest.mark.parametrize(
     ("path", "body", "headers", "status", "cause"),
     [
-        ("/api/v1/write", good_then_nameless, PROTOBUF | SNAPPY, 400, "series 2"),
+        ("/v1/events", lambda: b"", {"Content-Encoding": "br"}, 415, "zstd"),
         ("/api/v1/write", lambda: snappy(b""), VERSION_2 | SNAPPY, 415, "remote write 1.0"),
-        ("/api/v1/write", lambda: snappy(bytes(PROTOBUF_BYTES_MAX + 1)), PROTOBUF | SNAPPY, 413, "8 MiB"),
-        ("/v1/metrics", lambda: gzip.compress(bytes(PROTOBUF_BYTES_MAX + 1)), PROTOBUF | GZIP, 413, "limit"),
+        ("/api/v1/write", lambda: snappy(bytes(REMOTE_WRITE_BYTES_MAX + 1)), PROTOBUF | SNAPPY, 413, "8 MiB"),
+        ("/v1/metrics", lambda: gzip.compress(bytes(OTLP_BYTES_MAX + 1)), PROTOBUF | GZIP, 413, "limit"),
         ("/v1/metrics", lambda: b"\xff", PROTOBUF, 400, "not OTLP"),
         ("/v1/metrics", lambda: b"{}", {"Content-Type": "text/plain"}, 415, "application/json"),
-        ("/v1/logs", lambda: gzip.compress(bytes(JSON_BYTES_MAX + 1)), JSON | GZIP, 413, "limit"),
+        ("/v1/logs", lambda: gzip.compress(bytes(OTLP_BYTES_MAX + 1)), JSON | GZIP, 413, "limit"),
         ("/v1/logs", lambda: b"{", JSON, 400, "not OTLP"),
-        ("/v1/alerts", lambda: gzip.compress(bytes(JSON_BYTES_MAX + 1)), JSON | GZIP, 413, "limit"),
+        ("/v1/alerts", lambda: gzip.compress(bytes(ALERTS_BYTES_MAX + 1)), JSON | GZIP, 413, "limit"),
         ("/v1/alerts", lambda: b'{"version": "3", "alerts": []}', JSON, 400, "version"),
     ],
 )
@@ -153,7 +180,6 @@ def test_a_bad_request_is_refused_whole_in_its_senders_language(cluster, path, b
 
     assert answered == status
     assert cause in (Status.FromString(text).message if in_protobuf else json.loads(text)["message"])
-    assert not stored(cluster, signal="refused")
 
 
 @pytest.mark.parametrize("path", ["/api/v1/write", "/v1/metrics", "/v1/logs", "/v1/alerts"])

@@ -16,7 +16,7 @@ from rich.progress import Progress
 from typer import Argument, Option
 
 from galewatch.cli.connection import HERE, ClusterOption, TokenOption, connect
-from galewatch.client import Client, Producer
+from galewatch.client import Client, Producer, Rejected
 from galewatch.client.producer import BATCH_BYTES
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.evidence.event import Event
@@ -38,6 +38,10 @@ def send(
     service: _Missing = None,
     host: _Missing = None,
     tenant: _Missing = None,
+    columns: Annotated[
+        str | None,
+        Option(help="For a wide CSV: what each header row names, such as host or host,signal."),
+    ] = None,
     timezone: Annotated[str | None, Option(help="Of CSV times that have no offset, such as UTC.")] = None,
     day_first: Annotated[
         bool | None, Option("--day-first/--month-first", help="In dates like 01/02/2027.")
@@ -49,10 +53,11 @@ def send(
     """Store the events in a JSON Lines or CSV file. The whole file is checked first."""
     try:
         spelling = Spelling(decimal, day_first, ZoneInfo(timezone) if timezone else None)
-    except (ZoneInfoNotFoundError, ValueError):
+    except (ZoneInfoNotFoundError, ValueError, OSError):
         raise InvalidInput(f"--timezone: {timezone!r} is not a name such as UTC or Europe/Oslo") from None
     given = {"signal": signal, "service": service, "host": host, "tenant": tenant}
     defaults = {name: value for name, value in given.items() if value}
+    headings = [name.strip() for name in columns.split(",")] if columns else []
     client = None if dry_run else connect(cluster, token, PATIENCE_S)
 
     with tempfile.TemporaryFile() as checked:
@@ -60,7 +65,9 @@ def send(
         with Progress(console=console, transient=True, disable=not console.is_terminal) as progress:
             try:
                 with open(0 if str(file) == "-" else file, encoding=encoding, newline="") as lines:
-                    events = progress.track(read_events(lines, spelling, defaults), description="Checking")
+                    events = progress.track(
+                        read_events(lines, spelling, defaults, headings), description="Checking"
+                    )
                     total = _spool(events, checked)
             except (UnicodeError, LookupError) as error:
                 raise InvalidInput(f"{file}: {error}: pass --encoding, such as utf-16 or cp1252") from None
@@ -93,8 +100,10 @@ async def _deliver(checked: IO[bytes], total: int, client: Client, progress: Pro
         while lines := checked.readlines(BATCH_BYTES):
             try:
                 await producer.send_lines(b"".join(lines))
-            except Unavailable as error:
+            except (Unavailable, Rejected) as error:
                 done = f"The first {stored:,} of {total:,} events are stored"
+                if isinstance(error, Rejected):
+                    raise InvalidInput(f"{error}. {done}, and no others") from None
                 raise Unavailable(f"{error}. {done}, and the next {len(lines):,} may be") from None
             stored += len(lines)
             progress.update(task, completed=stored)

@@ -114,7 +114,7 @@ class Client:
         last: Json = {"number": after} if isinstance(after, int) else after
         while True:
             try:
-                page = await self.decisions(last["number"], wait_s=FOLLOW_WAIT_S)
+                page = await self._decisions_if_any(last["number"], wait_s=FOLLOW_WAIT_S)
                 # Checked after the page was read, so the page cannot be of another history.
                 last = await self._still_held(last)
             except Unavailable as error:
@@ -124,18 +124,26 @@ class Client:
                 last = {name: decision[name] for name in _IDENTITY}
                 yield decision
 
+    async def _decisions_if_any(self, after: int, limit: int = 1000, wait_s: float = 0) -> list[Json]:
+        try:
+            return await self.decisions(after, limit, wait_s)
+        except Rejected as error:
+            if error.status != 409:  # There are fewer than `after`.
+                raise
+            return []
+
     async def _still_held(self, seen: Json) -> Json:
         """The cluster's own copy of a decision, of which perhaps only the number is known."""
         if not seen["number"]:
             return seen
-        for held in await self.decisions(seen["number"] - 1, 1):
+        for held in await self._decisions_if_any(seen["number"] - 1, 1):
             if all(held[name] == seen[name] for name in _IDENTITY if name in seen):
                 return held
         # Times never fall, and whatever was decided after a restore is later than what was lost in it.
         shared, most = 0, seen["number"] - 1
         while shared < most:
             middle = (shared + most + 1) // 2
-            found = await self.decisions(middle - 1, 1)
+            found = await self._decisions_if_any(middle - 1, 1)
             if found and found[0]["time"] <= seen.get("time", -math.inf):
                 shared = middle
             else:

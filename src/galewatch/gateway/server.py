@@ -47,6 +47,7 @@ ROUTES = [
 async def serve(site: Site) -> None:
     app = web.Application(middlewares=[metrics.measured, as_json_errors, bodies.bounded_answers])
     app.on_response_prepare.append(name_generation)
+    app[telemetry.NOTICED] = {}
     app[bodies.UPLOADS] = Transfers(bodies.UPLOAD_ROOM_BYTES)
     app[bodies.DOWNLOADS] = Transfers(bodies.DOWNLOAD_ROOM_BYTES)
     backend = app[BACKEND] = Backend(site)

@@ -1,22 +1,28 @@
 """Evidence from other systems: Prometheus remote write, OTLP/HTTP and Alertmanager's webhook.
 
 All three resend after a 503 and drop a request after a 400. None can number its requests, so a resent
-sample is stored again, under the same source, and the gate counts it once.
+sample is stored again, and the gate counts it once.
 """
 
 import asyncio
 import time
 from collections.abc import Callable
 from functools import partial
+from typing import Any
 
 import msgspec
 from aiohttp import web
+from google.protobuf import json_format
 from google.rpc.status_pb2 import Status  # type: ignore[import-untyped]
+from opentelemetry.proto.collector.logs.v1.logs_service_pb2 import ExportLogsServiceResponse
+from opentelemetry.proto.collector.metrics.v1.metrics_service_pb2 import ExportMetricsServiceResponse
 
-from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors, authorize_sender, read_body
+from galewatch.errors import InvalidInput
+from galewatch.gateway.bodies import encoding_of, read_body
+from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors, authorize_sender
 from galewatch.ingest.alertmanager import decode_alerts
 from galewatch.ingest.collector import Collected
-from galewatch.ingest.limits import JSON_BYTES_MAX, PROTOBUF_BYTES_MAX, TooLarge
+from galewatch.ingest.limits import ALERTS_BYTES_MAX, OTLP_BYTES_MAX, REMOTE_WRITE_BYTES_MAX, TooLarge
 from galewatch.ingest.otlp import decode_logs, decode_metrics
 from galewatch.ingest.remote_write import decode_remote_write
 from galewatch.log.entries import Batch
@@ -25,6 +31,10 @@ from galewatch.policy.schema import Policy
 PROTOBUF, JSON = "application/x-protobuf", "application/json"
 DECODE_IN_LINE_BYTES_MAX = 256 << 10
 """A larger body is decoded on a thread, so that it holds up no other request for long."""
+NOTICE_EVERY_S = 60.0
+
+NOTICED = web.AppKey("noticed", dict[str, float])
+"""When this gateway last logged a notice under each key."""
 
 routes = web.RouteTableDef()
 _threads = asyncio.Semaphore(1)  # More would add memory and no speed.
@@ -36,27 +46,35 @@ async def post_remote_write(request: web.Request) -> web.StreamResponse:
     # Version 2 would parse as an empty request of version 1, and its samples would vanish.
     if "io.prometheus.write.v2" in request.headers.get("Content-Type", ""):
         raise web.HTTPUnsupportedMediaType(text="send remote write 1.0: prometheus.WriteRequest")
-    await _take(request, sender, PROTOBUF_BYTES_MAX, decode_remote_write)
+    decode = partial(decode_remote_write, snappy=encoding_of(request) != "zstd")
+    collected = await _take(request, sender, REMOTE_WRITE_BYTES_MAX, decode, leave="snappy")
+    if collected.rejected:
+        raise InvalidInput(collected.complaint)
     return web.Response(status=204)
 
 
 @routes.post("/v1/metrics")
 async def post_metrics(request: web.Request) -> web.StreamResponse:
-    return await _otlp(request, decode_metrics)
+    return await _otlp(request, decode_metrics, ExportMetricsServiceResponse(), "rejected_data_points")
 
 
 @routes.post("/v1/logs")
 async def post_logs(request: web.Request) -> web.StreamResponse:
-    return await _otlp(request, partial(decode_logs, now=time.time()))
+    decode = partial(decode_logs, now=time.time())
+    return await _otlp(request, decode, ExportLogsServiceResponse(), "rejected_log_records")
 
 
 @routes.post("/v1/alerts")
 async def post_alerts(request: web.Request) -> web.StreamResponse:
-    await _take(request, authorize_sender(request), JSON_BYTES_MAX, decode_alerts)
+    collected = await _take(request, authorize_sender(request), ALERTS_BYTES_MAX, decode_alerts)
+    if collected.rejected:
+        raise InvalidInput(collected.complaint)
     return web.json_response({})
 
 
-async def _otlp(request: web.Request, decode: Callable[..., Collected]) -> web.StreamResponse:
+async def _otlp(
+    request: web.Request, decode: Callable[..., Collected], answer: Any, rejected_field: str
+) -> web.StreamResponse:
     """OTLP answers in the request's own encoding, errors included."""
     as_json = request.content_type == JSON
 
@@ -64,9 +82,12 @@ async def _otlp(request: web.Request, decode: Callable[..., Collected]) -> web.S
         sender = authorize_sender(request)
         if request.content_type not in (PROTOBUF, JSON):
             raise web.HTTPUnsupportedMediaType(text=f"send {PROTOBUF} or {JSON}")
-        limit = JSON_BYTES_MAX if as_json else PROTOBUF_BYTES_MAX
-        await _take(request, sender, limit, partial(decode, as_json=as_json))
-        return web.Response(body=b"{}" if as_json else b"", content_type=request.content_type)
+        collected = await _take(request, sender, OTLP_BYTES_MAX, partial(decode, as_json=as_json))
+        if complaint := collected.complaint:  # With none rejected, it is a warning.
+            answer.partial_success.error_message = complaint
+            setattr(answer.partial_success, rejected_field, collected.rejected)
+        body = json_format.MessageToJson(answer).encode() if as_json else answer.SerializeToString()
+        return web.Response(body=body, content_type=request.content_type)
 
     response = await as_json_errors(request, export)
     assert isinstance(response, web.Response)
@@ -78,12 +99,16 @@ async def _otlp(request: web.Request, decode: Callable[..., Collected]) -> web.S
 
 
 async def _take(
-    request: web.Request, sender: int, limit: int, decode: Callable[[bytes, Policy], Collected]
-) -> None:
-    """Stores a request's events. If any of it is wrong, none is stored."""
+    request: web.Request,
+    sender: int,
+    limit: int,
+    decode: Callable[[bytes, Policy], Collected],
+    leave: str = "identity",
+) -> Collected:
+    """Stores those of a request's records that are sound, as one batch."""
     backend, intake = request.app[BACKEND], request.app[INTAKE]
     intake.admit(sender)
-    body = await read_body(request, limit, leave="snappy")
+    body = await read_body(request, limit, leave)
     with intake.room_for(sender, len(body)):
         try:
             if len(body) <= DECODE_IN_LINE_BYTES_MAX:
@@ -93,12 +118,9 @@ async def _take(
                     collected = await asyncio.to_thread(decode, body, backend.settings.policy)
         except TooLarge as error:
             raise web.HTTPRequestEntityTooLarge(limit, len(body), text=str(error)) from None
-    with intake.room_for(sender, collected.size):
-        await asyncio.gather(
-            *(
-                intake.store_rows(
-                    sender, backend.series.rows(events, source), Batch(len(events)), collected.size
-                )
-                for source, events in collected.by_source.items()
-            )
-        )
+    del body
+    if collected.events:
+        with intake.room_for(sender, collected.size):
+            rows = backend.series.rows(collected.events, collected.source, collected.variants)
+            await intake.store_rows(sender, rows, Batch(len(collected.events)), collected.size)
+    return collected

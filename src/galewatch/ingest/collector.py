@@ -1,98 +1,153 @@
-"""From labelled series, as every monitoring system has them, to events."""
+"""From labelled series, as every monitoring system has them, to events.
 
-import math
-from collections import defaultdict
-from typing import NamedTuple
+None of these senders tries again after a 400, so one wrong record is left out and counted, and never costs
+its neighbours.
+"""
 
-from galewatch.errors import InvalidInput
-from galewatch.evidence.event import Event
-from galewatch.ingest.limits import EVENTS_MAX, EXPANDED_BYTES_MAX, LABELS_MAX, TooLarge
-from galewatch.policy.schema import Policy, Subject
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from math import isfinite
 
-SOURCES_MAX = 16
-REPLICA_CHARACTERS_MAX = 253
-_BYTES_AN_EVENT = 150
+from galewatch.evidence.event import FINER_THAN_SECONDS, Event
+from galewatch.evidence.variants import Origin, variant
+from galewatch.ingest import limits
+from galewatch.policy.schema import Policy, Signal
+
+BYTES_AN_EVENT = 150
+"""Besides its names, labels and text."""
+
+Sample = tuple[float, float | None]
+"""A time in seconds, and a value."""
 
 
-class Collected(NamedTuple):
-    by_source: dict[str, list[Event]]
-    """The gate counts each source's runs apart, and ignores a sample that is not its series' newest."""
-    size: int
-    """About how many bytes the events take."""
+@dataclass
+class Collected:
+    source: str
+    events: list[Event] = field(default_factory=list)
+    variants: list[int] = field(default_factory=list)
+    """For each event, which of its subject's series it belongs to."""
+    expanded_bytes: int = 0
+    rejected: int = 0
+    first_rejection: str = ""
+    notices: dict[str, str] = field(default_factory=dict)
+    """By a key for each cause: faults in the sender's set-up that hide evidence. A person is paged."""
+
+    @property
+    def size(self) -> int:
+        """About how many bytes the events take."""
+        return self.expanded_bytes + len(self.events) * BYTES_AN_EVENT
+
+    @property
+    def complaint(self) -> str:
+        """What to tell the sender, if anything."""
+        left_out = f"{self.rejected:,} left out and the rest stored. The first: {self.first_rejection}"
+        return "; ".join([left_out] * bool(self.rejected) + list(self.notices.values()))
 
 
 class Collector:
     """Gathers one request's events, named as the policy says."""
 
-    def __init__(self, protocol: str, policy: Policy) -> None:
-        self._protocol = protocol
+    def __init__(self, source: str, policy: Policy) -> None:
         self._names = policy.labels
         self._signals = policy.signals
-        self._by_replica: dict[str | None, list[Event]] = defaultdict(list)
-        self._events = 0
-        self._expanded_bytes = 0
+        self.collected = Collected(source)
+
+    def declared(self, name: str) -> Signal | None:
+        return self._signals.get(self._names.signals.get(name, name))
 
     def add(
-        self, name: str, labels: dict[str, str], ts: float, value: float | None, text: str | None = None
+        self,
+        name: str,
+        labels: dict[str, str],
+        origin: Origin,
+        samples: Iterable[Sample],
+        text: str | None = None,
     ) -> None:
-        """Add one sample. A value that is not finite, such as 0/0 or a stale marker, is no value."""
-        signal = self._names.signals.get(name, name)
+        """Adds samples of one series, and takes over `labels`.
+
+        A value that is not finite, such as 0/0 or a stale marker, is no value.
+        """
+        if not name or len(labels) > limits.LABELS_MAX:
+            cause = f"has over {limits.LABELS_MAX} labels"
+            return self.reject(name, cause if name else "has no name", sum(1 for _ in samples))
+        labels.pop("", None)  # No protocol allows this key, and `_first` uses it for none.
+        names, collected, room = self._names, self.collected, limits.EXPANDED_BYTES_MAX
+        signal = names.signals.get(name, name)
         declared = self._signals.get(signal)
-        if value is not None and not math.isfinite(value):
-            value = None
-
-        event = Event(ts, signal, value=value, text=text)
-        if declared and self._name_subject(event, declared.of, labels):
-            size = len(event.service or "") + len(event.host or "") + len(event.tenant or "")
-        else:
-            size = self._describe_fully(event, labels)
-
-        self._by_replica[_first(self._names.replica, labels)].append(event)
-        self._events += 1
-        self._expanded_bytes += size + len(text or "")
-        if self._events > EVENTS_MAX:
-            raise TooLarge(f"the request holds over {EVENTS_MAX:,} events: send smaller batches")
-        if self._expanded_bytes > EXPANDED_BYTES_MAX:
-            raise TooLarge(
-                f"the events' labels add up to over {EXPANDED_BYTES_MAX >> 20} MiB: send smaller batches"
+        if declared and (subject := self._take_subject(declared, labels)):
+            # Storing only the subject costs least. A hash of the rest still tells its series apart.
+            service, host, tenant = subject
+            replica = labels.pop(_first(names.replica, labels), None)
+            if name != signal:  # Several metrics or alerts may be one signal.
+                labels["__name__"] = name
+            which, kept = variant(origin, labels, replica), None
+            size, room = (
+                len(service or "") + len(host or "") + len(tenant or ""),
+                room + limits.RESERVED_BYTES,
             )
+        else:
+            # The policy cannot place this event, so keep all that a person or a later policy would need to.
+            service, host, tenant = (
+                labels.get(_first(keys, labels)) for keys in (names.service, names.host, names.tenant)
+            )
+            which, kept = int(origin), labels or None
+            size = len(signal) + sum(map(len, labels)) + sum(map(len, labels.values()))
+        if text:
+            size += len(text)
 
-    def finish(self) -> Collected:
-        if len(self._by_replica) > SOURCES_MAX:
-            raise InvalidInput(f"the replica label has over {SOURCES_MAX} values: it should name the sender")
-        if any(len(replica or "") > REPLICA_CHARACTERS_MAX for replica in self._by_replica):
-            raise InvalidInput(f"the replica label is over {REPLICA_CHARACTERS_MAX} characters long")
-        by_source = {
-            f"{self._protocol}/{replica}" if replica else self._protocol: events
-            for replica, events in self._by_replica.items()
-        }
-        return Collected(by_source, self._expanded_bytes + self._events * _BYTES_AN_EVENT)
+        for ts, value in samples:
+            if not 0 < ts < FINER_THAN_SECONDS[0]:
+                self.reject(name, "has no time, or one that is out of range")
+            elif size > limits.EVENT_BYTES_MAX:
+                self.reject(name, f"has over {limits.EVENT_BYTES_MAX >> 20} MiB of text and labels")
+            elif collected.expanded_bytes + size > room:
+                self.reject(name, f"is past {room >> 20} MiB of text and labels: send smaller batches")
+            else:
+                if value is not None and not isfinite(value):
+                    value = None
+                collected.events.append(Event(ts, signal, service, host, tenant, value, text, kept))
+                collected.variants.append(which)
+                collected.expanded_bytes += size
+                if len(collected.events) > limits.EVENTS_MAX:
+                    raise _too_many()
+        return None
 
-    def _name_subject(self, event: Event, of: Subject, labels: dict[str, str]) -> bool:
-        """Name only what the signal is about, which costs least to store. False if the labels do not say."""
-        if of == "instance":
-            event.service, event.host = _first(self._names.service, labels), _first(self._names.host, labels)
-            return bool(event.service and event.host)
-        name = _first(getattr(self._names, of), labels)
-        setattr(event, of, name)
-        return bool(name)
+    def reject(self, name: str, cause: str, count: int = 1) -> None:
+        collected = self.collected
+        if not collected.rejected:
+            which = f"a record of {name[:100]!r}" if name else "a record"
+            collected.first_rejection = f"{which} {cause}"
+        collected.rejected += count
+        if collected.rejected > limits.EVENTS_MAX:
+            raise _too_many()
 
-    def _describe_fully(self, event: Event, labels: dict[str, str]) -> int:
-        """The policy cannot place this event, so keep all that a person or a later policy would need to."""
-        event.service = _first(self._names.service, labels)
-        event.host = _first(self._names.host, labels)
-        event.tenant = _first(self._names.tenant, labels)
-        event.labels = labels or None
-        return len(event.signal) + sum(map(len, labels)) + sum(map(len, labels.values()))
+    def _take_subject(
+        self, signal: Signal, labels: dict[str, str]
+    ) -> tuple[str | None, str | None, str | None] | None:
+        """Its service, host and tenant, removed from the labels. None if the labels do not say."""
+        names = self._names
+        if signal.of == "instance":
+            service, host = _first(names.service, labels), _first(names.host, labels)
+            if not (service and host):
+                return None
+            subject = labels[service], labels.pop(host), None
+            labels.pop(service, None)
+            return subject
+        if not (key := _first(getattr(names, signal.of), labels)):
+            return None
+        name = labels.pop(key)
+        if signal.of == "host":
+            return None, name, None
+        return (name, None, None) if signal.of == "service" else (None, None, name)
 
 
-def check_label_count(count: int) -> None:
-    if count > LABELS_MAX:
-        raise InvalidInput(f"a series has {count:,} labels, and the limit is {LABELS_MAX}")
+def _first(keys: list[str], labels: dict[str, str]) -> str:
+    """The first of the keys that has a value, or the empty string."""
+    for key in keys:
+        if labels.get(key):
+            return key
+    return ""
 
 
-def _first(names: list[str], labels: dict[str, str]) -> str | None:
-    for name in names:
-        if value := labels.get(name):
-            return value
-    return None
+def _too_many() -> limits.TooLarge:
+    return limits.TooLarge(f"the request holds over {limits.EVENTS_MAX:,} events: send smaller batches")

@@ -2,12 +2,19 @@
 
 from galewatch.errors import InvalidInput
 
-# Prometheus sends 2,000 samples a request and the OpenTelemetry Collector 8,192: about 0.3 and 2 MiB.
-PROTOBUF_BYTES_MAX = 8 << 20  # After decompression.
-JSON_BYTES_MAX = 4 << 20  # After decompression.
-EVENTS_MAX = 100_000
+# Prometheus sends 2,000 samples a request, and vmagent up to 8 MiB of them. The OpenTelemetry Collector
+# sends 8,192 records, and drops them all after a 413, so there is room for log lines of 4 KiB.
+# These three hold after decompression too.
+REMOTE_WRITE_BYTES_MAX = 8 << 20
+OTLP_BYTES_MAX = 32 << 20
+ALERTS_BYTES_MAX = 16 << 20
+PROTOBUF_BYTES_MAX = JSON_BYTES_MAX = REMOTE_WRITE_BYTES_MAX
+
+EVENTS_MAX = 250_000
 LABELS_MAX = 256  # For one series.
-EXPANDED_BYTES_MAX = 32 << 20  # Names and labels, counted again for each event that shares them.
+EVENT_BYTES_MAX = 4 << 20
+EXPANDED_BYTES_MAX = 48 << 20  # Text and labels, counted again for each event that shares them.
+RESERVED_BYTES = 8 << 20  # More, for declared signals only, so that log lines cannot crowd out a deploy.
 
 
 class TooLarge(InvalidInput):

@@ -2,27 +2,31 @@
 
 import base64
 from collections.abc import Iterator, Sequence
-from typing import TypeVar, cast
+from typing import Any, TypeVar, cast
 
 import msgspec
 from google.protobuf import message
 from opentelemetry.proto.common.v1.common_pb2 import AnyValue, KeyValue
 from opentelemetry.proto.logs.v1.logs_pb2 import LogsData
 from opentelemetry.proto.metrics.v1.metrics_pb2 import (
+    AGGREGATION_TEMPORALITY_DELTA,
     DATA_POINT_FLAGS_NO_RECORDED_VALUE_MASK,
     Metric,
     MetricsData,
 )
 
 from galewatch.errors import InvalidInput
+from galewatch.evidence.variants import Origin
 from galewatch.ingest import mirror
-from galewatch.ingest.collector import Collected, Collector, check_label_count
-from galewatch.ingest.limits import JSON_BYTES_MAX, PROTOBUF_BYTES_MAX, check_size
+from galewatch.ingest.collector import Collected, Collector
+from galewatch.ingest.limits import LABELS_MAX, OTLP_BYTES_MAX, check_size
+from galewatch.ingest.unicode import parse_json, parse_protobuf
 from galewatch.policy.schema import Policy
 
 Data = TypeVar("Data", MetricsData, LogsData)
 """These have the same wire form as the export requests, whose modules would bring in gRPC's."""
 _JSON = {shape: mirror.decoder(shape) for shape in (MetricsData, LogsData)}
+_DELTA = AGGREGATION_TEMPORALITY_DELTA, "AGGREGATION_TEMPORALITY_DELTA"
 
 
 def decode_metrics(body: bytes, policy: Policy, *, as_json: bool) -> Collected:
@@ -32,11 +36,47 @@ def decode_metrics(body: bytes, policy: Policy, *, as_json: bool) -> Collected:
         shared = _labels({}, resource.resource.attributes)
         for scope in resource.scope_metrics:
             for metric in scope.metrics:
-                for name, attributes, nanoseconds, value in _points(metric):
-                    if not nanoseconds:
-                        raise InvalidInput(f"a point of the metric {name[:100]!r} has no time")
-                    collector.add(name, _labels(shared, attributes), nanoseconds / 1e9, value)
-    return collector.finish()
+                if kind := metric.WhichOneof("data"):
+                    _add_metric(collector, metric, kind, shared)
+    return collector.collected
+
+
+def _add_metric(collector: Collector, metric: Metric, kind: str, shared: dict[str, str]) -> None:
+    data = getattr(metric, kind)
+    if not metric.name:
+        return collector.reject("", "has no name", len(data.data_points))
+    is_level, origin = _is_level(kind, data), Origin.SCRAPE
+    for name, point, value in _values(metric.name, kind, data):
+        if not is_level and collector.declared(name):
+            # A total that rests at 11 would be over a threshold of 10 for ever.
+            collector.collected.notices["otlp_totals"] = (
+                f"The OTLP metric {name[:100]!r} is a running total or a change, not a level, so no condition"
+                " reads it. Send a gauge, or a counter with delta temporality"
+            )
+            name += ":total"
+        collector.add(name, _labels(shared, point.attributes), origin, [(point.time_unix_nano / 1e9, value)])
+    return None
+
+
+def _is_level(kind: str, data: Any) -> bool:
+    """Whether a point says how things stand: a gauge, an up-down counter's sum, or one interval's count."""
+    if kind in ("gauge", "summary"):
+        return kind == "gauge"
+    only_rises: bool = kind != "sum" or data.is_monotonic
+    return only_rises == (data.aggregation_temporality in _DELTA)
+
+
+def _values(name: str, kind: str, data: Any) -> Iterator[tuple[str, Any, float | None]]:
+    for point in data.data_points:
+        if point.flags & DATA_POINT_FLAGS_NO_RECORDED_VALUE_MASK:
+            continue
+        if kind in ("gauge", "sum"):
+            number = point.WhichOneof("value")
+            yield name, point, getattr(point, number) if number else None
+        else:
+            yield f"{name}_count", point, point.count
+            if kind == "summary" or point.HasField("sum"):
+                yield f"{name}_sum", point, point.sum
 
 
 def decode_logs(body: bytes, policy: Policy, *, as_json: bool, now: float) -> Collected:
@@ -47,48 +87,35 @@ def decode_logs(body: bytes, policy: Policy, *, as_json: bool, now: float) -> Co
         for scope in resource.scope_logs:
             for record in scope.log_records:
                 labels = _labels(shared, record.attributes)
-                if record.severity_text:
-                    labels.setdefault("severity", record.severity_text)
                 name = record.event_name or labels.get("event.name") or "log"
+                signal = collector.declared(name)
+                # A series' severity changes with its value, and must not make it another series.
+                if record.severity_text and not signal:
+                    labels.setdefault("severity", record.severity_text)
                 ts = (record.time_unix_nano or record.observed_time_unix_nano) / 1e9 or now
-                content = _plain(record.body)
-                if isinstance(content, int | float):
-                    collector.add(name, labels, ts, float(content))
+                content, value, text = _plain(record.body), None, None
+                if not isinstance(content, int | float):
+                    text = _text(record.body) or None
+                elif signal and signal.role == "deploy":
+                    text = str(content).removesuffix(".0")  # A build number.
                 else:
-                    collector.add(name, labels, ts, None, _text(record.body) or None)
-    return collector.finish()
+                    value = float(content)
+                collector.add(name, labels, Origin.SCRAPE, [(ts, value)], text)
+    return collector.collected
 
 
 def _parse(shape: type[Data], body: bytes, as_json: bool) -> Data:
-    check_size(len(body), JSON_BYTES_MAX if as_json else PROTOBUF_BYTES_MAX)
+    check_size(len(body), OTLP_BYTES_MAX)
     try:
-        if as_json:
-            return cast(Data, _JSON[shape].decode(body))
-        return shape.FromString(body)
+        return cast(Data, parse_json(_JSON[shape], body)) if as_json else parse_protobuf(shape, body)
     except (message.DecodeError, ValueError, RecursionError) as error:
         raise InvalidInput(f"the body is not OTLP {shape.__name__}: {str(error)[:500]}") from None
 
 
-def _points(metric: Metric) -> Iterator[tuple[str, Sequence[KeyValue], int, float | None]]:
-    name, kind = metric.name, metric.WhichOneof("data")
-    if not name:
-        raise InvalidInput("a metric has no name")
-    for point in getattr(metric, kind).data_points if kind else ():
-        if point.flags & DATA_POINT_FLAGS_NO_RECORDED_VALUE_MASK:
-            continue
-        if kind in ("gauge", "sum"):
-            number = point.WhichOneof("value")
-            yield name, point.attributes, point.time_unix_nano, getattr(point, number) if number else None
-        else:
-            yield f"{name}_count", point.attributes, point.time_unix_nano, point.count
-            if kind == "summary" or point.HasField("sum"):
-                yield f"{name}_sum", point.attributes, point.time_unix_nano, point.sum
-
-
 def _labels(shared: dict[str, str], attributes: Sequence[KeyValue]) -> dict[str, str]:
-    check_label_count(len(shared) + len(attributes))
+    """One past the limit is enough to have the record left out, and keeps the copies small."""
     labels = shared.copy()
-    for attribute in attributes[:]:
+    for attribute in attributes[: LABELS_MAX + 1]:
         labels[attribute.key] = attribute.value.string_value or _text(attribute.value)
     return labels
 

@@ -1,58 +1,86 @@
 """Prometheus remote write 1.0: a protobuf `WriteRequest` in snappy's block format."""
 
+import contextlib
+from collections.abc import Iterator
+from itertools import islice
 from typing import Any
 
 import cramjam
 from google.protobuf import descriptor_pb2, descriptor_pool, message, message_factory
 
 from galewatch.errors import InvalidInput
-from galewatch.ingest.collector import Collected, Collector, check_label_count
-from galewatch.ingest.limits import PROTOBUF_BYTES_MAX, check_size
+from galewatch.evidence.variants import Origin
+from galewatch.ingest.collector import Collected, Collector
+from galewatch.ingest.limits import EVENTS_MAX, REMOTE_WRITE_BYTES_MAX, TooLarge, check_size
+from galewatch.ingest.unicode import parse_protobuf
 from galewatch.policy.schema import Policy
 
+_Field = descriptor_pb2.FieldDescriptorProto
+_MESSAGES: dict[str, dict[str, Any]] = {
+    "WriteRequest": {"timeseries": "TimeSeries"},
+    "TimeSeries": {"labels": "Label", "samples": "Sample"},
+    "Label": {"name": _Field.TYPE_STRING, "value": _Field.TYPE_STRING},
+    "Sample": {"value": _Field.TYPE_DOUBLE, "timestamp": _Field.TYPE_INT64},
+}
+"""The fields that we read. Metadata, exemplars and native histograms are skipped as unknown fields."""
 
-def _write_request_class() -> Any:
-    """The fields that we read. Metadata, exemplars and native histograms are skipped as unknown fields."""
-    field = descriptor_pb2.FieldDescriptorProto
-    messages: dict[str, dict[str, Any]] = {
-        "WriteRequest": {"timeseries": "TimeSeries"},
-        "TimeSeries": {"labels": "Label", "samples": "Sample"},
-        "Label": {"name": field.TYPE_STRING, "value": field.TYPE_STRING},
-        "Sample": {"value": field.TYPE_DOUBLE, "timestamp": field.TYPE_INT64},
-    }
+
+def _request_class(repeated: set[str]) -> Any:
+    """`repeated` names the fields that are."""
     file = descriptor_pb2.FileDescriptorProto(name="remote_write.proto", syntax="proto3")
-    for name, fields in messages.items():
+    for name, fields in _MESSAGES.items():
         declared = file.message_type.add(name=name)
         for number, (field_name, kind) in enumerate(fields.items(), 1):
-            if isinstance(kind, str):
-                declared.field.add(name=field_name, number=number, type_name=kind, label=field.LABEL_REPEATED)
-            else:
-                declared.field.add(name=field_name, number=number, type=kind)
+            label = _Field.LABEL_REPEATED if f"{name}.{field_name}" in repeated else _Field.LABEL_OPTIONAL
+            of = {"type_name" if isinstance(kind, str) else "type": kind}
+            declared.field.add(name=field_name, number=number, label=label, **of)
     pool = descriptor_pool.DescriptorPool()
     pool.Add(file)
     return message_factory.GetMessageClass(pool.FindMessageTypeByName("WriteRequest"))
 
 
-WriteRequest = _write_request_class()
+WriteRequest = _request_class({"WriteRequest.timeseries", "TimeSeries.labels", "TimeSeries.samples"})
+_Merged = _request_class({"Label.name", "Label.value"})
+"""Protobuf merges the repeats of a message that is not declared repeated. So this reads a request as one list
+of all its labels' names and one of their values, and saves making an object for each label."""
 
 
-def decode_remote_write(body: bytes, policy: Policy) -> Collected:
+def _label_pairs(body: bytes, all_series: list[Any], count: int) -> Iterator[tuple[str, str]]:
+    with contextlib.suppress(message.DecodeError):
+        merged = _Merged.FromString(body).timeseries.labels
+        if (
+            len(merged.name) == len(merged.value) == count
+        ):  # An empty string is left out, and shifts the rest.
+            return zip(merged.name[:], merged.value[:], strict=True)
+    return ((pair.name, pair.value) for series in all_series for pair in series.labels)
+
+
+def decode_remote_write(body: bytes, policy: Policy, *, snappy: bool = True) -> Collected:
+    """vmagent may use zstd in place of snappy. Then the body comes here already decompressed."""
     try:
-        check_size(cramjam.snappy.decompress_raw_len(body), PROTOBUF_BYTES_MAX)
-        request = WriteRequest.FromString(bytes(cramjam.snappy.decompress_raw(body)))
+        if snappy:
+            check_size(cramjam.snappy.decompress_raw_len(body), REMOTE_WRITE_BYTES_MAX)
+            body = bytes(cramjam.snappy.decompress_raw(body))
+        request = parse_protobuf(WriteRequest, body)
     except cramjam.DecompressionError as error:
         raise InvalidInput(f"the body is not in snappy's block format: {error}") from None
     except message.DecodeError as error:
         raise InvalidInput(f"the body is not a remote write 1.0 request: {error}") from None
 
-    collector = Collector("prometheus", policy)
-    for number, series in enumerate(request.timeseries, 1):
-        pairs = series.labels
-        check_label_count(len(pairs))
-        labels = {pair.name: pair.value for pair in pairs[:]}
+    collector, rule, scrape = Collector("prometheus", policy), Origin.RULE, Origin.SCRAPE
+    if len(request.timeseries) > EVENTS_MAX:
+        raise TooLarge(f"the request holds over {EVENTS_MAX:,} series: send smaller batches")
+    all_series = request.timeseries[
+        :
+    ]  # A slice of a repeated field is quicker to walk than the field itself.
+    counts = [len(series.labels) for series in all_series]
+    pairs = _label_pairs(body, all_series, sum(counts))
+    for series, count in zip(all_series, counts, strict=True):
+        labels = dict(islice(pairs, count))
+        samples = [(sample.timestamp / 1000, sample.value) for sample in series.samples[:]]
+        if "" in labels.values():  # To Prometheus, that is the same as no label.
+            labels = {key: value for key, value in labels.items() if value}
         name = labels.pop("__name__", "")
-        if not name:
-            raise InvalidInput(f"series {number} has no __name__ label")
-        for sample in series.samples:
-            collector.add(name, labels, sample.timestamp / 1000, sample.value)
-    return collector.finish()
+        # Prometheus reserves the colon for the names of recording rules.
+        collector.add(name, labels, rule if ":" in name else scrape, samples)
+    return collector.collected
