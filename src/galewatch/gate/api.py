@@ -1,8 +1,11 @@
 """What the other processes may ask of a gate. A request's `index` is how far it must have applied first."""
 
+import math
+
 import msgspec
 
 from galewatch.cluster.config import Machine
+from galewatch.errors import Unavailable
 from galewatch.evidence.premises import Standing
 from galewatch.evidence.samples import PackedSamples
 from galewatch.gate.actions import Act
@@ -18,7 +21,14 @@ from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Method
 
 WAIT_S = 1.0
-"""The longest that a gate holds a request."""
+"""The longest that a gate holds a request, at each of its two waits: for the log, and for marks."""
+NOT_FOLDING = "gate is out of service"
+"""In the refusal of a gate that has not caught up since it last started. Another gate may answer."""
+
+
+def not_folding(machine: str, cause: str) -> Unavailable:
+    return Unavailable(f"{machine}'s {NOT_FOLDING}: {cause}")
+
 
 # For workers
 
@@ -30,6 +40,8 @@ class Assignment(msgspec.Struct, frozen=True):
     groups: list[str]
     machines: list[Machine]
     refused_edits: dict[int, int] = {}
+    set_aside: list[int] = []
+    """The indexes of the entries that nobody folds."""
 
 
 class Question(msgspec.Struct, frozen=True, array_like=True):
@@ -118,23 +130,41 @@ class Known(msgspec.Struct, frozen=True):
     version: int
 
 
+class Filter(msgspec.Struct, frozen=True):
+    target: str | None = None
+    kind: str | None = None
+    outcome: str | None = None
+    since: float = -math.inf
+    until: float = math.inf
+
+
 class Read(msgspec.Struct, frozen=True):
     index: int
     after: int
     limit: int
     wait_s: float = 0
+    filter: Filter | None = None
 
 
 class Decisions(msgspec.Struct, frozen=True):
     lines: list[bytes]
     total: int
     index: int
+    looked_to: int
+    """A gate answers with one chunk's worth at most. The next read is for those after this number."""
 
 
 class Lookup(msgspec.Struct, frozen=True):
     index: int
     number: int
-    """A decision's number, or an operator's record's position."""
+    """The position of an operator's record."""
+
+
+class ActionLookup(msgspec.Struct, frozen=True):
+    index: int
+    id: str
+    number: int
+    """Of its decision. A finished action is found by this alone, so the caller must check the id."""
 
 
 class About(msgspec.Struct, frozen=True):
@@ -153,18 +183,23 @@ class WorkerView(msgspec.Struct, frozen=True):
 
 
 class GateStatus(msgspec.Struct, frozen=True):
-    index: int
-    position: int
-    time: float
-    decisions: int
-    hash: str
-    history_complete: bool
-    version: int
+    """A gate that is down answers with its troubles alone."""
+
+    index: int = 0
+    position: int = 0
+    time: float = 0
+    decisions: int = 0
+    """Those that marks have confirmed."""
+    hash: str = ""
+    """The digest of its output up to `index`."""
+    history_complete: bool = False
+    """It has caught up, and holds every seal and decision that any member has."""
+    version: int = 0
     """Of the policy and inventory."""
-    saved_position: int
-    """Of its checkpoint."""
-    newest_rules: int = 1
-    """The version that it could switch to."""
+    saved_position: int = 0
+    """Of the newest seal."""
+    newest_rules: int = 0
+    """The version of the rules that it follows."""
     troubles: list[Trouble] = []
 
 
@@ -196,7 +231,7 @@ class Overview(msgspec.Struct, frozen=True):
 
 SETTINGS: Method[Known, Settings | None] = Method("settings", Known, Settings | None)
 DECISIONS: Method[Read, Decisions] = Method("decisions", Read, Decisions)
-ACTION: Method[Lookup, bytes | None] = Method("action", Lookup, bytes | None)
+ACTION: Method[ActionLookup, bytes | None] = Method("action", ActionLookup, bytes | None)
 ANSWER: Method[Lookup, Answer | None] = Method("answer", Lookup, Answer | None)
 OVERVIEW: Method[int, Overview] = Method("overview", int, Overview)
 WORLD: Method[int, bytes] = Method("world", int, bytes)
@@ -207,15 +242,5 @@ STATUS: Method[None, GateStatus] = Method("status", None, GateStatus)
 
 # For other gates
 
-
-class Row(msgspec.Struct, frozen=True, array_like=True):
-    """One decision in the history, and its action once that has ended. Both as JSON."""
-
-    number: int
-    decision: bytes
-    action: bytes | None
-
-
-CHECKPOINT: Method[None, bytes] = Method("checkpoint", None, bytes)
-ROWS: Method[Read, list[Row]] = Method("rows", Read, list[Row])
-DIGEST: Method[int, str | None] = Method("digest", int, str | None)
+FILE: Method[str, bytes | None] = Method("file", str, bytes | None)
+"""A snapshot or a chunk of the history, by name. None if the member has no sound copy."""

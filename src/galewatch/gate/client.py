@@ -21,9 +21,10 @@ from galewatch.wire.rpc import Link, Method, NotSent
 
 SILENT_AFTER_S = 1.5
 """A gate that takes this long to say that it is alive is left. A busy one takes a tenth of that."""
+_ANSWER_S = 2 * api.WAIT_S + 0.5
 _PROBE_AFTER_S = 0.25
 _REVIEW_EVERY_S = 3.0
-_CHECKPOINT_S = 30.0
+_FILE_S = 30.0
 
 
 class GateClient:
@@ -38,11 +39,11 @@ class GateClient:
     async def append(self, record: records.Record, *, resend: bool = True) -> Appended:
         return await self._log.append(Kind.RECORD, records.pack_record(record), resend=resend)
 
-    async def ask(self, method: Method[Req, Rep], request: Req, timeout_s: float = api.WAIT_S + 1) -> Rep:
+    async def ask(self, method: Method[Req, Rep], request: Req, timeout_s: float = _ANSWER_S) -> Rep:
         """Asks this machine's gate, which stays the same for as long as it answers."""
         gate = self._current
         if self._site.machine.holds_log:
-            return await self._link(gate).call(method, request, timeout_s)
+            return await _call(self._link(gate), method, request, timeout_s)
         if gate != self._members[0]:
             self._start_review()
         try:
@@ -51,7 +52,7 @@ class GateClient:
             self._leave(gate)
             raise
 
-    async def ask_any(self, method: Method[Req, Rep], request: Req, timeout_s: float = api.WAIT_S + 1) -> Rep:
+    async def ask_any(self, method: Method[Req, Rep], request: Req, timeout_s: float = _ANSWER_S) -> Rep:
         """Asks this machine's gate or, if that is down, another."""
         others = [gate for gate in self._members if gate != self._current]
         with contextlib.suppress(NotSent):
@@ -91,14 +92,14 @@ class GateClient:
         except Unavailable:
             return 1
 
-    def peers(self) -> list[Link]:
+    def peers(self) -> list[Machine]:
         self._start_review()
-        return [self._link(gate) for gate in self._members if gate.name != self._site.machine.name]
+        return [gate for gate in self._members if gate.name != self._site.machine.name]
 
-    async def checkpoint_of(self, gate: Machine) -> bytes:
-        """The probes have their own connection, where they do not queue behind a large checkpoint."""
+    async def file_of(self, gate: Machine, name: str) -> bytes | None:
+        """The probes have their own connection, where they do not queue behind a large file."""
         with contextlib.closing(Link(self._site, gate, Port.GATE)) as probes:
-            return await self._ask_while_alive(gate, api.CHECKPOINT, None, _CHECKPOINT_S, probes)
+            return await self._ask_while_alive(gate, api.FILE, name, _FILE_S, probes)
 
     async def _ask_while_alive(
         self,
@@ -109,7 +110,7 @@ class GateClient:
         probes: Link | None = None,
     ) -> Rep:
         """However long the call may take, a gate that has gone silent is left at once."""
-        call = asyncio.create_task(self._link(gate).call(method, request, timeout_s))
+        call = asyncio.create_task(_call(self._link(gate), method, request, timeout_s))
         try:
             while not (await asyncio.wait([call], timeout=_PROBE_AFTER_S))[0]:
                 await self._probe(gate, probes or self._link(gate), call)
@@ -122,7 +123,7 @@ class GateClient:
         probe = asyncio.create_task(link.call(api.STATUS, None, SILENT_AFTER_S))
         try:
             await asyncio.wait([call, probe], return_when=asyncio.FIRST_COMPLETED)
-            if not call.done() and (silence := probe.exception()):
+            if not call.done() and (silence := probe.exception()) and api.NOT_FOLDING not in str(silence):
                 self._leave(gate)
                 raise silence
         finally:
@@ -166,6 +167,16 @@ class GateClient:
         if (member, port) not in self._links:
             self._links[member, port] = Link(self._site, member, port)
         return self._links[member, port]
+
+
+async def _call(link: Link, method: Method[Req, Rep], request: Req, timeout_s: float) -> Rep:
+    """A gate that is out of service is treated as one that cannot be reached."""
+    try:
+        return await link.call(method, request, timeout_s)
+    except Unavailable as error:
+        if api.NOT_FOLDING in str(error):
+            raise NotSent(str(error)) from None
+        raise
 
 
 def _abandon(call: "asyncio.Task[Rep]") -> None:

@@ -1,12 +1,15 @@
 """Decisions out, actions' states, and operators' own actions."""
 
 import asyncio
-from typing import Annotated
+import math
+from typing import Annotated, get_args
 
 import msgspec
 from aiohttp import web
 
+from galewatch.errors import InvalidInput
 from galewatch.gate import api, records
+from galewatch.gate.decisions import Outcome
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.http import (
     BACKEND,
@@ -20,7 +23,11 @@ from galewatch.gateway.http import (
 from galewatch.policy.schema import Params
 
 DECISIONS_LIMIT_MAX = 100_000
+PAGE_BYTES_MAX = 32 << 20
+OUTCOMES = get_args(Outcome)
 WAIT_S_MAX = 3600
+TEXT_MAX = 1024
+PARAMS_MAX = 32
 QUORUM_CHECK_EVERY_S = 0.4
 """A held request must still be refused within 3 s of the quorum's loss."""
 
@@ -34,19 +41,46 @@ async def get_decisions(request: web.Request) -> web.Response:
     limit = query_limit(request, 1000, DECISIONS_LIMIT_MAX)
     if not limit:
         return lines_response(b"")
-    loop = asyncio.get_running_loop()
+    loop, wanted = asyncio.get_running_loop(), _filter(request)
     deadline = loop.time() + query_number(request, "wait", 0.0, 0, WAIT_S_MAX)
     while True:
         wait_s = max(0.0, min(QUORUM_CHECK_EVERY_S, deadline - loop.time()))
-        index = await backend.head_index()
-        found = await backend.decisions.read(api.Read(index, after, limit, wait_s))
-        if found.lines or loop.time() >= deadline or request.transport is None:
-            break
-    lines = list(found.lines)
-    while lines and len(lines) < min(limit, found.total - after):
-        read = api.Read(found.index, after + len(lines), min(limit, found.total - after) - len(lines))
-        lines += (await backend.gates.ask_any(api.DECISIONS, read)).lines
-    return lines_response(b"\n".join([*lines, b""]))
+        found = await backend.decisions.read(
+            api.Read(await backend.head_index(), after, limit, wait_s, wanted)
+        )
+        lines = await _fill_page(backend, found, limit, wanted)
+        if lines or loop.time() >= deadline or request.transport is None:
+            return lines_response(b"\n".join([*lines, b""]))
+        after = max(after, found.total)
+
+
+def _filter(request: web.Request) -> api.Filter | None:
+    query = request.query
+    if query.get("outcome", "act") not in OUTCOMES:
+        raise InvalidInput(f"outcome must be one of {', '.join(OUTCOMES)}")
+    wanted = api.Filter(
+        query.get("target"),
+        query.get("kind"),
+        query.get("outcome"),
+        query_number(request, "since", 0.0, 0) if "since" in query else -math.inf,
+        query_number(request, "until", 0.0, 0) if "until" in query else math.inf,
+    )
+    return None if wanted == api.Filter() else wanted
+
+
+async def _fill_page(
+    backend: Backend, first: api.Decisions, limit: int, wanted: api.Filter | None
+) -> list[bytes]:
+    """Reads on through the decisions that existed at the gate's first answer, until the page is full."""
+    lines, after, size = list(first.lines), first.looked_to, sum(map(len, first.lines))
+    if after < first.total and len(lines) < limit:
+        async with backend.log_readers:
+            while after < first.total and len(lines) < limit and size < PAGE_BYTES_MAX:
+                read = api.Read(first.index, after, limit - len(lines), filter=wanted)
+                found = await backend.gates.ask_any(api.DECISIONS, read)
+                lines += found.lines
+                after, size = found.looked_to, size + sum(map(len, found.lines))
+    return lines
 
 
 async def read_decision(backend: Backend, number: int) -> bytes:
@@ -58,12 +92,17 @@ async def read_decision(backend: Backend, number: int) -> bytes:
 
 class OwnAction(msgspec.Struct, forbid_unknown_fields=True):
     key: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
-    kind: str
-    target: str
+    kind: Annotated[str, msgspec.Meta(max_length=200)]
+    target: Annotated[str, msgspec.Meta(max_length=TEXT_MAX)]
     prefix: Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
-    params: Params = {}
+    params: Annotated[Params, msgspec.Meta(max_length=PARAMS_MAX)] = {}
     override_hold_down: bool = False
-    reason: str = ""
+    reason: Annotated[str, msgspec.Meta(max_length=1000)] = ""
+
+    def __post_init__(self) -> None:
+        for name, value in self.params.items():
+            if max(len(name), len(str(value))) > TEXT_MAX:
+                raise ValueError(f"a parameter's name and value may each have {TEXT_MAX} characters at most")
 
 
 @routes.post("/v1/actions")
@@ -92,7 +131,7 @@ class ActionState(msgspec.Struct):
 async def read_action(backend: Backend, action: str) -> ActionState:
     number, index, found = action.rpartition("-")[2], await backend.head_index(), None
     if number.isascii() and number.isdigit() and len(number) < 19 and int(number):
-        found = await backend.gates.ask_any(api.ACTION, api.Lookup(index, int(number)))
+        found = await backend.gates.ask_any(api.ACTION, api.ActionLookup(index, action, int(number)))
     state = msgspec.json.decode(found, type=ActionState) if found else None
     if state is None or state.id != action:
         raise web.HTTPNotFound(text=f"there is no action {action!r}")

@@ -11,14 +11,14 @@ from galewatch.gate.client import GateClient
 class DecisionPolls:
     def __init__(self, gates: GateClient) -> None:
         self._gates = gates
-        self._polls: dict[tuple[int, int, float], asyncio.Task[api.Decisions]] = {}
+        self._polls: dict[api.Read, asyncio.Task[api.Decisions]] = {}
 
     async def read(self, read: api.Read) -> api.Decisions:
         """The gate's answer from `read.index` on. It may come empty before `read.wait_s` has passed."""
-        key = read.after, read.limit, read.wait_s
+        key = msgspec.structs.replace(read, index=0)
         if (poll := self._polls.get(key)) is None:
             # Naming the index would make the gate read the log at once. A poll is happy to wait its turn.
-            unhurried = msgspec.structs.replace(read, index=0) if read.wait_s else read
+            unhurried = key if read.wait_s else read
             poll = self._polls[key] = asyncio.create_task(self._gates.ask_any(api.DECISIONS, unhurried))
             poll.add_done_callback(lambda _: self._polls.pop(key))
         found = await asyncio.shield(poll)

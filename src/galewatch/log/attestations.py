@@ -31,7 +31,7 @@ SEALS_KEPT_EVERY = 1, 16, 256, 4096
 still have one in common with it."""
 
 Digests = list[tuple[int, str]]
-"""Each is an entry's index, and the digest of the gate's output from that entry until the next in the list."""
+"""Pairs of an entry's index and the digest of the gate's output, which holds until the next pair."""
 
 
 def digest_at(digests: Digests, index: int) -> str | None:

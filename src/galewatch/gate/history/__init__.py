@@ -1,1 +1,1 @@
-"""Every decision ever made, on disk."""
+"""Every decision ever made, and the files that seals name."""

@@ -1,267 +1,259 @@
-"""The gate process: reads committed entries, applies them, and serves the result."""
+"""The gate process: starts from the newest seal, follows the log, and starts over whenever it has to.
+
+It keeps no checkpoint of its own. It loads only snapshots that the log's seals name, so its state can never
+be ahead of the log, or belong to another one.
+"""
 
 import asyncio
+import contextlib
 import logging
-import shutil
-import sqlite3
 import sys
 from functools import partial
-from typing import NoReturn
+from typing import Any, NoReturn
 
-import msgspec
-
-from galewatch.bell import Bell
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
-from galewatch.evidence import passes
-from galewatch.evidence.samples import Samples
-from galewatch.gate import api
+from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
-from galewatch.gate.gate import Output
-from galewatch.gate.memory import Answer, Retracted
-from galewatch.gate.overview import overview
-from galewatch.gate.records import RULES
-from galewatch.gate.server.checkpointer import Diverged, Keeper, Outrun
-from galewatch.gate.server.dispatch import Dispatcher
-from galewatch.gate.server.feed import Feeds
+from galewatch.gate.gate import Gate
+from galewatch.gate.history import snapshot
+from galewatch.gate.history.files import Files
+from galewatch.gate.history.reader import Reader
+from galewatch.gate.history.repair import Repair
+from galewatch.gate.history.rows import History
+from galewatch.gate.server import fold, handover
+from galewatch.gate.server.confirmer import Diverged, Restart
+from galewatch.gate.server.fold import Failed, Fold
+from galewatch.gate.server.follower import Follower, attest
+from galewatch.gate.server.queries import HELD, UNHELD, Queries
+from galewatch.gate.server.suspects import Suspects
+from galewatch.log.attestations import Attested, Failure, Mark, Release
 from galewatch.log.client import LogClient
-from galewatch.log.entries import Entry
-from galewatch.policy.world import World
-from galewatch.wire.rpc import Server
+from galewatch.trouble import Trouble
+from galewatch.wire.rpc import Method, Server
 
 log = logging.getLogger(__name__)
 
-BREATH_S = 0.001
-"""Between passes over a backlog. A request or a read of the log takes several turns of the loop, and must
-not wait out another pass at each."""
-ROUND_GAP_S = 0.002
-"""Between rounds of updates, for each feed. So a gate answers at most 500 pulls a second in all."""
-UNPACKED_EVENTS_MAX = 1_000_000
-"""The gate applies no more until so many have been packed for the feeds."""
 SWITCH_INTERVAL_S = 0.0003
 """A pass on another thread needs the interpreter for a moment between long steps that do not."""
+RETRY_S = 0.05
+WATCH_EVERY_S = 1.0
+BEHIND_A_SEAL_S = 3.0
+"""A gate that has not reached a seal this long after it was made loads that seal instead."""
+SECOND_TRY_AFTER_S = 0.25
+"""Time for the gates that can fold an entry to mark it, before those that cannot say so."""
+FAILED_WAIT_S = 15.0
+"""A gate that has logged a failure tries again after this long, if the log has not settled the matter."""
+TROUBLE_AFTER_S = 30.0
+UNSEALED_S_MAX = 600.0
+REASON_CHARACTERS_MAX = 300
 
 
 async def serve(site: Site) -> NoReturn:
     sys.setswitchinterval(SWITCH_INTERVAL_S)
-    log_client = LogClient(site)
-    gates = GateClient(site, log_client)
-    while True:
-        try:
-            keeper = Keeper(site, gates)
-            while True:
-                await keeper.borrow_if_behind()
-                try:
-                    # A task of its own: after a failed task group, Python 3.11.2's timeouts cancel theirs.
-                    await asyncio.create_task(GateServer(site, log_client, keeper).run())
-                except* Outrun as outrun:
-                    log.info("starting over: %s", outrun.exceptions[0])
-        except* (sqlite3.DatabaseError, Diverged) as errors:
-            log.error("rebuilding the gate from its peers and the log: %s", errors.exceptions[0])
-            shutil.rmtree(site.data / "gate")
-            await asyncio.sleep(1)
+    await GateProcess(site).run()
 
 
-class GateServer:
-    def __init__(self, site: Site, log_client: LogClient, keeper: Keeper) -> None:
-        self._site, self._log, self._keeper, self._gate = site, log_client, keeper, keeper.gate
-        self._bell, self._demand, self._demanded = Bell(), Bell(), 0
-        self._feeds, self._dispatcher = Feeds(self._gate), Dispatcher(self._gate)
-        self._ordered_index = self._gate.clock.index
-        self._backlog = asyncio.Queue[tuple[list[Entry], World, asyncio.Future[Samples]]](2)
-        self._fed = Bell()
+class GateProcess:
+    def __init__(self, site: Site) -> None:
+        self._site, self._name, self._log = site, site.machine.name, LogClient(site)
+        self._files, self._suspects = Files(site.data), Suspects(site.data)
+        self._repair = Repair(site, self._files, self._log, GateClient(site, self._log))
+        self._fold: Fold | None = None
+        self._queries: Queries | None = None
+        self._setback: tuple[float, str] | None = None
+        """Since when something has kept this gate from answering, and what did so last."""
 
-    async def run(self) -> None:
-        server, keeper = Server(self._site), self._keeper
-        server.on(api.ASSIGNMENT, self._assignment)
-        server.on(api.OPEN_FEED, self._open_feed)
-        server.on(api.PULL_FEED, self._pull_feed)
-        server.on(api.WORK, self._work)
-        server.on(api.SETTINGS, self._settings)
-        server.on(api.DECISIONS, self._decisions)
-        server.on(api.ACTION, self._action)
-        server.on(api.ANSWER, self._answer)
-        server.on(api.OVERVIEW, self._overview)
-        server.on(api.WORLD, self._world)
-        server.on(api.SERIES, self._series)
-        server.on(api.RETRACTIONS, self._retractions)
-        server.on(api.REACH, self._reach)
+    async def run(self) -> NoReturn:
+        server, repair = Server(self._site), self._repair
+        for method in *HELD, *UNHELD:
+            server.on(method, partial(self._answer, method))
         server.on(api.STATUS, self._status)
-        server.on(api.CHECKPOINT, lambda _: asyncio.to_thread(keeper.sealed_checkpoint))
-        server.on(api.ROWS, self._rows)
-        server.on(api.DIGEST, self._digest)
+        server.on(api.FILE, self._file)
         async with asyncio.TaskGroup() as tasks:
-            for job in server.serve(Port.GATE), self._follow(), self._keep_applying(), self._keep_feeding():
-                tasks.create_task(job)
-            for job in (
-                keeper.keep_saving(),
-                keeper.history.keep_filling(),
-                keeper.keep_comparing(),
-                keeper.keep_looking_ahead(),
-            ):
-                tasks.create_task(job)
+            tasks.create_task(server.serve(Port.GATE))
+            for job in repair.keep_repairing, repair.keep_scrubbing:
+                tasks.create_task(job())
+            while True:
+                await self._fold_once()
 
-    async def _follow(self) -> NoReturn:
-        index = self._gate.clock.index
+    async def _fold_once(self) -> None:
+        started, restart = await self._load(), None
+        try:
+            # A task of its own: after a failed task group, Python 3.11.2's timeouts cancel theirs.
+            await asyncio.create_task(self._follow(started))
+        except* Restart as raised:
+            restart = _first_leaf(raised)
+        if isinstance(restart, Failed):
+            await self._after_failure(restart, started.confirmer.epoch)
+        elif isinstance(restart, Diverged):
+            self._set_back(f"it disagrees with its peers, and starts over: {restart}")
+            await asyncio.sleep(WATCH_EVERY_S)
+        else:
+            log.info("starting over: %s", restart)
+
+    # Starting
+
+    async def _attested(self) -> Attested:
+        """As of now, and not of a member that is itself behind."""
         while True:
-            entries = await passes.read_after(self._log, index)
-            index += len(entries)
-            world, events = self._gate.world, sum(entry.count for entry in entries)
-            reading = passes.begin(partial(Samples.read, entries, world), events)
-            await self._backlog.put((entries, world, reading))
-            if passes.reached_the_tail(entries):
-                await (asyncio.sleep(passes.LINGER_S) if passes.is_long(events) else self._linger(index))
+            with contextlib.suppress(Unavailable):
+                attested = await self._log.attested((await self._log.barrier()).index)
+                self._repair.seals = attested.seals
+                return attested
+            await asyncio.sleep(RETRY_S)
 
-    async def _linger(self, index: int) -> None:
-        """Unless a request is waiting."""
-        await self._demand.wait(lambda: self._demanded > index, passes.LINGER_S)
-
-    async def _keep_applying(self) -> NoReturn:
+    async def _load(self) -> Fold:
         while True:
-            entries, world, reading = await self._backlog.get()
-            samples = await reading
-            while self._feeds.unpacked > UNPACKED_EVENTS_MAX:
-                await self._fed.wait(lambda: self._feeds.unpacked <= UNPACKED_EVENTS_MAX, api.WAIT_S)
-            self._publish(self._gate.apply(entries, samples if world is self._gate.world else None))
-            await asyncio.sleep(BREATH_S if self._backlog.qsize() else 0)
+            attested = await self._attested()
+            with contextlib.suppress(Unavailable):
+                if await self._shares_rules(attested):
+                    if started := await self._from_newest_seal(attested):
+                        return started
+                    self._set_back(f"nobody has supplied its snapshot, {attested.seals[-1].snapshot}")
+            await asyncio.sleep(2 * RETRY_S)
 
-    async def _keep_feeding(self) -> NoReturn:
-        feeds = self._feeds
-        while True:
-            await self._bell.wait(lambda: feeds.have_news, api.WAIT_S)
-            events, updates = feeds.unpacked, feeds.cut()
-            feeds.deliver(await passes.begin(updates, events))
-            self._fed.ring()
-            await asyncio.sleep(ROUND_GAP_S * len(feeds))
-
-    def _publish(self, output: Output) -> None:
-        index = self._gate.clock.index
-        self._keeper.record(output)
-        self._feeds.publish(output)
-        self._dispatcher.publish(output)
-        if output.ordered:
-            self._ordered_index = index
-        self._bell.ring()
-
-    async def _reach(self, index: int) -> None:
-        self._demanded = max(self._demanded, index)
-        self._demand.ring()
-        if not await self._bell.wait(lambda: self._gate.clock.index >= index, api.WAIT_S):
-            raise Unavailable(f"{self._site.machine.name}'s gate is catching up with the log")
-
-    # Workers
-
-    async def _check(self, session: api.Session) -> None:
-        await self._reach(session.index)
-        if not self._gate.memory.roster.in_session(session.worker, session.session):
-            raise Unavailable(f"{session.worker}'s session has ended")
-
-    async def _assignment(self, session: api.Session) -> api.Assignment:
-        await self._check(session)
-        world, memory = self._gate.world, self._gate.memory
-        workers = memory.roster.workers
-        packed = world.packed if session.version != world.catalog.version else b""
-        machines = [worker.machine for worker in workers.values()]
-        groups = list(workers[session.worker].groups)
-        return api.Assignment(world.catalog.version, packed, groups, machines, memory.refused_edits)
-
-    async def _open_feed(self, session: api.Session) -> api.Update:
-        await self._check(session)
-        return self._feeds.open(session.worker, session.session, session.remote).collect()
-
-    async def _pull_feed(self, session: api.Session) -> api.Update:
-        feed = self._feeds.get(session.worker)
-        if feed is not None:
-            await self._fed.wait(lambda: feed.has_news, api.WAIT_S)
-        if feed is None or feed.closed or (feed.session, feed.sent_index) != (session.session, session.index):
-            raise Unavailable(f"{session.worker}'s feed was closed")
-        return feed.collect()
-
-    # Executors
-
-    async def _work(self, wanted: api.WorkWanted) -> api.Work:
-        await self._reach(wanted.after)
-        await self._bell.wait(lambda: self._dispatcher.newest_index > wanted.after, api.WAIT_S)
-        return self._dispatcher.work(wanted)
-
-    # Gateways
-
-    async def _settings(self, known: api.Known) -> api.Settings | None:
-        await self._reach(known.index)
-        outdated = known.version != self._gate.world.catalog.version
-        if not await self._bell.wait(lambda: outdated or self._ordered_index > known.index, api.WAIT_S):
-            return None
-        world, memory = self._gate.world, self._gate.memory
-        return api.Settings(
-            self._gate.clock.index,
-            memory.controls,
-            [worker.machine for worker in memory.roster.workers.values()],
-            world.catalog.version,
-            world.policy,
-            memory.policy_text,
-            world.catalog if world.catalog.version != known.version else None,
-            memory.rules,
+    async def _shares_rules(self, attested: Attested) -> bool:
+        """If the log is under other rules than this release's, it also does its part in the hand-over."""
+        if attested.rules == records.RULES or (attested.rules is None and await self._began_with_marks()):
+            if self._name in attested.releases:  # It has gone back from a later release.
+                await attest(self._log, Release(self._name, attested.epoch, records.RULES))
+            return True
+        if (attested.rules or 0) > records.RULES:
+            self._set_back(f"the cluster has moved on to rules {attested.rules}: upgrade this machine")
+            return False
+        self._set_back(
+            "it waits for a hand-over, which needs three upgraded members and two on the release before"
+            if attested.seals
+            else "it waits for three members to convert the data of the release before"
         )
+        step = await handover.next_statement(self._name, attested, self._site.data, self._files, self._repair)
+        if step:
+            await attest(self._log, step)
+        return False
 
-    async def _decisions(self, read: api.Read) -> api.Decisions:
-        await self._reach(read.index)
-        if read.wait_s:
-            await self._bell.wait(lambda: self._gate.memory.totals.decisions > read.after, read.wait_s)
-        total, index = self._gate.memory.totals.decisions, self._gate.clock.index
-        return api.Decisions(await self._keeper.history.decisions(read), total, index)
+    async def _began_with_marks(self) -> bool:
+        """Opening ticks have carried a payload since the release that brought marks."""
+        return bool((await self._log.entries_at(1, 1))[0].payload)
 
-    async def _action(self, lookup: api.Lookup) -> bytes | None:
-        await self._reach(lookup.index)
-        if act := self._gate.actions.live.get(f"{self._gate.memory.cluster}-{lookup.number}"):
-            return msgspec.json.encode(act)
-        rows = await self._keeper.history.rows(api.Read(lookup.index, lookup.number - 1, 1))
-        return rows[0].action if rows else None
+    async def _from_newest_seal(self, attested: Attested) -> Fold | None:
+        """After a restore, the newest snapshots may be nowhere. An older one only means a longer replay."""
+        gate, history, period = Gate(), History(), 0
+        for seal in reversed(attested.seals):
+            try:
+                history, checkpoint = snapshot.parse(await self._repair.content(seal.snapshot))
+            except Unavailable as error:
+                if seal.hands_over:
+                    return None
+                log.warning("passing over the seal at position %d: %s", seal.position, error)
+            else:
+                gate, period = await asyncio.to_thread(Gate, checkpoint), seal.number
+                break
+        return Fold(self._name, attested, gate, history, period, self._suspects.indexes)
 
-    async def _answer(self, lookup: api.Lookup) -> Answer | None:
-        await self._reach(lookup.index)
-        return self._gate.memory.answers.get(lookup.number)
+    # Following
 
-    async def _overview(self, index: int) -> api.Overview:
-        await self._reach(index)
-        return overview(self._gate)
+    async def _follow(self, started: Fold) -> None:
+        follower = Follower(started, self._log, self._files, self._repair, self._suspects)
+        self._fold, self._repair.history = started, started.history
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._answer_once_current(follower, started.attested.index))
+                tasks.create_task(follower.run())
+                tasks.create_task(self._watch(started))
+        finally:
+            self._fold = self._queries = None
+            follower.sound = False
+            follower.bell.ring()
+            follower.fed.ring()
 
-    async def _world(self, index: int) -> bytes:
-        await self._reach(index)
-        return self._gate.world.packed
+    async def _answer_once_current(self, follower: Follower, head: int) -> None:
+        """By then it is past the start of its epoch, so a caller from an earlier epoch is told everything."""
+        gate = follower.fold.gate
+        follower.hurry_to(head)
+        while not await follower.bell.wait(lambda: gate.clock.index >= head, api.WAIT_S):
+            pass
+        self._queries = Queries(self._name, follower, Reader(follower.fold.history, self._repair))
+        self._setback = None
 
-    async def _series(self, about: api.About) -> list[int]:
-        world = self._gate.world
-        if about.signal not in world.policy.signals:
-            raise Unavailable(
-                f"{self._site.machine.name}'s gate does not know the signal {about.signal!r} yet"
-            )
-        each = [set(world.series_about(about.signal, of, name)) for of, name in about.subject.items()]
-        return sorted(set.intersection(*each))
+    async def _watch(self, started: Fold) -> NoReturn:
+        """Looks past a backlog, and past entries that cannot be read because their archive is down."""
+        while True:
+            await asyncio.sleep(WATCH_EVERY_S)
+            latest = await self._attested()
+            if latest.epoch != started.confirmer.epoch:
+                raise Restart(f"epoch {latest.epoch} has begun")
+            if latest.sealed > started.gate.clock.index:
+                await asyncio.sleep(BEHIND_A_SEAL_S)
+                if latest.sealed > started.gate.clock.index and latest.seals[-1].snapshot in self._files:
+                    raise Restart(f"it is far behind the seal at position {latest.seals[-1].position}")
 
-    async def _retractions(self, index: int) -> list[Retracted]:
-        await self._reach(index)
-        return self._gate.memory.retractions
+    async def _after_failure(self, failed: Failed, epoch: int) -> None:
+        first, last = failed.indexes[0], failed.indexes[-1]
+        log.error("failed on entries %d to %d", first, last, exc_info=failed.__cause__)
+        self._set_back(f"it cannot fold the log's entry {first}: {failed}"[:REASON_CHARACTERS_MAX])
+        second_try = first == last and first in self._suspects.indexes
+        with contextlib.suppress(Unavailable):
+            if not second_try:
+                self._suspects.indexes = failed.indexes
+                await attest(self._log, Mark(self._name, epoch, wanted=last))
+                await asyncio.sleep(SECOND_TRY_AFTER_S)
+                return
+            await attest(self._log, Failure(self._name, epoch, first, str(failed)[:REASON_CHARACTERS_MAX]))
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(FAILED_WAIT_S):
+                    while (attested := await self._attested()).epoch == epoch and attested.sealed < first:
+                        await asyncio.sleep(RETRY_S)
+
+    def _set_back(self, cause: str) -> None:
+        if self._setback is None or self._setback[1] != cause:
+            log.warning("this gate does not answer: %s", cause)
+        self._setback = self._setback[0] if self._setback else asyncio.get_running_loop().time(), cause
+
+    # Answering
+
+    async def _answer(self, method: Method[Any, Any], request: object) -> object:
+        if self._queries is None:
+            raise api.not_folding(self._name, self._why_not())
+        return await self._queries.answer(method, request)
+
+    def _why_not(self) -> str:
+        return self._setback[1] if self._setback else "it is catching up with the log"
+
+    async def _file(self, name: str) -> bytes | None:
+        found = await asyncio.to_thread(self._files.read, name)
+        return found[0] if found else None
 
     async def _status(self, _: None) -> api.GateStatus:
-        clock, totals = self._gate.clock, self._gate.memory.totals
-        complete, version = self._keeper.history.complete, self._gate.world.catalog.version
+        troubles, running = self._troubles(), self._fold
+        if running is None and not troubles:
+            raise api.not_folding(self._name, self._why_not())
+        if running is None:
+            return api.GateStatus(troubles=troubles)
+        gate, seals = running.gate, self._repair.seals
         return api.GateStatus(
-            clock.index,
-            clock.position,
-            clock.time,
-            totals.decisions,
-            totals.digest,
-            complete,
-            version,
-            self._keeper.saved_position,
-            RULES,
+            gate.clock.index,
+            gate.clock.position,
+            gate.clock.time,
+            running.decisions_released,
+            gate.digest,
+            self._queries is not None and self._repair.complete,
+            gate.world.catalog.version,
+            seals[-1].position if seals else 0,
+            records.RULES,
+            troubles,
         )
 
-    # Other gates
+    def _troubles(self) -> list[Trouble]:
+        troubles, seals = self._repair.troubles, self._repair.seals
+        if self._setback and asyncio.get_running_loop().time() - self._setback[0] > TROUBLE_AFTER_S:
+            troubles.append(Trouble("gate_down", f"The gate of {self._name} is down: {self._setback[1]}"))
+        sealed_at = seals[-1].number * fold.SEAL_EVERY_S if seals else 0
+        if self._fold and self._fold.gate.clock.steady - sealed_at > UNSEALED_S_MAX:
+            summary = "No three gates have agreed on a snapshot for ten minutes, so a restart will be slow"
+            troubles.append(Trouble("no_seal", summary))
+        return troubles
 
-    async def _rows(self, read: api.Read) -> list[api.Row]:
-        await self._reach(read.index)
-        return self._keeper.history.local_rows(read)
 
-    async def _digest(self, number: int) -> str | None:
-        return self._keeper.digest(number)
+def _first_leaf(group: BaseException) -> BaseException:
+    return _first_leaf(group.exceptions[0]) if isinstance(group, BaseExceptionGroup) else group

@@ -1,0 +1,133 @@
+"""Keeps a member's snapshots and chunks whole: scrubs them, fetches what is missing, and archives them."""
+
+import asyncio
+import logging
+from typing import NoReturn
+
+from galewatch.cluster.config import Machine, Site
+from galewatch.errors import Malformed, Unavailable
+from galewatch.gate.client import GateClient
+from galewatch.gate.history import snapshot
+from galewatch.gate.history.files import Files, number_in, unpack
+from galewatch.gate.history.rows import History
+from galewatch.log.attestations import Seal
+from galewatch.log.client import LogClient
+from galewatch.trouble import Trouble
+
+log = logging.getLogger(__name__)
+
+REPAIR_EVERY_S = 1.0
+FETCHES_AT_ONCE = 4
+LOST_RETRY_S = 10.0
+SCRUB_BYTES_PER_S = 1 << 20
+
+
+class Lost(Unavailable):
+    """Every other member has said that it lacks a file, and the archive has not supplied it."""
+
+
+class Repair:
+    def __init__(self, site: Site, files: Files, log_client: LogClient, gates: GateClient) -> None:
+        self._site, self._files, self._log, self._gates = site, files, log_client, gates
+        # What this member should hold.
+        self.seals: list[Seal] = []
+        self.history: History | None = None
+        self._lost: set[str] = set()
+        self._lender: Machine | None = None
+
+    @property
+    def complete(self) -> bool:
+        """The newest seal may still be being written. Until then, the one before and the log stand for it."""
+        if self.history is None:
+            return False
+        wanted = [*self.history.chunk_names, *(seal.snapshot for seal in self.seals[:-1])]
+        return all(name in self._files or name in self._lost for name in wanted)
+
+    @property
+    def troubles(self) -> list[Trouble]:
+        """A lost snapshot is none: the running gates make a new one."""
+        troubles = []
+        if lost := sorted(name for name in self._lost if not name.startswith(snapshot.KIND)):
+            summary = f"No member holds {len(lost)} files of the decision history. The first is {lost[0]}"
+            troubles.append(Trouble("history_lost", summary))
+        return troubles
+
+    async def content(self, name: str) -> bytes:
+        """From this disk, a peer or the archive. A full disk only means that the copy is not kept."""
+        if found := await asyncio.to_thread(self._files.read, name):
+            return found[1]
+        packed, content = await self._fetch(name)
+        try:
+            await asyncio.to_thread(self._files.copy_in, name, packed)
+        except OSError as error:
+            log.warning("%s cannot be kept: %s", name, error)
+        return content
+
+    def drop_snapshots(self, before: int, kept: list[Seal]) -> None:
+        """Blocks. Later ones stay, since the log may know of seals that the caller does not."""
+        names = {seal.snapshot for seal in kept}
+        for name in self._files.names():
+            if name.startswith(snapshot.KIND) and number_in(name) < before and name not in names:
+                self._files.remove(name)
+
+    # Fetching
+
+    async def keep_repairing(self) -> NoReturn:
+        loop, retry_at = asyncio.get_running_loop(), 0.0
+        while True:
+            seals = self.seals  # After the pause, our own gate has most likely written the newest.
+            await asyncio.sleep(REPAIR_EVERY_S)
+            await asyncio.to_thread(self._files.look_again)
+            wanted = [seal.snapshot for seal in reversed(seals) if seal in self.seals]
+            wanted += reversed(self.history.chunk_names if self.history else [])
+            missing = [name for name in wanted if name not in self._files]
+            self._lost.intersection_update(missing)
+            if loop.time() < retry_at:
+                missing = [name for name in missing if name not in self._lost]
+            else:
+                retry_at = loop.time() + LOST_RETRY_S
+            await self.fetch_all(missing)
+            if seals := self.seals:
+                await asyncio.to_thread(self.drop_snapshots, seals[-1].index, seals)
+
+    async def fetch_all(self, names: list[str]) -> bool:
+        """Says whether each is now on this disk, or on nobody's."""
+        waiting = iter([name for name in names if name not in self._files])
+
+        async def fetch_some() -> None:
+            for name in waiting:
+                try:
+                    await asyncio.to_thread(self._files.copy_in, name, (await self._fetch(name))[0])
+                except Unavailable as error:
+                    # An old snapshot is not worth waiting for a member that is down.
+                    if isinstance(error, Lost) or name.startswith(snapshot.KIND):
+                        self._lost.add(name)
+                except OSError:
+                    return  # The log reports a disk that takes no writes.
+
+        await asyncio.gather(*(fetch_some() for _ in range(FETCHES_AT_ONCE)))
+        return all(name in self._files or name in self._lost for name in names)
+
+    async def _fetch(self, name: str) -> tuple[bytes, bytes]:
+        silent = []
+        for peer in sorted(self._gates.peers(), key=lambda peer: peer != self._lender):
+            try:
+                if packed := await self._gates.file_of(peer, name):
+                    content = await asyncio.to_thread(unpack, name, packed)
+                    self._lender = peer
+                    return packed, content
+            except (Unavailable, Malformed):
+                silent.append(peer.name)
+        if silent:
+            raise Unavailable(f"{name} has yet to be fetched: {', '.join(silent)} may have it")
+        raise Lost(f"no member holds {name}, and no archive has supplied it")
+
+    # Scrubbing
+
+    async def keep_scrubbing(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(REPAIR_EVERY_S)
+            for name in self._files.names():
+                found = await asyncio.to_thread(self._files.read, name)
+                checked_bytes, found = len(found[1]) if found else 0, None
+                await asyncio.sleep(max(REPAIR_EVERY_S, checked_bytes / SCRUB_BYTES_PER_S))

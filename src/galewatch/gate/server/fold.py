@@ -1,0 +1,115 @@
+"""One gate's way through the log from a seal: passes, entries set aside, and when to seal. It does no IO."""
+
+from collections import deque
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from galewatch.capture import Parts
+from galewatch.evidence.samples import Samples
+from galewatch.gate import records
+from galewatch.gate.gate import Gate, Output
+from galewatch.gate.history.rows import History
+from galewatch.gate.server.confirmer import Confirmer, Restart
+from galewatch.log.attestations import Attested, Seal
+from galewatch.log.entries import Entry
+
+SEAL_EVERY_S = 10.0
+"""Of the log's steady time. All members must agree on it, since it decides where they take snapshots."""
+
+
+class Failed(Restart):
+    """The gate raised an error on one of these entries."""
+
+    def __init__(self, indexes: range, cause: str) -> None:
+        super().__init__(cause)
+        self.indexes = indexes
+
+
+class Pass(NamedTuple):
+    """Entries that are folded together."""
+
+    entries: list[Entry]
+    period: int | None
+    """Given if the last entry opens a new period between seals, or is the last under these rules."""
+
+    @property
+    def indexes(self) -> range:
+        return range(self.entries[0].index, self.entries[-1].index + 1)
+
+
+class Candidate(NamedTuple):
+    """The state for a seal. Its `snapshot` is unnamed until the other two have been written."""
+
+    seal: Seal
+    history: History
+    checkpoint: Parts
+
+
+class Fold:
+    def __init__(
+        self, member: str, attested: Attested, gate: Gate, history: History, period: int, suspects: range
+    ) -> None:
+        """`period` is the number of the seal at which the gate stands. `suspects` are folded one by one."""
+        self.gate, self.history, self.attested, self.suspects = gate, history, attested, suspects
+        self.confirmer = Confirmer(member, attested, gate.clock.index, gate.digest)
+        self.read_index, self._period = gate.clock.index, period
+        self._set_aside = frozenset(attested.set_aside)
+        self._unreleased: deque[int] = deque()
+        """The index at which each decision was made, for those that were held when last asked."""
+
+    @property
+    def decisions_released(self) -> int:
+        unreleased, released = self._unreleased, self.confirmer.released
+        while unreleased and unreleased[0] <= released:
+            unreleased.popleft()
+        return self.history.total - len(unreleased)
+
+    def read(self, entries: list[Entry]) -> Iterator[Pass]:
+        """Takes in their marks at once, and cuts them wherever the gate must stop or take special care."""
+        self.confirmer.read(entries)
+        self.read_index += len(entries)
+        ends_at = self.attested.ends_at
+        return self._cut([entry for entry in entries if ends_at is None or entry.index <= ends_at])
+
+    def _cut(self, entries: list[Entry]) -> Iterator[Pass]:
+        start = 0
+        for end, entry in enumerate(entries, 1):
+            period = int(entry.steady // SEAL_EVERY_S)
+            seals = period > self._period or entry.index == self.attested.ends_at
+            self._period = max(self._period, period)
+            if seals or end == len(entries) or self.is_alone(entry.index) or self.is_alone(entry.index + 1):
+                yield Pass(entries[start:end], self._period if seals else None)
+                start = end
+
+    def is_alone(self, index: int) -> bool:
+        return index in self._set_aside or index in self.suspects
+
+    def apply(self, one: Pass, samples: Samples | None = None) -> Output:
+        """After `Failed`, the gate's state is undefined."""
+        gate, entries = self.gate, one.entries
+        try:
+            if entries[0].index in self._set_aside:
+                output = gate.set_aside(entries[0])
+            else:
+                output = gate.apply(entries, samples)
+            self.history.record(output)
+        except Exception as error:
+            raise Failed(one.indexes, f"{type(error).__name__}: {error}") from error
+        later = iter(entries)
+        made_at = next(later)
+        for made in output.decisions:
+            while made_at.last < made[0].position:
+                made_at = next(later)
+            self._unreleased.append(made_at.index)
+        self.confirmer.folded(gate.clock.index, output.digests)
+        if output.ordered or output.paged:
+            self.confirmer.hold()
+        return output
+
+    def capture(self, period: int) -> Candidate:
+        gate, hands_over = self.gate, self.gate.clock.index == self.attested.ends_at
+        rules = self.attested.next_rules if hands_over else None
+        place = period, gate.clock.index, gate.clock.position, gate.digest
+        return Candidate(
+            Seal(*place, "", rules or records.RULES, hands_over), self.history.copy(), gate.capture()
+        )

@@ -1,0 +1,148 @@
+"""Drives one `Fold` with the real log, until it raises `Restart`."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from functools import partial
+from typing import NoReturn
+
+import msgspec
+
+from galewatch.bell import Bell
+from galewatch.errors import Unavailable
+from galewatch.evidence import passes
+from galewatch.evidence.samples import Samples
+from galewatch.gate import api
+from galewatch.gate.gate import Output
+from galewatch.gate.history.files import Files
+from galewatch.gate.history.repair import Repair
+from galewatch.gate.server.feed import Feeds
+from galewatch.gate.server.fold import Failed, Fold, Pass
+from galewatch.gate.server.sealer import Sealer
+from galewatch.gate.server.suspects import Suspects
+from galewatch.log.attestations import Attestation
+from galewatch.log.client import LogClient
+from galewatch.log.entries import Entry, Kind
+from galewatch.policy.world import World
+
+BREATH_S = 0.001
+"""Between passes over a backlog. A request or a read of the log takes several turns of the loop, and must
+not wait out another pass at each."""
+ROUND_GAP_S = 0.002
+"""Between rounds of updates, for each feed. So a gate answers at most 500 pulls a second in all."""
+UNPACKED_EVENTS_MAX = 1_000_000
+"""The gate applies no more until so many have been packed for the feeds."""
+MARK_GAP_S = 0.025
+"""From one of a gate's marks to its next. Output after a quiet spell is marked at once."""
+SHORT_LINGER_S = 0.003
+"""Between reads of the log while another member's mark is all that some output lacks."""
+
+
+async def attest(log: LogClient, statement: Attestation) -> int:
+    """Returns the index of its entry."""
+    return (await log.append(Kind.MARK, msgspec.msgpack.encode(statement), resend=True)).index
+
+
+class Follower:
+    def __init__(self, fold: Fold, log: LogClient, files: Files, repair: Repair, suspects: Suspects) -> None:
+        self.fold, self._gate, self._log, self._suspects = fold, fold.gate, log, suspects
+        self.bell, self.fed = Bell(), Bell()
+        """The first rings when the gate has folded or released something, and the second after a round."""
+        self.feeds = Feeds(fold.gate)
+        self.on_output: Callable[[Output], None] = lambda _: None
+        self.sound = True
+        """False from the moment at which the gate's state may be wrong."""
+        self._sealer = Sealer(fold, files, repair, self.bell, self._attest)
+        self._demand, self._demanded = Bell(), 0
+        self._backlog = asyncio.Queue[tuple[Pass, World, asyncio.Future[Samples | None] | None]](2)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for job in self._read, self._keep_applying, self._keep_feeding, self._mark, self._sealer.run:
+                tasks.create_task(job())
+
+    def hurry_to(self, index: int) -> None:
+        self._demanded = max(self._demanded, index)
+        self._demand.ring()
+
+    async def _read(self) -> NoReturn:
+        fold = self.fold
+        while True:
+            entries = await passes.read_after(self._log, fold.read_index)
+            cut = list(fold.read(entries))
+            self._sealer.check()
+            self.bell.ring()
+            self._suspects.note(range(self._gate.clock.index + 1, fold.read_index + 1))
+            for one in cut:
+                world, alone = self._gate.world, fold.is_alone(one.entries[0].index)
+                unpack = partial(_samples_or_none, one.entries, world)
+                await self._backlog.put(
+                    (one, world, None if alone else passes.begin(unpack, _count(one.entries)))
+                )
+            if passes.reached_the_tail(entries):
+                await (asyncio.sleep(passes.LINGER_S) if passes.is_long(_count(entries)) else self._linger())
+
+    async def _linger(self) -> None:
+        """Unless a request is waiting."""
+        linger_s = SHORT_LINGER_S if self.fold.confirmer.awaits_another else passes.LINGER_S
+        await self._demand.wait(lambda: self._demanded > self.fold.read_index, linger_s)
+
+    async def _keep_applying(self) -> NoReturn:
+        while True:
+            one, world, unpacking = await self._backlog.get()
+            samples = await unpacking if unpacking else None
+            while self.feeds.unpacked > UNPACKED_EVENTS_MAX:
+                await self.fed.wait(lambda: self.feeds.unpacked <= UNPACKED_EVENTS_MAX, api.WAIT_S)
+            self._apply(one, samples if world is self._gate.world else None)
+            await asyncio.sleep(BREATH_S if self._backlog.qsize() and len(one.entries) > 1 else 0)
+
+    def _apply(self, one: Pass, samples: Samples | None) -> None:
+        first = one.entries[0].index
+        if self._suspects.is_fatal(first) and first not in self.fold.attested.set_aside:
+            raise Failed(one.indexes, "the gate's process died on it")
+        self.sound = False
+        with self._suspects.folding(one.indexes):
+            output = self.fold.apply(one, samples)
+        self.sound = True
+        if one.period is not None:
+            self._sealer.offer(one.period)
+        self.feeds.publish(output)
+        self.on_output(output)
+        self.bell.ring()
+
+    async def _keep_feeding(self) -> NoReturn:
+        feeds = self.feeds
+        while True:
+            await self.bell.wait(lambda: feeds.have_news, api.WAIT_S)
+            events, updates = feeds.unpacked, feeds.cut()
+            feeds.deliver(await passes.begin(updates, events))
+            self.fed.ring()
+            await asyncio.sleep(ROUND_GAP_S * len(feeds))
+
+    async def _mark(self) -> NoReturn:
+        loop, confirmer = asyncio.get_running_loop(), self.fold.confirmer
+        while True:
+            await self.bell.wait(confirmer.mark, api.WAIT_S)
+            if mark := confirmer.mark():
+                began = loop.time()
+                with contextlib.suppress(Unavailable):
+                    await self._attest(mark)
+                await asyncio.sleep(began + MARK_GAP_S - loop.time())
+
+    async def _attest(self, statement: Attestation) -> None:
+        index = await attest(self._log, statement)
+        self.hurry_to(index)
+        while not await self.bell.wait(lambda: self.fold.attested.index >= index, api.WAIT_S):
+            pass
+
+
+def _count(entries: list[Entry]) -> int:
+    return sum(entry.count for entry in entries)
+
+
+def _samples_or_none(entries: list[Entry], world: World) -> Samples | None:
+    """A frame that cannot be read is left to the gate, which then fails on it in its turn."""
+    try:
+        return Samples.read(entries, world)
+    except Exception:
+        return None

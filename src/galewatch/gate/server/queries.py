@@ -1,0 +1,180 @@
+"""What a gate that has caught up answers to workers, executors and gateways.
+
+Invariant: but for the workers' feeds, which only lead to proposals, no answer leaves until marks confirm all
+the output that it could show.
+"""
+
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import msgspec
+
+from galewatch.errors import Unavailable
+from galewatch.gate import api
+from galewatch.gate.gate import Output
+from galewatch.gate.history.reader import Reader
+from galewatch.gate.memory import Answer, Retracted
+from galewatch.gate.overview import overview
+from galewatch.gate.server.dispatch import Dispatcher
+from galewatch.gate.server.follower import Follower
+from galewatch.wire.rpc import Method
+
+
+class Queries:
+    def __init__(self, name: str, follower: Follower, reader: Reader) -> None:
+        self._name, self._follower, self._reader = name, follower, reader
+        self._fold, self._gate, self._bell = follower.fold, follower.fold.gate, follower.bell
+        self._dispatcher = Dispatcher(self._gate)
+        self._ordered_index = self._gate.clock.index
+        follower.on_output = self._publish
+
+    async def answer(self, method: Method[Any, Any], request: object) -> object:
+        if method in UNHELD:
+            return await UNHELD[method](self, request)
+        # The gate's state changes in place, so the answer is encoded before the wait.
+        encoded = msgspec.Raw(msgspec.msgpack.encode(await HELD[method](self, request)))
+        await self._released(self._gate.clock.index)
+        return encoded
+
+    def _publish(self, output: Output) -> None:
+        self._dispatcher.publish(output)
+        if output.ordered:
+            self._ordered_index = self._gate.clock.index
+
+    async def _wait(self, condition: Callable[[], object], timeout_s: float = api.WAIT_S) -> bool:
+        came_true = await self._bell.wait(condition, timeout_s)
+        if not self._follower.sound:
+            raise api.not_folding(self._name, "it is starting over")
+        return came_true
+
+    async def _reach(self, index: int) -> None:
+        self._follower.hurry_to(index)
+        if not await self._wait(lambda: self._gate.clock.index >= index):
+            raise Unavailable(f"{self._name}'s gate is catching up with the log")
+
+    async def _released(self, index: int) -> None:
+        if not await self._wait(lambda: self._fold.confirmer.released >= index):
+            raise Unavailable(f"{self._name}'s gate is waiting for another member to confirm its decisions")
+
+    # Workers
+
+    async def _check(self, session: api.Session) -> None:
+        await self._reach(session.index)
+        if not self._gate.memory.roster.in_session(session.worker, session.session):
+            raise Unavailable(f"{session.worker}'s session has ended")
+
+    async def _assignment(self, session: api.Session) -> api.Assignment:
+        await self._check(session)
+        world, memory = self._gate.world, self._gate.memory
+        workers = memory.roster.workers
+        packed = world.packed if session.version != world.catalog.version else b""
+        machines = [worker.machine for worker in workers.values()]
+        groups, set_aside = list(workers[session.worker].groups), self._fold.attested.set_aside
+        return api.Assignment(
+            world.catalog.version, packed, groups, machines, memory.refused_edits, set_aside
+        )
+
+    async def _open_feed(self, session: api.Session) -> api.Update:
+        await self._check(session)
+        return self._follower.feeds.open(session.worker, session.session, session.remote).collect()
+
+    async def _pull_feed(self, session: api.Session) -> api.Update:
+        feed = self._follower.feeds.get(session.worker)
+        if feed is not None:
+            await self._follower.fed.wait(lambda: feed.has_news or not self._follower.sound, api.WAIT_S)
+        if (
+            feed is None
+            or not self._follower.sound
+            or feed.closed
+            or (feed.session, feed.sent_index) != (session.session, session.index)
+        ):
+            raise Unavailable(f"{session.worker}'s feed was closed")
+        return feed.collect()
+
+    # Executors
+
+    async def _work(self, wanted: api.WorkWanted) -> api.Work:
+        await self._reach(wanted.after)
+        await self._wait(lambda: self._dispatcher.newest_index > wanted.after)
+        return self._dispatcher.work(wanted)
+
+    # Gateways
+
+    async def _settings(self, known: api.Known) -> api.Settings | None:
+        await self._reach(known.index)
+        outdated = known.version != self._gate.world.catalog.version
+        if not await self._wait(lambda: outdated or self._ordered_index > known.index):
+            return None
+        world, memory = self._gate.world, self._gate.memory
+        return api.Settings(
+            self._gate.clock.index,
+            memory.controls,
+            [worker.machine for worker in memory.roster.workers.values()],
+            world.catalog.version,
+            world.policy,
+            memory.policy_text,
+            world.catalog if world.catalog.version != known.version else None,
+            memory.rules,
+        )
+
+    async def _decisions(self, read: api.Read) -> api.Decisions:
+        await self._reach(read.index)
+        await self._released(read.index)
+        if read.wait_s:
+            await self._wait(lambda: self._fold.decisions_released > read.after, read.wait_s)
+        total, index = self._fold.decisions_released, self._fold.confirmer.released
+        lines, looked_to = await self._reader.decisions(read, total)
+        return api.Decisions(lines, total, index, looked_to)
+
+    async def _action(self, lookup: api.ActionLookup) -> bytes | None:
+        await self._reach(lookup.index)
+        if act := self._gate.actions.live.get(lookup.id):
+            return msgspec.json.encode(act)
+        return await self._reader.finished_action(lookup.number)
+
+    async def _answer(self, lookup: api.Lookup) -> Answer | None:
+        await self._reach(lookup.index)
+        if self._fold.confirmer.confirmed < lookup.index:  # Even a refusal must not be set aside later.
+            self._fold.confirmer.hold()
+            self._bell.ring()
+        return self._gate.memory.answers.get(lookup.number)
+
+    async def _overview(self, index: int) -> api.Overview:
+        await self._reach(index)
+        return overview(self._gate)
+
+    async def _world(self, index: int) -> bytes:
+        await self._reach(index)
+        return self._gate.world.packed
+
+    async def _series(self, about: api.About) -> list[int]:
+        world = self._gate.world
+        if about.signal not in world.policy.signals:
+            raise Unavailable(f"{self._name}'s gate does not know the signal {about.signal!r} yet")
+        each = [set(world.series_about(about.signal, of, name)) for of, name in about.subject.items()]
+        return sorted(set.intersection(*each))
+
+    async def _retractions(self, index: int) -> list[Retracted]:
+        await self._reach(index)
+        return self._gate.memory.retractions
+
+
+_Table = dict[Method[Any, Any], Callable[[Queries, Any], Awaitable[object]]]
+HELD: _Table = {
+    api.ASSIGNMENT: Queries._assignment,
+    api.WORK: Queries._work,
+    api.SETTINGS: Queries._settings,
+    api.ACTION: Queries._action,
+    api.ANSWER: Queries._answer,
+    api.OVERVIEW: Queries._overview,
+    api.WORLD: Queries._world,
+    api.SERIES: Queries._series,
+    api.RETRACTIONS: Queries._retractions,
+}
+"""Each answers from the gate's present state, and `Queries.answer` holds that back until it is confirmed."""
+UNHELD: _Table = {
+    api.OPEN_FEED: Queries._open_feed,
+    api.PULL_FEED: Queries._pull_feed,
+    api.REACH: Queries._reach,
+    api.DECISIONS: Queries._decisions,  # It reads only those that have been released.
+}

@@ -1,0 +1,79 @@
+"""Writes a running gate's chunks and snapshots, and votes for its seals."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Awaitable, Callable
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from galewatch.bell import Bell
+from galewatch.errors import Unavailable
+from galewatch.gate.history import snapshot
+from galewatch.gate.history.files import Files
+from galewatch.gate.history.repair import Repair
+from galewatch.gate.server.confirmer import Diverged
+from galewatch.gate.server.fold import Candidate, Fold
+from galewatch.log.attestations import Attestation, Seal, Vote
+
+log = logging.getLogger(__name__)
+
+RETRY_S = 1.0
+
+
+class Sealer:
+    def __init__(
+        self,
+        fold: Fold,
+        files: Files,
+        repair: Repair,
+        bell: Bell,
+        attest: Callable[[Attestation], Awaitable[None]],
+    ) -> None:
+        """`bell` rings at each change to the fold. `attest` returns once the fold has read its entry."""
+        self._fold, self._files, self._repair, self._bell, self._attest = fold, files, repair, bell, attest
+        self._candidate: Candidate | None = None
+        self._written: Seal | None = None
+
+    def offer(self, period: int) -> None:
+        """Captures the gate, unless the log has a later seal. It takes the place of any that still waits."""
+        if self._fold.gate.clock.index >= self._fold.attested.sealed:
+            self._candidate = self._fold.capture(period)
+
+    def check(self) -> None:
+        """Equal decisions do not prove equal state. Equal snapshots do."""
+        ours, seals = self._written, self._fold.attested.seals
+        if ours and seals and seals[-1].index == ours.index and seals[-1] != ours:
+            raise Diverged(f"three members sealed {seals[-1].snapshot}, and this one made {ours.snapshot}")
+
+    async def run(self) -> NoReturn:
+        both = self._fold.history.both
+        while True:
+            await self._bell.wait(lambda: self._candidate or any(r.has_full_chunk for r in both), RETRY_S)
+            candidate, self._candidate = self._candidate, None
+            try:
+                for rows in both:
+                    while rows.has_full_chunk:
+                        rows.add_chunk(await asyncio.to_thread(rows.write_chunk, self._files))
+                if candidate:
+                    await self._seal(candidate)
+            except OSError as error:
+                log.warning("decisions stay in memory and nothing is sealed for now: %s", error)
+                await asyncio.sleep(RETRY_S)
+                if candidate and candidate.seal.hands_over:  # No later entry will bring another chance.
+                    self.offer(candidate.seal.number)
+
+    async def _seal(self, candidate: Candidate) -> None:
+        fold, (seal, history, checkpoint) = self._fold, candidate
+        name = await asyncio.to_thread(snapshot.write, self._files, seal.index, history, checkpoint)
+        seal = self._written = replace(seal, snapshot=name)
+        self.check()
+        while not self._candidate and fold.attested.sealed < seal.index:
+            if await self._bell.wait(lambda: fold.confirmer.released >= seal.index, RETRY_S):
+                with contextlib.suppress(Unavailable):
+                    await self._attest(Vote(fold.confirmer.member, fold.confirmer.epoch, seal))
+                    break
+                await asyncio.sleep(RETRY_S)
+        kept = [*fold.attested.seals, *fold.attested.votes.values()]
+        await asyncio.to_thread(self._repair.drop_snapshots, seal.index, kept)
