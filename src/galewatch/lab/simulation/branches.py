@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 from unittest import mock
 
-from galewatch.gate.history.reader import Historian
+from galewatch.gate.history.repair import Repair
 from galewatch.lab.simulation.timeline import Timeline
 from galewatch.log.follower import Relay
 from galewatch.log.leader import Leader
@@ -39,8 +39,7 @@ _BRANCHES: list[tuple[object, str, str, Condition | None]] = [
     (Leader, "resign", "log: a leader stepped down", None),
     (Upkeep, "discard", "log: a sealed segment was found damaged", None),
     (Upkeep, "_copied", "log: a segment was copied from a peer", lambda _, copied: copied),
-    (Historian, "_borrow_rows", "gate: decisions were asked of a peer", None),
-    (Historian, "_recompute", "gate: decisions were recomputed from the log", None),
+    (Repair, "_fetch", "gate: a sealed file was asked of a peer", None),
     (Memory, "adopt", "replicas: a checkpoint was loaded", None),
     (
         Peers,

@@ -7,12 +7,12 @@ demands nothing until it is over. Here each change must end with every zone voti
 import asyncio
 import contextlib
 import math
+import shutil
 from collections.abc import Callable, Coroutine
 from typing import Any
 
 import msgspec
 
-from galewatch.gate.history import store as history
 from galewatch.gate.roster import GONE_AFTER_S
 from galewatch.gateway.machines import Listed, groups_voted_for
 from galewatch.lab.simulation.clients import INVENTORY
@@ -161,7 +161,7 @@ class Changes:
         for host in self._stage.log_hosts:
             assert host.checkpoints
             host.kill("gate")
-            history.remove(host.checkpoints / "gate" / "history.sqlite")
+            shutil.rmtree(host.checkpoints / "seals", ignore_errors=True)
             host.start()
 
     async def _a_worker(self) -> Host:

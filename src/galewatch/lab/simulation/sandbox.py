@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import logging
 import random
-import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
 from types import SimpleNamespace
@@ -18,9 +17,6 @@ from unittest import mock
 import aiohttp
 from aiohttp.client_proto import ResponseHandler
 
-from galewatch.cluster.config import Site
-from galewatch.errors import Unavailable
-from galewatch.gate.history import recompute
 from galewatch.lab.simulation.audit import Audit
 from galewatch.lab.simulation.disk import SimulatedDisk
 from galewatch.lab.simulation.process import current
@@ -43,7 +39,7 @@ class _Connector(aiohttp.BaseConnector):
 
 @contextlib.contextmanager
 def sandbox(timeline: Timeline, audit: Audit) -> Iterator[None]:
-    seed, connect = random.Random.seed, sqlite3.connect
+    seed = random.Random.seed
 
     class AuditedMember(Member):
         def __init__(self, *arguments: Any) -> None:
@@ -61,17 +57,6 @@ def sandbox(timeline: Timeline, audit: Audit) -> Iterator[None]:
         path.mkdir(parents=True, exist_ok=True)
         return current().host.disk if path.name == "log" else current().host.witness
 
-    def open_database(*arguments: Any, **options: Any) -> sqlite3.Connection:
-        connection: sqlite3.Connection = connect(*arguments, **options)
-        current().resources[connection.close] = None
-        return connection
-
-    async def recompute_here(site: Site) -> bool:
-        with contextlib.suppress(Unavailable):
-            await recompute.serve(site)
-            return True
-        return False
-
     def seed_from_timeline(rng: random.Random, given: Any = None) -> None:
         seed(rng, timeline.rng.getrandbits(64) if given is None else given)
 
@@ -81,10 +66,8 @@ def sandbox(timeline: Timeline, audit: Audit) -> Iterator[None]:
         "aiohttp.connector.monotonic": lambda: current().time(),
         "secrets.token_bytes": timeline.rng.randbytes,
         "random.Random.seed": seed_from_timeline,
-        "sqlite3.connect": open_database,
         "aiohttp.TCPConnector": _Connector,
         "os.nice": lambda _: 0,
-        "galewatch.gate.history.recompute.in_child_process": recompute_here,
         "gc.freeze": lambda: None,
         "sys.setswitchinterval": lambda _: None,
         "galewatch.log.server.Folder": open_folder,

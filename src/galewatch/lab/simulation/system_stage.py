@@ -18,7 +18,7 @@ import msgspec
 from galewatch import checkpoints
 from galewatch.cluster.config import ZONES, Cluster, Machine, ReasonerSettings, Site
 from galewatch.gate import records
-from galewatch.gate.server import checkpointer as keeper
+from galewatch.gate.server import fold
 from galewatch.lab.check import record
 from galewatch.lab.check.judge import judge
 from galewatch.lab.check.promises import Check
@@ -64,7 +64,7 @@ def system_stage(timeline: Timeline) -> Iterator["SystemStage"]:
             stack.enter_context(context)
         # A short run would otherwise seldom load a checkpoint, and never a peer's.
         stack.enter_context(mock.patch.object(checkpoints, "EVERY_S", rng.choice([1.0, 3.0, 10.0])))
-        stack.enter_context(mock.patch.object(keeper, "COMPARE_EVERY_S", checkpoints.EVERY_S))
+        stack.enter_context(mock.patch.object(fold, "SEAL_EVERY_S", checkpoints.EVERY_S))
         stack.enter_context(
             mock.patch.object(checkpoints, "REPLAY_POSITIONS_MAX", rng.choice([50, 1000, 10**6]))
         )
