@@ -20,7 +20,6 @@ MODULES = {
     "machine": __name__,
     "log": "galewatch.log.server",
     "gate": "galewatch.gate.server.process",
-    "recompute": "galewatch.gate.history.recompute",
     "replicas": "galewatch.replica.worker",
     "executor": "galewatch.executor.server",
     "gateway": "galewatch.gateway.server",
