@@ -1,25 +1,34 @@
 """Sealed segments move to a folder or to a real S3 server, and only once they are safe there."""
 
 import asyncio
+import base64
 import contextlib
+import hashlib
 import json
 import os
+import shutil
 import signal
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import boto3
 import pytest
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 
+from galewatch.cluster.config import Port, Site
 from galewatch.errors import InvalidInput, Malformed, Unavailable
-from galewatch.log import archive
+from galewatch.log import api, archive
 from galewatch.log.archive import Archive
-from galewatch.log.segment import Span
+from galewatch.log.archive_setting import ArchiveChange, Archives
+from galewatch.log.disk import Folder, read_file
+from galewatch.log.segment import Segment, Span
+from galewatch.wire.rpc import Link
 from tests import programs
 from tests.log.processes import Processes, Producer, eventually
 from tests.log.stage import Stage
 
-SMALL = {"segment_entries": 20, "segments_kept": 1, "archive_retry_s": 0.1}
+SMALL = {"segment_entries": 20, "segments_kept": 1, "archive_retry_s": 0.1, "trouble_s": 0.5}
 
 
 def oldest_is_archived(cluster):
@@ -48,9 +57,7 @@ def test_a_folder_takes_old_segments_and_an_emptied_member_reads_them_there(tmp_
 
 
 @pytest.fixture
-def seaweed(tmp_path, monkeypatch):
-    """The address of a bucket, and a context manager that runs its server."""
-    weed = programs.conda("seaweedfs", "seaweedfs") / "weed"
+def aws_keys(monkeypatch):
     for name in [name for name in os.environ if name.startswith("AWS_")]:
         monkeypatch.delenv(name)
     for name, value in {
@@ -60,6 +67,12 @@ def seaweed(tmp_path, monkeypatch):
     }.items():
         monkeypatch.setenv(f"AWS_{name}", value)
     monkeypatch.setenv("no_proxy", "127.0.0.1")
+
+
+@pytest.fixture
+def seaweed(tmp_path, aws_keys):
+    """The address of a bucket, and its server's process."""
+    weed = programs.conda("seaweedfs", "seaweedfs") / "weed"
     folder = tmp_path / "seaweed"
     folder.mkdir()
     identity = {
@@ -128,33 +141,178 @@ def sealed_by_a_log_of(payload):
     return stage.disks["a"], stage.members["a"].store.shelf.segments[0]
 
 
-def test_a_damaged_object_is_replaced_but_another_logs_is_not(tmp_path):
+def archive_at(address, machine="a"):
+    created = Archive(Archives(str(address)), "test", machine)
+    created.create()
+    return created
+
+
+def test_a_damaged_object_is_replaced_but_another_historys_is_left_alone(tmp_path):
     disk, local = sealed_by_a_log_of(b"ours")
-    shelf, stored = Archive(str(tmp_path), "test", "a"), tmp_path / "test" / local.name
+    shelf, stored = archive_at(tmp_path), tmp_path / "test" / local.name
     marker = shelf.take(disk, local)
     stored.write_bytes(stored.read_bytes().replace(b"ours", b"rot!", 1))
     with pytest.raises(Unavailable, match="damaged in the archive"):
         shelf.read(marker, Span(1, None, 1000))
     shelf.take(disk, local)
+    other_disk, namesake = sealed_by_a_log_of(b"else")
+    assert namesake == local
+    shelf.take(other_disk, namesake)
+    other_marker = Segment.named(*other_disk.ending(".archived"))
     assert shelf.read(marker, Span(3, None, 1000))[0].payload == b"ours"
-    with pytest.raises(Unavailable, match="another log's"):
-        shelf.take(*sealed_by_a_log_of(b"else"))
+    assert shelf.read(other_marker, Span(3, None, 1000))[0].payload == b"else"
 
 
 def test_no_marker_is_left_unless_good_bytes_came_back(tmp_path, monkeypatch):
     disk, local = sealed_by_a_log_of(b"ours")
-    with pytest.raises(Unavailable, match="No such file"):
-        Archive(str(tmp_path / "not mounted"), "test", "a").take(disk, local)
-    write = archive.Folder.write
-    monkeypatch.setattr(
-        archive.Folder, "write", lambda self, name, at, data: write(self, name, at, data[:-9])
-    )
+    write = Folder.write
+    monkeypatch.setattr(Folder, "write", lambda self, name, at, data: write(self, name, at, data[:-9]))
     with pytest.raises(Unavailable, match="did not give back"):
-        Archive(str(tmp_path), "test", "a").take(disk, local)
+        archive_at(tmp_path).take(disk, local)
     disk.flip(local.name, 50)
     with pytest.raises(Malformed):
-        Archive(str(tmp_path), "test", "a").take(disk, local)
+        archive_at(tmp_path).take(disk, local)
     assert not disk.ending(".archived")
+
+
+def test_a_folder_that_the_other_members_do_not_share_is_no_archive(tmp_path):
+    members = list("abc")
+    with pytest.raises(Unavailable, match="b, c cannot be seen to use"):
+        archive_at(tmp_path, "a").check(members)
+    archive_at(tmp_path, "b").check(members)
+
+
+def troubles_are(cluster, *keys):
+    async def check():
+        statuses = [await cluster.client(name).status() for name in cluster.running]
+        return all(tuple(trouble.key for trouble in status.troubles) == keys for status in statuses)
+
+    return eventually(check)
+
+
+def test_a_mount_that_goes_away_is_a_trouble_and_nothing_lands_under_it(tmp_path):
+    async def scene():
+        mount = tmp_path / "archive"
+        mount.mkdir()
+        async with Processes(tmp_path, size=3, archive=str(mount), **SMALL) as cluster:
+            producer = Producer(cluster.client("n1"), "p")
+            await producer.send(100)
+            await eventually(lambda: oldest_is_archived(cluster))
+            for name in cluster.names:
+                cluster.stop(name)
+            mount.rename(tmp_path / "unmounted")
+            mount.mkdir()
+            for name in cluster.names:
+                cluster.start(name)
+            await producer.send(100)
+            await troubles_are(cluster, "archive_failing")
+            assert not list(mount.iterdir())
+            (tmp_path / "unmounted").rename(mount)
+            await troubles_are(cluster)
+            await producer.check()
+
+    asyncio.run(scene())
+
+
+def test_a_peers_disk_is_read_before_the_archive(tmp_path):
+    async def scene():
+        (tmp_path / "archive").mkdir()
+        async with Processes(tmp_path, size=3, archive=str(tmp_path / "archive"), **SMALL) as cluster:
+            client = cluster.client("n1")
+            await Producer(client, "p").send(100)
+            await eventually(lambda: oldest_is_archived(cluster))
+            await eventually(
+                lambda: asyncio.to_thread(lambda: len(list(cluster.data("n1").glob("*.segment"))) == 1)
+            )
+            (tmp_path / "archive").rename(tmp_path / "away")
+            newest = Segment.named(max(cluster.data("n1").glob("*.archived")).name)
+            link = Link(Site.load(tmp_path, "n1"), cluster.cluster.machines[0], Port.LOG)
+            read = api.Read(Span(newest.first_index, None, 1000), 0)
+            assert (await eventually(lambda: link.call(api.READ, read, 5)))[0].index == newest.first_index
+            link.close()
+
+    asyncio.run(scene())
+
+
+def test_an_archive_is_added_and_then_moved_and_the_old_one_may_go(tmp_path):
+    async def scene():
+        old, new = tmp_path / "old", tmp_path / "new"
+        old.mkdir()
+        new.mkdir()
+        async with Processes(tmp_path, size=3, **SMALL) as cluster:
+            client = cluster.client("n1")
+            producer = Producer(client, "p")
+            await producer.send(150)
+            await client.set_archive(str(old), 10)
+            await eventually(lambda: oldest_is_archived(cluster))
+            await client.set_archive(str(new), 30)
+            await cluster.client("n2").set_archive(str(old), 20)
+            await producer.send(50)
+
+            async def moved():
+                archives = (await client.status()).archives
+                return archives.current == str(new) and archives.gathered
+
+            await eventually(moved)
+            shutil.rmtree(old)
+            cluster.stop("n1")
+            shutil.rmtree(cluster.data("n1"))
+            cluster.start("n1")
+            await cluster.settled()
+            await producer.check()
+            await troubles_are(cluster)
+
+    asyncio.run(scene())
+
+
+def test_a_setting_that_was_read_earlier_or_an_address_that_never_worked_changes_nothing():
+    archives = Archives()
+    for change in [
+        ("set", "/a", 1),
+        ("created", "/a", 1),
+        ("set", "/typo", 5),
+        ("set", "/b", 9),
+        ("set", "/a", 7),
+    ]:
+        archives = archives.after(ArchiveChange(*change))
+    assert archives == Archives("/b", 9, created=False, gathered=False, former=["/a"])
+    assert archives.after(ArchiveChange("set", "/a", 12)).created
+
+
+class _StrictBucket(BaseHTTPRequestHandler):
+    """What S3 documents for a bucket under Object Lock, and a caller without s3:ListBucket."""
+
+    protocol_version = "HTTP/1.1"
+
+    def do_PUT(self):
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        sound = self.headers["Content-MD5"] == base64.b64encode(hashlib.md5(body).digest()).decode()
+        if sound:
+            self.server.objects[self.path] = body
+        self.answer(200 if sound else 400, b"")
+
+    def do_GET(self):
+        body = self.server.objects.get(self.path)
+        self.answer(403 if body is None else 200, body or b"")
+
+    do_HEAD = do_GET
+
+    def answer(self, status, body):
+        self.send_response(status)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body if self.command == "GET" else b"")
+
+
+def test_s3_needs_no_list_permission_and_may_be_under_object_lock(aws_keys):
+    with ThreadingHTTPServer(("127.0.0.1", 0), _StrictBucket) as server:
+        server.objects = {}
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        bucket = archive_at(f"http://127.0.0.1:{server.server_port}/evidence")
+        disk, local = sealed_by_a_log_of(b"ours")
+        bucket.check(["a"])
+        assert bucket.fetch(bucket.take(disk, local).object_name) == read_file(disk, local.name)
+        server.shutdown()
 
 
 @pytest.mark.parametrize(

@@ -19,6 +19,27 @@ class Bug(NamedTuple):
 
 BUGS = [
     Bug(
+        "say ready while old segments are still being copied",
+        "log",
+        "log/member.py",
+        {
+            "if obtainable := self.census.obtainable:": "if obtainable := []:",
+            "if not self.census.whole:": "if False:",
+        },
+    ),
+    Bug(
+        "keep no room for a stop",
+        "log",
+        "log/reserve.py",
+        {"if not self._bytes:": "if True:"},
+    ),
+    Bug(
+        "spend the reserve on evidence",
+        "log",
+        "log/leader.py",
+        {"_FROM_RESERVE = Kind.STOP, Kind.MARK, Kind.ARCHIVE": "_FROM_RESERVE = tuple(Kind)"},
+    ),
+    Bug(
         "acknowledge before fsync",
         "log",
         "log/follower.py",

@@ -78,6 +78,8 @@ def _say_machines(machines: list[Json], has_quorum: bool) -> None:
         machine["fewest_copies"] for machine in machines if machine.get("fewest_copies") is not None
     ]:
         say(f"Fewest copies of any acknowledged entry: {max(copies)}.")
+    if any(machine.get("archive_moving") for machine in machines):
+        say("Some of the log is still only in a former archive. Keep that one.")
     for machine in machines:
         for trouble in machine.get("troubles", ()):
             say(f"{machine['node']}: {trouble['summary']}", style="bold red")

@@ -33,6 +33,8 @@ class Status(msgspec.Struct):
     waiting_for: str | None
     fewest_copies: int | None
     free_bytes: int | None
+    archive_moving: bool
+    """Some segments are still only in a former archive."""
     troubles: list[Trouble]
     gate: gate_api.GateStatus | None
     replicas: replica_api.WorkerStatus | None
@@ -68,6 +70,7 @@ async def read_status(backend: Backend) -> Status:
         waiting_for=waiting_for,
         fewest_copies=log.fewest_copies if log else None,
         free_bytes=log.free_bytes if log else None,
+        archive_moving=log is not None and not log.archives.gathered,
         troubles=[trouble for part in (log, gate) if part for trouble in part.troubles],
         gate=gate,
         replicas=replicas,

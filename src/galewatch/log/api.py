@@ -54,6 +54,7 @@ class FromLeader(msgspec.Struct, frozen=True, array_like=True):
 class Read(msgspec.Struct, frozen=True, array_like=True):
     span: Span
     wait_s: float
+    own_disk_only: bool = False
 
 
 class View(msgspec.Struct, frozen=True):

@@ -10,6 +10,7 @@ import msgspec
 from galewatch.cluster.config import ZONES, Machine, Site
 from galewatch.errors import Unavailable
 from galewatch.log import api
+from galewatch.log.archive_setting import ArchiveChange
 from galewatch.log.attestations import Attested
 from galewatch.log.entries import Appended, Batch, Entry, Head, Kind, LogStatus
 from galewatch.log.routing import Router
@@ -97,6 +98,13 @@ class LogClient:
                 if (attested := await self._ask(name, api.ATTESTED)).index >= min_index:
                     return attested
         raise Unavailable(f"no member within reach has committed entry {min_index}")
+
+    async def set_archive(self, address: str | None, position: int) -> None:
+        """`address` was the cluster's setting at `position`. It appends nothing if the log uses it."""
+        archives = (await self.status()).archives
+        if address != archives.current and position > archives.position:
+            change = ArchiveChange("set", address, position)
+            await self.append(Kind.ARCHIVE, msgspec.msgpack.encode(change), resend=True)
 
     async def members(self) -> list[Machine]:
         """The voters, as the leader has them."""

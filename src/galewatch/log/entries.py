@@ -8,6 +8,7 @@ import enum
 
 import msgspec
 
+from galewatch.log.archive_setting import Archives
 from galewatch.trouble import Trouble
 
 
@@ -90,16 +91,6 @@ class Head(msgspec.Struct, frozen=True, array_like=True):
     position: int
     stop_index: int = 0
     """Of the newest committed `Kind.STOP` entry."""
-
-
-class Archives(msgspec.Struct, frozen=True):
-    """Where old segments go, and where they have gone before."""
-
-    current: str | None = None
-    opened: bool = False
-    """The cluster's folder has been made there. If it is missing from now on, the archive is not mounted."""
-    former: list[str] = []
-    """The newest first."""
 
 
 class LogStatus(msgspec.Struct, frozen=True):

@@ -12,6 +12,7 @@ import msgspec
 
 from galewatch.cluster.config import Machine
 from galewatch.log import records
+from galewatch.log.archive_setting import Archives, change_in
 from galewatch.log.attestations import Attested
 from galewatch.log.entries import Batch, Entry, Head, Kind, Refused, Stored
 from galewatch.wire.frames import unpack
@@ -107,6 +108,7 @@ class _Snapshot(msgspec.Struct, frozen=True):
     producers: list[tuple[str, bytes]]
     stop_index: int = 0
     attested: Attested = msgspec.field(default_factory=Attested)
+    archives: Archives = Archives()
 
 
 _SNAPSHOT = msgspec.msgpack.Decoder(_Snapshot)
@@ -118,6 +120,7 @@ class Ledger:
         self.members: Members | None = None
         self.stop_index = 0
         self.attested = Attested()
+        self.archives = Archives()
         self.producers: OrderedDict[str, bytes] = OrderedDict()
         """The one that has been silent the longest comes first, and is the first to be forgotten."""
         self._producers_max = producers_max
@@ -135,6 +138,8 @@ class Ledger:
             self.members = members_in(entry)
         elif entry.kind == Kind.STOP:
             self.stop_index = entry.index
+        elif entry.kind == Kind.ARCHIVE:
+            self.archives = self.archives.after(change_in(entry.payload))
         for producer, batch, first in numbered_batches(entry):
             self.producers[producer] = extend(self.producers.pop(producer, None), batch, first)
             if len(self.producers) > self._producers_max:
@@ -151,7 +156,15 @@ class Ledger:
         last = msgspec.structs.replace(self.last, batches=[], skipped=[], payload=b"")
         producers = list(self.producers.items())
         return records.encode(
-            _Snapshot(last, self.members, self._term_starts, producers, self.stop_index, self.attested)
+            _Snapshot(
+                last,
+                self.members,
+                self._term_starts,
+                producers,
+                self.stop_index,
+                self.attested,
+                self.archives,
+            )
         )
 
     @classmethod
@@ -161,6 +174,7 @@ class Ledger:
         ledger.last = snapshot.last
         ledger.members = snapshot.members
         ledger.stop_index = snapshot.stop_index
+        ledger.archives = snapshot.archives
         ledger.attested = snapshot.attested
         ledger.attested.index = snapshot.last.index
         ledger.producers = OrderedDict(snapshot.producers)

@@ -15,6 +15,7 @@ from typing import NamedTuple
 from galewatch.cluster.config import Machine
 from galewatch.errors import InvalidInput
 from galewatch.log import messages
+from galewatch.log.archive_setting import change_in
 from galewatch.log.census import Census
 from galewatch.log.disk import Disk
 from galewatch.log.election import Election
@@ -329,6 +330,8 @@ def check_append(kind: Kind, payload: bytes, batches: Sequence[Batch]) -> None:
         raise InvalidInput(f"an entry of {len(payload):,} bytes is over the limit of {PAYLOAD_BYTES_MAX:,}")
     if kind in (Kind.TICK, Kind.MEMBERS):
         raise InvalidInput(f"only the leader itself appends a {kind.name} entry")
+    if kind == Kind.ARCHIVE:
+        change_in(payload)  # Every member's ledger will have to read it.
     if bool(batches) != (kind == Kind.EVENTS):
         raise InvalidInput("events come in one or more batches, and a record in none")
     if not all(0 <= batch.count < 1 << 32 for batch in batches):

@@ -32,6 +32,8 @@ class Reserve:
         if 0 < self._wanted_bytes - self._bytes <= self.free_bytes - self._wanted_bytes:
             with contextlib.suppress(DiskFull):  # A quota does not show in the free bytes.
                 self._disk.allocate(RESERVE, self._wanted_bytes)
+                self._disk.sync(RESERVE)
+                self._disk.sync_folder()
                 self._bytes = self._wanted_bytes
         self.short = min(self._bytes, self.free_bytes) < self._wanted_bytes
 

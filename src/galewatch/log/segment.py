@@ -20,7 +20,9 @@ from galewatch.log.ranges import Ranges
 
 _BLOCK_BYTES = 64 << 10
 _TRAILER_BYTES = 8
-_NAME = re.compile(r"([0-9]{16})-([0-9]{16})-([0-9]{16,})-([0-9]{16,})\.(segment|archived)")
+_NAME = re.compile(
+    r"([0-9]{16})-([0-9]{16})-([0-9]{16,})-([0-9]{16,})(?:-([0-9a-f]{16}))?\.(segment|archived)"
+)
 
 ENTRY = msgspec.msgpack.Decoder(Entry)
 
@@ -34,12 +36,21 @@ class Segment(NamedTuple):
     last_position: int
     archived: bool = False
     """The bytes are in the archive, and the local file is an empty marker."""
+    digest: str = ""
+    """Of a marker's bytes, if the plain name was taken in the archive."""
 
     @property
     def name(self) -> str:
-        suffix = "archived" if self.archived else "segment"
+        return self._stem + (".archived" if self.archived else ".segment")
+
+    @property
+    def object_name(self) -> str:
+        return self._stem + ".segment"
+
+    @property
+    def _stem(self) -> str:
         numbers = (self.first_index, self.last_index, self.first_position, self.last_position)
-        return "-".join(f"{number:016}" for number in numbers) + f".{suffix}"
+        return "-".join(f"{number:016}" for number in numbers) + (self.digest and f"-{self.digest}")
 
     @property
     def indexes(self) -> Ranges:
@@ -54,7 +65,9 @@ class Segment(NamedTuple):
         match = _NAME.fullmatch(name)
         if match is None:
             return None
-        return cls(int(match[1]), int(match[2]), int(match[3]), int(match[4]), match[5] == "archived")
+        return cls(
+            int(match[1]), int(match[2]), int(match[3]), int(match[4]), match[6] == "archived", match[5] or ""
+        )
 
 
 class Span(msgspec.Struct, frozen=True, array_like=True):

@@ -14,10 +14,13 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NamedTuple, NoReturn
 
+import msgspec
+
 from galewatch.bell import Bell
 from galewatch.cluster.config import Machine, Port, Site
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.log import api, messages
+from galewatch.log.archiver import Archiver
 from galewatch.log.attestations import Attested
 from galewatch.log.disk import DiskFull, Folder
 from galewatch.log.door import Door
@@ -25,7 +28,7 @@ from galewatch.log.entries import Appended, Entry, Head, Kind, LogStatus
 from galewatch.log.history import History
 from galewatch.log.member import Member, check_append
 from galewatch.log.requests import Answer, Declined, Unknown
-from galewatch.log.segment import Segment
+from galewatch.log.segment import Segment, Span
 from galewatch.log.settings import Settings
 from galewatch.log.store import Job
 from galewatch.log.thread import DiskThread
@@ -37,6 +40,7 @@ logger = logging.getLogger(__name__)
 _FULL_DISK_RETRY_S = 0.25
 _HAND_OVER_PATIENCE_S = 1.5
 _INTRODUCTION_S = 1.0
+_PEER_READ_S = 1.5
 _LANES = {messages.Append: "entries", messages.Install: "entries", messages.Piece: "copies"}
 """Bulky messages have connections of their own, so that a heartbeat never queues behind one."""
 
@@ -91,7 +95,8 @@ class _Process:
         self._commit_index, self._members = 0, self._member.members
         self._store_thread, self._upkeep_thread = DiskThread("store"), DiskThread("upkeep")
         self._failure: asyncio.Future[NoReturn] = self._loop.create_future()
-        self._history = History(site, self._member, disk, settings)
+        self._archiver = Archiver(site, self._member, disk, settings, self._propose_archive)
+        self._history = History(self._member, disk, self._archiver, self._read_from_peer)
 
     async def run(self) -> None:
         server = Server(self._site)
@@ -112,7 +117,7 @@ class _Process:
                 self._beat(),
                 self._introduce(),
                 self._narrate(),
-                self._history.keep_archiving(),
+                self._archiver.run(),
             )
             tasks = [group.create_task(duty) for duty in duties]
             await terminated.wait()
@@ -274,6 +279,9 @@ class _Process:
         self._member.append(number, write.kind, write.payload, write.batches)
         self._stir()
 
+    def _propose_archive(self, change: bytes) -> None:
+        self._let_write(next(self._numbers), api.Write(Kind.ARCHIVE, change, []))
+
     def _let_read(self, number: int) -> None:
         self._member.barrier(number)
         self._stir()
@@ -312,8 +320,14 @@ class _Process:
                 f"{self._site.machine.name} has yet to copy that part of the log from its peers"
             )
         if isinstance(found, Segment):
-            return await self._history.read(found, span)
+            return await self._history.read(found, span, read.own_disk_only)
         return found if found or member.state.keeping_up else None
+
+    async def _read_from_peer(self, name: str, span: Span) -> list[Entry] | None:
+        link = self._link(name, "reads")
+        return (
+            await link.call(api.READ, api.Read(span, 0, own_disk_only=True), _PEER_READ_S) if link else None
+        )
 
     async def _on_view(self, _: None) -> api.View:
         member = self._member
@@ -322,7 +336,9 @@ class _Process:
         return api.View(status.term, leader, member.members, status.waiting_for)
 
     async def _on_status(self, _: None) -> LogStatus:
-        return self._member.status()
+        status, archiver = self._member.status(), self._archiver
+        troubles = status.troubles + archiver.troubles()
+        return msgspec.structs.replace(status, troubles=troubles, archives=archiver.archive.archives)
 
     async def _on_attested(self, _: None) -> Attested:
         return self._member.store.ledger.attested

@@ -197,7 +197,7 @@ class Upkeep:
             self._disk.rename(marker.name + PARTIAL, marker.name)
         self._disk.sync_folder()
         for marker in markers:
-            self._remove_if_there(marker._replace(archived=False).name)  # It was damaged.
+            self._remove_if_there(marker._replace(archived=False, digest="").name)  # It was damaged.
 
     def _remove_if_there(self, name: str) -> None:
         with contextlib.suppress(FileNotFoundError):

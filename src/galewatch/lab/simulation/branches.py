@@ -38,7 +38,7 @@ _BRANCHES: list[tuple[object, str, str, Condition | None]] = [
     ),
     (Leader, "resign", "log: a leader stepped down", None),
     (Upkeep, "discard", "log: a sealed segment was found damaged", None),
-    (Upkeep, "_copied", "log: a segment was copied from a peer", lambda _, copied: copied),
+    (Upkeep, "_stored", "log: a segment was copied from a peer", lambda _, segments, error: not error),
     (Repair, "_fetch", "gate: a sealed file was asked of a peer", None),
     (Memory, "adopt", "replicas: a checkpoint was loaded", None),
     (

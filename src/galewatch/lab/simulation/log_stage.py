@@ -160,6 +160,10 @@ class LogStage(Stage):
             deadline,
         )
 
+    async def write_stop(self) -> None:
+        while not isinstance(await self._append(Kind.STOP, b"stop", [], self.log_hosts), Appended):
+            pass
+
     async def close(self) -> None:
         for client in self._clients:
             client.cancel()

@@ -16,12 +16,14 @@ from galewatch.cluster.config import Machine
 from galewatch.lab.simulation.host import Host
 from galewatch.lab.simulation.stage import Fault, Stage
 from galewatch.lab.simulation.streams import Stream
+from galewatch.log.reserve import RESERVE
 from galewatch.log.segment import Segment
 from galewatch.log.survey import IDENTITY
 
 HURT_MAX = 2
 RECOVERY_S = 60.0
 _HOUR_S = 3600.0
+_NEVER_READ = IDENTITY, RESERVE
 
 
 class Nemesis:
@@ -275,7 +277,9 @@ class Nemesis:
         if not (hosts := self._may_hurt()):
             return
         host = self._victim("bit rot", hosts)
-        names = [name for name, file in host.disk.files.items() if file.settled_bytes and name != IDENTITY]
+        names = [
+            name for name, file in host.disk.files.items() if file.settled_bytes and name not in _NEVER_READ
+        ]
         if not names:
             return
         name = self._rng.choice(

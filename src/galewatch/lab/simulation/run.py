@@ -12,6 +12,7 @@ import xxhash
 
 from galewatch.lab.simulation.branches import counting_branches
 from galewatch.lab.simulation.changes import Changes
+from galewatch.lab.simulation.disk_drills import fill_all, wipe_each_in_turn
 from galewatch.lab.simulation.log_stage import LogStage
 from galewatch.lab.simulation.nemesis import RECOVERY_S, Nemesis
 from galewatch.lab.simulation.sandbox import narrating
@@ -84,6 +85,8 @@ async def _tell(stage: Stage, scope: Scope) -> None:
         await nemesis.await_recovery()
         if timeline.chance(0.1):
             await nemesis.roll_back_a_machine()
+        elif isinstance(stage, LogStage) and timeline.chance(0.2):
+            await timeline.rng.choice([wipe_each_in_turn, fill_all])(stage, nemesis)
     await nemesis.storm()
 
     await stage.demand_progress(nemesis.heal_a_majority())

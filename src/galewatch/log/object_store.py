@@ -1,0 +1,153 @@
+"""The two kinds of place that an archive can be: a shared folder, and S3-compatible storage."""
+
+import base64
+import contextlib
+import hashlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Protocol
+from urllib.parse import urlsplit
+
+from galewatch.errors import InvalidInput, Unavailable
+from galewatch.log.disk import Folder, replace_file
+
+
+class ObjectStore(Protocol):
+    """One cluster's objects. Every method blocks, and raises `Unavailable` if it fails."""
+
+    def create(self) -> None:
+        """Makes the place for them. Nothing else does."""
+
+    def size(self, name: str) -> int | None:
+        """None if there is no such object."""
+
+    def read(self, name: str, offset: int, length: int) -> bytes: ...
+
+    def put(self, name: str, data: bytes) -> None: ...
+
+
+def connect(address: str, cluster: str, machine: str) -> ObjectStore:
+    """`address` is a folder, `s3://BUCKET/PREFIX`, or `http(s)://HOST:PORT/BUCKET/PREFIX`."""
+    return _Bucket(address, cluster) if "://" in address else _SharedFolder(Path(address) / cluster, machine)
+
+
+def check_address(address: str) -> None:
+    if "://" not in address:
+        if not Path(address).is_absolute():
+            raise InvalidInput(f"the archive folder {address!r} must be an absolute path")
+        return
+    url = urlsplit(address)
+    if url.scheme not in ("s3", "http", "https") or not url.netloc or not _locate(address)[1]:
+        forms = "a folder, s3://BUCKET/PREFIX or https://HOST/BUCKET/PREFIX"
+        raise InvalidInput(f"the archive must be {forms}")
+    if url.username is not None:
+        raise InvalidInput(
+            "the archive's keys go in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, not in its URL"
+        )
+
+
+def _locate(address: str) -> tuple[str | None, str, list[str]]:
+    """The endpoint, the bucket and the parts of the prefix."""
+    url = urlsplit(address)
+    parts = [part for part in url.path.split("/") if part]
+    if url.scheme == "s3":
+        return None, url.netloc, parts
+    return f"{url.scheme}://{url.netloc}", "".join(parts[:1]), parts[1:]
+
+
+@contextlib.contextmanager
+def _failing_as_unavailable(*errors: type[Exception]) -> Iterator[None]:
+    try:
+        yield
+    except errors as error:
+        raise Unavailable(f"the archive failed: {error}") from None
+
+
+class _SharedFolder:
+    def __init__(self, path: Path, machine: str) -> None:
+        self._path = path
+        self._machine = machine
+
+    def create(self) -> None:
+        with _failing_as_unavailable(OSError):
+            self._path.parent.stat()
+            Folder(self._path)
+
+    def size(self, name: str) -> int | None:
+        with _failing_as_unavailable(OSError):
+            self._require_mount()
+            return (self._path / name).stat().st_size if (self._path / name).exists() else None
+
+    def read(self, name: str, offset: int, length: int) -> bytes:
+        with _failing_as_unavailable(OSError), open(self._path / name, "rb") as file:
+            file.seek(offset)
+            return file.read(length)
+
+    def put(self, name: str, data: bytes) -> None:
+        own_name = f"{name}.{self._machine}"  # Several members may be writing this segment at once.
+        with _failing_as_unavailable(OSError):
+            self._require_mount()
+            with contextlib.closing(Folder(self._path)) as folder:
+                replace_file(folder, own_name, data)
+                folder.rename(own_name, name)
+                folder.sync_folder()
+
+    def _require_mount(self) -> None:
+        """A mount point without its mount is an empty folder on the local disk."""
+        if not self._path.is_dir():
+            raise Unavailable(
+                f"the archive's folder {self._path} is missing: is {self._path.parent} mounted?"
+            )
+
+
+class _Bucket:
+    """Credentials and region come from wherever the AWS tools look for them."""
+
+    def __init__(self, address: str, cluster: str) -> None:
+        import boto3  # Here, because it takes longer to import than all the rest of the log.
+        from botocore.config import Config
+        from botocore.exceptions import BotoCoreError, ClientError
+
+        endpoint, self._bucket, prefix = _locate(address)
+        self._prefix = "/".join([*prefix, cluster, ""])
+        self._errors = (BotoCoreError, ClientError)
+        config = Config(
+            connect_timeout=1,
+            read_timeout=10,
+            retries={"total_max_attempts": 1},
+            # We compare every byte ourselves, and not every compatible server knows the newer checksums.
+            request_checksum_calculation="when_required",
+            response_checksum_validation="when_required",
+        )
+        with _failing_as_unavailable(*self._errors, ValueError):
+            self._client = boto3.Session().client("s3", endpoint_url=endpoint, config=config)
+
+    def create(self) -> None:
+        """A prefix needs no making."""
+
+    def size(self, name: str) -> int | None:
+        with _failing_as_unavailable(*self._errors):
+            try:
+                return self._client.head_object(Bucket=self._bucket, Key=self._prefix + name)["ContentLength"]
+            except self._client.exceptions.ClientError as error:
+                # To a caller without s3:ListBucket, S3 reports a missing object as forbidden.
+                if error.response["ResponseMetadata"]["HTTPStatusCode"] not in (403, 404):
+                    raise
+                return None
+
+    def read(self, name: str, offset: int, length: int) -> bytes:
+        if length <= 0:
+            return b""
+        with _failing_as_unavailable(*self._errors):
+            wanted = f"bytes={offset}-{offset + length - 1}"
+            return self._client.get_object(Bucket=self._bucket, Key=self._prefix + name, Range=wanted)[
+                "Body"
+            ].read()
+
+    def put(self, name: str, data: bytes) -> None:
+        # A bucket under Object Lock refuses an upload without a checksum. Every server knows this one.
+        checksum = base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
+        with _failing_as_unavailable(*self._errors):
+            self._client.put_object(
+                Bucket=self._bucket, Key=self._prefix + name, Body=data, ContentMD5=checksum
+            )
