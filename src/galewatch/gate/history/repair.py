@@ -1,6 +1,7 @@
 """Keeps a member's snapshots and chunks whole: scrubs them, fetches what is missing, and archives them."""
 
 import asyncio
+import contextlib
 import logging
 from typing import NoReturn
 
@@ -8,6 +9,7 @@ from galewatch.cluster.config import Machine, Site
 from galewatch.errors import Malformed, Unavailable
 from galewatch.gate.client import GateClient
 from galewatch.gate.history import snapshot
+from galewatch.gate.history.archiver import Archiver, snapshots_to_archive
 from galewatch.gate.history.files import Files, number_in, unpack
 from galewatch.gate.history.rows import History
 from galewatch.log.attestations import Seal
@@ -28,7 +30,7 @@ class Lost(Unavailable):
 
 class Repair:
     def __init__(self, site: Site, files: Files, log_client: LogClient, gates: GateClient) -> None:
-        self._site, self._files, self._log, self._gates = site, files, log_client, gates
+        self._files, self._gates, self._archiver = files, gates, Archiver(site, files, log_client)
         # What this member should hold.
         self.seals: list[Seal] = []
         self.history: History | None = None
@@ -36,11 +38,16 @@ class Repair:
         self._lender: Machine | None = None
 
     @property
+    def _chunk_names(self) -> list[str]:
+        """Newest first, since those are read most."""
+        return self.history.chunk_names[::-1] if self.history else []
+
+    @property
     def complete(self) -> bool:
         """The newest seal may still be being written. Until then, the one before and the log stand for it."""
         if self.history is None:
             return False
-        wanted = [*self.history.chunk_names, *(seal.snapshot for seal in self.seals[:-1])]
+        wanted = [*self._chunk_names, *(seal.snapshot for seal in self.seals[:-1])]
         return all(name in self._files or name in self._lost for name in wanted)
 
     @property
@@ -79,7 +86,7 @@ class Repair:
             await asyncio.sleep(REPAIR_EVERY_S)
             await asyncio.to_thread(self._files.look_again)
             wanted = [seal.snapshot for seal in reversed(seals) if seal in self.seals]
-            wanted += reversed(self.history.chunk_names if self.history else [])
+            wanted += self._chunk_names
             missing = [name for name in wanted if name not in self._files]
             self._lost.intersection_update(missing)
             if loop.time() < retry_at:
@@ -118,11 +125,17 @@ class Repair:
                     return packed, content
             except (Unavailable, Malformed):
                 silent.append(peer.name)
+        with contextlib.suppress(Unavailable, Malformed):
+            packed = await self._archiver.fetch(name)
+            return packed, await asyncio.to_thread(unpack, name, packed)
         if silent:
             raise Unavailable(f"{name} has yet to be fetched: {', '.join(silent)} may have it")
         raise Lost(f"no member holds {name}, and no archive has supplied it")
 
-    # Scrubbing
+    # Scrubbing and archiving
+
+    async def keep_archiving(self) -> NoReturn:
+        await self._archiver.keep_archiving(lambda: self._chunk_names + snapshots_to_archive(self.seals))
 
     async def keep_scrubbing(self) -> NoReturn:
         while True:

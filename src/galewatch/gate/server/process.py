@@ -72,7 +72,7 @@ class GateProcess:
         server.on(api.FILE, self._file)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(server.serve(Port.GATE))
-            for job in repair.keep_repairing, repair.keep_scrubbing:
+            for job in repair.keep_repairing, repair.keep_scrubbing, repair.keep_archiving:
                 tasks.create_task(job())
             while True:
                 await self._fold_once()
