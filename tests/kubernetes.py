@@ -10,6 +10,7 @@ from tests.programs import conda, eventually, free_port, running
 
 RBAC = Path(__file__).parent.parent / "examples/kubernetes/rbac.yaml"
 AGENT = "system:serviceaccount:default:galewatch"
+SERVER_NAME = "api.galewatch.test"  # Never looked up: it is only a name in a certificate.
 AUDIT_POLICY = {
     "apiVersion": "audit.k8s.io/v1",
     "kind": "Policy",
@@ -59,15 +60,24 @@ class ControlPlane:
 
     def agent_writes(self, name):
         """Every body that the agent has stored under this name, from the API server's own audit log."""
-        records = [json.loads(line) for line in (self.folder / "audit.log").read_text().splitlines()]
+        return [each["requestObject"] for each in self._granted() if each["objectRef"].get("name") == name]
+
+    def evictions(self, namespace):
+        """The name of the pod in each eviction that the API server granted to the agent."""
         return [
-            record["requestObject"]
-            for record in records
-            if record["objectRef"].get("name") == name and record["responseStatus"]["code"] < 300
+            record["objectRef"]["name"]
+            for record in self._granted()
+            if record["objectRef"].get("subresource") == "eviction"
+            and record["objectRef"]["namespace"] == namespace
         ]
 
-    def write_config(self, path, user):
+    def _granted(self):
+        lines = (self.folder / "audit.log").read_text().split("\n")[:-1]
+        return [record for record in map(json.loads, lines) if record["responseStatus"]["code"] < 300]
+
+    def write_config(self, path, user, cluster=()):
         server = {"server": f"https://127.0.0.1:{self.port}", "certificate-authority": "certs/apiserver.crt"}
+        server.update(cluster)
         config = {
             "apiVersion": "v1",
             "kind": "Config",
@@ -87,9 +97,14 @@ def control_plane(folder):
     (folder / "tokens.csv").write_text(f"{token},admin,1,system:masters\n")
     (folder / "audit.json").write_text(json.dumps(AUDIT_POLICY))
     # One key signs service account tokens, and a client certificate that is its own authority.
-    request = """req -x509 -newkey rsa:2048 -nodes -keyout accounts.key -out client.crt -days 1
-        -subj /O=system:masters/CN=certified"""
-    subprocess.run([plane.bin / "openssl", *request.split()], cwd=folder, check=True, capture_output=True)
+    # It also signs a certificate for another server name, as an old authority did: with no key usage.
+    for request in (
+        "-newkey rsa:2048 -nodes -keyout accounts.key -out client.crt -subj /O=system:masters/CN=certified",
+        f"""-key accounts.key -CA client.crt -CAkey accounts.key -out named.crt -subj /CN={SERVER_NAME}
+            -addext subjectAltName=DNS:{SERVER_NAME}""",
+    ):
+        command = [plane.bin / "openssl", "req", "-x509", "-days", "1", *request.split()]
+        subprocess.run(command, cwd=folder, check=True, capture_output=True)
     clients, peers = f"http://127.0.0.1:{free_port()}", f"http://127.0.0.1:{free_port()}"
     etcd = f"""--data-dir=etcd --listen-client-urls={clients} --advertise-client-urls={clients}
         --listen-peer-urls={peers} --initial-advertise-peer-urls={peers} --initial-cluster=default={peers}"""
@@ -99,7 +114,8 @@ def control_plane(folder):
         --service-account-key-file=accounts.key --service-account-signing-key-file=accounts.key
         --service-account-issuer=https://127.0.0.1:{plane.port}
         --service-cluster-ip-range=10.0.0.0/24 --disable-admission-plugins=ServiceAccount
-        --audit-policy-file=audit.json --audit-log-path=audit.log --client-ca-file=client.crt"""
+        --audit-policy-file=audit.json --audit-log-path=audit.log --client-ca-file=client.crt
+        --tls-sni-cert-key=named.crt,accounts.key"""
     controllers = """--kubeconfig=admin.kubeconfig --secure-port=0 --bind-address=127.0.0.1
         --leader-elect=false --controllers=deployment,replicaset,disruption,resourcequota"""
 

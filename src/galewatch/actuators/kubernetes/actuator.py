@@ -6,131 +6,155 @@ Each object carries a mark: the latest attempt on it, and how that attempt stand
    is there exactly if the edit was made, and a process that was paused after its read cannot write.
 2. An attempt is made only over an earlier mark, so marks only move forward.
 3. Settling an attempt that has left no mark writes a `void` mark in its place. By 1 and 2 it can never run.
-
-The mark is a label. `kubectl rollout undo` would replace an annotation with an older revision's.
+4. Work that follows an edit is done only under a `running` mark. An abort ends that mark, for every machine.
 """
 
-import logging
-import re
-from typing import NamedTuple
+from collections.abc import Awaitable, Callable
+from functools import partial
+from pathlib import Path
 
-import xxhash
+from galewatch.actuators.base import Attempt, Outcome, Reply
+from galewatch.actuators.kubernetes.api import Api, ApiError, Connector, Object, Unreachable
+from galewatch.actuators.kubernetes.change import Change, Declined, annotations, labels
+from galewatch.actuators.kubernetes.drain import Drain, Undrain
+from galewatch.actuators.kubernetes.mark import MARK_LABEL, Mark
+from galewatch.actuators.kubernetes.rollback import Rollback
+from galewatch.actuators.kubernetes.throttle import Throttle, Unthrottle
 
-from galewatch.actuators.base import Attempt, Outcome
-from galewatch.actuators.http import NoAnswer
-from galewatch.actuators.kubernetes.api import Api, ApiError, Object
-from galewatch.actuators.kubernetes.changes import CHANGES, Change, Declined
-from galewatch.actuators.kubernetes.kubeconfig import Kubeconfig
-
-log = logging.getLogger(__name__)
-
-MARK_LABEL = "galewatch.io/attempt"
 ACTION_ANNOTATION = "galewatch.io/action"  # For people. It is never read back.
+NOTE_ANNOTATION = "galewatch.io/note"
+NOTE_CHARS_MAX = 1000
 WRITE_TRIES = 8  # Status updates change an object's version too, so a conflict is routine.
 
-_MARK = re.compile(r"v1\.(\d+)\.(\d+)\.([0-9a-f]{8})\.(running|done|failed|void)")
+CHANGES: dict[str, type[Change]] = {
+    "drain_host": Drain,
+    "undrain_host": Undrain,
+    "rollback_deploy": Rollback,
+    "throttle_tenant": Throttle,
+    "unthrottle_tenant": Unthrottle,
+}
 
-
-class _Mark(NamedTuple):
-    fence: int
-    attempt: int
-    action: str  # A hash of the action's id, since a label holds only 63 plain characters.
-    state: Outcome
-
-    @classmethod
-    def of(cls, attempt: Attempt, state: Outcome) -> "_Mark":
-        return cls(attempt.fence, attempt.attempt, xxhash.xxh32_hexdigest(attempt.id.encode()), state)
-
-    @classmethod
-    def on(cls, target: Object) -> "_Mark | None":
-        text = target["metadata"].get("labels", {}).get(MARK_LABEL)
-        if text is None:
-            return None
-        if not (match := _MARK.fullmatch(text)):
-            raise Declined(f"its label {MARK_LABEL}={text} is not one that this version wrote")
-        return cls(int(match[1]), int(match[2]), match[3], Outcome(match[4]))
-
-    def precedes(self, attempt: Attempt) -> bool:
-        return (self.fence, self.attempt) < (attempt.fence, attempt.attempt)
-
-    def __str__(self) -> str:
-        return f"v1.{self.fence}.{self.attempt}.{self.action}.{self.state}"
+_NOTHING_TO_UNDO = Reply(Outcome.DONE, "the target was deleted, so there is nothing to undo")
 
 
 class Kubernetes:
-    def __init__(self, config: Kubeconfig) -> None:
-        self._api = Api(config)
+    def __init__(self, kubeconfig_path: Path) -> None:
+        self._connector = Connector(kubeconfig_path)
 
-    async def execute(self, attempt: Attempt) -> Outcome:
-        try:
-            change = self._change_for(attempt)
-            for _ in range(WRITE_TRIES):
-                target = await change.read()
-                mark = _Mark.on(target)
-                if mark and not mark.precedes(attempt):
-                    raise Declined(f"it is fenced off by the label {MARK_LABEL}={mark}")
-                await change.edit(target)
-                if await self._write(change, target, change.outcome_of_edit):
-                    return change.outcome_of_edit
-        except NoAnswer as error:
-            return error.outcome
-        except (Declined, ApiError) as error:
-            log.warning("could not %s %s: %s", attempt.kind, attempt.target, error)
-            if isinstance(error, Declined) or error.permanent:
-                return Outcome.REFUSED
-        return Outcome.LOST
+    async def execute(self, attempt: Attempt) -> Reply:
+        return await self._call(partial(_execute, attempt))
 
-    async def settle(self, attempt: Attempt) -> Outcome:
+    async def settle(self, attempt: Attempt) -> Reply:
+        return await self._call(partial(_settle, attempt, None))
+
+    async def abort(self, attempt: Attempt, reason: str) -> Reply:
+        return await self._call(partial(_settle, attempt, reason))
+
+    async def probe(self) -> str | None:
         try:
-            change = self._change_for(attempt)
-        except Declined:
-            return Outcome.VOID  # `execute` refuses this attempt whenever it is asked.
-        try:
-            for _ in range(WRITE_TRIES):
-                if outcome := await self._try_to_settle(change):
-                    return outcome
-        except NoAnswer as error:
-            return error.outcome
-        except (Declined, ApiError) as error:
-            log.warning("could not settle %s %s: %s", attempt.kind, attempt.target, error)
-            if isinstance(error, Declined) or error.status == 404:  # The mark went with the object.
-                return Outcome.CANNOT_SETTLE
-        return Outcome.LOST
+            async with self._connector.session() as api:
+                await api.get("api")  # Open to any user who has logged in, and to nobody else.
+        except (Unreachable, ApiError) as error:
+            return str(error)
+        return None
 
     async def close(self) -> None:
-        await self._api.close()
+        """No connection outlives its call."""
 
-    def _change_for(self, attempt: Attempt) -> Change:
-        if attempt.kind not in CHANGES:
-            raise Declined(f"the Kubernetes actuator does only {', '.join(CHANGES)}")
-        return CHANGES[attempt.kind](self._api, attempt)
-
-    async def _try_to_settle(self, change: Change) -> Outcome | None:
-        """The attempt's state, or `None` if the object changed before that could be recorded."""
-        attempt = change.attempt
-        target = await change.read()
-        mark = _Mark.on(target)
-        if mark is None or mark.precedes(attempt):
-            state = Outcome.VOID
-        elif mark.action != _Mark.of(attempt, mark.state).action:
-            raise Declined(f"a later action has replaced its mark with {mark}")
-        elif mark.attempt != attempt.attempt:
-            return Outcome.VOID  # Nothing else allows a later attempt at the same action.
-        elif mark.state is not Outcome.RUNNING:
-            return mark.state
-        elif (state := await change.advance(target)) is Outcome.RUNNING:
-            return state
-        return state if await self._write(change, target, state) else None
-
-    async def _write(self, change: Change, target: Object, state: Outcome) -> bool:
-        """Store the object with its new mark. False means that it had changed, and nothing was written."""
-        attempt, metadata = change.attempt, target["metadata"]
-        metadata.setdefault("labels", {})[MARK_LABEL] = str(_Mark.of(attempt, state))
-        metadata.setdefault("annotations", {})[ACTION_ANNOTATION] = f"{attempt.kind} {attempt.id}: {state}"
+    async def _call(self, work: Callable[[Api], Awaitable[Reply]]) -> Reply:
+        api = None
         try:
-            await self._api.write(change.collection, target)
+            async with self._connector.session() as api:
+                reply = await work(api)
+        except Unreachable as error:
+            reply = Reply(Outcome.LOST if api and api.may_have_written else Outcome.UNSENT, str(error))
+        return Reply(reply.outcome, reply.note[:NOTE_CHARS_MAX])
+
+
+async def _execute(attempt: Attempt, api: Api) -> Reply:
+    try:
+        change = _change_for(attempt, api)
+        return await _despite_conflicts(partial(_make_edit, change))
+    except Declined as error:
+        return Reply(Outcome.REFUSED, str(error))
+    except ApiError as error:
+        if error.gone and change.is_undo:
+            return _NOTHING_TO_UNDO
+        return Reply(Outcome.REFUSED if error.permanent else Outcome.DEFERRED, str(error))
+
+
+async def _settle(attempt: Attempt, abort_reason: str | None, api: Api) -> Reply:
+    try:
+        change = _change_for(attempt, api)
+    except Declined:
+        return Reply(Outcome.VOID)  # `execute` refuses this attempt whenever it is asked.
+    try:
+        return await _despite_conflicts(partial(_follow_up, change, abort_reason))
+    except Declined as error:
+        return Reply(Outcome.CANNOT_SETTLE, str(error))
+    except ApiError as error:
+        if error.gone:  # Whatever the attempt did has gone with the object.
+            return _NOTHING_TO_UNDO if change.is_undo else Reply(Outcome.OVERRULED, "the target was deleted")
+        return Reply(Outcome.LOST, str(error))
+
+
+def _change_for(attempt: Attempt, api: Api) -> Change:
+    if attempt.kind not in CHANGES:
+        raise Declined(f"the Kubernetes actuator does only {', '.join(CHANGES)}")
+    return CHANGES[attempt.kind](api, attempt)
+
+
+async def _despite_conflicts(step: Callable[[], Awaitable[Reply]]) -> Reply:
+    """Start a step again, from its read, if the object changed before its write."""
+    for _ in range(WRITE_TRIES - 1):
+        try:
+            return await step()
         except ApiError as error:
-            if error.status == 409:
-                return False
-            raise
-        return True
+            if error.status != 409:
+                raise
+    return await step()
+
+
+async def _make_edit(change: Change) -> Reply:
+    target = await change.read()
+    mark = Mark.on(target)
+    if mark is None or mark.precedes(change.attempt):
+        return await _record(change, target, await change.edit(target))
+    if mark.state is not Outcome.VOID and mark == Mark.of(change.attempt, mark.state):
+        return _recorded(mark, target)  # Our write landed, and the conflict came from the library's resend.
+    raise Declined(f"it is fenced off by the label {MARK_LABEL}={mark}")
+
+
+async def _follow_up(change: Change, abort_reason: str | None) -> Reply:
+    attempt = change.attempt
+    target = await change.read()
+    mark = Mark.on(target)
+    if mark is None or mark.precedes(attempt):
+        return await _record(change, target, Reply(Outcome.VOID))
+    if mark.action != Mark.of(attempt, mark.state).action:
+        raise Declined(f"a later action has replaced its mark with {mark}")
+    if mark.attempt != attempt.attempt:
+        return Reply(Outcome.VOID)  # Nothing else allows a later attempt at the same action.
+    if mark.state is not Outcome.RUNNING:
+        return _recorded(mark, target)
+    reply = await change.advance(target) if abort_reason is None else change.cut_short(target, abort_reason)
+    if reply.outcome is Outcome.RUNNING:
+        return reply
+    await change.finish(target)
+    return await _record(change, target, reply)
+
+
+async def _record(change: Change, target: Object, reply: Reply) -> Reply:
+    """Store the object with its new mark."""
+    attempt = change.attempt
+    labels(target)[MARK_LABEL] = str(Mark.of(attempt, reply.outcome))
+    annotations(target)[ACTION_ANNOTATION] = f"{attempt.kind} {attempt.id}: {reply.outcome}"
+    annotations(target).pop(NOTE_ANNOTATION, None)
+    if reply.note:
+        annotations(target)[NOTE_ANNOTATION] = reply.note[:NOTE_CHARS_MAX]
+    await change.api.write(change.collection, target)
+    return reply
+
+
+def _recorded(mark: Mark, target: Object) -> Reply:
+    return Reply(mark.state, annotations(target).get(NOTE_ANNOTATION, ""))

@@ -1,25 +1,53 @@
-"""The few API server calls that the actuator needs. Nothing is retried here."""
+"""The few API server calls that the actuator needs, on plain JSON objects.
 
+The library's typed models would drop the fields that they do not know, and writing back would erase those.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
 from typing import Any
 
+import aiohttp
 import msgspec
+from kubernetes_asyncio.client import ApiClient, Configuration
 
-from galewatch.actuators.base import Outcome
-from galewatch.actuators.http import Caller, NoAnswer
-from galewatch.actuators.kubernetes.kubeconfig import Kubeconfig
+from galewatch.actuators.kubernetes.kubeconfig import Kubeconfig, read_kubeconfig
+from galewatch.errors import InvalidInput
 
 Object = dict[str, Any]
 
 FIELD_MANAGER = "galewatch"
 PAGE_SIZE = 200
+ANSWER_BYTES_MAX = 64 << 20  # A page of pods is a few MiB.
+MESSAGE_CHARS_MAX = 400
+SESSIONS_MAX = 64
+LOGIN_LIFETIME_S = 60.0  # As often as client-go reads a token file again.
+TIMEOUT = aiohttp.ClientTimeout(total=10, connect=3)
+
+
+class Unreachable(Exception):
+    """This machine got no usable answer, or has no credentials that the server takes."""
 
 
 class ApiError(Exception):
-    """The API server answered with an error."""
+    """The API server, or a proxy in front of it, answered with an error."""
 
     def __init__(self, status: int, body: bytes) -> None:
-        super().__init__(f"the API server answered {status}: {body[:400]!r}")
+        try:
+            failure = msgspec.json.decode(body, type=_Status)
+        except msgspec.DecodeError:
+            failure = _Status(body.decode(errors="replace"))
+        causes = failure.details.causes
+        words = " ".join([failure.message, *(cause.message for cause in causes if status == 429)])
+        super().__init__(f"the API server answered {status}: {words[:MESSAGE_CHARS_MAX]}")
         self.status = status
+        # A 404 that names no object comes from a wrong address, and says nothing of the target.
+        self.gone = (status == 404 and bool(failure.details.name)) or any(
+            cause.reason == "NamespaceTerminating" for cause in causes
+        )
 
     @property
     def permanent(self) -> bool:
@@ -27,11 +55,28 @@ class ApiError(Exception):
         return 400 <= self.status < 500 and self.status not in (408, 409, 429)
 
 
+class _Cause(msgspec.Struct):
+    reason: str = ""
+    message: str = ""
+
+
+class _Details(msgspec.Struct):
+    name: str = ""
+    causes: list[_Cause] = []
+
+
+class _Status(msgspec.Struct):
+    message: str = ""
+    details: _Details = msgspec.field(default_factory=_Details)
+
+
 class Api:
-    def __init__(self, config: Kubeconfig) -> None:
-        self.default_namespace = config.namespace
-        self._config = config
-        self._caller = Caller(config.tls)
+    """One session with the API server, which lasts for one call to the actuator."""
+
+    def __init__(self, client: ApiClient, default_namespace: str) -> None:
+        self._client = client
+        self.default_namespace = default_namespace
+        self.may_have_written = False
 
     async def get(self, path: str) -> Object:
         return await self._call("GET", path, {})
@@ -46,35 +91,93 @@ class Api:
                 return found
             query["continue"] = page["metadata"]["continue"]
 
-    async def create(self, collection: str, body: Object) -> None:
-        await self._call("POST", collection, {"fieldManager": FIELD_MANAGER}, body)
+    async def create(self, collection: str, body: Object) -> Object:
+        return await self._call("POST", collection, {"fieldManager": FIELD_MANAGER}, body)
 
     async def write(self, collection: str, changed: Object) -> None:
         """Store an object. Fails with 409 if anyone else has changed or created it since it was read."""
         metadata = changed["metadata"]
         if "resourceVersion" in metadata:
-            await self._call(
-                "PUT", f"{collection}/{metadata['name']}", {"fieldManager": FIELD_MANAGER}, changed
-            )
+            path = f"{collection}/{metadata['name']}"
+            await self._call("PUT", path, {"fieldManager": FIELD_MANAGER}, changed)
         else:
             await self.create(collection, changed)
-
-    async def close(self) -> None:
-        await self._caller.close()
 
     async def _call(
         self, method: str, path: str, query: dict[str, str], body: Object | None = None
     ) -> Object:
+        # Not even a failed connect disproves a write: aiohttp sends a PUT again if its connection drops.
+        self.may_have_written |= method != "GET"
         try:
-            headers = self._config.headers()
+            response = await self._client.call_api(
+                f"/{path}",
+                method,
+                query_params=list(query.items()),
+                header_params={"Accept": "application/json"},
+                body=body,
+                auth_settings=["BearerToken"],
+                _preload_content=False,
+                _request_timeout=TIMEOUT,
+            )
+            async with response:
+                answer = await _read_bounded(response)
+            if 200 <= response.status < 300:
+                return msgspec.json.decode(answer, type=Object)
+        except aiohttp.ClientResponseError as error:  # Its text has the proxy's URL, password included.
+            raise Unreachable(f"no answer from the API server: {error.status} {error.message}") from error
+        except (aiohttp.ClientError, OSError, ValueError, msgspec.DecodeError) as error:
+            raise Unreachable(f"no answer from the API server: {str(error) or 'timed out'}") from error
+        if response.status == 401:
+            raise Unreachable("the API server answered 401: it does not take the kubeconfig's credentials")
+        raise ApiError(response.status, answer)
+
+
+class Connector:
+    """Opens sessions. It logs in again each minute and after a failure, so credentials may rotate."""
+
+    def __init__(self, kubeconfig_path: Path) -> None:
+        self._path = kubeconfig_path
+        self._login: tuple[Kubeconfig, Configuration] | None = None
+        self._login_expires = 0.0
+        self._logging_in = asyncio.Lock()
+        self._sessions = asyncio.Semaphore(SESSIONS_MAX)
+
+    @contextlib.asynccontextmanager
+    async def session(self) -> AsyncIterator[Api]:
+        async with self._sessions:
+            try:
+                client, namespace = await self._new_client()
+                async with client:
+                    yield Api(client, namespace)
+            except Unreachable:
+                self._login = None
+                raise
+
+    async def _new_client(self) -> tuple[ApiClient, str]:
+        try:
+            async with self._logging_in:
+                if self._login is None or time.monotonic() > self._login_expires:
+                    kubeconfig = read_kubeconfig(self._path)
+                    self._login = kubeconfig, await kubeconfig.log_in()
+                    self._login_expires = time.monotonic() + LOGIN_LIFETIME_S
+                kubeconfig, configuration = self._login
+            client = ApiClient(configuration)
+        except InvalidInput as error:
+            raise Unreachable(str(error)) from error
         except OSError as error:
-            raise NoAnswer(Outcome.UNSENT) from error
-        answer = await self._caller.call(
-            method, (self._config.server / path).with_query(query), body, headers
-        )
-        if not 200 <= answer.status < 300:
-            raise ApiError(answer.status, answer.body)
-        try:
-            return msgspec.json.decode(answer.body, type=Object)
-        except msgspec.DecodeError as error:
-            raise NoAnswer(Outcome.LOST) from error
+            raise Unreachable(
+                f"kubeconfig {self._path}: a certificate or key is unusable: {error}"
+            ) from error
+        client.user_agent = FIELD_MANAGER
+        # The library's own default headers hold one value for a name, and a user may have several groups.
+        client.rest_client.pool_manager.headers.extend(kubeconfig.impersonation)
+        return client, kubeconfig.namespace
+
+
+async def _read_bounded(response: aiohttp.ClientResponse) -> bytes:
+    body = bytearray()
+    async for chunk in response.content.iter_any():
+        body += chunk
+        if len(body) > ANSWER_BYTES_MAX:
+            raise aiohttp.ClientPayloadError(f"the answer is over {ANSWER_BYTES_MAX} bytes")
+    return bytes(body)

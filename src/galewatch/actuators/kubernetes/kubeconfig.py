@@ -1,100 +1,106 @@
-"""Read a kubeconfig's current context. Only the named file is read: there is no default and no search."""
+"""Load a kubeconfig's current context with the client library, and add what the library leaves out.
 
-import ssl
-import tempfile
-from dataclasses import dataclass, field
+Only the named file is read: there is no default, no search and no in-cluster address.
+"""
+
+import asyncio
+import copy
+from dataclasses import dataclass
 from pathlib import Path
+from typing import Annotated, Any
+from urllib.parse import quote
 
 import msgspec
+from kubernetes_asyncio.client import Configuration
+from kubernetes_asyncio.config import ConfigException, kube_config
 from ruamel.yaml import YAML
 from ruamel.yaml.error import YAMLError
-from yarl import URL
 
-from galewatch.actuators.http import parse_http_url
 from galewatch.errors import InvalidInput
+
+PLUGIN_TIMEOUT_S = 30.0
+
+_HttpUrl = Annotated[str, msgspec.Meta(pattern="^https?://[^/]")]
 
 
 class _Cluster(msgspec.Struct, rename="kebab"):
-    server: str
-    certificate_authority: str | None = None
-    certificate_authority_data: bytes | None = None
+    server: _HttpUrl  # Without one, the library would call localhost.
+    proxy_url: _HttpUrl | None = None
 
 
 class _User(msgspec.Struct, rename="kebab"):
-    token: str | None = None
-    token_file: str | None = msgspec.field(default=None, name="tokenFile")
-    client_certificate: str | None = None
-    client_certificate_data: bytes | None = None
-    client_key: str | None = None
-    client_key_data: bytes | None = None
+    as_user: str = msgspec.field(default="", name="as")
+    as_uid: str = ""
+    as_groups: list[str] | None = None
+    as_user_extra: dict[str, list[str]] | None = None
+
+    def impersonation(self) -> list[tuple[str, str]]:
+        """The library ignores these fields, and would act with the credential's own rights."""
+        headers = [("Impersonate-User", self.as_user), ("Impersonate-Uid", self.as_uid)]
+        headers += [("Impersonate-Group", group) for group in self.as_groups or ()]
+        for key, values in (self.as_user_extra or {}).items():
+            headers += [(f"Impersonate-Extra-{quote(key, safe='')}", value) for value in values]
+        return [(name, value) for name, value in headers if value]
 
 
-class _Context(msgspec.Struct):
-    cluster: str
-    user: str
-    namespace: str = "default"
-
-
-class _Named(msgspec.Struct):
-    name: str
-    cluster: _Cluster | None = None
-    user: _User | None = None
-    context: _Context | None = None
-
-
-class _File(msgspec.Struct, rename="kebab"):
-    current_context: str
-    clusters: list[_Named]
-    users: list[_Named]
-    contexts: list[_Named]
-
-
-@dataclass(frozen=True)
+@dataclass(frozen=True, repr=False)
 class Kubeconfig:
-    server: URL
-    tls: ssl.SSLContext
+    path: Path
+    content: dict[str, Any]
     namespace: str
-    token: str | Path | None = field(repr=False)
+    impersonation: list[tuple[str, str]]
 
-    def headers(self) -> dict[str, str]:
-        """A token file is read each time, because service account tokens rotate."""
-        token = self.token.read_text().strip() if isinstance(self.token, Path) else self.token
-        return {"Authorization": f"Bearer {token}"} if token else {}
+    async def log_in(self) -> Configuration:
+        """Read the credentials, or run their plugin. Raises `InvalidInput`."""
+        configuration = Configuration()
+        try:
+            async with asyncio.timeout(PLUGIN_TIMEOUT_S):
+                await _loader(self.path, copy.deepcopy(self.content)).load_and_set(configuration)
+        except TimeoutError as error:
+            raise InvalidInput(f"kubeconfig {self.path}: its credential plugin did not answer") from error
+        except Exception as error:  # The library passes on whatever a plugin or an identity provider causes.
+            # It keeps inline certificates in temporary files, and does not notice if a cleaner deletes them.
+            kube_config._cleanup_temp_files()
+            raise InvalidInput(f"kubeconfig {self.path}: {error}") from error
+        # A token file may end in a newline.
+        configuration.api_key = {name: token.strip() for name, token in configuration.api_key.items()}
+        # Python 3.13 demands certificate extensions that older cluster authorities lack.
+        configuration.disable_strict_ssl_verification = True
+        configuration.trust_env = False  # Only the file names a proxy or a password.
+        return configuration
 
 
-def load_kubeconfig(path: Path) -> Kubeconfig:
+def read_kubeconfig(path: Path) -> Kubeconfig:
+    """Read and check the file, without running a plugin. Raises `InvalidInput`."""
     try:
-        return _resolve(
-            msgspec.convert(YAML(typ="safe", pure=True).load(path.read_bytes()), _File), path.parent
-        )
-    except (OSError, ValueError, YAMLError, msgspec.ValidationError, InvalidInput) as error:
+        content = msgspec.convert(YAML(typ="safe", pure=True).load(path.read_bytes()), dict[str, Any])
+        context = _named(content, "context", content.get("current-context"))
+        cluster = _named(content, "cluster", context.get("cluster"))
+        user = _named(content, "user", context.get("user"))
+        msgspec.convert(cluster, _Cluster)
+        impersonation = msgspec.convert(user, _User).impersonation()
+        files = [user.get(key) for key in ("tokenFile", "client-certificate", "client-key")]
+        for name in filter(None, [*files, cluster.get("certificate-authority")]):
+            (path.parent / name).open("rb").close()  # Find an unreadable file now, and not in an incident.
+        if (plugin := user.get("exec")) and "/" in plugin["command"]:
+            plugin["command"] = str(path.parent / plugin["command"])  # Where kubectl looks for it.
+        _loader(path, content)
+    except YAMLError as error:  # Its message quotes the file, which holds secrets.
+        raise InvalidInput(f"kubeconfig {path}: it is not valid YAML") from error
+    except KeyError as error:
+        raise InvalidInput(f"kubeconfig {path}: the field {error} is missing") from error
+    except (OSError, TypeError, ValueError, ConfigException, msgspec.ValidationError) as error:
         raise InvalidInput(f"kubeconfig {path}: {error}") from error
+    return Kubeconfig(path, content, str(context.get("namespace") or "default"), impersonation)
 
 
-def _resolve(file: _File, folder: Path) -> Kubeconfig:
-    def pem(inline: bytes | None, name: str | None) -> bytes:
-        return inline or ((folder / name).read_bytes() if name else b"")
+def _loader(path: Path, content: dict[str, Any]) -> kube_config.KubeConfigLoader:
+    return kube_config.KubeConfigLoader(content, config_base_path=str(path.parent))
 
-    context = next((each.context for each in file.contexts if each.name == file.current_context), None)
-    if context is None:
-        raise InvalidInput(f"the current context, {file.current_context!r}, is not defined")
-    cluster = next((each.cluster for each in file.clusters if each.name == context.cluster), None)
-    user = next((each.user for each in file.users if each.name == context.user), None)
-    if cluster is None or user is None:
-        raise InvalidInput(f"cluster {context.cluster!r} and user {context.user!r} must both be defined")
 
-    authority = pem(cluster.certificate_authority_data, cluster.certificate_authority)
-    tls = ssl.create_default_context(cadata=authority.decode() or None)
-    token = folder / user.token_file if user.token_file else user.token
-    if certificate := pem(user.client_certificate_data, user.client_certificate):
-        with tempfile.NamedTemporaryFile() as chain:  # `ssl` loads a key only from a file.
-            chain.write(certificate + b"\n" + pem(user.client_key_data, user.client_key))
-            chain.flush()
-            tls.load_cert_chain(chain.name)
-    elif not token:
-        raise InvalidInput(
-            f"user {context.user!r} needs a token, a tokenFile or a client certificate; plugins are not run"
-        )
-    config = Kubeconfig(parse_http_url(cluster.server, "API server"), tls, context.namespace, token)
-    config.headers()  # Find an unreadable token file now, and not during an incident.
-    return config
+def _named(content: dict[str, Any], section: str, name: object) -> dict[str, Any]:
+    for entry in content.get(f"{section}s") or ():
+        if entry["name"] == name and isinstance(entry[section], dict):
+            found: dict[str, Any] = entry[section]
+            return found
+    raise ValueError(f"the {section} {name!r} is not defined")

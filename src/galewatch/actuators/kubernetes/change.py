@@ -1,0 +1,81 @@
+"""What every kind of action has in common. `actuator.py` makes each happen at most once."""
+
+import abc
+import re
+from collections.abc import Sequence
+from typing import ClassVar
+
+from galewatch.actuators.base import Attempt, Outcome, Reply
+from galewatch.actuators.kubernetes.api import Api, Object
+
+LIVE_PODS = "status.phase!=Succeeded,status.phase!=Failed"
+NAMES_SHOWN_MAX = 5
+
+_NAME = re.compile(r"[a-z0-9]([-.a-z0-9]{0,251}[a-z0-9])?")
+
+
+class Declined(Exception):
+    """The action must not be done to the object as it stands. The message says why."""
+
+
+class Change(abc.ABC):
+    """One edit to one object, and perhaps work that follows from it."""
+
+    is_undo: ClassVar[bool] = False
+
+    def __init__(self, api: Api, attempt: Attempt) -> None:
+        self.api = api
+        self.attempt = attempt
+        self.collection, self.name = self.locate(attempt.target)
+
+    @abc.abstractmethod
+    def locate(self, target: str) -> tuple[str, str]:
+        """The path of the object's collection, and its name."""
+
+    async def read(self) -> Object:
+        return await self.api.get(f"{self.collection}/{self.name}")
+
+    @abc.abstractmethod
+    async def edit(self, target: Object) -> Reply:
+        """Edit the object in memory, and say how the attempt stands once that is stored. Writes nothing."""
+
+    async def advance(self, target: Object) -> Reply:
+        """Carry on after an edit that left the attempt running. Any machine may call this, at any time."""
+        return Reply(Outcome.DONE)
+
+    def cut_short(self, target: Object, reason: str) -> Reply:
+        """How a running attempt ends if it is never advanced again."""
+        return Reply(Outcome.FAILED, f"aborted: {reason}")
+
+    async def finish(self, target: Object) -> None:
+        """Clear up after a running attempt, just before its end is stored with `target`."""
+        return
+
+
+def checked(name: str) -> str:
+    """A name goes into a path, where an empty or odd one could mean another object, or all of them."""
+    if not _NAME.fullmatch(name):
+        raise Declined(f"{name[:300]!r} is not a Kubernetes name")
+    return name
+
+
+def labels(target: Object) -> dict[str, str]:
+    found: dict[str, str] = target["metadata"].setdefault("labels", {})
+    return found
+
+
+def annotations(target: Object) -> dict[str, str]:
+    found: dict[str, str] = target["metadata"].setdefault("annotations", {})
+    return found
+
+
+def controller(target: Object) -> Object:
+    """The reference to whatever manages the object, or an empty one."""
+    return next(
+        (each for each in target["metadata"].get("ownerReferences", ()) if each.get("controller")), {}
+    )
+
+
+def some_of(names: Sequence[str]) -> str:
+    more = len(names) - NAMES_SHOWN_MAX
+    return ", ".join(names[:NAMES_SHOWN_MAX]) + (f" and {more} more" if more > 0 else "")

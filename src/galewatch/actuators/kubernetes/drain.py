@@ -1,0 +1,181 @@
+"""Drain and undrain a node.
+
+`edit` only cordons. The first `advance` then lists the pods, and stores that list on the node, so that all
+machines use the same one. A pod that tolerates the cordon and comes back has a new UID, and is left alone.
+
+An eviction cannot be made conditional on the node. So evictions go one at a time, each straight after a read
+which shows that the drain still stands.
+"""
+
+import time
+from datetime import UTC, datetime, timedelta
+
+from galewatch.actuators.base import Outcome, Reply
+from galewatch.actuators.kubernetes.api import FIELD_MANAGER, ApiError, Object
+from galewatch.actuators.kubernetes.change import (
+    LIVE_PODS,
+    Change,
+    Declined,
+    annotations,
+    checked,
+    controller,
+    some_of,
+)
+from galewatch.actuators.kubernetes.mark import Mark
+
+CORDON_ANNOTATION = "galewatch.io/cordoned-by"
+PODS_ANNOTATION = "galewatch.io/evicting"
+MIRROR_ANNOTATION = "kubernetes.io/config.mirror"
+# A dead kubelet never confirms a deletion, so a drain stops waiting this long after a pod's grace period.
+DELETION_PATIENCE = timedelta(seconds=60)
+# A read of the node that took longer than this licenses no eviction: the process may have been paused.
+CHECK_LIFETIME_S = 3.0
+
+
+class _NodeChange(Change):
+    def locate(self, target: str) -> tuple[str, str]:
+        return "api/v1/nodes", checked(target)
+
+
+class Drain(_NodeChange):
+    async def edit(self, target: Object) -> Reply:
+        if objection := self._objection(await self._pods()):
+            raise Declined(objection)
+        annotations(target).pop(PODS_ANNOTATION, None)
+        if not target["spec"].get("unschedulable"):
+            target["spec"]["unschedulable"] = True
+            annotations(target)[CORDON_ANNOTATION] = self.attempt.id
+            _track_fields(target)
+        elif not _cordon_is_ours(target):
+            annotations(target).pop(CORDON_ANNOTATION, None)
+        return Reply(Outcome.RUNNING)
+
+    async def advance(self, target: Object) -> Reply:
+        if overruled := _overruled(target):
+            return overruled
+        pods = await self._pods()
+        listed = annotations(target).get(PODS_ANNOTATION)
+        remaining = [pod for pod in pods if listed is None or pod["metadata"]["uid"] in listed.split()]
+        # Pods can arrive after the check in `edit`, so check again before the first eviction and at the end.
+        if (listed is None or not remaining) and (objection := self._objection(pods)):
+            return Reply(Outcome.FAILED, objection)
+        if not remaining:
+            late = some_of([_name(pod) for pod in pods])
+            return Reply(Outcome.DONE, late and f"these pods came after the cordon, and stay: {late}")
+        if listed is None:
+            annotations(target)[PODS_ANNOTATION] = " ".join(pod["metadata"]["uid"] for pod in remaining)
+            await self.api.write(self.collection, target)
+        return await self._evict_all(remaining, Mark.on(target))
+
+    def cut_short(self, target: Object, reason: str) -> Reply:
+        return _overruled(target) or Reply(Outcome.FAILED, f"aborted, and the node stays cordoned: {reason}")
+
+    async def finish(self, target: Object) -> None:
+        annotations(target).pop(PODS_ANNOTATION, None)
+        if not _cordon_is_ours(target):
+            annotations(target).pop(CORDON_ANNOTATION, None)
+
+    async def _pods(self) -> list[Object]:
+        pods = await self.api.items("api/v1/pods", fieldSelector=f"spec.nodeName={self.name},{LIVE_PODS}")
+        return [pod for pod in pods if _must_leave(pod)]
+
+    def _objection(self, pods: list[Object]) -> str:
+        """Why kubectl would not drain these pods without a further flag. Empty if it would."""
+        objections = []
+        for param, harm, applies in (
+            ("force", "have no controller to recreate them", _is_unmanaged),
+            ("delete_emptydir_data", "would lose the data in an emptyDir", _has_empty_dir),
+        ):
+            names = [_name(pod) for pod in pods if applies(pod) and not _is_terminating(pod)]
+            if names and self.attempt.params.get(param) not in ("yes", "true", 1):
+                objections.append(f'these pods {harm}, and the param {param} is not "yes": {some_of(names)}')
+        return "; ".join(objections)
+
+    async def _evict_all(self, pods: list[Object], mark: Mark | None) -> Reply:
+        obstacle = ""
+        for pod in pods:
+            if _is_terminating(pod):
+                continue
+            asked = time.monotonic()
+            node = await self.read()
+            if Mark.on(node) != mark or _overruled(node) or time.monotonic() - asked > CHECK_LIFETIME_S:
+                break  # The next call finds out how the drain stands.
+            try:
+                await self._evict(pod["metadata"])
+            except ApiError as error:
+                if error.gone or error.status == 409:  # 409: another pod has taken its name.
+                    continue
+                if error.permanent:
+                    return Reply(Outcome.FAILED, f"could not evict {_name(pod)}: {error}")
+                obstacle = obstacle or f"; for {_name(pod)}, {error}"  # Usually a disruption budget.
+        return Reply(Outcome.RUNNING, f"waiting for {some_of([_name(pod) for pod in pods])}{obstacle}")
+
+    async def _evict(self, pod: Object) -> None:
+        eviction = {
+            "apiVersion": "policy/v1",
+            "kind": "Eviction",
+            "metadata": {"name": pod["name"], "namespace": pod["namespace"]},
+            "deleteOptions": {"preconditions": {"uid": pod["uid"]}},  # Spares a replacement of the same name.
+        }
+        await self.api.create(f"api/v1/namespaces/{pod['namespace']}/pods/{pod['name']}/eviction", eviction)
+
+
+class Undrain(_NodeChange):
+    is_undo = True
+
+    async def edit(self, target: Object) -> Reply:
+        if _cordon_is_ours(target):
+            del target["spec"]["unschedulable"]
+        for name in (CORDON_ANNOTATION, PODS_ANNOTATION):
+            annotations(target).pop(name, None)
+        cordoned = target["spec"].get("unschedulable")
+        return Reply(Outcome.DONE, "the cordon is someone else's, so it stays" if cordoned else "")
+
+
+def _overruled(node: Object) -> Reply | None:
+    if not node["spec"].get("unschedulable"):
+        return Reply(Outcome.OVERRULED, "someone uncordoned the node")
+    if CORDON_ANNOTATION in annotations(node) and not _cordon_is_ours(node):
+        return Reply(Outcome.OVERRULED, "someone replaced the cordon with their own")
+    return None
+
+
+def _cordon_is_ours(node: Object) -> bool:
+    """Our annotation survives a person's uncordon and cordon, but the server records who set each field."""
+    another_set_it = any(
+        entry.get("manager") != FIELD_MANAGER
+        and "f:unschedulable" in entry.get("fieldsV1", {}).get("f:spec", {})
+        for entry in node["metadata"].get("managedFields", ())
+    )
+    cordoned = node["spec"].get("unschedulable", False)
+    return cordoned and CORDON_ANNOTATION in annotations(node) and not another_set_it
+
+
+def _track_fields(node: Object) -> None:
+    """The server records who sets a field only on an object that has such a record already."""
+    entry = {"manager": FIELD_MANAGER, "operation": "Update", "apiVersion": "v1", "fieldsType": "FieldsV1"}
+    node["metadata"].setdefault("managedFields", [{**entry, "fieldsV1": {"f:metadata": {"f:name": {}}}}])
+
+
+def _must_leave(pod: Object) -> bool:
+    """DaemonSet pods and static pods belong to their node."""
+    if controller(pod).get("kind") == "DaemonSet" or MIRROR_ANNOTATION in annotations(pod):
+        return False
+    deadline = pod["metadata"].get("deletionTimestamp")
+    return deadline is None or datetime.now(UTC) < datetime.fromisoformat(deadline) + DELETION_PATIENCE
+
+
+def _is_terminating(pod: Object) -> bool:
+    return "deletionTimestamp" in pod["metadata"]
+
+
+def _is_unmanaged(pod: Object) -> bool:
+    return not controller(pod)
+
+
+def _has_empty_dir(pod: Object) -> bool:
+    return any("emptyDir" in volume for volume in pod["spec"].get("volumes", ()))
+
+
+def _name(pod: Object) -> str:
+    return f"{pod['metadata']['namespace']}/{pod['metadata']['name']}"

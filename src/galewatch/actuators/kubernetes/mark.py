@@ -1,0 +1,43 @@
+"""The label that records the latest attempt on an object, and how that attempt stands.
+
+It is a label because `kubectl rollout undo` replaces a Deployment's annotations with an older revision's.
+"""
+
+import re
+from typing import NamedTuple
+
+import xxhash
+
+from galewatch.actuators.base import Attempt, Outcome
+from galewatch.actuators.kubernetes.api import Object
+from galewatch.actuators.kubernetes.change import Declined, labels
+
+MARK_LABEL = "galewatch.io/attempt"
+
+_MARK = re.compile(r"v1\.(\d+)\.(\d+)\.([0-9a-f]{8})\.(running|done|failed|overruled|void)")
+
+
+class Mark(NamedTuple):
+    fence: int
+    attempt: int
+    action: str  # A hash of the action's id, since a label holds only 63 plain characters.
+    state: Outcome
+
+    @classmethod
+    def of(cls, attempt: Attempt, state: Outcome) -> "Mark":
+        return cls(attempt.fence, attempt.attempt, xxhash.xxh32_hexdigest(attempt.id.encode()), state)
+
+    @classmethod
+    def on(cls, target: Object) -> "Mark | None":
+        text = labels(target).get(MARK_LABEL)
+        if text is None:
+            return None
+        if not (match := _MARK.fullmatch(text)):
+            raise Declined(f"its label {MARK_LABEL}={text} is not one that this version can read")
+        return cls(int(match[1]), int(match[2]), match[3], Outcome(match[4]))
+
+    def precedes(self, attempt: Attempt) -> bool:
+        return (self.fence, self.attempt) < (attempt.fence, attempt.attempt)
+
+    def __str__(self) -> str:
+        return f"v1.{self.fence}.{self.attempt}.{self.action}.{self.state}"

@@ -1,0 +1,240 @@
+"""Drains: which pods go, what halts them, and whose cordon is lifted."""
+
+import json
+from datetime import timedelta
+
+import pytest
+
+from galewatch.actuators.base import Outcome
+from galewatch.actuators.kubernetes import api
+from galewatch.actuators.kubernetes import drain as draining
+from galewatch.actuators.kubernetes.api import Api
+from tests.actuators.kubernetes.scene import (
+    abort,
+    action,
+    ask,
+    drained,
+    execute,
+    fences,
+    mark_ready,
+    pod,
+    pods,
+    reply,
+    settle,
+)
+from tests.programs import eventually
+
+
+def held_by_a_budget(plane, namespace, name):
+    plane.create(pod(namespace, name))
+    mark_ready(plane, namespace, name)
+    plane.kubectl("create", "pdb", name, "-n", namespace, f"--selector=app={name}", "--min-available=1")
+
+
+def test_a_drain_cordons_evicts_what_can_move_and_waits_for_it_to_go(plane, name):
+    plane.create(pod(name, "web", grace_s=600), pod(name, "agent", "DaemonSet"))
+    drain = action("drain_host", name)
+
+    assert execute(plane, drain) == Outcome.RUNNING
+    assert plane.is_cordoned(name)
+    assert [settle(plane, drain), settle(plane, drain)] == [Outcome.RUNNING] * 2
+    assert [each for each, metadata in pods(plane, name).items() if "deletionTimestamp" in metadata] == [
+        "web"
+    ]
+
+    plane.kubectl("delete", "pod/web", "-n", name, "--force")  # What its kubelet would do.
+    assert settle(plane, drain) == Outcome.DONE
+    assert execute(plane, action("undrain_host", name)) == Outcome.DONE
+    assert not plane.is_cordoned(name)
+
+
+def test_a_drain_waits_for_a_disruption_budget(plane, name):
+    held_by_a_budget(plane, name, "db")
+    plane.create(pod(name, "web"))
+    drain = action("drain_host", name)
+    execute(plane, drain)
+
+    assert [settle(plane, drain), settle(plane, drain)] == [Outcome.RUNNING] * 2
+    assert list(pods(plane, name)) == ["db"]
+    assert "disruption budget db" in reply(plane, "settle", drain).note
+
+    plane.kubectl("delete", "pdb/db", "-n", name)
+    eventually(lambda: settle(plane, drain) == Outcome.DONE, "the drain")
+    assert not pods(plane, name)
+
+
+def test_a_drain_does_not_wait_for_ever_on_a_dead_kubelet(plane, name, monkeypatch):
+    monkeypatch.setattr(draining, "DELETION_PATIENCE", timedelta(seconds=1))
+    monkeypatch.setattr(api, "PAGE_SIZE", 1)
+    plane.create(*[pod(name, f"web-{number}", grace_s=1) for number in range(3)])
+    drain = action("drain_host", name)
+    execute(plane, drain)
+
+    eventually(lambda: settle(plane, drain) == Outcome.DONE, "the drain")
+    assert ["deletionTimestamp" in metadata for metadata in pods(plane, name).values()] == [True] * 3
+
+
+def test_a_drain_stops_when_a_person_uncordons(plane, name):
+    plane.create(pod(name, "web"))
+    drain = action("drain_host", name)
+    execute(plane, drain)
+    plane.kubectl("uncordon", name)
+
+    assert [settle(plane, drain), abort(plane, drain)] == [Outcome.OVERRULED] * 2
+    assert list(pods(plane, name)) == ["web"]
+    assert not plane.is_cordoned(name)
+
+
+def test_a_cordon_that_a_person_made_first_is_never_lifted(plane, name):
+    plane.kubectl("cordon", name)
+    drained(plane, name)
+
+    assert execute(plane, action("undrain_host", name)) == Outcome.DONE
+    assert plane.is_cordoned(name)
+
+
+def test_a_cordon_that_a_person_made_again_is_never_lifted(plane, name):
+    drained(plane, name)
+    plane.kubectl("uncordon", name)
+    plane.kubectl("cordon", name)
+
+    assert execute(plane, action("undrain_host", name)) == Outcome.DONE
+    assert plane.is_cordoned(name)
+
+
+def test_a_drain_ends_when_its_node_is_deleted(plane, name):
+    drain = action("drain_host", name)
+    execute(plane, drain)
+    plane.kubectl("delete", "node", name)
+
+    assert settle(plane, drain) == Outcome.OVERRULED
+
+
+def test_an_aborted_drain_evicts_nothing_more_from_any_machine_and_can_be_undone(plane, name):
+    held_by_a_budget(plane, name, "db")
+    drain = action("drain_host", name)
+    execute(plane, drain)
+    assert settle(plane, drain) == Outcome.RUNNING
+
+    assert abort(plane, drain) == Outcome.FAILED
+    plane.kubectl("delete", "pdb/db", "-n", name)
+    late = reply(plane, "settle", drain)
+    assert (late.outcome, "a person stopped it" in late.note) == (Outcome.FAILED, True)
+    assert (plane.evictions(name), plane.is_cordoned(name)) == ([], True)
+
+    assert execute(plane, action("undrain_host", name)) == Outcome.DONE
+    assert not plane.is_cordoned(name)
+
+
+@pytest.mark.parametrize("ending", [Outcome.FAILED, Outcome.OVERRULED])
+def test_an_abort_or_an_uncordon_halts_a_round_of_evictions(plane, name, monkeypatch, ending):
+    async def evict_and_interrupt(*arguments):
+        monkeypatch.undo()
+        await Api.create(*arguments)
+        if ending is Outcome.FAILED:
+            await ask(plane, "abort", drain, "a hold")
+        else:
+            plane.kubectl("uncordon", name)
+
+    plane.create(*[pod(name, f"web-{number}") for number in range(3)])
+    drain = action("drain_host", name)
+    execute(plane, drain)
+    monkeypatch.setattr(Api, "create", evict_and_interrupt)
+
+    assert [settle(plane, drain), settle(plane, drain)] == [Outcome.RUNNING, ending]
+    assert list(pods(plane, name)) == ["web-1", "web-2"]
+
+
+def test_a_check_of_the_node_that_has_grown_old_licenses_no_eviction(plane, name, monkeypatch):
+    monkeypatch.setattr(draining, "CHECK_LIFETIME_S", 0)
+    plane.create(pod(name, "web"))
+    drain = action("drain_host", name)
+    execute(plane, drain)
+
+    assert settle(plane, drain) == Outcome.RUNNING
+    assert list(pods(plane, name)) == ["web"]
+
+
+SCRATCH = {"volumes": [{"name": "scratch", "emptyDir": {}}]}
+
+
+PROTECTED = [("force", {"owner": None}), ("delete_emptydir_data", SCRATCH)]
+
+
+def test_a_pod_that_comes_back_to_the_cordoned_node_is_evicted_once(plane, name):
+    held_by_a_budget(plane, name, "db")
+    plane.create(pod(name, "tolerant"))
+    drain = action("drain_host", name)
+    execute(plane, drain)
+    settle(plane, drain)
+    plane.create(pod(name, "tolerant"))  # What its controller would do.
+    assert settle(plane, drain) == Outcome.RUNNING
+
+    plane.kubectl("delete", "pdb/db", "-n", name)
+    eventually(lambda: settle(plane, drain) == Outcome.DONE, "the drain")
+    assert plane.evictions(name) == ["tolerant", "db"]
+    assert f"{name}/tolerant" in reply(plane, "settle", drain).note
+
+
+@pytest.mark.parametrize(("param", "traits"), PROTECTED)
+def test_a_drain_that_kubectl_would_refuse_changes_nothing_unless_told(plane, name, param, traits):
+    plane.create(pod(name, "precious", **traits), pod(name, "web"), pod(name, "logs", "DaemonSet", **SCRATCH))
+    for params in ({}, {param: "no"}, {param: 0}):
+        refusal = reply(plane, "execute", action("drain_host", name, **params))
+        assert refusal.outcome == Outcome.REFUSED
+        assert param in refusal.note
+        assert refusal.note.endswith(f": {name}/precious")
+    assert plane.agent_writes(name) == plane.evictions(name) == []
+
+    drain = action("drain_host", name, **{param: "yes"})
+    execute(plane, drain)
+    eventually(lambda: settle(plane, drain) == Outcome.DONE, "the drain")
+    assert list(pods(plane, name)) == ["logs"]
+
+
+@pytest.mark.parametrize("traits", [traits for _, traits in PROTECTED])
+@pytest.mark.parametrize("evictions_began", [False, True])
+def test_a_drain_is_not_done_if_such_a_pod_arrives_later(plane, name, traits, evictions_began):
+    plane.create(pod(name, "web"))
+    drain = action("drain_host", name)
+    execute(plane, drain)
+    if evictions_began:
+        settle(plane, drain)
+    plane.create(pod(name, "precious", **traits))
+
+    assert settle(plane, drain) == Outcome.FAILED
+    assert plane.evictions(name) == ["web"] * evictions_began
+
+
+@pytest.mark.parametrize("cordoned_again", [False, True])
+def test_cordons_are_told_apart_on_a_node_whose_fields_the_server_did_not_track(plane, cordoned_again):
+    node = f"bare-{next(fences)}"
+    plane.create({"apiVersion": "v1", "kind": "Node", "metadata": {"name": node}})
+    assert "managedFields" not in plane.get("node", node, "--show-managed-fields")["metadata"]
+    drained(plane, node)
+    if cordoned_again:
+        plane.kubectl("uncordon", node)
+        plane.kubectl("cordon", node)
+
+    assert execute(plane, action("undrain_host", node)) == Outcome.DONE
+    assert plane.is_cordoned(node) == cordoned_again
+
+
+def test_a_cordon_that_someone_else_also_applied_is_not_lifted(plane, name):
+    drained(plane, name)
+    node = {"apiVersion": "v1", "kind": "Node", "metadata": {"name": name}, "spec": {"unschedulable": True}}
+    plane.kubectl("apply", "--server-side", "--filename=-", stdin=json.dumps(node))
+
+    assert "someone else's" in reply(plane, "execute", action("undrain_host", name)).note
+    assert plane.is_cordoned(name)
+
+
+def test_an_uncordon_wins_even_if_the_node_is_cordoned_again_before_we_look(plane, name):
+    plane.create(pod(name, "web"))
+    drain = action("drain_host", name)
+    execute(plane, drain)
+    plane.kubectl("uncordon", name)
+    plane.kubectl("cordon", name)
+
+    assert settle(plane, drain) == Outcome.OVERRULED
+    assert plane.evictions(name) == []
