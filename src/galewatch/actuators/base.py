@@ -20,6 +20,8 @@ class Attempt:
     kind: str
     target: str
     params: Mapping[str, object]
+    known_bad: tuple[str, ...] = ()
+    """For a rollback, the versions between `to` and `from` that were seen failing."""
 
 
 class Outcome(enum.StrEnum):
@@ -40,13 +42,15 @@ class Reply:
     outcome: Outcome
     note: str = ""
     """Why, in the target's own words. It is logged and shown to people, so it must hold no secret."""
+    wait_s: float = 0
+    """How long the target asked to be left alone."""
 
 
 class Actuator(Protocol):
-    """Making one connects to nothing. If a file that it needs is missing or wrong, that raises `InvalidInput`."""
+    """Making one connects to nothing. It reads its credentials when it uses them."""
 
     async def execute(self, attempt: Attempt) -> Reply:
-        """Send the attempt, once. Answers `DONE`, `RUNNING`, `REFUSED`, `DEFERRED`, `UNSENT` or `LOST`."""
+        """Send the attempt, once. Never answers `VOID` or `CANNOT_SETTLE`."""
 
     async def settle(self, attempt: Attempt) -> Reply:
         """Ask what became of an attempt. Safe to repeat, from any machine, and from several at once.

@@ -1,21 +1,19 @@
 """HTTP calls that are sent at most once, and that tell "never left" from "no answer"."""
 
-import logging
 import ssl
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import aiohttp
 from yarl import URL
 
-from galewatch.actuators.base import Outcome
+from galewatch.actuators.base import Outcome, Reply
 from galewatch.errors import InvalidInput
-
-log = logging.getLogger(__name__)
 
 CONNECT_TIMEOUT_S = 3.0
 ANSWER_TIMEOUT_S = 10.0
-ANSWER_BYTES_MAX = 16 << 20  # A list of one node's pods, the longest answer that we read, is a few MiB.
+ANSWER_BYTES_MAX = 16 << 20
+QUOTED_MAX = 300
 CONNECTIONS_MAX = 256  # Further calls wait for a place, and count as unsent if none comes in time.
 
 
@@ -23,14 +21,32 @@ CONNECTIONS_MAX = 256  # Further calls wait for a place, and count as unsent if 
 class Answer:
     status: int
     body: bytes
+    retry_after_s: float
+    url: URL = field(repr=False)
+
+    @property
+    def quoted(self) -> str:
+        """The status and the start of the body, for a person."""
+        # Cutting comes last, so that it cannot leave half a password.
+        words = self.redact(self.body[: 64 << 10].decode(errors="replace")).split()
+        return f"{self.status}: {' '.join(words)[:QUOTED_MAX]}" if words else str(self.status)
+
+    def redact(self, text: str) -> str:
+        """Error pages and redirects often repeat the request, and what we quote from them is logged."""
+        url = self.url
+        secrets = [url.raw_query_string, url.raw_password, url.password]
+        # A short value, such as the 1 of `v=1`, is no secret, and hiding it would garble the text.
+        for secret in filter(None, secrets + [value for value in url.query.values() if len(value) >= 8]):
+            text = text.replace(secret, "***")
+        return text
 
 
 class NoAnswer(Exception):
     """A call got no answer. `outcome` is `UNSENT` or `LOST`."""
 
-    def __init__(self, outcome: Outcome) -> None:
-        super().__init__(outcome)
-        self.outcome = outcome
+    def __init__(self, outcome: Outcome, why: str) -> None:
+        super().__init__(why)
+        self.outcome, self.reply = outcome, Reply(outcome, why)
 
 
 def parse_http_url(text: str, role: str) -> URL:
@@ -67,13 +83,16 @@ class Caller:
             async with self._session.request(
                 method, url, json=body, headers=headers, allow_redirects=False
             ) as response:
-                return Answer(response.status, await _read_bounded(response))
-        except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
-            log.warning("could not connect to %s: %s", url.origin(), error)
-            raise NoAnswer(Outcome.UNSENT) from error
+                wait = response.headers.get("Retry-After", "")
+                wait_s = float(wait) if wait.isascii() and wait.isdigit() else 0
+                return Answer(response.status, await _read_bounded(response), wait_s, url)
+        # These errors' own texts may quote the whole URL, and so its credentials.
+        except aiohttp.ClientConnectorError as error:
+            raise NoAnswer(Outcome.UNSENT, f"cannot connect to {url.origin()}: {error.__cause__}") from error
+        except aiohttp.ConnectionTimeoutError as error:
+            raise NoAnswer(Outcome.UNSENT, f"cannot connect to {url.origin()}: timed out") from error
         except (aiohttp.ClientError, TimeoutError) as error:
-            log.warning("no usable answer from %s: %s", url.origin(), type(error).__name__)
-            raise NoAnswer(Outcome.LOST) from error
+            raise NoAnswer(Outcome.LOST, f"no answer from {url.origin()}: {type(error).__name__}") from error
 
     async def close(self) -> None:
         if self._session is not None:

@@ -1,25 +1,38 @@
 """Choose an actuator by URL: `http(s)://...` is a webhook, and `kubernetes:///PATH` names a kubeconfig."""
 
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from urllib.parse import unquote
 
+from yarl import URL
+
 from galewatch.actuators.base import Actuator
-from galewatch.actuators.http import parse_http_url
-from galewatch.actuators.kubernetes.actuator import Kubernetes
-from galewatch.actuators.kubernetes.kubeconfig import load_kubeconfig
+from galewatch.actuators.kubernetes import KINDS
 from galewatch.actuators.webhook import Webhook
-from galewatch.errors import InvalidInput
 
 
-def open_actuator(url: str) -> Actuator:
-    """Make the actuator that `url` names. It connects to nothing until it is used."""
-    if url.startswith("kubernetes:///"):
-        return Kubernetes(load_kubeconfig(Path(unquote(url.removeprefix("kubernetes://")))))
-    if url.lower().startswith(("http://", "https://")):
-        return Webhook(parse_http_url(url, "actuator"))
-    raise InvalidInput("the actuator must be an http:// or https:// URL, or kubernetes:///PATH/TO/KUBECONFIG")
+def kubeconfig_in(setting: str) -> Path | None:
+    is_kubernetes = setting.startswith("kubernetes:///")
+    return Path(unquote(setting.removeprefix("kubernetes://"))) if is_kubernetes else None
 
 
-def check_actuator_url(url: str) -> None:
-    """Raise `InvalidInput` unless `url` names an actuator."""
-    open_actuator(url)
+def open_actuator(setting: str, webhook_url: Callable[[], URL]) -> Actuator:
+    """It connects to nothing until it is used."""
+    if path := kubeconfig_in(setting):
+        # Its client library takes a second to import and 60 MB to hold, which a webhook's users are spared.
+        from galewatch.actuators.kubernetes.actuator import Kubernetes
+
+        return Kubernetes(path)
+    return Webhook(webhook_url)
+
+
+def check_kubeconfig(path: Path) -> None:
+    """Raises `InvalidInput` if the file, or one that it names, is missing or wrong."""
+    from galewatch.actuators.kubernetes.kubeconfig import read_kubeconfig
+
+    read_kubeconfig(path)
+
+
+def kinds_of(setting: str) -> Mapping[str, str] | None:
+    """Each kind of action that it can do, and its type of target. None for a webhook, which may do any."""
+    return KINDS if kubeconfig_in(setting) else None

@@ -1,62 +1,110 @@
 """The webhook actuator: `POST URL/execute` and `POST URL/settle`."""
 
-import logging
+import contextlib
+from collections.abc import Callable
 from typing import Literal
 
 import msgspec
 from yarl import URL
 
-from galewatch.actuators.base import Attempt, Outcome
+from galewatch.actuators.base import Attempt, Outcome, Reply
 from galewatch.actuators.http import Answer, Caller, NoAnswer
-
-log = logging.getLogger(__name__)
+from galewatch.errors import InvalidInput
 
 EXECUTE_TIMEOUT_S = 300.0
 """From a target that cannot settle, a late answer is the only way to learn the outcome."""
 
+_CALLER_REJECTED = 401, 407
+_BUSY = 408, 425, 429
+
 
 class _Settlement(msgspec.Struct):
-    state: Literal["done", "running", "failed", "void"]
+    state: Literal["done", "running", "failed", "overruled", "void"]
+    note: object = None
 
 
 class Webhook:
-    def __init__(self, url: URL, timeout_s: float = EXECUTE_TIMEOUT_S) -> None:
+    def __init__(self, url: Callable[[], URL], timeout_s: float = EXECUTE_TIMEOUT_S) -> None:
+        """`url` is asked at each call, so that new credentials take effect at once."""
         self._url = url
-        self._callers = {"execute": Caller(timeout_s=timeout_s), "settle": Caller()}
+        self._patient, self._prompt = Caller(timeout_s=timeout_s), Caller()
+        self._connects = True
+        self._rejected: Attempt | None = None
+        """One that this machine was not allowed to settle."""
 
-    async def execute(self, attempt: Attempt) -> Outcome:
+    async def execute(self, attempt: Attempt) -> Reply:
+        fields = "id", "attempt", "fence", "kind", "target", "params"
         try:
-            answer = await self._post("execute", msgspec.to_builtins(attempt))
+            answer = await self._call("POST", "execute", {name: getattr(attempt, name) for name in fields})
         except NoAnswer as error:
-            return error.outcome
-        if answer.status == 200:
-            return Outcome.DONE
-        if answer.status == 202:
-            return Outcome.RUNNING
-        log.warning(
-            "executing %s: the actuator answered %d: %r", attempt.id, answer.status, answer.body[:200]
-        )
-        return Outcome.REFUSED if 400 <= answer.status < 500 else Outcome.LOST
+            return error.reply
+        if answer.status in (200, 202):
+            return Reply(Outcome.DONE if answer.status == 200 else Outcome.RUNNING)
+        if answer.status in _CALLER_REJECTED + _BUSY:
+            return _quoting(Outcome.DEFERRED, answer)
+        return _quoting(Outcome.REFUSED if 400 <= answer.status < 500 else Outcome.LOST, answer)
 
-    async def settle(self, attempt: Attempt) -> Outcome:
+    async def settle(self, attempt: Attempt) -> Reply:
+        return await self._settle(attempt)
+
+    async def abort(self, attempt: Attempt, reason: str) -> Reply:
+        """It rides on `settle`, so a target that cannot abort needs no new route, and simply answers."""
+        reply = await self._settle(attempt, abort=reason)
+        # A target that allows no unknown field turns the question down.
+        return await self._settle(attempt) if reply.outcome is Outcome.CANNOT_SETTLE else reply
+
+    async def probe(self) -> str | None:
+        """The contract has no route for this, so the target is troubled only after a call has failed."""
         try:
-            answer = await self._post("settle", {"id": attempt.id, "attempt": attempt.attempt})
+            self._url()
+            if self._rejected:
+                reply = await self._settle(self._rejected)
+                return reply.note if reply.outcome is Outcome.UNSENT else None
+            if not self._connects:
+                await self._call("OPTIONS", "settle")
+        except InvalidInput as error:
+            return str(error)
         except NoAnswer as error:
-            return error.outcome
-        if answer.status == 404:
-            return Outcome.CANNOT_SETTLE
-        if answer.status != 200:
-            log.warning("settling %s: the actuator answered %d", attempt.id, answer.status)
-            return Outcome.LOST
-        try:
-            return Outcome(msgspec.json.decode(answer.body, type=_Settlement).state)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            log.warning("settling %s: the actuator's answer is not valid: %s", attempt.id, error)
-            return Outcome.LOST
+            return None if self._connects else str(error)
+        return None
 
     async def close(self) -> None:
-        for caller in self._callers.values():
-            await caller.close()
+        await self._patient.close()
+        await self._prompt.close()
 
-    async def _post(self, verb: str, body: object) -> Answer:
-        return await self._callers[verb].call("POST", (self._url / verb).with_query(self._url.query), body)
+    async def _settle(self, attempt: Attempt, **more: str) -> Reply:
+        try:
+            answer = await self._call("POST", "settle", {"id": attempt.id, "attempt": attempt.attempt} | more)
+        except NoAnswer as error:
+            return error.reply
+        self._rejected = attempt if answer.status in _CALLER_REJECTED else None
+        if self._rejected:
+            return _quoting(Outcome.UNSENT, answer)
+        if answer.status in _BUSY or (answer.status >= 500 and answer.status != 501):
+            return _quoting(Outcome.LOST, answer)
+        if answer.status == 200:
+            with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+                told = msgspec.json.decode(answer.body, type=_Settlement)
+                return Reply(
+                    Outcome(told.state), answer.redact(told.note) if isinstance(told.note, str) else ""
+                )
+        # A redirect or a login page will be the same next time, so a person must look.
+        return _quoting(Outcome.CANNOT_SETTLE, answer)
+
+    async def _call(self, method: str, route: str, body: object = None) -> Answer:
+        try:
+            url = self._url()
+        except InvalidInput as error:
+            raise NoAnswer(Outcome.UNSENT, str(error)) from None
+        caller = self._patient if route == "execute" else self._prompt
+        try:
+            answer = await caller.call(method, (url / route).with_query(url.query), body)
+        except NoAnswer as error:
+            self._connects = error.outcome is not Outcome.UNSENT
+            raise
+        self._connects = True
+        return answer
+
+
+def _quoting(outcome: Outcome, answer: Answer) -> Reply:
+    return Reply(outcome, f"the target answered {answer.quoted}", answer.retry_after_s)

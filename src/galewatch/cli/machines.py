@@ -9,8 +9,6 @@ from typing import Annotated
 import typer
 from typer import Argument, Option
 
-from galewatch.actuators.open import check_actuator_url
-from galewatch.actuators.pager import open_pager
 from galewatch.cluster.config import (
     PORTS_PER_MACHINE,
     Cluster,
@@ -20,7 +18,7 @@ from galewatch.cluster.config import (
 )
 from galewatch.cluster.folder import check_machines, parse_machines, write_cluster, write_file
 from galewatch.errors import InvalidInput
-from galewatch.log.archive import check_address
+from galewatch.gateway import settings
 from galewatch.node import supervisor
 from galewatch.node.logs import start_logging
 from galewatch.policy.inventory import parse_inventory
@@ -63,18 +61,13 @@ def init(
         raise InvalidInput(
             f"the reasoner's median ({reasoner_median:g} s) must be above 0, and at most its p99"
         )
-    if actuator is not None:
-        check_actuator_url(actuator)
-    if pager is not None:
-        open_pager(pager)
     if archive is not None:
         archive = archive if "://" in archive else str(Path(archive).resolve())
-        check_address(archive)
     policy_text, inventory_text = (
         policy.read_bytes() if policy else default_policy_text(),
         inventory.read_bytes(),
     )
-    parse_policy(policy_text)
+    parsed = parse_policy(policy_text)
     parse_inventory(inventory_text)
     addresses = node or [f"n{n + 1}=127.0.0.1:{base_port + n * PORTS_PER_MACHINE}" for n in range(nodes or 0)]
     machines = parse_machines(addresses)
@@ -86,9 +79,9 @@ def init(
         secret=secrets.token_urlsafe(32),
         tls=not all(machine.on_loopback for machine in machines),
         reasoner=ReasonerSettings(reasoner_median, p99_s, reasoner_error, reasoner_correlation, seed),
-        actuator=actuator,
-        pager=pager,
-        archive=archive,
+        actuator=settings.prepare(folder, "actuator", actuator, parsed),
+        pager=settings.prepare(folder, "pager", pager, parsed),
+        archive=settings.prepare(folder, "archive", archive, parsed),
     )
     check_machines(machines)
     folder.mkdir(parents=True, exist_ok=True)

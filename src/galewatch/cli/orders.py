@@ -27,31 +27,32 @@ Reason = Annotated[str, Option("--reason", "-m", help="Goes into the log with yo
 Kind = Annotated[str, Argument(help="A kind of action, such as drain_host.")]
 TargetId = Annotated[str, Argument(help="The id of a host, tenant or service.")]
 OfOption = Annotated[Of | None, Option(help="Which, if several share the id.")]
+KindOption = Annotated[str | None, Option(help="Only this kind of action, such as drain_host.")]
 ActionId = Annotated[str, Argument(help="The action's id, from `status` or `decisions`.")]
 
 tokens = typer.Typer(help="Create, list and revoke bearer tokens.", no_args_is_help=True)
 
 
-def _call(
-    cluster: Path, token: str | None, method: str, path: str, json: object = None, **options: bool
-) -> Any:
+def ask(cluster: Path, token: str | None, method: str, path: str, json: object = None) -> Any:
+    """The client gives an order one key, so it takes effect once, however many machines it is sent to."""
+
     async def call() -> Any:
         async with connect(cluster, token) as client:
-            return await client.call(method, path, json, **options)
+            return await client.call(method, path, json, repeatable=True)
 
     return asyncio.run(call())
 
 
 def _loosen(cluster: Path, token: str | None, path: str, order: dict[str, object]) -> Any:
     """An order that lets the agent do more names the head, so that a late copy cannot lift a later order."""
-    head = _call(cluster, token, "GET", "/v1/head")["position"]
-    return _call(cluster, token, "POST", path, order | {"prefix": head})
+    head = ask(cluster, token, "GET", "/v1/head")["position"]
+    return ask(cluster, token, "POST", path, order | {"prefix": head})
 
 
 def stop(reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
-    """Stop all actions, fleet-wide. Those that no executor has claimed are cancelled."""
-    _call(cluster, token, "POST", "/v1/stop", {"reason": reason}, repeatable=True)
-    say("Stopped. Actions that are already running will finish; `galewatch status` lists them.")
+    """Stop all actions, fleet-wide. Those not yet sent are cancelled, and running ones aborted."""
+    ask(cluster, token, "POST", "/v1/stop", {"reason": reason})
+    say("Stopped. Running actions are aborted if their target allows; `galewatch status` lists them.")
 
 
 def resume(reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
@@ -63,27 +64,44 @@ def resume(reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOptio
 def hold(
     target: TargetId,
     of: OfOption = None,
+    kind: KindOption = None,
     reason: Reason = "",
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
 ) -> None:
-    """Keep every action off one target."""
-    held = _call(
-        cluster, token, "POST", "/v1/hold", {"target": target, "of": of, "reason": reason}, repeatable=True
+    """Keep every action, or one kind, off a target."""
+    held = ask(
+        cluster, token, "POST", "/v1/hold", {"target": target, "of": of, "kind": kind, "reason": reason}
     )
-    say(f"The {held['of']} {target} is on hold.")
+    say(f"The {held['of']} {target} is on hold", f" for {kind}." if kind else ".")
 
 
 def release(
     target: TargetId,
     of: OfOption = None,
+    kind: KindOption = None,
     reason: Reason = "",
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
 ) -> None:
-    """Lift a hold."""
-    held = _loosen(cluster, token, "/v1/release", {"target": target, "of": of, "reason": reason})
-    say(f"The {held['of']} {target} is released.")
+    """Lift a hold. A veto is a hold on one kind."""
+    try:
+        order: dict[str, object] = {"target": target, "of": of, "kind": kind, "reason": reason}
+        held = _loosen(cluster, token, "/v1/release", order)
+    except InvalidInput as error:
+        raise InvalidInput(f"{error}{_other_holds(cluster, token, target)}") from None
+    say(
+        f"The {held['of']} {target} is released",
+        f" for {kind}" * bool(kind),
+        _other_holds(cluster, token, target),
+        ".",
+    )
+
+
+def _other_holds(cluster: Path, token: str | None, target: str) -> str:
+    holds = [hold for hold in ask(cluster, token, "GET", "/v1/controls")["holds"] if hold["target"] == target]
+    kinds = [f"--kind {hold['kind']}" if hold.get("kind") else "every kind" for hold in holds]
+    return f". It is still held for {', '.join(kinds)}" if kinds else ""
 
 
 def mode(
@@ -97,7 +115,7 @@ def mode(
     """Set how one kind of action is carried out."""
     order: dict[str, object] = {"kind": kind, "mode": mode, "expires_s": expires, "reason": reason}
     if mode == "shadow":
-        in_force = _call(cluster, token, "POST", "/v1/mode", order, repeatable=True)["mode"]
+        in_force = ask(cluster, token, "POST", "/v1/mode", order)["mode"]
     else:
         in_force = _loosen(cluster, token, "/v1/mode", order)["mode"]
     say(
@@ -116,7 +134,7 @@ def approve(
 def cancel(
     action: ActionId, reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None
 ) -> None:
-    """Cancel a pending action. The agent takes it again only on a new symptom."""
+    """Cancel a pending action, or abort a running one. The agent takes it again only on a new symptom."""
     _order_action(cluster, token, action, "cancel", {"reason": reason})
 
 
@@ -127,12 +145,12 @@ def resolve(
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
 ) -> None:
-    """Say what became of an action whose outcome is unknown."""
+    """Say what became of an action whose outcome is unknown, or that could not be aborted."""
     _order_action(cluster, token, action, "resolve", {"state": state, "reason": reason})
 
 
 def _order_action(cluster: Path, token: str | None, action: str, verb: str, body: dict[str, str]) -> None:
-    found = _call(cluster, token, "POST", f"/v1/actions/{quote(action, safe='')}/{verb}", body)
+    found = ask(cluster, token, "POST", f"/v1/actions/{quote(action, safe='')}/{verb}", body)
     say(f"{found['kind']} {found['target']}: {describe_state(found)}")
 
 
@@ -191,13 +209,13 @@ def create_token(
     token: TokenOption = None,
 ) -> None:
     """Print a new token. It cannot be shown again."""
-    say(_call(cluster, token, "POST", "/v1/tokens", {"name": name, "roles": role})["token"])
+    say(ask(cluster, token, "POST", "/v1/tokens", {"name": name, "roles": role})["token"])
 
 
 @tokens.command("list")
 def list_tokens(cluster: ClusterOption = HERE, token: TokenOption = None, json: JsonOption = False) -> None:
     """List the tokens' names and roles."""
-    found = _call(cluster, token, "GET", "/v1/tokens")
+    found = ask(cluster, token, "GET", "/v1/tokens")
     if json:
         say_json(found)
     else:
@@ -213,5 +231,5 @@ def revoke_token(
     name: str, reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None
 ) -> None:
     """Revoke a token on every machine. The one in client.json is named admin."""
-    _call(cluster, token, "POST", "/v1/tokens/revoke", {"name": name, "reason": reason})
+    ask(cluster, token, "POST", "/v1/tokens/revoke", {"name": name, "reason": reason})
     say(f"The token {name} is revoked.")

@@ -5,18 +5,22 @@ Invariants:
   once for each claim. An incarnation lives only in memory, so replaying the log calls nothing.
 - It never takes silence for failure. Another executor's attempt is settled with the target, and only after
   that intent has committed.
+- Every call about an attempt goes to the actuator that its claim names, whatever the setting is by then.
+- It neither takes nor keeps work for an actuator that it cannot use, so that work falls to another machine.
 """
 
+from collections.abc import Container
 from dataclasses import dataclass
 from typing import Literal
 
 import xxhash
 
-from galewatch.actuators.base import Attempt, Outcome
+from galewatch.actuators.base import Attempt, Outcome, Reply
+from galewatch.actuators.pager import shorten
 from galewatch.cluster.config import ZONES, Machine
 from galewatch.gate.actions import Act
-from galewatch.gate.api import Work
-from galewatch.gate.records import Claim, Result
+from galewatch.gate.records import Claim, Learnt, Result
+from galewatch.gate.work import Work
 
 TURN_S = 0.5
 """Executors take turns, so that an action usually costs one claim and not one for each zone."""
@@ -28,15 +32,22 @@ EXECUTE_PATIENCE_S = 10.0
 """A call that has not returned by then stays open, and its attempt is settled beside it."""
 SETTLE_EVERY_S = 1.0
 UNKNOWN_SETTLE_EVERY_S = 30.0
-UNSENT_BACKOFF_MAX_S = 8.0
+RETRY_BACKOFF_MAX_S = 8.0
+TARGET_WAIT_MAX_S = 60.0
 CALLS_IN_FLIGHT_MAX = 1024
+NOTE_MAX = 500
+
+Verb = Literal["execute", "settle", "abort"]
 
 
 @dataclass(frozen=True)
 class Call:
-    verb: Literal["execute", "settle"]
+    verb: Verb
     attempt: Attempt
+    actuator: str
     ticket: int
+    reason: str = ""
+    """For an abort."""
 
 
 @dataclass
@@ -49,9 +60,18 @@ class Job:
     """Counts this executor's claims on the action, so that one claim never licenses two calls."""
     executed: bool = False
     executing_since: float | None = None
-    settling: bool = False
+    asking: Verb | None = None
+    """The settle or abort that is in flight."""
+    answer_lost: bool = False
+    """The latest settle or abort told us nothing."""
+    started: bool = False
+    deferred: str | None = None
+    """The words with which the target turned the attempt away for now."""
     result: Result | None = None
     """Learnt from the target, and not yet seen to take effect."""
+    note: str = ""
+    """What the target last said of its progress, until that has been sent to the log."""
+    last_note: str = ""
     renewed: float = 0
 
 
@@ -60,24 +80,27 @@ class Executor:
         self._machine, self._incarnation = machine, incarnation
         self._jobs: dict[str, Job] = {}
         self._zones: list[int] = []
+        self._setting = ""
         self._tickets = self._calling = 0
 
     @property
     def actions(self) -> list[str]:
         return list(self._jobs)
 
-    def turn_s(self, key: str) -> float:
-        """How long this machine leaves a piece of work to the other zones."""
+    @property
+    def actuators(self) -> set[str]:
+        """The setting, and the former ones at which an attempt is unfinished."""
+        return {self._setting, *(self._actuator_of(job.act) for job in self._jobs.values())} - {""}
+
+    def turn(self, key: str, tries: int = 0) -> int:
+        """How many other zones get a piece of work before this one. Each try starts with another."""
         zone, zones = self._machine.zone, self._zones
-        turn = (
-            (zones.index(zone) + xxhash.xxh32_intdigest(key.encode())) % len(zones)
-            if zone in zones
-            else ZONES
-        )
-        return TURN_S * turn
+        if zone not in zones:
+            return ZONES
+        return (zones.index(zone) + xxhash.xxh32_intdigest(key.encode()) - tries) % len(zones)
 
     def see(self, work: Work, now: float) -> None:
-        self._zones = work.zones
+        self._zones, self._setting = work.zones, work.settings.get("actuator", "")
         if work.whole:
             listed = {act.id for act in work.acts}
             self._jobs = {action: job for action, job in self._jobs.items() if action in listed}
@@ -86,89 +109,135 @@ class Executor:
             if act.finished is not None:
                 self._jobs.pop(act.id, None)
             elif job is None or (job.act.attempt, job.act.releases) != (act.attempt, act.releases):
-                backoff_s = min(2.0 ** (act.attempt + act.releases - 3), UNSENT_BACKOFF_MAX_S) if job else 0
+                backoff_s = min(2.0 ** min(_tries(act) - 2, 16), RETRY_BACKOFF_MAX_S) if job else 0
                 self._tickets += 1
-                self._jobs[act.id] = Job(act, now, now + self.turn_s(act.id) + backoff_s, self._tickets)
+                self._jobs[act.id] = Job(act, now, now + self._turn_s(act) + backoff_s, self._tickets)
             else:
                 # An announcement of settling is no sign of life from the claimant.
                 job.heard = job.heard if act.settling and not job.act.settling else now
+                job.due = now if act.abort and not job.act.abort else job.due
                 job.act = act
 
-    def step(self, now: float) -> tuple[list[Claim | Result], list[Call]]:
+    def step(self, now: float, usable: Container[str]) -> tuple[list[Claim | Result], list[Call]]:
+        """`usable` holds the actuators that this machine can reach."""
         records: list[Claim | Result] = []
         calls: list[Call] = []
         for job in self._jobs.values():
-            step = self._next(job, now)
+            step = self._next(job, now, self._actuator_of(job.act) in usable)
             if isinstance(step, Call):
                 if step.verb == "execute":
                     job.executing_since = now
                 else:
-                    job.settling = True
+                    job.asking = step.verb
                 self._calling += 1
                 calls.append(step)
             elif step is not None:
                 records.append(step)
         return records, calls
 
-    def _next(self, job: Job, now: float) -> Claim | Result | Call | None:
-        act, ticket = job.act, self._ticket(job)
-        ours = act.claimant == ticket
-        if ours and not job.executed:
-            job.executed, job.renewed = True, now
-            # Whoever is settling it has been told that it may void this attempt, or give it up as unknown.
-            if not act.settling:
-                return Call("execute", _attempt(act), job.ticket)
-            job.result, job.due = Result(act.id, act.attempt, ticket, "unsent"), now
-        if ours and act.state == "claimed" and not job.result and now - job.renewed >= RENEW_S:
-            job.renewed = now
-            return Result(act.id, act.attempt, ticket, "running")
-        executing = job.executing_since is not None
-        if (
-            job.settling
-            or now < job.due
-            or (executing and now - (job.executing_since or 0) < EXECUTE_PATIENCE_S)
-        ):
-            return None
-        if job.result is not None and not _has_taken_effect(job.result, act):
-            job.due = now + RESEND_S
-            return job.result
-        if act.state == "pending":
-            if act.approve_by is not None or self._calling >= CALLS_IN_FLIGHT_MAX:
-                return None
-            job.due = now + RESEND_S
-            return Claim(act.id, act.attempt, ticket, act.releases)
-        if not ours and now - job.heard < ABANDONED_AFTER_S + self.turn_s(act.id):
-            return None
-        if act.state == "claimed" and (executing or not ours) and not act.settling:
-            job.due = now + RESEND_S
-            return Claim(act.id, act.attempt, ticket, act.releases, to_settle=True)
-        job.due = now + (UNKNOWN_SETTLE_EVERY_S if act.state == "unknown" else SETTLE_EVERY_S)
-        return Call("settle", _attempt(act), job.ticket)
+    def still_wants(self, call: Call) -> bool:
+        """The last check before a call is made. If it fails, learn `UNSENT` instead."""
+        job = self._jobs.get(call.attempt.id)
+        if job is None or job.ticket != call.ticket:
+            return False
+        # Whoever is settling it has been told that it may void this attempt, or give it up as unknown.
+        if call.verb == "execute" and job.act.settling:
+            return False
+        return call.verb == "abort" or not job.act.abort
 
-    def learn(self, call: Call, outcome: Outcome, now: float) -> None:
+    def learn(self, call: Call, reply: Reply, now: float) -> None:
         self._calling -= 1
         job = self._jobs.get(call.attempt.id)
         if job is None or job.ticket != call.ticket:
             return
+        outcome, note = reply.outcome, shorten(reply.note, NOTE_MAX)
         if call.verb == "execute":
             job.executing_since, job.due = None, now + SETTLE_EVERY_S / 2
+            job.deferred = note if outcome is Outcome.DEFERRED else None
         else:
-            job.settling = False
-        told = None if (call.verb, outcome) == ("settle", Outcome.UNSENT) else _TOLD.get(outcome)
-        if told is None:
+            job.asking = None if job.asking == call.verb else job.asking
+            job.answer_lost = outcome in (Outcome.LOST, Outcome.UNSENT)
+            outcome = Outcome.LOST if job.answer_lost else outcome  # `UNSENT` was only about the question.
+        job.due = max(job.due, now + min(reply.wait_s, TARGET_WAIT_MAX_S))
+        job.started |= outcome is Outcome.RUNNING
+        # Each note looks like a sign of life, so a machine that is getting no answers must not repeat one.
+        if note and note != job.last_note:
+            job.note = job.last_note = note
+        result = self._result_of(job, outcome, note)
+        if result is None or _has_taken_effect(result, job.act):
             return
-        result = Result(job.act.id, job.act.attempt, self._ticket(job), told)
+        # The call to execute may have answered while the question was on its way, and it knows better.
         unlogged = job.result is not None and not _has_taken_effect(job.result, job.act)
-        if not _has_taken_effect(result, job.act) and not (unlogged and told == "unknown"):
+        if not (unlogged and result.outcome in ("unknown", "started")):
             job.result, job.due = result, now
 
-    def _ticket(self, job: Job) -> str:
+    def _next(self, job: Job, now: float, usable: bool) -> Claim | Result | Call | None:
+        act, ours = job.act, job.act.claimant == self._claimant(job)
+        if ours and not job.executed:
+            job.executed, job.renewed = True, now
+            return self._call(job, "execute")
+        if job.result is not None and not _has_taken_effect(job.result, act):
+            if now < job.due:
+                return None
+            job.due = now + RESEND_S
+            return job.result
+        executing = job.executing_since is not None
+        at_work = ours and (executing or (usable and not job.answer_lost))
+        if act.state == "claimed" and (at_work or job.note) and now - job.renewed >= RENEW_S:
+            job.renewed, note, job.note = now, job.note, ""
+            return Result(act.id, act.attempt, self._claimant(job), "running", note)
+        if not usable or now < job.due:
+            return None
+        if act.state == "pending":
+            may_claim = act.approve_by is None and self._calling < CALLS_IN_FLIGHT_MAX
+            return self._claim(job, now) if may_claim else None
+        verb: Verb = "abort" if act.abort else "settle"
+        if job.asking == verb or (executing and now - (job.executing_since or 0) < EXECUTE_PATIENCE_S):
+            return None
+        if not ours and now - job.heard < ABANDONED_AFTER_S + self._turn_s(act):
+            return None
+        if act.state == "claimed" and (executing or not ours) and not act.settling:
+            return self._claim(job, now, to_settle=True)
+        job.due = now + (UNKNOWN_SETTLE_EVERY_S if act.state == "unknown" else SETTLE_EVERY_S)
+        return self._call(job, verb)
+
+    def _result_of(self, job: Job, outcome: Outcome, note: str) -> Result | None:
+        if outcome is Outcome.VOID and (job.started or job.act.started):
+            outcome, note = Outcome.CANNOT_SETTLE, "the target started it, and later said that it had not"
+        elif job.deferred is not None and not job.started:
+            # It did not run, but only a void allows another attempt.
+            if outcome in (Outcome.FAILED, Outcome.CANNOT_SETTLE):
+                outcome = Outcome.REFUSED
+            note = job.deferred
+        told = _TOLD.get(outcome)
+        return Result(job.act.id, job.act.attempt, self._claimant(job), told, note) if told else None
+
+    def _claim(self, job: Job, now: float, *, to_settle: bool = False) -> Claim:
+        act, job.due = job.act, now + RESEND_S
+        return Claim(
+            act.id, act.attempt, self._claimant(job), act.releases, to_settle, self._actuator_of(act)
+        )
+
+    def _call(self, job: Job, verb: Verb) -> Call:
+        act = job.act
+        attempt = Attempt(act.id, act.attempt, act.fence, act.kind, act.target, act.params)
+        return Call(verb, attempt, self._actuator_of(act), job.ticket, act.abort)
+
+    def _actuator_of(self, act: Act) -> str:
+        return act.actuator if act.actuator and act.state != "pending" else self._setting
+
+    def _claimant(self, job: Job) -> str:
         return f"{self._machine.name}/{self._incarnation}/{job.ticket}"
 
+    def _turn_s(self, act: Act) -> float:
+        return TURN_S * self.turn(act.id, _tries(act))
 
-_TOLD: dict[Outcome, Literal["done", "failed", "refused", "void", "unsent", "unknown"]] = {
+
+_TOLD: dict[Outcome, Learnt] = {
     Outcome.DONE: "done",
+    Outcome.RUNNING: "started",
     Outcome.FAILED: "failed",
+    Outcome.OVERRULED: "overruled",
     Outcome.REFUSED: "refused",
     Outcome.VOID: "void",
     Outcome.UNSENT: "unsent",
@@ -176,12 +245,14 @@ _TOLD: dict[Outcome, Literal["done", "failed", "refused", "void", "unsent", "unk
 }
 
 
+def _tries(act: Act) -> int:
+    return act.attempt - 1 + act.releases
+
+
 def _has_taken_effect(result: Result, act: Act) -> bool:
     """The other results end the job, so while the job lasts they have not."""
+    if result.outcome == "started":
+        return act.started
     if result.outcome == "unknown":
         return act.state == "unknown"
     return result.outcome == act.never_ran
-
-
-def _attempt(act: Act) -> Attempt:
-    return Attempt(act.id, act.attempt, act.fence, act.kind, act.target, act.params)

@@ -1,4 +1,4 @@
-"""The executor's process: drives `Executor` against the gate and the actuator, and delivers pages."""
+"""The executor's process: drives `Executor` against the gate and the actuators, and runs the paging."""
 
 import asyncio
 import contextlib
@@ -7,27 +7,29 @@ import secrets
 import time
 from typing import NoReturn
 
-from galewatch.actuators import pager
-from galewatch.actuators.base import Actuator
-from galewatch.actuators.open import open_actuator
+from galewatch.actuators import api as executor_api
+from galewatch.actuators.base import Outcome, Reply
 from galewatch.bell import Bell
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
 from galewatch.executor.core import Call, Executor
-from galewatch.gate import api
+from galewatch.executor.health import Health
+from galewatch.executor.paging import Paging
+from galewatch.executor.settings import Settings
+from galewatch.executor.targets import Targets
+from galewatch.gate import api, work
 from galewatch.gate.client import GateClient
-from galewatch.gate.decisions import Page
-from galewatch.gate.records import Claim, Connect, Paged, Record, Result, Steps
+from galewatch.gate.records import Claim, Result, Steps
 from galewatch.log.client import LogClient
+from galewatch.trouble import Trouble
+from galewatch.wire.rpc import Server
 
 log = logging.getLogger(__name__)
 
 STEP_GAP_S = 0.004
 """For each machine, so that all executors together append at most 250 records a second."""
 STEP_EVERY_S = 0.1
-PAGE_EVERY_S = 1.0
-PAGE_TURNS, PAGE_TURNS_LAGGING = 10, 120
-"""How many of an action's turns make one of a page's."""
+RETRY_S = 0.2
 
 
 async def serve(site: Site) -> None:
@@ -41,35 +43,53 @@ class ExecutorServer:
         self._gates = GateClient(site, self._log)
         self._core = Executor(site.machine, secrets.token_hex(8))
         self._tasks = asyncio.TaskGroup()
+        self._targets = Targets(site.folder, self._tasks)
+        self._settings = Settings(site, self._log)
+        self._health = Health(site, self._log, self._gates)
+        self._paging = Paging(site, self._log, self._gates, self._settings)
+        self._index = 0
+        """How far the gate had applied the log when it last told us of our actions."""
         self._bell, self._news = Bell(), False
         self._gap_s = STEP_GAP_S
         self._posted = Bell()
         self._outbox: dict[str, Claim | Result] = {}
-        self._pages: dict[str, tuple[Page, float]] = {}
 
     async def run(self) -> None:
+        server = Server(self._site)
+        server.on(executor_api.TROUBLES, self._tell_troubles)
+        server.on(executor_api.CREDENTIALS, self._settings.give_credentials)
+        server.on(executor_api.KEEP_CREDENTIALS, self._settings.keep_credentials)
         async with self._tasks:
-            self._tasks.create_task(self._follow())
-            self._tasks.create_task(self._keep_paging())
-            if self._site.cluster.actuator:
-                self._tasks.create_task(self._keep_posting())
-                self._tasks.create_task(self._keep_stepping(open_actuator(self._site.cluster.actuator)))
+            for job in (
+                server.serve(Port.EXECUTOR),
+                self._follow(),
+                self._keep_stepping(),
+                self._keep_posting(),
+                self._settings.keep_applied(),
+                self._paging.follow_gate(self._core.turn),
+                self._paging.follow_machine(self._troubles),
+                self._paging.keep_sending(self._tasks),
+            ):
+                self._tasks.create_task(job)
 
     async def _follow(self) -> NoReturn:
-        index = 0
+        """It starts from the head, so that a gate that is catching up cannot bring back old settings."""
+        head = None
         while True:
             try:
-                wanted = api.WorkWanted(self._site.machine.name, index, self._core.actions)
-                work = await self._gates.ask(api.WORK, wanted)
+                if not self._index:
+                    head = head or await self._log.barrier()
+                    await self._gates.ask(api.REACH, head.index)
+                wanted = work.WorkWanted(self._site.machine.name, self._index, self._core.actions)
+                told = await self._gates.ask(work.WORK, wanted)
             except Unavailable:
-                await asyncio.sleep(0.2)
+                await asyncio.sleep(RETRY_S)
                 continue
-            index, now, self._gap_s = work.index, time.monotonic(), STEP_GAP_S * max(work.machines, 1)
-            self._core.see(work, now)
-            if work.pages is not None:
-                self._pages = {page.key: self._pages.get(page.key, (page, now)) for page in work.pages}
-            if self._site.cluster.actuator and not work.connected:
-                await self._append(Connect())
+            self._index, self._gap_s = told.index, STEP_GAP_S * max(told.machines, 1)
+            self._core.see(told, time.monotonic())
+            self._settings.see(told)
+            self._targets.keep(self._core.actuators, self._settings.actuator)
+            self._paging.paged_index = told.paged_index
             self._tell()
             await asyncio.sleep(self._gap_s)
 
@@ -77,15 +97,15 @@ class ExecutorServer:
         self._news = True
         self._bell.ring()
 
-    async def _keep_stepping(self, actuator: Actuator) -> NoReturn:
+    async def _keep_stepping(self) -> NoReturn:
         while True:
             await self._bell.wait(lambda: self._news, STEP_EVERY_S if self._core.actions else api.WAIT_S)
             self._news = False
-            records, calls = self._core.step(time.monotonic())
+            records, calls = self._core.step(time.monotonic(), self._targets.usable)
             self._outbox.update({record.action: record for record in records})
             self._posted.ring()
             for call in calls:
-                self._tasks.create_task(self._call(actuator, call))
+                self._tasks.create_task(self._call(call))
             await asyncio.sleep(self._gap_s)
 
     async def _keep_posting(self) -> NoReturn:
@@ -97,52 +117,29 @@ class ExecutorServer:
                     appended = await self._gates.append(Steps(steps) if len(steps) > 1 else steps[0])
                     await self._gates.ask(api.REACH, appended.index)
 
-    async def _append(self, record: Record) -> None:
-        """The core sends a record again for as long as the gate's view shows that it is needed."""
-        with contextlib.suppress(Unavailable):
-            await self._gates.append(record)
-
-    async def _call(self, actuator: Actuator, call: Call) -> None:
-        attempt = call.attempt
-        outcome = await (actuator.execute if call.verb == "execute" else actuator.settle)(attempt)
+    async def _call(self, call: Call) -> None:
+        # Settling can carry an action forward, as it does a drain, so it too must not outrun a stop.
+        may_call = (call.verb == "abort" or await self._has_seen_every_stop()) and self._core.still_wants(
+            call
+        )
+        reply = await self._targets.call(call) if may_call else Reply(Outcome.UNSENT)
         if call.verb == "execute":
-            log.info(
-                "%s %s (%s, attempt %d): %s",
-                attempt.kind,
-                attempt.target,
-                attempt.id,
-                attempt.attempt,
-                outcome,
-            )
-        self._core.learn(call, outcome, time.monotonic())
+            attempt = call.attempt
+            what = f"{attempt.kind} {attempt.target} ({attempt.id}, attempt {attempt.attempt})"
+            log.info("%s: %s %s", what, reply.outcome, reply.note)
+        self._core.learn(call, reply, time.monotonic())
         self._tell()
 
-    async def _keep_paging(self) -> NoReturn:
-        """At least once: a page is marked as delivered only after its receiver has taken it."""
-        receiver = pager.open_pager(self._site.cluster.pager) if self._site.cluster.pager else None
-        sent: set[str] = set()
-        while True:
-            await asyncio.sleep(PAGE_EVERY_S)
-            sent &= self._pages.keys()
-            current = bool(self._pages) and await self._gate_is_current()
-            for page, first_seen in list(self._pages.values()):
-                # A gate that lags has not heard what the other zones have delivered.
-                wait_s = self._core.turn_s(page.key) * (PAGE_TURNS if current else PAGE_TURNS_LAGGING)
-                if (
-                    time.monotonic() - first_seen >= wait_s
-                    and page.key in self._pages
-                    and page.key not in sent
-                ):
-                    if receiver and not await receiver.page(pager.Page(page.key, page.summary, page.details)):
-                        break
-                    log.warning("page: %s", page.summary)
-                    sent.add(page.key)
-            if sent:
-                await self._append(Paged(sorted(sent)))
-
-    async def _gate_is_current(self) -> bool:
+    async def _has_seen_every_stop(self) -> bool:
+        """A stop is acknowledged once it is in the log, however far behind this machine's gate is."""
         try:
-            await self._gates.ask(api.REACH, (await self._log.barrier()).index)
+            head = await self._log.barrier()
         except Unavailable:
             return False
-        return True
+        return await self._bell.wait(lambda: self._index >= head.stop_index, 2 * api.WAIT_S)
+
+    async def _troubles(self) -> list[Trouble]:
+        return [*await self._health.troubles(), *self._targets.troubles()]
+
+    async def _tell_troubles(self, _: None) -> executor_api.Troubles:
+        return self._paging.trouble_pages.told

@@ -84,30 +84,6 @@ OPEN_FEED: Method[Session, Update] = Method("open_feed", Session, Update)
 PULL_FEED: Method[Session, Update] = Method("pull_feed", Session, Update)
 """`index` is that of the last update. If any was lost, the feed is closed."""
 
-# For executors
-
-
-class WorkWanted(msgspec.Struct, frozen=True):
-    machine: str
-    after: int
-    held: list[str]
-    """The unfinished actions that this executor already follows."""
-
-
-class Work(msgspec.Struct, frozen=True):
-    index: int
-    whole: bool
-    """Whether `acts` is all of its unfinished actions, and not only the changes."""
-    acts: list[Act]
-    pages: list[Page] | None
-    connected: bool
-    zones: list[int]
-    """Those whose executors can be expected to take their turns."""
-    machines: int
-
-
-WORK: Method[WorkWanted, Work] = Method("work", WorkWanted, Work)
-
 # For gateways
 
 

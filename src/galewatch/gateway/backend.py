@@ -17,6 +17,7 @@ from galewatch.gate.client import GateClient
 from galewatch.gate.desk import Refusal
 from galewatch.gate.memory import Answer
 from galewatch.gateway.polls import DecisionPolls
+from galewatch.gateway.settings import founding
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Stored
 from galewatch.policy.catalog import Catalog
@@ -144,4 +145,7 @@ class Backend:
                     files = (folder / "policy.yaml").read_bytes(), (folder / "inventory.json").read_bytes()
                     configure = await asyncio.to_thread(self.configure, 0, *files, "init")
                     machines = self.site.cluster.machines
-                    await self.order(msgspec.structs.replace(configure, founders=machines), patience_s=SLOW_S)
+                    first = msgspec.structs.replace(
+                        configure, founders=machines, settings=founding(self.site)
+                    )
+                    await self.order(first, patience_s=SLOW_S)

@@ -18,6 +18,7 @@ from galewatch.gate.desk import Refusal
 from galewatch.gateway.backend import SLOW_S, Backend
 from galewatch.gateway.controls import settings_at_head
 from galewatch.gateway.http import BACKEND, authorize, json_response, query_number, read_body
+from galewatch.gateway.settings import check_kinds
 from galewatch.policy.inventory import INVENTORY_BYTES_MAX, Inventory
 from galewatch.policy.parse import POLICY_BYTES_MAX
 
@@ -62,6 +63,7 @@ async def put_policy(request: web.Request) -> web.Response:
     if (configure.policy_text, rules) == (settings.policy_text, settings.rules):
         return json_response(Applied(settings.version, changed=False))
     assert configure.policy
+    check_kinds(settings.controls.setting("actuator"), configure.policy)
     if rules < 2 and any(action.second_group is not UNSET for action in configure.policy.actions.values()):
         raise Refusal("conflict", "second_group needs every log member to be upgraded, and running")
     return await _apply(backend, configure, rules, "policy")

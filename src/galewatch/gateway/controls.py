@@ -1,54 +1,91 @@
-"""What people may order: the stop switch, holds, modes, approvals, resolutions and tokens.
+"""What people may order: the stop switch, holds, modes, approvals, resolutions, settings and tokens.
 
-Each order is a log record whose author is the token's name. It is answered once the gate has applied it.
+Each order is a log record whose author is the token's name. It is answered once the gate has applied it,
+except a stop, which is answered from the log and so needs no gate.
+
+An order takes effect once. One that is sent again under its key gets the first answer. One that waited in a
+stalled machine until its sender gave up is dropped, since the sender may have ordered otherwise since.
 """
 
+import asyncio
+import base64
+import contextlib
+import hmac
 import logging
 import secrets
-from typing import Annotated, Literal, get_args
+from typing import Annotated, Any, Literal, TypeVar, get_args
 
 import msgspec
 from aiohttp import web
 from msgspec import Meta
 
+from galewatch.actuators.api import KEEP_CREDENTIALS, Credentials
+from galewatch.actuators.peers import Executors
+from galewatch.cluster.config import ZONES, Machine
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.controls import FIRST_TOKEN
+from galewatch.gate.memory import Answer
+from galewatch.gateway import settings
 from galewatch.gateway.backend import SLOW_S, Backend
 from galewatch.gateway.decisions import read_action
 from galewatch.gateway.http import BACKEND, authorize, json_response, read_json, token_digest
+from galewatch.log.entries import Kind
+from galewatch.policy.inventory import Id
 from galewatch.policy.schema import Target
 
 log = logging.getLogger(__name__)
 
 APPROVAL_S_MAX = 7 * 86_400
+KEY_MAX = 200
+HANG_UP_S = 0.005
+"""A hang-up that came with a request is read in a later turn of the event loop. This lets that turn pass."""
+
+T = TypeVar("T")
+KindName = Annotated[str, Meta(min_length=1, max_length=200)]
 
 routes = web.RouteTableDef()
 
 
 class Reasoned(msgspec.Struct, forbid_unknown_fields=True, kw_only=True):
     reason: Annotated[str, Meta(max_length=1000)] = ""
+    key: Annotated[str, Meta(max_length=KEY_MAX)] = ""
+    """Makes sending it again harmless. The header `Idempotency-Key` does the same."""
 
 
 class SwitchOrder(Reasoned, kw_only=True):
-    prefix: Annotated[int, Meta(ge=0)] | None = None
+    prefix: Annotated[int, Meta(ge=0, le=2**63 - 1)] | None = None
     """The head when the order was given."""
 
 
 class HoldOrder(SwitchOrder):
-    target: str
+    target: Id
     of: Target | None = None
     """Needed only if a host, a tenant or a service share the id."""
+    kind: KindName | None = None
+    """The one kind of action that it covers, if not all."""
 
 
 class ModeOrder(SwitchOrder):
-    kind: str
+    kind: KindName
     mode: records.Mode
     expires_s: Annotated[float, Meta(ge=1, le=APPROVAL_S_MAX)] = 900
 
 
 class Resolution(Reasoned):
     state: Literal["done", "failed"]
+
+
+class SettingOrder(Reasoned):
+    name: records.SettingName
+    value: Annotated[str, Meta(max_length=settings.VALUE_MAX)] | None
+    """Null unsets it. A URL's user, password and query go to a file on each machine, and are not logged."""
+
+
+class SettingView(msgspec.Struct):
+    value: str | None = None
+    author: str | None = None
+    reason: str = ""
 
 
 class TokenName(Reasoned):
@@ -81,46 +118,69 @@ class ControlsView(msgspec.Struct):
     modes: dict[str, KindMode]
 
     @classmethod
-    def of(cls, settings: api.Settings) -> "ControlsView":
-        controls, modes = settings.controls, {}
-        for kind in settings.policy.actions:
+    def of(cls, known: api.Settings) -> "ControlsView":
+        controls, modes = known.controls, {}
+        for kind in known.policy.actions:
             mode, order = controls.mode(kind), controls.modes.get(kind)
             expires_s = order.expires_s if order and mode == "approve" else None
             modes[kind] = KindMode(mode, expires_s, order.author if order else None)
-        return cls(controls.connected, controls.stop, list(controls.holds.values()), modes)
+        return cls(bool(controls.setting("actuator")), controls.stop, list(controls.holds.values()), modes)
 
 
 async def settings_at_head(backend: Backend) -> api.Settings:
     """The gateway's own copy may be a moment old. This one is linearizable."""
     index = await backend.head_index()
     await backend.gates.ask_any(api.REACH, index)
-    settings = await backend.gates.ask_any(api.SETTINGS, api.Known(0, backend.settings.version), SLOW_S)
-    if settings is None or settings.index < index:
+    known = await backend.gates.ask_any(api.SETTINGS, api.Known(0, backend.settings.version), SLOW_S)
+    if known is None or known.index < index:
         raise Unavailable("the gate is catching up with the log")
-    return settings
+    return known
 
 
-async def _obey(request: web.Request, order: records.Order) -> None:
-    assert isinstance(order, records.Control)
-    await request.app[BACKEND].order(order)
+def key_of(request: web.Request, given: str = "") -> str:
+    """An order that comes with no key gets one, so that this machine can send it to the log again."""
+    key = given or request.headers.get("Idempotency-Key") or secrets.token_hex(16)
+    if len(key) > KEY_MAX or not key.isprintable():
+        raise InvalidInput(f"an order's key must be at most {KEY_MAX} printable characters")
+    return key
+
+
+async def obey(request: web.Request, order: records.Control) -> Answer | None:
+    """Logs an order that has its key, and gives the gate's answer. A stop waits for none."""
+    await asyncio.sleep(HANG_UP_S)
+    if request.transport is None or request.transport.is_closing():
+        raise Unavailable("the order's sender has gone")
+    backend, answer = request.app[BACKEND], None
+    if isinstance(order, records.Stop) and order.stopped:
+        await backend.log.append(Kind.STOP, records.pack_record(order), resend=True)
+    else:
+        answer = await backend.order(order, resend=True)
     fields = {name: value for name, value in msgspec.to_builtins(order).items() if name != "digest"}
     log.info("%s ordered %s", order.author, fields["type"], extra={"order": fields})
+    return answer
 
 
-async def _switch(request: web.Request, order: records.Switch, loosens: bool) -> None:
-    """An order can wait in a stalled machine long after its sender gave up. It must not lift a later one."""
-    prefix = None
-    if loosens:
-        head = (await request.app[BACKEND].log.barrier()).position
-        # If the sender is still waiting now, whatever it orders next comes after `head`.
-        if request.transport is None or request.transport.is_closing():
-            raise Unavailable("the order's sender has gone")
-        prefix = head if order.prefix is None else min(head, order.prefix)
-    await _obey(request, msgspec.structs.replace(order, prefix=prefix))
+def _signed(request: web.Request, given: Reasoned) -> dict[str, Any]:
+    """What every order has."""
+    return {
+        "author": authorize(request, "operate"),
+        "reason": given.reason,
+        "key": key_of(request, given.key),
+    }
 
 
-async def _reason(request: web.Request) -> str:
-    return (await read_json(request, Reasoned)).reason if request.body_exists else ""
+async def _read(request: web.Request, shape: type[T], empty: T | None = None) -> T:
+    authorize(request, "operate")
+    return empty if empty is not None and not request.body_exists else await read_json(request, shape)
+
+
+async def _prefix(request: web.Request, given: SwitchOrder) -> int:
+    """For an order that lets the agent do more. The gate refuses it if its switch was set after this.
+
+    `obey` then finds the sender still waiting, so whatever that orders next comes after the head.
+    """
+    head = (await request.app[BACKEND].log.barrier()).position
+    return head if given.prefix is None else min(head, given.prefix)
 
 
 # The stop switch, holds and modes
@@ -133,41 +193,52 @@ async def get_controls(request: web.Request) -> web.Response:
 
 
 @routes.post("/v1/stop")
-@routes.post("/v1/resume")
 async def post_stop(request: web.Request) -> web.Response:
-    author = authorize(request, "operate")
-    stopped = request.path == "/v1/stop"
-    given = await read_json(request, SwitchOrder) if request.body_exists else SwitchOrder()
-    await _switch(request, records.Stop(stopped, **msgspec.structs.asdict(given), author=author), not stopped)
-    return json_response({"stopped": stopped})
+    signed = _signed(request, await _read(request, SwitchOrder, SwitchOrder()))
+    # No gate is asked, so none could tell us that another order had used the key. Only the same stop matches.
+    signed["key"] = token_digest(repr(("stop", signed)))
+    await obey(request, records.Stop(True, **signed))
+    return json_response({"stopped": True})
+
+
+@routes.post("/v1/resume")
+async def post_resume(request: web.Request) -> web.Response:
+    given = await _read(request, SwitchOrder, SwitchOrder())
+    await obey(request, records.Stop(False, prefix=await _prefix(request, given), **_signed(request, given)))
+    return json_response({"stopped": False})
 
 
 @routes.post("/v1/hold")
 @routes.post("/v1/release")
 async def post_hold(request: web.Request) -> web.Response:
-    author, hold = authorize(request, "operate"), await read_json(request, HoldOrder)
-    of, held = hold.of or _type_of(hold.target, request.app[BACKEND]), request.path == "/v1/hold"
-    order = records.Hold(of, hold.target, held, author=author, reason=hold.reason, prefix=hold.prefix)
-    await _switch(request, order, not held)
+    hold, held = await _read(request, HoldOrder), request.path == "/v1/hold"
+    of = hold.of or _type_of(hold.target, request.app[BACKEND])
+    prefix = None if held else await _prefix(request, hold)
+    await obey(
+        request, records.Hold(of, hold.target, held, hold.kind, prefix=prefix, **_signed(request, hold))
+    )
     return json_response({"of": of, "target": hold.target, "held": held})
 
 
 def _type_of(target: str, backend: Backend) -> Target:
-    types: list[Target] = [of for of in get_args(Target) if target in backend.series.catalog.names(of)]
+    """A hold outlasts its target's place in the inventory."""
+    on_hold = {hold.of for hold in backend.settings.controls.holds.values() if hold.target == target}
+    types = [of for of in get_args(Target) if of in on_hold or target in backend.series.catalog.names(of)]
     if not types:
         raise InvalidInput(f"target: the inventory has no host, tenant or service {target!r}")
     if len(types) > 1:
         raise InvalidInput(f"of: {target!r} names a {' and a '.join(types)}, so say which")
-    return types[0]
+    found: Target = types[0]
+    return found
 
 
 @routes.post("/v1/mode")
 async def post_mode(request: web.Request) -> web.Response:
-    author, order = authorize(request, "operate"), await read_json(request, ModeOrder)
-    await _switch(
-        request, records.SetMode(**msgspec.structs.asdict(order), author=author), order.mode != "shadow"
-    )
-    return json_response(ControlsView.of(await settings_at_head(request.app[BACKEND])).modes.get(order.kind))
+    given = await _read(request, ModeOrder)
+    prefix = None if given.mode == "shadow" else await _prefix(request, given)
+    order = records.SetMode(given.kind, given.mode, given.expires_s, prefix=prefix, **_signed(request, given))
+    await obey(request, order)
+    return json_response(ControlsView.of(await settings_at_head(request.app[BACKEND])).modes.get(given.kind))
 
 
 # One action
@@ -176,20 +247,64 @@ async def post_mode(request: web.Request) -> web.Response:
 @routes.post("/v1/actions/{id}/approve")
 @routes.post("/v1/actions/{id}/cancel")
 async def post_approval(request: web.Request) -> web.Response:
-    author, reason = authorize(request, "operate"), await _reason(request)
-    action = (await read_action(request.app[BACKEND], request.match_info["id"])).id
-    await _obey(
-        request, records.Approve(action, request.path.endswith("/approve"), author=author, reason=reason)
-    )
-    return json_response(await read_action(request.app[BACKEND], action))
+    given, backend = await _read(request, Reasoned, Reasoned()), request.app[BACKEND]
+    action = (await read_action(backend, request.match_info["id"])).id
+    await obey(request, records.Approve(action, request.path.endswith("/approve"), **_signed(request, given)))
+    return json_response(await read_action(backend, action))
 
 
 @routes.post("/v1/actions/{id}/resolve")
 async def post_resolution(request: web.Request) -> web.Response:
-    author, found = authorize(request, "operate"), await read_json(request, Resolution)
-    action = (await read_action(request.app[BACKEND], request.match_info["id"])).id
-    await _obey(request, records.Resolve(action, found.state, author=author, reason=found.reason))
-    return json_response(await read_action(request.app[BACKEND], action))
+    given, backend = await _read(request, Resolution), request.app[BACKEND]
+    action = (await read_action(backend, request.match_info["id"])).id
+    await obey(request, records.Resolve(action, given.state, **_signed(request, given)))
+    return json_response(await read_action(backend, action))
+
+
+# Settings
+
+
+@routes.get("/v1/settings")
+async def get_settings(request: web.Request) -> web.Response:
+    authorize(request, "read")
+    logged = (await settings_at_head(request.app[BACKEND])).controls.settings
+    views = {name: SettingView() for name in get_args(records.SettingName)}
+    return json_response(
+        views | {name: SettingView(s.value, s.author, s.reason) for name, s in logged.items()}
+    )
+
+
+@routes.post("/v1/settings")
+async def post_setting(request: web.Request) -> web.Response:
+    given, backend = await _read(request, SettingOrder), request.app[BACKEND]
+    signed, value = _signed(request, given), given.value
+    if value is not None:
+        known = await settings_at_head(backend)
+        # The same on every machine that gets this order, and of no use in guessing the password.
+        tag = _derived(request, signed["key"], value).hex()[:12]
+        value, taken = await asyncio.to_thread(settings.check, given.name, value, known.policy, tag)
+        if taken:
+            await _hand_out(backend, known.machines, taken)
+    await obey(request, records.Setting(given.name, value, **signed))
+    return json_response(SettingView(value, signed["author"], given.reason))
+
+
+async def _hand_out(backend: Backend, machines: list[Machine], taken: Credentials) -> None:
+    """Most members must have the file before the log names it. Any other machine fetches it from them."""
+    here = [backend.site.machine]
+    with contextlib.closing(Executors(backend.site)) as executors:
+        # This machine goes first, since machines that share a folder must not all write the file at once.
+        kept = await executors.ask(here, KEEP_CREDENTIALS, taken)
+        kept |= await executors.ask(machines if kept else (), KEEP_CREDENTIALS, taken)
+    if sum(machine.holds_log and machine.name in kept for machine in machines) <= ZONES // 2:
+        raise Unavailable(f"only {len(kept)} machines could write the credentials to their folder's secrets/")
+
+
+def _derived(request: web.Request, *parts: str) -> bytes:
+    """Bytes that only the holder of the request's token can work out."""
+    return hmac.digest(
+        request.headers["Authorization"].encode(errors="replace"), repr(parts).encode(), "sha256"
+    )
 
 
 # Tokens
@@ -205,16 +320,17 @@ async def get_tokens(request: web.Request) -> web.Response:
 
 @routes.post("/v1/tokens")
 async def post_token(request: web.Request) -> web.Response:
-    author, order = authorize(request, "operate"), await read_json(request, TokenOrder)
-    token, roles = secrets.token_urlsafe(32), sorted(set(order.roles))
-    await _obey(
-        request, records.Grant(order.name, token_digest(token), roles, author=author, reason=order.reason)
-    )
-    return json_response(Token(order.name, roles, author, token))
+    given = await _read(request, TokenOrder)
+    signed, roles = _signed(request, given), sorted(set(given.roles))
+    # A repeat must show the same token, so it follows from the key. The key itself is then not logged.
+    token = base64.urlsafe_b64encode(_derived(request, signed["key"], given.name)).decode().rstrip("=")
+    signed["key"] = token_digest(signed["key"])
+    await obey(request, records.Grant(given.name, token_digest(token), roles, **signed))
+    return json_response(Token(given.name, roles, signed["author"], token))
 
 
 @routes.post("/v1/tokens/revoke")
 async def post_revocation(request: web.Request) -> web.Response:
-    author, order = authorize(request, "operate"), await read_json(request, TokenName)
-    await _obey(request, records.Revoke(order.name, author=author, reason=order.reason))
-    return json_response({"revoked": order.name})
+    given = await _read(request, TokenName)
+    await obey(request, records.Revoke(given.name, **_signed(request, given)))
+    return json_response({"revoked": given.name})

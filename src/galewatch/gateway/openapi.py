@@ -70,8 +70,8 @@ def _read(
     )
 
 
-_PROTOBUF = Body(media=PROTOBUF, bytes_max=limits.PROTOBUF_BYTES_MAX)
-_TELEMETRY_JSON = Body(bytes_max=limits.JSON_BYTES_MAX)
+_REMOTE_WRITE = (Body(media=PROTOBUF, bytes_max=limits.REMOTE_WRITE_BYTES_MAX),)
+_OTLP = Body(media=PROTOBUF, bytes_max=limits.OTLP_BYTES_MAX), Body(bytes_max=limits.OTLP_BYTES_MAX)
 _FROM = "integer", "The first position. The default is 1."
 _REPLACES = {"replaces": ("integer", "The version that this was made against. It must be given.")}
 
@@ -91,10 +91,12 @@ OPERATIONS = {
         (Body(list[events.SeriesName], JSON, BODY_BYTES_MAX),),
         Body(list[int]),
     ),
-    "POST /api/v1/write": Operation("send", "Prometheus remote write 1.0", (_PROTOBUF,), None),
-    "POST /v1/metrics": Operation("send", "OTLP metrics", (_PROTOBUF, _TELEMETRY_JSON)),
-    "POST /v1/logs": Operation("send", "OTLP logs", (_PROTOBUF, _TELEMETRY_JSON)),
-    "POST /v1/alerts": Operation("send", "Alertmanager's webhook", (_TELEMETRY_JSON,)),
+    "POST /api/v1/write": Operation("send", "Prometheus remote write 1.0", _REMOTE_WRITE, None),
+    "POST /v1/metrics": Operation("send", "OTLP metrics", _OTLP),
+    "POST /v1/logs": Operation("send", "OTLP logs", _OTLP),
+    "POST /v1/alerts": Operation(
+        "send", "Alertmanager's webhook", (Body(bytes_max=limits.ALERTS_BYTES_MAX),)
+    ),
     "GET /v1/status": Operation(None, "This machine's own view, even without a quorum", gives=Body(Status)),
     "GET /v1/head": _read("The last committed position"),
     "GET /v1/log": _read(
@@ -121,8 +123,8 @@ OPERATIONS = {
     "GET /v1/controls": _read("The stop switch, holds and modes", controls.ControlsView),
     "POST /v1/stop": _order("Stop all actions", controls.SwitchOrder),
     "POST /v1/resume": _order("Lift the stop", controls.SwitchOrder),
-    "POST /v1/hold": _order("Keep every action off one target", controls.HoldOrder),
-    "POST /v1/release": _order("Lift a hold", controls.HoldOrder),
+    "POST /v1/hold": _order("Keep every action, or one kind, off a target", controls.HoldOrder),
+    "POST /v1/release": _order("Lift a hold or a veto", controls.HoldOrder),
     "POST /v1/mode": _order(
         "Set one kind of action to live, approve or shadow", controls.ModeOrder, controls.KindMode
     ),
@@ -131,11 +133,13 @@ OPERATIONS = {
         "Approve a pending action", controls.Reasoned, decisions.ActionState
     ),
     "POST /v1/actions/{id}/cancel": _order(
-        "Cancel a pending action", controls.Reasoned, decisions.ActionState
+        "Cancel a pending action, or abort a running one", controls.Reasoned, decisions.ActionState
     ),
     "POST /v1/actions/{id}/resolve": _order(
         "Resolve an unknown outcome", controls.Resolution, decisions.ActionState
     ),
+    "GET /v1/settings": _read("The actuator, pager, reasoner and archive", dict[str, controls.SettingView]),
+    "POST /v1/settings": _order("Change or unset one of them", controls.SettingOrder, controls.SettingView),
     "POST /v1/retractions": _order("Retract evidence", retractions.Wanted),
     "GET /v1/retractions": _read("Recent retractions", list[dict[str, Any]]),
     "GET /v1/retractions/{position}": _read("A retraction, and the decisions that relied on its evidence"),

@@ -7,12 +7,13 @@ action never affects safety: the first claim in the log wins.
 """
 
 from collections import deque
+from collections.abc import Collection
 
 import xxhash
 
-from galewatch.gate import api
 from galewatch.gate.actions import Act
 from galewatch.gate.gate import Gate, Output
+from galewatch.gate.work import Pages, PagesWanted, Work, WorkWanted
 
 ACT_CHANGES_KEPT = 20_000
 
@@ -28,7 +29,7 @@ class Dispatcher:
         index, placement = self._gate.clock.index, self._gate.memory.roster.placements
         if placement != self._placement:
             self._changes.clear()
-            self._placement, self._changes_from = placement, index
+            self._placement, self._changes_from, self._paged_index = placement, index, index
         self._changes.extend((index, self._group_of(act.id), act) for act in output.acts.values())
         while len(self._changes) > ACT_CHANGES_KEPT:
             self._changes_from = self._changes.popleft()[0]
@@ -37,11 +38,10 @@ class Dispatcher:
         if output.acts or output.paged or output.ordered or self._changes_from == index:
             self.newest_index = index
 
-    def work(self, wanted: api.WorkWanted) -> api.Work:
+    def work(self, wanted: WorkWanted) -> Work:
         gate, workers, after = self._gate, self._gate.memory.roster.workers, wanted.after
-        own = workers.get(wanted.machine)
-        groups, held = own.groups if own else {}, set(wanted.held)
-        acts, pages, whole = {}, None, not after or after < self._changes_from
+        groups, held = self._groups_of(wanted.machine), set(wanted.held)
+        acts, whole = {}, not after or after < self._changes_from
         if whole:
             acts = {
                 a.id: a for a in gate.actions.live.values() if a.id in held or self._group_of(a.id) in groups
@@ -51,12 +51,29 @@ class Dispatcher:
                 break
             if group in groups or act.id in held:
                 acts[act.id] = act
-        if whole or self._paged_index > after:
-            undelivered = (page for page in gate.memory.totals.pages.values() if not page.delivered)
-            pages = [page for page in undelivered if self._group_of(page.key) in groups]
-        zones = sorted({w.machine.zone for w in workers.values() if w.groups and w.is_heard(gate.clock)})
-        connected = gate.memory.controls.connected
-        return api.Work(gate.clock.index, whole, list(acts.values()), pages, connected, zones, len(workers))
+        return Work(
+            index=gate.clock.index,
+            position=gate.clock.position,
+            whole=whole,
+            acts=list(acts.values()),
+            settings={name: s.value for name, s in gate.memory.controls.settings.items() if s.value},
+            paged_index=self._paged_index,
+            zones=sorted({w.machine.zone for w in workers.values() if w.groups and w.is_heard(gate.clock)}),
+            machines=len(workers),
+        )
+
+    def pages(self, wanted: PagesWanted) -> Pages:
+        pages, groups = Pages(self._gate.clock.index, [], []), self._groups_of(wanted.machine)
+        for page in self._gate.memory.totals.pages.values():
+            if groups and self._group_of(page.key) in groups:
+                pages.own.append(page)
+            elif not page.resolved:
+                pages.others.append(page.number)
+        return pages
+
+    def _groups_of(self, machine: str) -> Collection[str]:
+        worker = self._gate.memory.roster.workers.get(machine)
+        return worker.groups if worker else ()
 
     def _group_of(self, key: str) -> str:
         groups = self._gate.world.groups

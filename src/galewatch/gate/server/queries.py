@@ -10,7 +10,7 @@ from typing import Any
 import msgspec
 
 from galewatch.errors import Unavailable
-from galewatch.gate import api
+from galewatch.gate import api, work
 from galewatch.gate.gate import Output
 from galewatch.gate.history.reader import Reader
 from galewatch.gate.memory import Answer, Retracted
@@ -93,10 +93,14 @@ class Queries:
 
     # Executors
 
-    async def _work(self, wanted: api.WorkWanted) -> api.Work:
+    async def _work(self, wanted: work.WorkWanted) -> work.Work:
         await self._reach(wanted.after)
         await self._wait(lambda: self._dispatcher.newest_index > wanted.after)
         return self._dispatcher.work(wanted)
+
+    async def _pages(self, wanted: work.PagesWanted) -> work.Pages:
+        await self._reach(wanted.index)
+        return self._dispatcher.pages(wanted)
 
     # Gateways
 
@@ -162,7 +166,8 @@ class Queries:
 _Table = dict[Method[Any, Any], Callable[[Queries, Any], Awaitable[object]]]
 HELD: _Table = {
     api.ASSIGNMENT: Queries._assignment,
-    api.WORK: Queries._work,
+    work.WORK: Queries._work,
+    work.PAGES: Queries._pages,
     api.SETTINGS: Queries._settings,
     api.ACTION: Queries._action,
     api.ANSWER: Queries._answer,

@@ -1,0 +1,75 @@
+"""Keeps a URL's credentials out of the log, which every reader can see and nobody can erase.
+
+The credentials are the user, the password and the query. The whole URL goes into the file
+`DIR/secrets/NAME`, and the setting is what is left: `https://host/path#credentials=NAME`. The file is read at
+each call. It must name the setting's own address, so a setting cannot send a password anywhere else.
+"""
+
+import re
+from pathlib import Path
+
+from yarl import URL
+
+from galewatch.actuators.api import Credentials
+from galewatch.actuators.http import parse_http_url
+from galewatch.cluster.folder import write_file
+from galewatch.errors import InvalidInput
+
+_MARKER = "#credentials="
+_NAME = re.compile(r"\w[\w.-]{0,63}", re.ASCII)
+
+
+def split(text: str, role: str, name: str) -> tuple[str, Credentials | None]:
+    """The setting for a URL and, if it has credentials, what to keep under `name`."""
+    url = parse_http_url(text, role)
+    has_credentials = bool(url.raw_user or url.raw_password or url.raw_query_string)
+    if url.raw_fragment and (has_credentials or not _NAME.fullmatch(name_in(text) or "")):
+        raise InvalidInput(f"the {role} URL has a '#'. In a password or a query, write that as %23")
+    if not has_credentials:
+        return text, None
+    return f"{_address(url)}{_MARKER}{name}", Credentials(name, text)
+
+
+def name_in(setting: str) -> str | None:
+    return setting.partition(_MARKER)[2] or None
+
+
+def address_of(setting: str) -> str:
+    return setting.partition(_MARKER)[0]
+
+
+def keep(folder: Path, credentials: Credentials) -> None:
+    """A name is never used for other content, so a file that exists is a person's, or already right."""
+    path = _path(folder, credentials.name)
+    if not path.exists():
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_file(path, credentials.url.encode() + b"\n")
+
+
+def read(folder: Path, name: str) -> Credentials:
+    path = _path(folder, name)
+    try:
+        return Credentials(name, path.read_text(errors="replace").strip())
+    except OSError as error:
+        raise InvalidInput(f"cannot read {path}: {error.strerror}") from None
+
+
+def resolve(folder: Path, setting: str) -> URL:
+    """The URL to call, with its credentials. Raises `InvalidInput` if their file is missing or wrong."""
+    address, name = URL(address_of(setting)), name_in(setting)
+    if name is None:
+        return address
+    url = parse_http_url(read(folder, name).url, name)
+    if _address(url) != _address(address):
+        raise InvalidInput(f"{_path(folder, name)} must hold {address}, with its credentials")
+    return url
+
+
+def _address(url: URL) -> URL:
+    return url.with_user(None).with_query(None).with_fragment(None)
+
+
+def _path(folder: Path, name: str) -> Path:
+    if not _NAME.fullmatch(name):
+        raise InvalidInput(f"{name[:80]!r} is not a name for credentials")
+    return folder / "secrets" / name

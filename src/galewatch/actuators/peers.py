@@ -1,0 +1,37 @@
+"""The way to a cluster's executors."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterable
+
+from galewatch.cluster.config import Machine, Port, Site
+from galewatch.errors import InvalidInput, Unavailable
+from galewatch.wire.methods import Rep, Req
+from galewatch.wire.rpc import Link, Method
+
+PATIENCE_S = 1.0
+
+
+class Executors:
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        self._links: dict[Machine, Link] = {}
+
+    async def ask(
+        self, machines: Iterable[Machine], method: Method[Req, Rep], request: Req
+    ) -> dict[str, Rep]:
+        """The answers of those that gave one in time, by name."""
+        answers: dict[str, Rep] = {}
+
+        async def ask_one(machine: Machine) -> None:
+            if machine not in self._links:
+                self._links[machine] = Link(self._site, self._site.locate(machine), Port.EXECUTOR)
+            with contextlib.suppress(Unavailable, InvalidInput):
+                answers[machine.name] = await self._links[machine].call(method, request, PATIENCE_S)
+
+        await asyncio.gather(*map(ask_one, machines))
+        return answers
+
+    def close(self) -> None:
+        for link in self._links.values():
+            link.close()

@@ -1,0 +1,56 @@
+"""`settings`: the actuator, pager, reasoner and archive of a running cluster."""
+
+import enum
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from typer import Argument
+
+from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption
+from galewatch.cli.orders import Reason, ask
+from galewatch.cli.output import say, say_json, say_table
+
+Name = enum.StrEnum("Name", ["actuator", "pager", "reasoner", "archive"])
+Value = Annotated[
+    str,
+    Argument(
+        help="A URL, the archive's folder, or the reasoner's JSON. With -, it is read from standard input."
+    ),
+]
+
+app = typer.Typer(help="Show and change the actuator, pager, reasoner and archive.", no_args_is_help=True)
+
+
+@app.command("show")
+def show(cluster: ClusterOption = HERE, token: TokenOption = None, json: JsonOption = False) -> None:
+    """Show each setting, and who made it."""
+    found = ask(cluster, token, "GET", "/v1/settings")
+    if json:
+        say_json(found)
+    else:
+        rows = ([name, s["value"] or "unset", s["author"] or "", s["reason"]] for name, s in found.items())
+        say_table("Settings", ["name", "value", "set by", "reason"], rows)
+
+
+@app.command("set")
+def set_(
+    name: Name, value: Value, reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None
+) -> None:
+    """Change a setting on every machine. A URL's password and query go to a file on each, and not the log."""
+    value = sys.stdin.read().strip() if value == "-" else value
+    if name == "archive" and value and "://" not in value:
+        value = str(Path(value).absolute())
+    order = {"name": name, "value": value, "reason": reason}
+    say(f"The {name} is now {ask(cluster, token, 'POST', '/v1/settings', order)['value']}")
+    if name == "actuator":
+        modes = ask(cluster, token, "GET", "/v1/controls")["modes"]
+        say_table("Modes", ["kind", "mode"], ([kind, mode["mode"]] for kind, mode in modes.items()))
+
+
+@app.command("unset")
+def unset(name: Name, reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
+    """Do without it. With no actuator, every kind of action is in shadow mode."""
+    ask(cluster, token, "POST", "/v1/settings", {"name": name, "value": None, "reason": reason})
+    say("The reasoner has its defaults again." if name == "reasoner" else f"The cluster has no {name} now.")

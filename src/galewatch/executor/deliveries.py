@@ -1,0 +1,92 @@
+"""When to send each page. No IO.
+
+Each page has its own schedule, so one that the receiver refuses delays no other. A page is sent until it is
+taken, repeated while it stands, since Alertmanager keeps alerts only in memory, and then resolved.
+"""
+
+import math
+from dataclasses import dataclass
+from typing import Literal
+
+from galewatch.actuators.pager import Page
+
+REPEAT_EVERY_S = 60.0
+RETRY_MAX_S = 15.0
+SENDS_AT_ONCE = 16
+UNLISTED_PATIENCE_S = 60.0
+"""After this long with no new listing, a page is sent though another machine may have sent it."""
+
+Step = Literal["page", "repeat", "resolve"]
+
+
+@dataclass
+class Delivery:
+    page: Page
+    due: float
+    taken: bool = False
+    stands: bool = True
+    failures: int = 0
+    sending: bool = False
+
+    @property
+    def step(self) -> Step:
+        return "page" if not self.taken else "repeat" if self.stands else "resolve"
+
+
+class Deliveries:
+    def __init__(self, phase: float) -> None:
+        """`phase` is from 0 to 1, and differs between machines, so that their repeats are spread out."""
+        self._first_repeat_s = REPEAT_EVERY_S * phase
+        self._all: dict[tuple[str, int], Delivery] = {}
+        self._listed: set[tuple[str, int]] = set()
+        self._listed_at = -math.inf
+
+    def show(
+        self, page: Page, now: float, *, wait_s: float = 0, taken: bool = False, stands: bool = True
+    ) -> Delivery:
+        """Lists a page, or says what has become of it. `wait_s` leaves it to another machine at first."""
+        name = page.key, page.number
+        self._listed.add(name)
+        delivery = self._all.setdefault(name, Delivery(page, now + wait_s))
+        before = delivery.step
+        delivery.page, delivery.taken, delivery.stands = page, delivery.taken or taken, stands
+        if delivery.step != before:
+            delivery.due, delivery.failures = now + (self._first_repeat_s if stands else 0), 0
+        return delivery
+
+    def keep_only_shown(self, now: float, elsewhere: set[int]) -> None:
+        """Ends a listing that was true at `now`. What it left out is resolved, or else is `elsewhere`."""
+        for name, delivery in list(self._all.items()):
+            if name in self._listed:
+                continue
+            if not delivery.taken or delivery.due == math.inf or delivery.page.number in elsewhere:
+                del self._all[name]
+            elif delivery.stands:
+                delivery.stands, delivery.due = False, now
+        self._listed, self._listed_at = set(), now
+
+    def start(self, now: float) -> list[tuple[Delivery, Step]]:
+        room = SENDS_AT_ONCE - sum(delivery.sending for delivery in self._all.values())
+        due = [d for d in self._all.values() if not d.sending and self._is_due(d, now)]
+        chosen = sorted(due, key=lambda d: (d.taken, d.failures, d.due))[: max(room, 0)]
+        for delivery in chosen:
+            delivery.sending = True
+        return [(delivery, delivery.step) for delivery in chosen]
+
+    def finish(self, delivery: Delivery, step: Step, now: float, *, taken: bool) -> None:
+        delivery.sending, delivery.taken = False, delivery.taken or taken
+        delivery.failures = 0 if taken else delivery.failures + 1
+        if not taken:
+            delivery.due = now + min(delivery.failures, RETRY_MAX_S)
+        elif delivery.stands == (step == "resolve"):  # It changed while the call was in flight.
+            delivery.due = now
+        else:
+            delivery.due = now + REPEAT_EVERY_S if delivery.stands else math.inf
+
+    def _is_due(self, delivery: Delivery, now: float) -> bool:
+        """An old listing does not show what the other machines have delivered, or what has been resolved."""
+        if delivery.step == "repeat":
+            return delivery.due <= self._listed_at
+        if delivery.step == "page" and not delivery.failures:
+            return delivery.due <= max(self._listed_at, now - UNLISTED_PATIENCE_S)
+        return delivery.due <= now

@@ -1,0 +1,43 @@
+"""Gathers what is wrong with this machine, from each of its processes."""
+
+import contextlib
+import time
+
+from galewatch.cluster.config import Site
+from galewatch.errors import Unavailable
+from galewatch.gate import api
+from galewatch.gate.client import GateClient
+from galewatch.log.client import LogClient
+from galewatch.trouble import Trouble
+from galewatch.wire.machine import MachineClient
+
+OUTAGE_S = 60.0
+"""A restart or an election ends well within this."""
+
+_NO_QUORUM = Trouble("no_quorum", "It reaches no majority of the log. If none does, nothing is decided.")
+_LOG_SILENT = Trouble("log_silent", "Its log process does not answer.")
+_GATE_SILENT = Trouble("gate_silent", "Its gate process does not answer.")
+
+
+class Health:
+    def __init__(self, site: Site, log: LogClient, gates: GateClient) -> None:
+        self._site, self._log, self._gates = site, log, gates
+        self._supervisor = MachineClient(site)
+        self._outages: dict[Trouble, float] = {}
+
+    async def troubles(self) -> list[Trouble]:
+        machine = await self._supervisor.status()
+        found = machine.troubles + machine.unpaged
+        # Without a log of its own, it would be told another machine's troubles.
+        outages = {_LOG_SILENT, _GATE_SILENT} if self._site.machine.holds_log else set()
+        if outages:
+            with contextlib.suppress(Unavailable):
+                status = await self._log.status()
+                found += status.troubles
+                outages = {_GATE_SILENT} if status.leader else {_GATE_SILENT, _NO_QUORUM}
+            with contextlib.suppress(Unavailable):
+                found += (await self._gates.ask(api.STATUS, None)).troubles
+                outages.remove(_GATE_SILENT)
+        now = time.monotonic()
+        self._outages = {outage: self._outages.get(outage, now) for outage in sorted(outages, key=str)}
+        return found + [outage for outage, since in self._outages.items() if now - since >= OUTAGE_S]

@@ -1,0 +1,71 @@
+"""An executor's copy of the cluster's settings, and of the credentials that they name."""
+
+import asyncio
+import contextlib
+from typing import NoReturn
+
+from galewatch.actuators import api, credentials
+from galewatch.actuators.peers import Executors
+from galewatch.cluster.config import Site
+from galewatch.cluster.folder import write_file
+from galewatch.errors import InvalidInput, Unavailable
+from galewatch.gate.records import SettingName
+from galewatch.gate.work import Work
+from galewatch.log.client import LogClient
+
+TEND_EVERY_S = 1.0
+
+
+class Settings:
+    def __init__(self, site: Site, log_client: LogClient) -> None:
+        self._site, self._log = site, log_client
+        self._values: dict[SettingName, str] = {}
+        self._position: int | None = None
+        self._pager_file = site.data / "pager"
+        """A machine that starts without a quorum cannot read the log, and has the most need to page."""
+        try:
+            self.pager = self._saved_pager = self._pager_file.read_text(errors="replace")
+        except OSError:
+            self.pager = self._saved_pager = site.cluster.pager or ""
+
+    @property
+    def actuator(self) -> str:
+        return self._values.get("actuator", "")
+
+    def see(self, work: Work) -> None:
+        if work.machines:  # Until the cluster is founded, the log has no settings.
+            self._values, self._position = work.settings, work.position
+            self.pager = work.settings.get("pager", "")
+
+    async def keep_applied(self) -> NoReturn:
+        executors = Executors(self._site)
+        while True:
+            for name in filter(None, map(credentials.name_in, (self.actuator, self.pager))):
+                await self._fetch(name, executors)
+            with contextlib.suppress(OSError):  # The disk may be full. It is tried again.
+                if (pager := self.pager) != self._saved_pager:
+                    await asyncio.to_thread(write_file, self._pager_file, pager.encode())
+                    self._saved_pager = pager
+            with contextlib.suppress(Unavailable):
+                if self._position is not None and self._site.machine.holds_log:
+                    await self._log.set_archive(self._values.get("archive"), self._position)
+            await asyncio.sleep(TEND_EVERY_S)
+
+    async def give_credentials(self, name: str) -> api.Credentials:
+        return credentials.read(self._site.folder, name)
+
+    async def keep_credentials(self, given: api.Credentials) -> None:
+        try:
+            await asyncio.to_thread(credentials.keep, self._site.folder, given)
+        except OSError as error:
+            raise Unavailable(f"{self._site.machine.name} cannot keep the credentials: {error}") from None
+
+    async def _fetch(self, name: str, executors: Executors) -> None:
+        """For a machine that was down when they were handed out, or that joined later."""
+        with contextlib.suppress(InvalidInput):
+            credentials.read(self._site.folder, name)
+            return
+        with contextlib.suppress(Unavailable, InvalidInput):
+            found = await executors.ask(await self._log.members(), api.CREDENTIALS, name)
+            if found:
+                await self.keep_credentials(found[min(found)])

@@ -1,0 +1,115 @@
+"""The actuators that one executor has open, and whether this machine can use each."""
+
+import asyncio
+import math
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+from yarl import URL
+
+from galewatch.actuators import credentials
+from galewatch.actuators.base import Actuator, Outcome, Reply
+from galewatch.actuators.open import open_actuator
+from galewatch.errors import InvalidInput
+from galewatch.executor.core import Call
+from galewatch.trouble import Trouble
+
+PROBE_EVERY_S = 1.0
+IDLE_PROBE_EVERY_S = 30.0
+"""So that an expired token comes to light before the incident that needs it."""
+UNANSWERED_S = 20.0
+"""A target that takes connections, but has answered nothing useful for this long, is a trouble too."""
+
+
+class Target:
+    def __init__(self, setting: str) -> None:
+        self.setting = setting
+        self.actuator: Actuator | None = None
+        self.unreachable: str | None = None
+        """Why. Until a probe passes, this machine leaves the target's work to the others."""
+        self.failing: tuple[float, float, str] | None = None
+        """The first and the last of an unbroken run of useless answers, and the last one's note."""
+        self.calls = 0
+
+    def note(self, reply: Reply, now: float) -> None:
+        if reply.outcome is Outcome.UNSENT:
+            self.unreachable = reply.note or "it cannot be reached"
+        elif reply.outcome in (Outcome.LOST, Outcome.DEFERRED):
+            since = self.failing[0] if self.failing and now - self.failing[1] < UNANSWERED_S else now
+            self.failing = since, now, reply.note
+        elif reply.outcome is not Outcome.VOID:  # A void between two useless answers is no progress.
+            self.failing = None
+
+    def trouble(self, now: float) -> str | None:
+        if self.failing and not self.unreachable:
+            first, last, note = self.failing
+            return note if last - first >= UNANSWERED_S > now - last else None
+        return self.unreachable
+
+
+class Targets:
+    def __init__(self, folder: Path, tasks: asyncio.TaskGroup) -> None:
+        self._folder, self._tasks = folder, tasks
+        self._targets: dict[str, Target] = {}
+        self._wanted: set[str] = set()
+        self._current = ""
+
+    @property
+    def usable(self) -> set[str]:
+        return {name for name, target in self._targets.items() if target.actuator and not target.unreachable}
+
+    def keep(self, settings: set[str], current: str) -> None:
+        """Opens these, and closes each of the others once its calls have ended."""
+        self._wanted, self._current = settings, current
+        for setting in sorted(settings - self._targets.keys()):
+            self._targets[setting] = target = Target(setting)
+            self._tasks.create_task(self._tend(target))
+
+    async def call(self, call: Call) -> Reply:
+        target = self._targets.get(call.actuator)
+        if target is None or target.actuator is None:
+            return Reply(Outcome.UNSENT)
+        target.calls += 1
+        if call.verb == "abort":
+            reply = await target.actuator.abort(call.attempt, call.reason)
+        elif call.verb == "settle":
+            reply = await target.actuator.settle(call.attempt)
+        else:
+            reply = await target.actuator.execute(call.attempt)
+        target.calls -= 1
+        target.note(reply, time.monotonic())
+        return reply
+
+    def troubles(self) -> Iterator[Trouble]:
+        for setting, target in self._targets.items():
+            if why := target.trouble(time.monotonic()):
+                address = credentials.address_of(setting)
+                if setting == self._current:
+                    yield Trouble("actuator", f"The actuator {address} cannot be used: {why}")
+                else:
+                    yield Trouble("former_actuator", f"An action at {address} cannot be settled: {why}")
+
+    async def _tend(self, target: Target) -> None:
+        url = partial(self._url, target.setting)
+        actuator, probed = await asyncio.to_thread(open_actuator, target.setting, url), -math.inf
+        while target.setting in self._wanted or target.calls:
+            if target.unreachable or time.monotonic() - probed >= IDLE_PROBE_EVERY_S:
+                target.unreachable = await actuator.probe()
+                target.actuator, probed = actuator, time.monotonic()
+            await asyncio.sleep(PROBE_EVERY_S)
+        del self._targets[target.setting]
+        await actuator.close()
+
+    def _url(self, setting: str) -> URL:
+        """A former setting that differs only in its password is the same actuator: it wants the new one."""
+        url = credentials.resolve(self._folder, setting)
+        if setting != self._current and credentials.address_of(setting) == credentials.address_of(
+            self._current
+        ):
+            with suppress(InvalidInput):
+                newer = credentials.resolve(self._folder, self._current)
+                return newer if newer.with_user(None) == url.with_user(None) else url
+        return url

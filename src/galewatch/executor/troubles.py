@@ -1,0 +1,77 @@
+"""Which of its machine's troubles an executor pages for. No IO.
+
+These pages cannot go through the log, which may be the trouble. One cause, such as an actuator that is down,
+often shows on every machine at once. So executors ask one another, and take turns in the order of their
+names: the first pages for all that share the trouble, and the rest stay quiet while that page stands.
+A machine that reaches no other pages for itself.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from galewatch.actuators.api import Troubles
+from galewatch.actuators.pager import Page
+from galewatch.trouble import Trouble
+
+GRACE_S = 5.0
+"""A trouble must last this long to page. The other machines have then noticed it too, if they share it."""
+TURN_S = 5.0
+LINGER_S = 30.0
+"""A page stands this long after its trouble has gone, so that one which comes and goes pages once."""
+
+
+@dataclass
+class _Watched:
+    trouble: Trouble
+    seen: float
+    unpaged_since: float
+    page: Page | None = None
+    machines: list[str] = field(default_factory=list)
+    """Those that its page speaks for."""
+    delivered: bool = False
+
+
+class TroublePages:
+    def __init__(self, machine: str) -> None:
+        self._machine = machine
+        self._watched: dict[str, _Watched] = {}
+        self._present: list[Trouble] = []
+
+    @property
+    def told(self) -> Troubles:
+        return Troubles(self._present, {key: w.machines for key, w in self._watched.items() if w.delivered})
+
+    def delivered(self, page: Page) -> None:
+        for watched in self._watched.values():
+            watched.delivered |= watched.page is page
+
+    def step(
+        self, present: list[Trouble], peers: Mapping[str, Troubles], now: float, time: float
+    ) -> list[Page]:
+        """The pages that stand. `peers` are the machines that answered, and `time` is Unix time."""
+        self._present = present
+        for trouble in present:
+            watched = self._watched.setdefault(trouble.key, _Watched(trouble, now, now))
+            watched.trouble, watched.seen = trouble, now
+        for key, watched in list(self._watched.items()):
+            if now - watched.seen > (LINGER_S if watched.page else 0):
+                del self._watched[key]
+            elif not watched.delivered:
+                self._consider(watched, peers, now, time)
+        return [watched.page for watched in self._watched.values() if watched.page]
+
+    def _consider(self, watched: _Watched, peers: Mapping[str, Troubles], now: float, time: float) -> None:
+        key = watched.trouble.key
+        paged = {machine for told in peers.values() for machine in told.paged.get(key, ())}
+        if self._machine in paged:
+            watched.page, watched.unpaged_since = None, now
+            return
+        sharing = {name for name, told in peers.items() if any(t.key == key for t in told.present)}
+        machines = sorted(sharing - paged | {self._machine})
+        if not watched.page and now - watched.unpaged_since >= GRACE_S + TURN_S * machines.index(
+            self._machine
+        ):
+            names = ", ".join(machines)
+            summary = f"Galewatch on {names}: {watched.trouble.summary}"
+            watched.page = Page(f"trouble {key} {self._machine}", summary, time, {"machines": names})
+            watched.machines = machines

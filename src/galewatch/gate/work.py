@@ -1,0 +1,46 @@
+"""What executors ask of a gate."""
+
+import msgspec
+
+from galewatch.gate.actions import Act
+from galewatch.gate.decisions import Page
+from galewatch.gate.records import SettingName
+from galewatch.wire.rpc import Method
+
+
+class WorkWanted(msgspec.Struct, frozen=True):
+    machine: str
+    after: int
+    held: list[str]
+    """The unfinished actions that this executor already follows."""
+
+
+class Work(msgspec.Struct, frozen=True):
+    index: int
+    position: int
+    whole: bool
+    """Whether `acts` is all of its unfinished actions, and not only the changes."""
+    acts: list[Act]
+    settings: dict[SettingName, str]
+    paged_index: int
+    """When its pages last changed."""
+    zones: list[int]
+    """Those whose executors can be expected to take their turns."""
+    machines: int
+
+
+class PagesWanted(msgspec.Struct, frozen=True):
+    machine: str
+    index: int
+    """How far the gate must have applied first."""
+
+
+class Pages(msgspec.Struct, frozen=True):
+    index: int
+    own: list[Page]
+    others: list[int]
+    """The numbers of the pages that stand, and that other machines of its zone look after."""
+
+
+WORK: Method[WorkWanted, Work] = Method("work", WorkWanted, Work)
+PAGES: Method[PagesWanted, Pages] = Method("pages", PagesWanted, Pages)

@@ -1,0 +1,132 @@
+"""The cluster's settings: the actuator, pager, reasoner and archive.
+
+They live in the log. `cluster.json` holds only those that a new cluster is founded with.
+"""
+
+import secrets
+from pathlib import Path
+
+import msgspec
+
+from galewatch.actuators import credentials
+from galewatch.actuators.api import Credentials
+from galewatch.actuators.open import check_kubeconfig, kinds_of, kubeconfig_in
+from galewatch.cluster.config import Cluster, ReasonerSettings, Site
+from galewatch.errors import InvalidInput
+from galewatch.gate.controls import Controls
+from galewatch.gate.records import SettingName
+from galewatch.log.archive import check_address
+from galewatch.policy.schema import Policy
+from galewatch.trouble import Trouble
+
+VALUE_MAX = 4096
+REASONER_S_MAX = 3600
+
+
+def check(name: SettingName, value: str, policy: Policy, tag: str) -> tuple[str, Credentials | None]:
+    """The text to log, and any credentials that were taken out of it. `tag` goes into their file's name."""
+    if not 0 < len(value) <= VALUE_MAX or not value.isprintable():
+        raise InvalidInput(f"the {name} must be 1 to {VALUE_MAX} printable characters")
+    if name == "reasoner":
+        return _reasoner(value), None
+    if name == "archive":
+        check_address(value)
+        return value, None
+    if name == "actuator" and (path := kubeconfig_in(value)):
+        check_kubeconfig(path)
+        check_kinds(value, policy)
+        return value, None
+    if name == "actuator" and not _is_http(value):
+        raise InvalidInput(
+            "the actuator must be an http:// or https:// URL, or kubernetes:///PATH/TO/KUBECONFIG"
+        )
+    return credentials.split(value, name, f"{name}-{tag}")
+
+
+def check_kinds(actuator: str | None, policy: Policy) -> None:
+    """An action that the actuator cannot do would otherwise come to light only in an incident."""
+    if (kinds := kinds_of(actuator or "")) is None:
+        return
+    for kind, action in policy.actions.items():
+        if kinds.get(kind) != action.target:
+            able = ", ".join(f"{name} of a {target}" for name, target in kinds.items())
+            raise InvalidInput(
+                f"the actuator cannot do the policy's {kind} of a {action.target}, only {able}"
+            )
+
+
+def prepare(folder: Path, name: SettingName, value: str | None, policy: Policy) -> str | None:
+    """For `init`: checks a setting, keeps its credentials in the folder, and gives the text to write down."""
+    if value is None:
+        return None
+    text, taken = check(name, value, policy, secrets.token_hex(4))
+    if taken:
+        credentials.keep(folder, taken)
+    return text
+
+
+def founding(site: Site) -> dict[SettingName, str]:
+    """What a new cluster's log gets from `cluster.json`. A password written there goes to its own file."""
+    settings = _in_file(site.cluster)
+    for name, value in settings.items():
+        if name in ("actuator", "pager") and _is_http(value):
+            settings[name], taken = credentials.split(value, name, f"{name}-{secrets.token_hex(4)}")
+            if taken:
+                credentials.keep(site.folder, taken)
+    return settings
+
+
+def differences(cluster: Cluster, controls: Controls) -> list[Trouble]:
+    """Where `cluster.json` disagrees with the log. Whoever edited it may think that the edit is in force."""
+    found = []
+    for name, written in _in_file(cluster).items():
+        logged = controls.setting(name) or (_as_text(ReasonerSettings()) if name == "reasoner" else "")
+        if _shown(written) != _shown(logged):
+            summary = (
+                f"cluster.json's {name} ({_shown(written)}) is ignored. The cluster's is "
+                f"{_shown(logged) or 'unset'}: change it with `galewatch settings set {name}`, "
+                "or take it out of the file."
+            )
+            found.append(Trouble(f"{name}_in_file", summary))
+    return found
+
+
+def _in_file(cluster: Cluster) -> dict[SettingName, str]:
+    written: dict[SettingName, str | None] = {
+        "actuator": cluster.actuator,
+        "pager": cluster.pager,
+        "reasoner": None if cluster.reasoner == ReasonerSettings() else _as_text(cluster.reasoner),
+        "archive": cluster.archive,
+    }
+    return {name: value for name, value in written.items() if value}
+
+
+def _shown(value: str) -> str:
+    try:
+        return credentials.address_of(credentials.split(value, "", "x")[0] if _is_http(value) else value)
+    except InvalidInput:
+        return "not a valid URL"
+
+
+def _is_http(value: str) -> bool:
+    return value.lower().startswith(("http://", "https://"))
+
+
+def _reasoner(text: str) -> str:
+    try:
+        reasoner = msgspec.json.decode(text, type=ReasonerSettings)
+    except msgspec.DecodeError as error:
+        raise InvalidInput(
+            f"the reasoner must be JSON like {_as_text(ReasonerSettings())}: {error}"
+        ) from None
+    if not 0 < reasoner.median_s <= reasoner.p99_s <= REASONER_S_MAX:
+        raise InvalidInput(f"the reasoner needs 0 < median_s <= p99_s <= {REASONER_S_MAX}")
+    if not (0 <= reasoner.error <= 1 and 0 <= reasoner.correlation <= 1 and abs(reasoner.seed) < 2**63):
+        raise InvalidInput(
+            "the reasoner's error and correlation must be from 0 to 1, and its seed fit 64 bits"
+        )
+    return _as_text(reasoner)
+
+
+def _as_text(reasoner: ReasonerSettings) -> str:
+    return msgspec.json.encode(reasoner).decode()
