@@ -15,6 +15,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is down or behind. The cluster needs three of its five log machines."
+      - alert: GalewatchTrouble
+        expr: galewatch_trouble{job="galewatch"} == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.key }}. `galewatch status` says more."
+      - alert: GalewatchDiskFilling
+        expr: predict_linear(galewatch_disk_free_bytes{job="galewatch"}[1h], 86400) < 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within a day. Add room, or an archive."
       - alert: GalewatchOutcomeUnknown
         expr: max(galewatch_unfinished_actions{state="unknown"} and on (instance) galewatch_ready == 1) > 0
         for: 1m

@@ -122,7 +122,9 @@ class Stage:
     """Messages and disk work take no time, unless a test holds them back."""
 
     def __init__(self, size=5, **settings):
-        self.settings = Settings(**{"segment_entries": 50, "reserve_bytes": 64 << 10} | settings)
+        self.settings = Settings(
+            **{"segment_entries": 50, "reserve_bytes": 64 << 10, "margin_bytes": 64 << 10} | settings
+        )
         self.names = list("abcde"[:size])
         self.now = 0.0
         self.skew = {}

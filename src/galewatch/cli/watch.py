@@ -1,7 +1,8 @@
 """`status` and `decisions`."""
 
 import asyncio
-from typing import Annotated
+from collections.abc import Callable
+from typing import Annotated, NoReturn
 
 import typer
 from rich.filesize import decimal
@@ -9,7 +10,7 @@ from typer import Option
 
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
 from galewatch.cli.output import OUTCOME_STYLES, clock, plain, say, say_json, say_table
-from galewatch.client.client import Client, Json
+from galewatch.client.client import Client, HistoryChanged, Json
 from galewatch.errors import Unavailable
 
 STATUS_PATIENCE_S = 4.0
@@ -157,12 +158,21 @@ def decisions(
             for decision in found:
                 show(decision)
             if follow:
-                async for decision in client.follow(start + len(found)):
-                    show(decision)
+                await _follow(client, found[-1] if found else start, show)
             elif not (found or json):
                 say(f"There is no decision after number {start}." if start else "There is no decision yet.")
 
     asyncio.run(run())
+
+
+async def _follow(client: Client, after: int | Json, show: Callable[[Json], None]) -> NoReturn:
+    while True:
+        try:
+            async for decision in client.follow(after):
+                show(decision)
+        except HistoryChanged as changed:
+            typer.echo(f"galewatch: {changed}", err=True)
+            after = changed.after
 
 
 def say_decision(decision: Json) -> None:

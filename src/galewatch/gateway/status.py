@@ -30,6 +30,7 @@ class Status(msgspec.Struct):
     decisions: int
     reasoner_calls: int
     term: int
+    generation: int
     waiting_for: str | None
     fewest_copies: int | None
     free_bytes: int | None
@@ -67,6 +68,7 @@ async def read_status(backend: Backend) -> Status:
         decisions=gate.decisions if gate else 0,
         reasoner_calls=replicas.reasoner_calls if replicas else 0,
         term=log.term if log else 0,
+        generation=backend.settings.controls.generation if backend.configured else 0,
         waiting_for=waiting_for,
         fewest_copies=log.fewest_copies if log else None,
         free_bytes=log.free_bytes if log else None,

@@ -104,7 +104,7 @@ class Archiver:
 
     async def _move_segments(self, archive: Archive) -> None:
         shelf, now = self._member.store.shelf, self._loop.time()
-        old = shelf.local[: -self._kept]
+        old = shelf.local[: -1 if self._member.store.short_of_room else -self._kept]
         idle_s = _IDLE_ROUNDS * self._settings.archive_retry_s
         if not old and not self._failure and now - self._checked_at < idle_s:
             return

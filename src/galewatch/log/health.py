@@ -33,7 +33,7 @@ class Health:
         found = []
         if store.short_of_room or self._upkeep.lacks_room:
             free_mb = store.reserve.free_bytes // 10**6
-            summary = f"The disk of {state.name} is full ({free_mb:,} MB free). Make room, or add an archive."
+            summary = f"The disk of {state.name} is full ({free_mb:,} MB free). Make room on it."
             found.append(Trouble("disk_full", summary))
         elif state.now - self._disk_worked_at > patience_s:
             found.append(Trouble("disk_stalled", f"The disk of {state.name} has stopped finishing writes."))

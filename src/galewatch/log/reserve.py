@@ -10,6 +10,7 @@ import contextlib
 from collections.abc import Callable
 
 from galewatch.log.disk import Disk, DiskFull
+from galewatch.log.settings import Settings
 
 RESERVE = "reserve"
 _FIRST_RELEASE_BYTES = 8 << 10
@@ -17,25 +18,26 @@ _SHARE_OF_DISK_MAX = 1 / 8
 
 
 class Reserve:
-    def __init__(self, disk: Disk, wanted_bytes: int) -> None:
+    def __init__(self, disk: Disk, settings: Settings) -> None:
         self.free_bytes, total_bytes = disk.room()
         """On the disk at the last look, not counting the reserve."""
         self.short = False
         """The reserve has been drawn on, or soon will be. The member should be sent only what cannot wait."""
         self._disk = disk
-        self._wanted_bytes = min(wanted_bytes, int(total_bytes * _SHARE_OF_DISK_MAX))
+        share = int(total_bytes * _SHARE_OF_DISK_MAX)
+        self._wanted_bytes = min(settings.reserve_bytes, share)
+        self._margin_bytes = min(settings.margin_bytes, share)
         self._bytes = disk.size(RESERVE) if RESERVE in disk.names() else 0
 
     def top_up(self) -> None:
-        """As much again must be free beside the reserve, for the entries that are already on their way."""
         self.free_bytes, _ = self._disk.room()
-        if 0 < self._wanted_bytes - self._bytes <= self.free_bytes - self._wanted_bytes:
+        if 0 < self._wanted_bytes - self._bytes <= self.free_bytes - self._margin_bytes:
             with contextlib.suppress(DiskFull):  # A quota does not show in the free bytes.
                 self._disk.allocate(RESERVE, self._wanted_bytes)
                 self._disk.sync(RESERVE)
                 self._disk.sync_folder()
                 self._bytes = self._wanted_bytes
-        self.short = min(self._bytes, self.free_bytes) < self._wanted_bytes
+        self.short = self._bytes < self._wanted_bytes or self.free_bytes < self._margin_bytes
 
     def cover(self, write: Callable[[], None]) -> None:
         """Raises `DiskFull` only once the reserve is spent."""

@@ -59,6 +59,8 @@ class Settings:
 
     reserve_bytes: int = 16 << 20
     """Kept back for a stop, and for the entries that were ahead of it when the disk filled."""
+    margin_bytes: int = 128 << 20
+    """A disk with less free counts as full. The rest is for the entries that are already on their way."""
 
     census_s: float = 1.0
     trouble_s: float = 10.0

@@ -68,7 +68,7 @@ class Store:
         self.durable_index = found.tail.base_index
         self.testimony = witness.found
         self.running: Job | None = None
-        self.reserve = Reserve(disk, settings.reserve_bytes)
+        self.reserve = Reserve(disk, settings)
         self.full = False
         """Even the reserve is spent, and a job waits for room."""
         self._disk = disk
@@ -186,6 +186,7 @@ class Store:
         self._witness_unsynced = not sync
         if sync:
             self._witness_due_at = now + self._settings.witness_sync_s
+        if sync or job.size >= self._settings.message_bytes:
             job.steps.append(self.reserve.top_up)
         job.promises, job.last_index, job.started_at = self.promises, self.tail.last.index, now
         self.running, self._next = job, Job(self.reserve)

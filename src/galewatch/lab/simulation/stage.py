@@ -54,6 +54,7 @@ class Stage(abc.ABC):
             scrub_s=0.1,
             piece_bytes=rng.choice([2048, 1 << 20]),
             reserve_bytes=64 << 10,
+            margin_bytes=64 << 10,
         )
 
     @property
