@@ -16,11 +16,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down or behind. The cluster needs three of its five log machines."
       - alert: GalewatchTrouble
-        expr: galewatch_trouble{job="galewatch"} == 1
+        expr: galewatch_troubles{job="galewatch"} > 0
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} reports {{ $labels.key }}. `galewatch status` says more."
+          summary: "{{ $labels.instance }} has a trouble, such as a full disk. `galewatch status` names it."
       - alert: GalewatchDiskFilling
         expr: predict_linear(galewatch_disk_free_bytes{job="galewatch"}[1h], 86400) < 0
         for: 30m

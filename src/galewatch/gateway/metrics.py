@@ -129,8 +129,9 @@ def _of_machine(status: Status, events_stored: int) -> Iterator[Metric]:
     if status.free_bytes is not None:
         yield _gauge("disk_free_bytes", "Room left on the disk of the data folder.", status.free_bytes)
     troubles = {trouble.key: 1.0 for trouble in status.troubles}
+    yield _gauge("troubles", "Things on this machine that a person must put right.", len(troubles))
     yield _gauge("archive_failing", "Whether archiving keeps failing.", "archive_failing" in troubles)
-    yield _labelled("trouble", "Something on this machine that a person must put right.", "key", troubles)
+    yield _labelled("trouble", "Each of those troubles.", "key", troubles)
     if gate := status.gate:
         yield _gauge(
             "gate_lag_seconds", "This machine's clock, less its gate's log time.", time.time() - gate.time
