@@ -130,6 +130,17 @@ class LogClient:
         if machine.holds_log and not await self._ask(machine.name, api.HAND_OVER, api.PATIENCE_S):
             raise Unavailable(f"no other member is able to take over from {machine.name}")
 
+    async def connect(self) -> bool:
+        """Opens every connection that an append could need, and says whether all members answered."""
+        self._router.ask_everyone()
+        links = [
+            self._router.link(name, "writes") for name in self._router.machines.keys() - self._router.former
+        ]
+        calls = [link.call(api.VIEW, None, _ANSWER_S) for link in links]
+        return all(
+            isinstance(view, api.View) for view in await asyncio.gather(*calls, return_exceptions=True)
+        )
+
     def close(self) -> None:
         if self._barrier_task is not None:
             self._barrier_task.cancel()

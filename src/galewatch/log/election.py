@@ -23,6 +23,8 @@ class Election:
         self._trial_votes: set[str] = set()
         self._votes: set[str] = set()
         self._deadline, self._stood_at = 0.0, -math.inf
+        self.restored = False
+        """One of the votes of this election came from a member that was restored."""
         self._back_off()
 
     @property
@@ -69,6 +71,7 @@ class Election:
             state.leader = None
             self._trial_votes.clear()
             self._votes, self._stood_at = {state.name}, state.now
+            self.restored = self._rejoin.restored
             self._back_off()
             self._canvass(trial=False)
 
@@ -89,14 +92,14 @@ class Election:
             self._back_off()
             if canvass.sender < state.name:
                 self._trial_votes.clear()  # Of two trials at once, only one should go on.
-        vote = Vote(
-            state.name, state.term, canvass.trial, granted, state.clock.time(), self._rejoin.starts.witnessed
-        )
+        about_itself = state.clock.time(), self._rejoin.starts.witnessed, self._rejoin.restored
+        vote = Vote(state.name, state.term, canvass.trial, granted, *about_itself)
         state.send(canvass.sender, vote)
 
     def on_vote(self, vote: Vote) -> None:
         if vote.granted and not vote.trial:  # Any other may answer a far older canvass.
             self._state.note_wall_clock(vote.sender, vote.wall, self._stood_at)
+            self.restored |= vote.restored
         self.on_starts(vote.starts)
         votes = self._trial_votes if vote.trial else self._votes
         if vote.granted and votes:

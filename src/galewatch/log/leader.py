@@ -21,6 +21,7 @@ import msgspec
 
 from galewatch.cluster.config import Machine
 from galewatch.errors import InvalidInput
+from galewatch.log import generation
 from galewatch.log.entries import Batch, Entry, Head, Kind, Refused, Stored
 from galewatch.log.ledger import Members
 from galewatch.log.messages import Accepted, Heartbeat, HeartbeatReply, Rejected, TakeOver
@@ -45,7 +46,7 @@ class _Read(NamedTuple):
 
 
 class Leader:
-    def __init__(self, state: State) -> None:
+    def __init__(self, state: State, restored: bool) -> None:
         self._state = state
         self._sequencer = Sequencer(state)
         self._streams: dict[str, Stream] = {}
@@ -68,6 +69,10 @@ class Leader:
         self._busy = False
         """Events have come since then."""
         store = state.store
+        for kind, payload in generation.opening_entries(
+            state.members, state.configured, store.tail.last, restored, state.clock.time()
+        ):
+            self._append(kind, payload)
         inherited = store.tail.between(store.commit_index, store.tail.last.index)
         stops = [entry.index for entry in inherited if entry.kind == Kind.STOP]
         opening, _ = self._append(Kind.TICK, state.rng.randbytes(_ERA_BYTES))
@@ -320,5 +325,6 @@ class Leader:
             )
 
     def _change_members(self, members: Members) -> None:
+        members = msgspec.structs.replace(members, generation=self._state.members.generation)
         self._open_streams(members)
         self._append(Kind.MEMBERS, msgspec.msgpack.encode(members))

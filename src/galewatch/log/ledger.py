@@ -36,6 +36,7 @@ class Members(msgspec.Struct, frozen=True):
     """A learner: it is sent the log, but has no vote yet."""
     leaving: str | None = None
     """The voter to remove once the learner has become one."""
+    generation: int = 0
 
     @property
     def machines(self) -> list[Machine]:

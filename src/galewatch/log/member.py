@@ -57,7 +57,7 @@ class Member:
         rng: random.Random,
         settings: Settings,
     ) -> None:
-        """`founders` are the members until the log itself says otherwise."""
+        """Those of `founders` that hold the log are the members until the log itself says otherwise."""
         self.store = Store(disk, Witness(witness_disk, name, cluster), cluster, settings)
         self.state = State(name, founders, self.store, clock, rng, settings)
         self._rejoin = Rejoin(self.state)
@@ -280,7 +280,7 @@ class Member:
         if self._election.won:
             self._election.withdraw()
             state.leader = state.name
-            self._role = Leader(state)
+            self._role = Leader(state, self._election.restored)
 
     def _follow(self) -> None:
         state = self.state

@@ -35,6 +35,8 @@ class Vote(_Message, frozen=True):
     wall: float
     starts: list[int]
     """The latest incarnations that the voter has seen start, its own included."""
+    restored: bool = False
+    """It rejoined with most members' witnesses gone, so acknowledged entries may be lost."""
 
 
 class TakeOver(_Message, frozen=True):
@@ -110,6 +112,8 @@ class Report(_Message, frozen=True):
     """The most that the inquirer has shown it: a term, and the index acknowledged in that term."""
     members: Members
     starts: list[int]
+    witnessed: bool = True
+    """It knows how far it had got, from a sound disk or from its witness."""
 
 
 class Stamp(NamedTuple):

@@ -62,6 +62,7 @@ class Rejoin:
         self._seen: dict[str, LogEnd] = {}
         self._goal = _NOTHING
         self._votes_in_doubt = False
+        self._unwitnessed = False
         self._asked_at = -math.inf
         self._since = state.now
 
@@ -70,6 +71,11 @@ class Rejoin:
         """The membership in the most complete log that we know of. Our own may be empty, or very old."""
         best = max(self._reports.values(), key=lambda report: report.end, default=None)
         return best.members if best and best.end > self._state.store.tail.end else self._state.members
+
+    @property
+    def restored(self) -> bool:
+        """Whether it takes part although a majority cannot tell how far they had got. See `generation`."""
+        return self._votes_in_doubt and self._unwitnessed and not self.done
 
     def may_vote_for(self, end: LogEnd) -> bool:
         state = self._state
@@ -122,6 +128,7 @@ class Rejoin:
             seen=self._seen.get(inquiry.sender, _NOTHING),
             members=state.members,
             starts=self.starts.witnessed,
+            witnessed=intact or store.testimony is not None,
         )
         state.send(inquiry.sender, report)
 
@@ -194,6 +201,7 @@ class Rejoin:
             everyone and sum(not report.remembers for report in reports) + (not self._remembers()) < majority
         ):
             self._votes_in_doubt = True
+            self._unwitnessed = sum(not r.witnessed for r in reports) + (store.testimony is None) >= majority
             if store.testimony is not None:
                 term, end = max(term, store.testimony.term), max(end, store.testimony.end)
             self._admit(term, max(end, LogEnd(0, store.shelf.last_index)))

@@ -73,8 +73,8 @@ class _Process:
         cluster, witness = site.cluster, Folder(site.witness.parent)
         self._member = Member(
             site.machine.name,
-            cluster.id,
-            cluster.log_machines,
+            cluster.lineage,
+            cluster.machines,
             disk,
             witness,
             time,

@@ -59,7 +59,8 @@ class State:
         """When this member last learned of a commit, and was then close to the newest that it knew of."""
         self.appended_at = self.now
         """The last entry was stamped no later than this."""
-        self._founders = Members(founders)
+        self.configured = founders
+        self._founders = Members([machine for machine in founders if machine.holds_log])
         self._outbox: deque[tuple[str, Message]] = deque(maxlen=_OUTBOX_MAX)
         self._wall_clocks: dict[str, tuple[float, float]] = {}
         """For each member: when its last reading was asked for, and that reading less `now`."""

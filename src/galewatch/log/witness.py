@@ -11,7 +11,7 @@ import msgspec
 
 from galewatch.errors import Malformed
 from galewatch.log import records
-from galewatch.log.disk import Disk, replace_file
+from galewatch.log.disk import Disk, DiskFull, replace_file
 from galewatch.log.messages import LogEnd
 
 _SLOT_BYTES = 4096
@@ -52,11 +52,20 @@ class Witness:
         self._serial += 1
         record = records.encode(Testimony(self._serial, self._cluster, identity, term, voted, end))
         if not self._synced:
-            # Either slot might be the only durable one. Filling both, in a new file, needs no guess.
-            replace_file(self._disk, self._name, record.ljust(_SLOT_BYTES, b"\0") * 2)
+            self._fill(record.ljust(_SLOT_BYTES, b"\0") * 2)
             self._synced = True
             return
         self._disk.write(self._name, self._slot * _SLOT_BYTES, record)
         if sync:
             self._disk.sync(self._name)
             self._slot = 1 - self._slot
+
+    def _fill(self, both: bytes) -> None:
+        """Either slot might be the only durable one. Filling both, in a new file, needs no guess."""
+        try:
+            replace_file(self._disk, self._name, both)
+        except DiskFull:
+            # Overwriting takes no room. A crash now can at worst leave the data folder in doubt.
+            self._disk.write(self._name, 0, both)
+            self._disk.sync(self._name)
+            self._disk.sync_folder()
