@@ -11,7 +11,3 @@ class Unavailable(Exception):
 
 class Malformed(Exception):
     """Bytes from a peer or a disk do not decode. That connection or file is abandoned, nothing more."""
-
-
-class ProcessFailed(Exception):
-    """One of a machine's processes keeps failing."""

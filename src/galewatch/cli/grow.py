@@ -15,11 +15,11 @@ from rich.console import Console
 from rich.table import Table
 from typer import Argument, Option
 
+from galewatch.cli.bundle import bundle, renew
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect, folder_of
 from galewatch.cli.rotate import rotate
 from galewatch.client import Client
-from galewatch.client.access import Access
-from galewatch.cluster.config import ZONES, Machine, load_cluster
+from galewatch.cluster.config import ZONES, Machine, ReasonerSettings, load_cluster
 from galewatch.cluster.folder import parse_machine, write_cluster, write_file
 from galewatch.errors import InvalidInput
 from galewatch.gateway.machines import Listed
@@ -124,11 +124,12 @@ def replace(
             _rewrite(folder, await _machines(client))
 
     asyncio.run(run())
-    typer.echo(f"{name} has replaced {old}, which can be stopped. Copy {folder} to the other machines.")
+    typer.echo(f"{name} has replaced {old}, which can be stopped. Give the other machines new bundles.")
     _warn_of_copy(folder, old)
 
 
-app.command()(rotate)
+for command in bundle, renew, rotate:
+    app.command()(command)
 
 
 async def _post(client: Client, path: str, body: dict[str, object]) -> Any:
@@ -168,15 +169,17 @@ def _check_name_is_new(folder: Path, new: Machine) -> None:
 
 
 def _rewrite(folder: Path, machines: dict[str, Machine]) -> None:
-    cluster = load_cluster(folder)
+    """The founding settings go: the log has them, and a new machine should not be handed old ones."""
+    cluster = msgspec.structs.replace(
+        load_cluster(folder), actuator=None, pager=None, archive=None, reasoner=ReasonerSettings()
+    )
     if gone := [known for known in cluster.machines if known.name not in machines]:
         write_file(folder / FORMER, msgspec.json.encode(list(dict.fromkeys(_former(folder) + gone))))
     for known in cluster.machines:
         if known.name not in machines or known.host != machines[known.name].host:
             (folder / "machines" / f"{known.name}.pem").unlink(missing_ok=True)
     ordered = sorted(machines.values(), key=lambda machine: not machine.holds_log)
-    token = Access.load(client).token if (client := folder / "client.json").exists() else None
-    write_cluster(folder, msgspec.structs.replace(cluster, machines=ordered), token)
+    write_cluster(folder, msgspec.structs.replace(cluster, machines=ordered))
 
 
 def _warn_of_copy(folder: Path, name: str) -> None:
@@ -185,4 +188,4 @@ def _warn_of_copy(folder: Path, name: str) -> None:
 
 
 def _how_to_start(folder: Path, name: str) -> str:
-    return f"Copy {folder} to {name}, and there run `galewatch node DIR {name}`."
+    return f"Run `galewatch machine bundle {name} OUT -c {folder}`, and start {name} from a copy of OUT."

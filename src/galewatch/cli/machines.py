@@ -71,6 +71,7 @@ def init(
     parse_inventory(inventory_text)
     addresses = node or [f"n{n + 1}=127.0.0.1:{base_port + n * PORTS_PER_MACHINE}" for n in range(nodes or 0)]
     machines = parse_machines(addresses)
+    check_machines(machines)
     cluster = Cluster(
         format=1,
         id=secrets.token_hex(8),
@@ -83,7 +84,6 @@ def init(
         pager=settings.prepare(folder, "pager", pager, parsed),
         archive=settings.prepare(folder, "archive", archive, parsed),
     )
-    check_machines(machines)
     folder.mkdir(parents=True, exist_ok=True)
     write_file(folder / "policy.yaml", policy_text, mode=0o644)
     write_file(folder / "inventory.json", inventory_text, mode=0o644)

@@ -10,7 +10,7 @@ from typing import Annotated
 
 import typer
 
-from galewatch.errors import InvalidInput, ProcessFailed, Unavailable
+from galewatch.errors import InvalidInput, Unavailable
 
 COMMANDS = {
     "Run": {
@@ -19,7 +19,7 @@ COMMANDS = {
         "node": ("machines:node", "Run one machine's processes."),
         "demo": ("demo:demo", "Watch five machines handle a fleet, and lose their leader."),
         "recover": ("recover:recover", "Make a working cluster from the disks that are left."),
-        "machine": ("grow:app", "Add, remove and replace machines, and rotate their keys."),
+        "machine": ("grow:app", "Add, remove and replace machines, and bundle or renew their keys."),
     },
     "Use": {
         "send": ("send:send", "Store the events in a JSON Lines or CSV file."),
@@ -93,6 +93,9 @@ def application(chosen: str | None) -> typer.Typer:
 def main() -> None:
     try:
         application(next((word for word in sys.argv[1:] if word != "--"), None))(prog_name="galewatch")
-    except (InvalidInput, Unavailable, ProcessFailed, OSError) as error:
+    except (InvalidInput, Unavailable, OSError) as error:
         typer.echo(f"galewatch: {error}", err=True)
         sys.exit(2 if isinstance(error, InvalidInput) else 1)
+    except UnicodeError as error:
+        typer.echo(f"galewatch: an argument or a file is not valid UTF-8: {error}", err=True)
+        sys.exit(2)

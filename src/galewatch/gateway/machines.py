@@ -1,13 +1,15 @@
 """Listing, adding, removing and replacing machines. Every request here is safe to send again."""
 
+import asyncio
+import contextlib
 import os
-from typing import Annotated
+from typing import Annotated, NoReturn
 
 import msgspec
 from aiohttp import web
 
 from galewatch.cluster.config import STARTED_WITH, ZONES, Machine
-from galewatch.cluster.folder import check_machines, parse_machine
+from galewatch.cluster.folder import check_machines, parse_machine, write_json
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.desk import Refusal
@@ -16,6 +18,7 @@ from galewatch.gateway.controls import settings_at_head
 from galewatch.gateway.http import BACKEND, authorize, json_response, read_json
 
 MACHINES_MAX = 500
+ROSTER_EVERY_S = 1.0
 
 routes = web.RouteTableDef()
 
@@ -105,6 +108,18 @@ async def replace_machine(request: web.Request) -> web.Response:
         return json_response({"replaced": False})
     await backend.order(records.Enlist([new], [name], author=author), resend=True)
     return json_response({"replaced": True})
+
+
+async def keep_roster(backend: Backend) -> NoReturn:
+    """Tells this machine's other processes where machines are that its own folder does not list."""
+    written: list[Machine] = []
+    while True:
+        await asyncio.sleep(ROSTER_EVERY_S)
+        with contextlib.suppress(Unavailable, OSError):
+            later = [one for one in backend.settings.machines if one not in backend.site.cluster.machines]
+            if later != written:
+                await asyncio.to_thread(write_json, backend.site.roster, later)
+                written = later
 
 
 async def _enlisted(backend: Backend) -> dict[str, Machine]:

@@ -13,9 +13,9 @@ from pathlib import Path
 import uvloop
 
 from galewatch.cluster.config import Site
+from galewatch.node.children import MODULES
 from galewatch.node.logs import start_logging
 from galewatch.node.scheduling import hint
-from galewatch.node.supervisor import MODULES
 
 
 def _end_with_parent() -> None:

@@ -1,126 +1,126 @@
-"""Starts a machine's processes, starts again any that is killed, and ends them all when it ends."""
+"""Runs one machine. No process's failure ends it, or any other process.
+
+The supervisor also stands for the machine as a whole: it answers at the machine's address, which is how peers
+tell it from a copy; it holds the local stop switch; and it stands down if the cluster was recovered
+without it.
+"""
 
 import asyncio
 import contextlib
-import fcntl
+import dataclasses
 import logging
 import os
+import secrets
 import signal
-import sys
-import time
-from asyncio.subprocess import PIPE, Process
-from collections.abc import Coroutine, Sequence
+from collections.abc import Awaitable
+from datetime import UTC, datetime
+from typing import NoReturn
 
-from galewatch.cluster.config import STARTED_WITH, Site
-from galewatch.errors import InvalidInput, ProcessFailed
+from galewatch.cluster import certificates
+from galewatch.cluster.config import STARTED_WITH, Port, Site
+from galewatch.cluster.folder import write_file
+from galewatch.node import children
+from galewatch.node.children import Child
+from galewatch.node.peers import Peers
+from galewatch.node.stop_switch import StopSwitch
+from galewatch.recovery import install
+from galewatch.recovery.lock import locked
+from galewatch.wire import machine
+from galewatch.wire.rpc import Server
 
 log = logging.getLogger(__name__)
 
-MODULES = {
-    "machine": __name__,
-    "log": "galewatch.log.server",
-    "gate": "galewatch.gate.server.process",
-    "replicas": "galewatch.replica.worker",
-    "executor": "galewatch.executor.server",
-    "gateway": "galewatch.gateway.server",
-}
-RESTART_AFTER_S = 0.5
-FAILURES_MAX = 3
-"""A process that fails this often within a minute stops the machine, so that somebody notices."""
-STOP_PATIENCE_S = 5.0
-LOCK_PATIENCE_S = 2.0
-
-_ENVIRONMENT = {
-    "OPENBLAS_NUM_THREADS": "1",
-    # Columns are large and short-lived. Without these, glibc maps and unmaps fresh pages for each.
-    "MALLOC_MMAP_THRESHOLD_": str(4 << 20),
-    "MALLOC_TRIM_THRESHOLD_": str(16 << 20),
-    "MALLOC_ARENA_MAX": "2",
-}
-_ROLE_ENVIRONMENTS = {
-    "gate": {
-        # The fold and the large dictionaries are read at random, which is quicker on huge pages.
-        "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
-        "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
-        "MALLOC_TRIM_THRESHOLD_": str(128 << 20),
-    }
-}
+REMIND_EVERY_S = 60.0
 
 
 async def serve(site: Site) -> None:
     """Runs one machine until it is told to stop."""
     site.data.mkdir(parents=True, exist_ok=True)
     os.environ[STARTED_WITH] = site.fingerprint()
-    roles = ["log", "gate"] * site.machine.holds_log + ["replicas", "executor", "gateway"]
-    with (site.data / "lock").open("w") as lock:
-        deadline = time.monotonic() + LOCK_PATIENCE_S
-        while not _try_lock(lock.fileno()):
-            if time.monotonic() > deadline:
-                raise InvalidInput(f"{site.data} is in use by another machine's processes")
-            await asyncio.sleep(0.05)
-        await _until_stopped([_keep_running(role, site) for role in roles])
+    with locked(site.data):
+        install.prepare(site)
+        supervisor = Supervisor(dataclasses.replace(site, instance=secrets.token_hex(8)))
+        await _until_signal(supervisor.run())
 
 
 async def serve_all(sites: list[Site]) -> None:
     """Runs several machines on this one. A machine that ends stays down, and the rest go on."""
-    await _until_stopped([_run("machine", site) for site in sites])
+
+    async def run() -> None:
+        async with asyncio.TaskGroup() as group:
+            for site in sites:
+                group.create_task(children.run("machine", site))
+
+    await _until_signal(run())
 
 
-def _try_lock(descriptor: int) -> bool:
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        return False
-    return True
+class Supervisor:
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        roles = ["log", "gate"] * site.machine.holds_log + ["replicas", "gateway"]
+        self._children = [Child(role, site) for role in roles]
+        self._executor = Child("executor", site)
+        self._server, self._peers, self._switch = Server(site), Peers(site), StopSwitch(site)
+        self._expiry = certificates.expiry(site) if site.cluster.tls else None
+        self._superseded = site.witness.with_name(f"{site.machine.name}.superseded")
 
+    async def run(self) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            self._server.generation = max(self._server.generation, int(self._superseded.read_text()))
+        self._server.on(machine.STATUS, self._status)
+        await _first(self._server.serve(Port.SUPERVISOR), self._take_part())
 
-async def _until_stopped(jobs: Sequence[Coroutine[None, None, object]]) -> None:
-    main, loop = asyncio.current_task(), asyncio.get_running_loop()
-    assert main
-    for number in signal.SIGTERM, signal.SIGINT:
-        loop.add_signal_handler(number, lambda: main.cancelling() or main.cancel())
-    try:
-        async with asyncio.TaskGroup() as tasks:
-            for job in jobs:
-                tasks.create_task(job)
-    except* ProcessFailed as failures:
-        raise failures.exceptions[0] from None
-    except* asyncio.CancelledError:
-        pass
-
-
-async def _keep_running(role: str, site: Site) -> None:
-    failures: list[float] = []
-    while True:
-        status = await _run(role, site)
-        failures = [at for at in failures if time.monotonic() - at < 60] + [time.monotonic()] * (status > 0)
-        if len(failures) >= FAILURES_MAX:
-            raise ProcessFailed(
-                f"{site.machine.name}'s {role} process keeps failing: its last message says why"
+    async def _take_part(self) -> NoReturn:
+        site = self._site
+        if self._server.generation == site.cluster.generation:
+            running = [child.keep_running() for child in self._children]
+            await _first(self._watch_peers(), self._switch.serve(), self._execute_unless_halted(), *running)
+        # The port stays open, so that other old members learn of the recovery from this one.
+        while True:
+            log.error(
+                "%s stands down: the cluster was recovered without it, as generation %d. "
+                "To take part again, start it from the recovered folder.",
+                site.machine.name,
+                self._server.generation,
             )
-        await asyncio.sleep(RESTART_AFTER_S)
+            await asyncio.sleep(REMIND_EVERY_S)
+
+    async def _watch_peers(self) -> None:
+        self._server.generation = await self._peers.newer_generation()
+        try:
+            self._superseded.parent.mkdir(exist_ok=True)
+            write_file(self._superseded, str(self._server.generation).encode())
+        except OSError as error:
+            log.error("a restart of this machine would forget that it stood down: %s", error)
+
+    async def _execute_unless_halted(self) -> NoReturn:
+        while True:
+            await self._switch.clear.wait()
+            await _first(self._executor.keep_running(), self._switch.halted.wait())
+
+    async def _status(self, _: None) -> machine.MachineStatus:
+        troubles = [part.trouble for part in (*self._children, self._executor)]
+        troubles += [self._peers.trouble, self._switch.trouble]
+        if self._expiry:
+            troubles.append(certificates.warning(self._site.machine.name, self._expiry, datetime.now(UTC)))
+        pages = self._switch.clear.is_set() and self._executor.trouble is None
+        return machine.MachineStatus(list(filter(None, troubles)), pages, self._peers.unpaged)
 
 
-async def _run(role: str, site: Site) -> int:
-    arguments = role, site.folder, site.machine.name, site.data
-    environment = _ENVIRONMENT | os.environ | _ROLE_ENVIRONMENTS.get(role, {})
-    process = await asyncio.create_subprocess_exec(
-        sys.executable, "-P", "-m", "galewatch.node", *arguments, stdin=PIPE, env=environment
-    )
+async def _first(*jobs: Awaitable[object]) -> None:
+    """Runs the jobs until one ends, and then cancels the others and waits for them."""
+    tasks = [asyncio.ensure_future(job) for job in jobs]
     try:
-        status = await process.wait()
-    except asyncio.CancelledError:
-        await _stop(process)
-        raise
-    log.warning("%s's %s process ended with status %d", site.machine.name, role, status)
-    return status
+        ended, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+    ended.pop().result()
 
 
-async def _stop(process: Process) -> None:
-    """A leader hands over when it is terminated, which takes a moment."""
-    with contextlib.suppress(ProcessLookupError):
-        process.terminate()
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(process.wait(), STOP_PATIENCE_S)
-        process.kill()
-    await process.wait()
+async def _until_signal(job: Awaitable[object]) -> None:
+    signalled = asyncio.Event()
+    for number in signal.SIGTERM, signal.SIGINT:
+        asyncio.get_running_loop().add_signal_handler(number, signalled.set)
+    await _first(job, signalled.wait())

@@ -34,7 +34,7 @@ from galewatch.lab.simulation.system_faults import SystemFaults, address
 from galewatch.lab.simulation.timeline import EPOCH, Broken, Timeline
 from galewatch.log import server
 from galewatch.log.entries import Kind
-from galewatch.node.supervisor import MODULES
+from galewatch.node.children import MODULES
 from galewatch.policy.parse import default_policy_text
 from galewatch.replica import peers, worker
 

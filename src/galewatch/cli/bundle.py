@@ -1,0 +1,39 @@
+"""`galewatch machine bundle` and `renew`, which work on the folder alone and need no running cluster."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from typer import Argument
+
+from galewatch.cli.connection import HERE, ClusterOption, folder_of
+from galewatch.cluster.bundle import write_bundle
+from galewatch.cluster.config import Site, load_cluster
+from galewatch.cluster.folder import prepare_certificates
+from galewatch.errors import InvalidInput
+
+
+def bundle(
+    name: Annotated[str, Argument(help="The machine.")],
+    out: Annotated[Path, Argument(file_okay=False, help="The folder to write.")],
+    cluster: ClusterOption = HERE,
+) -> None:
+    """Write the folder that one machine needs: its own key, no other's, and no token."""
+    write_bundle(Site.load(folder_of(cluster), name), out)
+    typer.echo(f"Wrote {out}. Copy it to {name}, and there run `galewatch node BUNDLE {name}`.")
+
+
+def renew(cluster: ClusterOption = HERE) -> None:
+    """Issue fresh certificates, before or after the old ones expire."""
+    folder = folder_of(cluster)
+    settings = load_cluster(folder)
+    if not settings.tls:
+        raise InvalidInput("this cluster was made on loopback, so it has no certificates to renew")
+    if prepare_certificates(folder, settings, renew=True):
+        typer.echo(
+            "This folder had no ca.key, so there is a new authority, which the old one does not trust."
+        )
+        typer.echo("Give every machine a new bundle, and restart them all together.")
+    else:
+        typer.echo("Renewed. Give every machine a new bundle, and restart them in turn.")
+    typer.echo("Give every client the new ca.pem.")

@@ -1,0 +1,46 @@
+"""`galewatch stop --local`: the stop switch of a machine that runs on this one."""
+
+import contextlib
+import socket
+from pathlib import Path
+
+import msgspec
+import typer
+
+from galewatch.cli.connection import folder_of
+from galewatch.cluster import local_stop
+from galewatch.cluster.config import Cluster, Machine, load_cluster
+from galewatch.errors import Unavailable
+
+
+def stop_locally(cluster: Path, reason: str) -> None:
+    """Raises `Unavailable` if none of the folder's machines runs here. Exits 1 if others may still act."""
+    folder = folder_of(cluster)
+    settings, halted, refusal = load_cluster(folder), {}, None
+    for machine in settings.machines:
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            answer = _ask(settings, machine, reason[: local_stop.REASON_MAX])
+            if answer.outcome == "stopped":
+                return
+            if answer.outcome == "halted":
+                halted[machine.name] = answer.detail
+            else:
+                refusal = f"{machine.name} refuses: {answer.detail}"
+    if not halted:
+        raise Unavailable(refusal or f"no machine of {folder} is running on this one")
+    typer.echo(
+        f"Halted {', '.join(halted)}, but the other machines may still act: run this on each of them.\n"
+        f"The stop will be logged as soon as it can be. Just now, {next(iter(halted.values()))}.",
+        err=True,
+    )
+    raise typer.Exit(1)
+
+
+def _ask(cluster: Cluster, machine: Machine, reason: str) -> local_stop.Answer:
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.settimeout(local_stop.PATIENCE_S)
+        connection.connect(local_stop.address(cluster, machine))
+        with connection.makefile("rb") as lines:
+            proof = local_stop.proof(cluster, lines.readline(local_stop.LINE_BYTES_MAX))
+            connection.sendall(msgspec.json.encode(local_stop.Request(proof, reason)) + b"\n")
+            return msgspec.json.decode(lines.readline(local_stop.LINE_BYTES_MAX), type=local_stop.Answer)

@@ -1,0 +1,116 @@
+"""`galewatch recover`: a working cluster from the data folders that are left."""
+
+import contextlib
+import secrets
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+from typer import Argument, Option
+
+from galewatch.cluster.config import ZONES, Cluster, Machine, load_cluster
+from galewatch.cluster.folder import check_machines, client_token, parse_machines, prepare_certificates
+from galewatch.errors import InvalidInput
+from galewatch.recovery.lock import locked
+from galewatch.recovery.rebuild import rebuild
+from galewatch.recovery.remains import Remains
+from galewatch.recovery.salvage import Salvage, salvage
+
+_LOST = """\
+May be lost: whatever the cluster acknowledged after that.
+  - Evidence and decisions. Their positions and numbers will be used again.
+  - The record of actions that ran. The fleet may have drains and throttles that nobody will undo.
+  - Holds, modes, settings, policies, inventories, and new or revoked tokens.
+If these are the last disks of three members or more, and not backups, nothing was acknowledged after that."""
+
+
+def recover(
+    folder: Annotated[Path, Argument(metavar="DIR", help="The cluster's folder, which is rewritten.")],
+    data: Annotated[
+        list[Path],
+        Option(
+            exists=True, file_okay=False, help="A log member's data folder, or a backup of one. Give all."
+        ),
+    ],
+    node: Annotated[
+        list[str] | None,
+        Option(metavar="NAME=HOST:PORT", help="Every machine, as for init. By default, those in DIR."),
+    ] = None,
+    revoke_tokens: Annotated[
+        bool | None,
+        Option("--revoke-tokens/--keep-tokens", help="Whether all tokens end. --yes alone keeps them."),
+    ] = None,
+    yes: Annotated[bool, Option("--yes", help="Accept the loss without being asked.")] = False,
+) -> None:
+    """Make a working cluster from the disks that are left. Stop every machine first."""
+    paths = list(dict.fromkeys(path.resolve() for path in data))
+    with contextlib.ExitStack() as locks:
+        for path in {*paths, *(path.resolve() for path in folder.glob("data/*/"))}:
+            locks.enter_context(locked(path, create=False))
+        remains = [Remains.read(path) for path in paths]
+        old = _load(folder, remains)
+        found = salvage(remains)
+        machines = _machines(old, node, found)
+        tls = old.tls or not all(machine.on_loopback for machine in machines)
+        typer.echo(_report(found, machines))
+        if not yes:
+            typer.confirm("Accept that loss, and rewrite the folder?", abort=True)
+        if revoke_tokens is None and not yes:
+            question = "A token that was revoked since then would work again. Revoke all, and make a new one?"
+            revoke_tokens = typer.confirm(question, default=True)
+        token = (not revoke_tokens and client_token(folder, old)) or secrets.token_urlsafe(32)
+        cluster = msgspec.structs.replace(old, machines=machines, tls=tls)
+        new_authority = prepare_certificates(folder, cluster)
+        cluster = rebuild(folder, cluster, found, token, bool(revoke_tokens))
+    typer.echo(f"Rewrote {folder} as generation {cluster.generation}. Start all five log machines from it.")
+    typer.echo("The cluster will be stopped. Compare it with the fleet, and then run `galewatch resume`.")
+    if revoke_tokens:
+        typer.echo("Every old token is revoked. client.json has a new one: make others with `token create`.")
+    else:
+        typer.echo(
+            "Tokens are as they were at that position: check `galewatch token list`, and revoke again."
+        )
+    if new_authority:
+        typer.echo("There is a new certificate authority: give every client the new ca.pem.")
+    reach = "cannot reach the new ones" if new_authority else "stand down only if they reach a new one"
+    typer.echo(f"Old machines {reach}. Keep them off, or change the actuator's credentials.")
+
+
+def _load(folder: Path, remains: list[Remains]) -> Cluster:
+    """If the folder is lost too, the log holds all of it but the secrets, which are made anew."""
+    named = [one.cluster for one in remains if one.cluster]
+    if named and not (folder / "cluster.json").exists():
+        cluster = Cluster(1, named[0], [], secrets.token_urlsafe(32), secrets.token_urlsafe(32), tls=False)
+    else:
+        cluster = load_cluster(folder)
+    for one in remains:
+        if one.cluster not in (None, cluster.id):
+            raise InvalidInput(f"{one.data} belongs to cluster {one.cluster}, not to {cluster.id}")
+    return cluster
+
+
+def _machines(old: Cluster, addresses: list[str] | None, found: Salvage) -> list[Machine]:
+    machines = (
+        parse_machines(addresses or []) or old.machines or (found.members.voters if found.members else [])
+    )
+    check_machines(machines)
+    if sum(machine.holds_log for machine in machines) != ZONES:
+        raise InvalidInput(f"the folder does not list {ZONES} log machines: give --node for every machine")
+    return machines
+
+
+def _report(found: Salvage, machines: list[Machine]) -> str:
+    when = datetime.fromtimestamp(found.last.time, UTC)
+    lines = [f"Using {one.data}." for one in found.sources]
+    lines += [
+        f"Ignoring {one.data}, which is from before a later recovery or restore." for one in found.outdated
+    ]
+    lines += [
+        f"Lost: positions {first} to {last}, of which no sound copy is here." for first, last in found.holes
+    ]
+    lines.append(f"The log ends at position {found.last.last}, on {when:%Y-%m-%d at %H:%M:%S} UTC.")
+    lines.append(_LOST)
+    lines.append("Machines: " + " ".join(f"{one.name}={one.host}:{one.port}" for one in machines))
+    return "\n".join(lines)

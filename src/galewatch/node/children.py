@@ -1,0 +1,121 @@
+"""Runs one of a machine's processes, and starts it again whenever it ends, for ever."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import sys
+import time
+from asyncio.subprocess import PIPE, Process
+from typing import NoReturn
+
+from galewatch.cluster.config import INSTANCE, Site
+from galewatch.trouble import Trouble
+
+log = logging.getLogger(__name__)
+
+MODULES = {
+    "machine": "galewatch.node.supervisor",
+    "log": "galewatch.log.server",
+    "gate": "galewatch.gate.server.process",
+    "replicas": "galewatch.replica.worker",
+    "executor": "galewatch.executor.server",
+    "gateway": "galewatch.gateway.server",
+}
+RESTART_AFTER_S = 0.5
+RESTART_AFTER_MAX_S = 8.0
+FAILING_ENDS = 3
+"""A process is failing once it has ended this often, with no sound run between."""
+SOUND_RUN_S = 20.0
+STOP_PATIENCE_S = 5.0
+
+_ENVIRONMENT = {
+    "OPENBLAS_NUM_THREADS": "1",
+    # Columns are large and short-lived. Without these, glibc maps and unmaps fresh pages for each.
+    "MALLOC_MMAP_THRESHOLD_": str(4 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(16 << 20),
+    "MALLOC_ARENA_MAX": "2",
+}
+_ROLE_ENVIRONMENTS = {
+    "gate": {
+        # The fold and the large dictionaries are read at random, which is quicker on huge pages.
+        "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
+        "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+        "MALLOC_TRIM_THRESHOLD_": str(128 << 20),
+    }
+}
+
+
+class Backoff:
+    """Counts a process's ends in a row. A few are restarted promptly, and more at growing intervals."""
+
+    def __init__(self) -> None:
+        self._ends = 0
+        self._running_since: float | None = None
+
+    def started(self, now: float) -> None:
+        self._running_since = now
+
+    def ended(self, now: float) -> float:
+        """Returns how long to wait before the next start."""
+        self._ends, self._running_since = self.ends(now) + 1, None
+        doublings = min(max(0, self._ends - FAILING_ENDS), 16)
+        return min(RESTART_AFTER_S * (1 << doublings), RESTART_AFTER_MAX_S)
+
+    def ends(self, now: float) -> int:
+        sound = self._running_since is not None and now - self._running_since >= SOUND_RUN_S
+        return 0 if sound else self._ends
+
+
+class Child:
+    def __init__(self, role: str, site: Site) -> None:
+        self._role, self._site = role, site
+        self._backoff = Backoff()
+        self._last_end = ""
+
+    @property
+    def trouble(self) -> Trouble | None:
+        if (ends := self._backoff.ends(time.monotonic())) < FAILING_ENDS:
+            return None
+        return Trouble(
+            f"{self._role}_failing",
+            f"{self._site.machine.name}'s {self._role} process has ended {ends} times in a row, last "
+            f"{self._last_end}. It is still being restarted, and the machine's output says why it ends.",
+        )
+
+    async def keep_running(self) -> NoReturn:
+        while True:
+            self._backoff.started(time.monotonic())
+            self._last_end = await run(self._role, self._site)
+            await asyncio.sleep(self._backoff.ended(time.monotonic()))
+
+
+async def run(role: str, site: Site) -> str:
+    """Runs a process once, and says how it ended. Cancelling this ends it."""
+    arguments = role, site.folder, site.machine.name, site.data
+    environment = _ENVIRONMENT | os.environ | _ROLE_ENVIRONMENTS.get(role, {}) | {INSTANCE: site.instance}
+    try:
+        process = await asyncio.create_subprocess_exec(
+            sys.executable, "-P", "-m", "galewatch.node", *arguments, stdin=PIPE, env=environment
+        )
+    except OSError as error:
+        end = f"before it could start ({error})"
+    else:
+        try:
+            status = await process.wait()
+        except asyncio.CancelledError:
+            await _stop(process)
+            raise
+        end = f"by signal {-status}" if status < 0 else f"with status {status}"
+    log.warning("%s's %s process ended %s", site.machine.name, role, end)
+    return end
+
+
+async def _stop(process: Process) -> None:
+    """A leader hands over when it is terminated, which takes a moment."""
+    with contextlib.suppress(ProcessLookupError):
+        process.terminate()
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(process.wait(), STOP_PATIENCE_S)
+        process.kill()
+    await process.wait()

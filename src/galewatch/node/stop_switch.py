@@ -1,0 +1,115 @@
+"""A stop switch that needs no token, no valid certificate, and no process but the supervisor.
+
+A stop first halts this machine's executor. It is then sent to the log, again and again under one key, until
+the log has it. Only then may the executor run again: from there on the log's stop binds it.
+"""
+
+import asyncio
+import contextlib
+import hmac
+import logging
+import secrets
+from typing import NoReturn
+
+import msgspec
+
+from galewatch.cluster import local_stop
+from galewatch.cluster.config import Site
+from galewatch.cluster.folder import sync, write_file
+from galewatch.errors import Unavailable
+from galewatch.gate.records import Stop, pack_record
+from galewatch.log.client import LogClient
+from galewatch.log.entries import Kind
+from galewatch.trouble import Trouble
+
+log = logging.getLogger(__name__)
+
+RETRY_S = 0.2
+LOGGED_WITHIN_S = 4.0
+KEEP_OPEN_EVERY_S = 10.0
+
+
+class StopSwitch:
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        self._log = LogClient(site)
+        self._note = site.witness.with_name(f"{site.machine.name}.halted")
+        """Holds the stop while it is not logged, so that a restart does not lift the halt."""
+        self._record, self._obstacle = b"", "the log has not answered"
+        self.halted, self.clear = asyncio.Event(), asyncio.Event()
+        """Exactly one of the two is set."""
+        self._hold(self._note.read_bytes() if self._note.exists() else b"")
+
+    @property
+    def trouble(self) -> Trouble | None:
+        if self.clear.is_set():
+            return None
+        return Trouble(
+            "halted",
+            f"{self._site.machine.name} was told to stop the agent, and takes no action. The log has not "
+            "taken that stop yet, so the other machines may still act.",
+        )
+
+    async def serve(self) -> None:
+        address = local_stop.address(self._site.cluster, self._site.machine)
+        listener = await asyncio.start_unix_server(self._converse, address, limit=local_stop.LINE_BYTES_MAX)
+        with contextlib.closing(listener), contextlib.closing(self._log):
+            await asyncio.gather(self._keep_logging(), self._keep_connections_open())
+
+    async def _converse(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        challenge = secrets.token_hex(16).encode() + b"\n"
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            writer.write(challenge)
+            try:
+                line = await asyncio.wait_for(reader.readline(), local_stop.PATIENCE_S)
+                request = msgspec.json.decode(line, type=local_stop.Request)
+            except (ValueError, msgspec.DecodeError) as error:
+                answer = local_stop.Answer("refused", f"that is no request to stop: {error}")
+            else:
+                wanted = local_stop.proof(self._site.cluster, challenge)
+                if hmac.compare_digest(request.proof.encode(), wanted.encode()):
+                    answer = await self._stop(request.reason)
+                else:
+                    answer = local_stop.Answer("refused", "that folder has another secret than this machine")
+            writer.write(msgspec.json.encode(answer) + b"\n")
+
+    async def _stop(self, reason: str) -> local_stop.Answer:
+        if self.clear.is_set():
+            author = f"the owner of {self._site.machine.name}"
+            self._hold(pack_record(Stop(True, author=author, reason=reason, key=secrets.token_hex(16))))
+            try:
+                self._note.parent.mkdir(exist_ok=True)
+                write_file(self._note, self._record)
+            except OSError as error:
+                log.error("a restart of this machine would lift its halt: %s", error)
+        try:
+            await asyncio.wait_for(self.clear.wait(), LOGGED_WITHIN_S)
+        except TimeoutError:
+            return local_stop.Answer("halted", self._obstacle)
+        return local_stop.Answer("stopped")
+
+    def _hold(self, record: bytes) -> None:
+        self._record = record
+        (self.clear if record else self.halted).clear()
+        (self.halted if record else self.clear).set()
+
+    async def _keep_logging(self) -> NoReturn:
+        while True:
+            await self.halted.wait()
+            try:
+                await self._log.append(Kind.STOP, self._record, resend=True)
+            except Unavailable as error:
+                self._obstacle = str(error)
+                await asyncio.sleep(RETRY_S)
+                continue
+            log.warning("all actions were stopped from this machine")
+            with contextlib.suppress(OSError):  # If it stays, its key keeps it from taking effect twice.
+                self._note.unlink()
+                sync(self._note.parent)
+            self._hold(b"")
+
+    async def _keep_connections_open(self) -> NoReturn:
+        """Once certificates have expired no connection can be made, but the agent goes on over old ones."""
+        while True:
+            connected = await self._log.connect()
+            await asyncio.sleep(KEEP_OPEN_EVERY_S if connected else 1.0)

@@ -1,0 +1,110 @@
+"""Writes a salvaged log into the cluster's folder, as the start of a new generation.
+
+The data folders that it came from are not changed. `cluster.json` is written last, and until then no machine
+takes any notice of the rest, so a recovery that was interrupted can simply be run again.
+"""
+
+import contextlib
+import secrets
+import shutil
+import time
+from pathlib import Path
+from typing import get_args
+
+import msgspec
+
+from galewatch.cluster.config import Cluster, token_digest
+from galewatch.cluster.folder import copy_tree, sync, write_cluster, write_file
+from galewatch.errors import Malformed
+from galewatch.gate.controls import FIRST_TOKEN
+from galewatch.gate.history import files
+from galewatch.gate.records import Grant, NewGeneration, Record, Revoke, Role, pack_record
+from galewatch.log import records
+from galewatch.log.entries import Entry, Kind
+from galewatch.log.generation import next_generation
+from galewatch.log.ledger import Members
+from galewatch.log.settings import Settings
+from galewatch.log.survey import PROMISES, SNAPSHOT, Promises, open_name
+from galewatch.log.tail import Tail
+from galewatch.recovery.salvage import Salvage
+
+AUTHOR = "recover"
+
+
+def rebuild(folder: Path, cluster: Cluster, found: Salvage, token: str, revoke_tokens: bool) -> Cluster:
+    """`token` is the operator's. It works afterwards, even if the record that granted it is lost."""
+    terms = [entry.term for remains in found.sources for entry in remains.unsealed.values()]
+    previous = max(found.generation, cluster.generation, found.last.term, *terms)
+    cluster = msgspec.structs.replace(cluster, generation=next_generation(previous, time.time()))
+    recovered = cluster.recovered_in(folder)
+    shutil.rmtree(recovered, ignore_errors=True)
+    for part in "data/log", "pending":
+        (recovered / part).mkdir(parents=True)
+    _write_log(recovered / "data" / "log", cluster, found, _orders(cluster, found, token, revoke_tokens))
+    _copy_derived(recovered / "data", found)
+    for machine in cluster.machines:
+        (recovered / "pending" / machine.name).touch()
+    for path in recovered / "pending", recovered / "data", recovered, recovered.parent, folder:
+        sync(path)
+    write_cluster(folder, cluster, token)
+    for earlier in set(recovered.parent.iterdir()) - {recovered}:
+        shutil.rmtree(earlier)
+    return cluster
+
+
+def _orders(cluster: Cluster, found: Salvage, token: str, revoke_tokens: bool) -> list[Record]:
+    cause = f"it was recovered from {len(found.sources)} data folder(s), up to position {found.last.last}"
+    orders: list[Record] = [
+        NewGeneration(cluster.generation, cause, cluster.machines, revoke_tokens=revoke_tokens, author=AUTHOR)
+    ]
+    if token_digest(token) != cluster.first_token_digest:
+        name, roles = f"{FIRST_TOKEN}-{secrets.token_hex(4)}", list(get_args(Role))
+        orders += [Grant(name, token_digest(token), roles, author=AUTHOR), Revoke(FIRST_TOKEN, author=AUTHOR)]
+    return orders
+
+
+def _write_log(target: Path, cluster: Cluster, found: Salvage, orders: list[Record]) -> None:
+    """The new entries' term is the generation's number, which is above any term of the lost history."""
+    for sealed, path in found.sealed.items():
+        copy_tree(path, target / sealed.name)
+    if found.ledger.last.index:
+        write_file(target / SNAPSHOT, found.ledger.snapshot())
+    tail = Tail(found.ledger.last, Settings())
+    for entry in found.tail:
+        tail.append(entry)
+    members = Members(cluster.log_machines, generation=cluster.generation)
+    payloads = [(Kind.RECORD if number else Kind.STOP, pack_record(one)) for number, one in enumerate(orders)]
+    for kind, payload in (*payloads, (Kind.MEMBERS, msgspec.msgpack.encode(members))):
+        last = tail.last
+        tail.append(
+            Entry(
+                last.index + 1,
+                cluster.generation,
+                last.last + 1,
+                1,
+                last.time,
+                last.steady,
+                kind,
+                [],
+                [],
+                payload,
+            )
+        )
+    for start, stop in zip(tail.segment_starts, [*tail.segment_starts[1:], tail.last.index + 1], strict=True):
+        if entries := tail.between(start - 1, stop - 1):
+            write_file(target / open_name(start), b"".join(map(records.encode, entries)))
+    write_file(target / PROMISES, records.encode(Promises(cluster.lineage, cluster.generation)))
+
+
+def _copy_derived(target: Path, found: Salvage) -> None:
+    """Seals are named by their content, so every folder's sound ones are pooled."""
+    seals = target / files.FOLDER
+    seals.mkdir()
+    for path in (path for remains in found.sources for path in (remains.data / files.FOLDER).glob("*")):
+        if not (seals / path.name).exists():
+            with contextlib.suppress(Malformed):
+                files.unpack(path.name, packed := path.read_bytes())
+                write_file(seals / path.name, packed)
+    # A folder from before there were seals has a checkpoint instead, which the first start converts.
+    if older := next((one for one in found.sources if (one.data / "gate/checkpoint").exists()), None):
+        copy_tree(older.data / "gate", target / "gate")

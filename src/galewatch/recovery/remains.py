@@ -1,0 +1,82 @@
+"""What is left of the log in one data folder, or in a backup of one. Nothing here writes."""
+
+import contextlib
+from dataclasses import dataclass
+from pathlib import Path
+
+from galewatch.errors import InvalidInput, Malformed
+from galewatch.log import records, segment
+from galewatch.log.entries import Entry, Kind
+from galewatch.log.ledger import Ledger, members_in
+from galewatch.log.segment import Segment
+from galewatch.log.settings import Settings
+from galewatch.log.survey import SNAPSHOT
+from galewatch.recovery.install import origin
+
+
+@dataclass
+class Remains:
+    data: Path
+    cluster: str | None
+    snapshot: bytes | None
+    sealed: dict[Segment, Path]
+    """Not yet verified."""
+    unsealed: dict[int, Entry]
+    """By index: what can be read of the open segments."""
+
+    @classmethod
+    def read(cls, data: Path) -> "Remains":
+        folder = data / "log"
+        if not folder.is_dir():
+            raise InvalidInput(f"{data} is no log member's data folder: it has no log/")
+        found = origin(data)
+        remains = cls(data, found[0] if found else None, None, {}, {})
+        with contextlib.suppress(OSError, Malformed):
+            Ledger.restore(snapshot := (folder / SNAPSHOT).read_bytes(), Settings().producers_max)
+            remains.snapshot = snapshot
+        for path in sorted(folder.iterdir()):
+            if sealed := Segment.named(path.name):
+                remains.sealed[sealed] = path
+            elif path.suffix == ".open":
+                with contextlib.suppress(OSError):
+                    contents = path.read_bytes()
+                    remains.unsealed |= {entry.index: entry for entry in entries_in(contents)}
+                    with contextlib.suppress(Malformed):  # It may have been about to be renamed.
+                        remains.sealed[segment.verify(contents)] = path
+        return remains
+
+    def ledger(self) -> Ledger:
+        """As of its snapshot."""
+        producers_max = Settings().producers_max
+        return Ledger.restore(self.snapshot, producers_max) if self.snapshot else Ledger(producers_max)
+
+    def entries_after(self, last: Entry) -> list[Entry]:
+        """Those of its open segments that follow `last` without a break."""
+        entries = []
+        with contextlib.suppress(Malformed):
+            while entry := self.unsealed.get(last.index + 1):
+                segment.check_follows(last, entry)
+                entries.append(last := entry)
+        return entries
+
+    def latest(self) -> Ledger:
+        """As of its last entry, going by this folder alone."""
+        ledger = self.ledger()
+        for entry in self.entries_after(ledger.last):
+            ledger.apply(entry)
+        return ledger
+
+    def generation(self) -> int:
+        changes = [members_in(entry) for entry in self.unsealed.values() if entry.kind == Kind.MEMBERS]
+        logged = [members.generation for members in (*changes, self.ledger().members) if members]
+        return max([*logged, (origin(self.data) or ("", 0))[1]])
+
+
+def entries_in(contents: bytes) -> list[Entry]:
+    """Of a segment, open or sealed, up to its footer or its first damage."""
+    entries, offset = [], 0
+    with contextlib.suppress(Malformed):
+        while offset < len(contents):
+            entry, offset = records.decode(segment.ENTRY, contents, offset)
+            entries.append(entry)
+    return entries

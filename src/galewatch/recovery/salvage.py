@@ -1,0 +1,124 @@
+"""Pieces one log together from the remains of several.
+
+Sealed segments and snapshots hold only committed entries, so any sound copy of one will do. After them comes
+the open end that an election would choose: the one whose last entry has the highest term, and then index. It
+holds whatever any of these disks saw commit.
+
+A backup that was taken file by file is from no single moment. Its snapshot may be older or newer than its
+segments, and a segment that was sealed meanwhile may be missing.
+"""
+
+import contextlib
+from dataclasses import dataclass
+from pathlib import Path
+
+from galewatch.errors import InvalidInput, Malformed
+from galewatch.log import segment
+from galewatch.log.attestations import Attested
+from galewatch.log.entries import Entry
+from galewatch.log.ledger import ORIGIN, Ledger, Members
+from galewatch.log.segment import Segment
+from galewatch.log.settings import Settings
+from galewatch.recovery.remains import Remains, entries_in
+
+
+@dataclass
+class Salvage:
+    sources: list[Remains]
+    """Those that were used, the most complete first."""
+    outdated: list[Remains]
+    """Those from before an earlier recovery or restore, whose history is another."""
+    sealed: dict[Segment, Path]
+    ledger: Ledger
+    """As of the end of the sealed part."""
+    tail: list[Entry]
+    members: Members | None
+    generation: int
+
+    @property
+    def last(self) -> Entry:
+        return self.tail[-1] if self.tail else self.ledger.last
+
+    @property
+    def holes(self) -> list[tuple[int, int]]:
+        """The first and last positions of each stretch of which no sound copy was found."""
+        starts = [1, *(one.last_position + 1 for one in self.sealed)]
+        stops = [*(one.first_position for one in self.sealed), self.ledger.last.last + 1]
+        return [(start, stop - 1) for start, stop in zip(starts, stops, strict=True) if start < stop]
+
+
+def salvage(folders: list[Remains]) -> Salvage:
+    generations = [remains.generation() for remains in folders]
+    generation = max(generations)
+    outdated = [remains for remains, own in zip(folders, generations, strict=True) if own < generation]
+    views = [(remains.latest(), remains) for remains in folders if remains not in outdated]
+    views.sort(key=lambda view: (view[0].last.term, view[0].last.index), reverse=True)
+    latest, sources = views[0][0], [remains for _, remains in views]
+    sealed = _usable(_sound_segments(sources), latest.attested.sealed)
+    ledger = _ledger_after(sealed, sources, latest)
+    tails = [remains.entries_after(ledger.last) for remains in sources]
+    tail = max(tails, key=lambda entries: (entries[-1].term, entries[-1].index) if entries else (0, 0))
+    if not tail and not ledger.last.index:
+        raise InvalidInput("those data folders hold no entry of the log that can be read")
+    return Salvage(sources, outdated, sealed, ledger, tail, latest.members, generation)
+
+
+def _sound_segments(sources: list[Remains]) -> dict[Segment, Path]:
+    """One copy of each, in order. An archive's marker stands in only where there is no sound copy."""
+    copies = [copy for remains in sources for copy in remains.sealed.items()]
+    chosen: dict[int, tuple[Segment, Path]] = {}
+    for sealed, path in sorted(copies, key=lambda copy: (copy[0].first_index, copy[0].archived)):
+        if sealed.first_index not in chosen:
+            with contextlib.suppress(OSError, Malformed):
+                if not sealed.archived:
+                    segment.verify_is(sealed, path.read_bytes())
+                chosen[sealed.first_index] = sealed, path
+    return dict(chosen.values())
+
+
+def _usable(segments: dict[Segment, Path], seal_index: int) -> dict[Segment, Path]:
+    """A gate starts from the newest seal and cannot cross a hole, so the log ends at any later hole.
+
+    A log with no seals is older than they are. Its gates start from their checkpoints.
+    """
+    usable, reached = {}, 0
+    for sealed, path in segments.items():
+        if seal_index and sealed.first_index - 1 > max(reached, seal_index):
+            break
+        usable[sealed], reached = path, sealed.last_index
+    return usable
+
+
+def _ledger_after(sealed: dict[Segment, Path], sources: list[Remains], latest: Ledger) -> Ledger:
+    end = max((one.last_index for one in sealed), default=0)
+    snapshots = sorted(
+        (remains.ledger() for remains in sources), key=lambda one: one.last.index, reverse=True
+    )
+    if end <= snapshots[0].last.index <= max(end, latest.attested.sealed):
+        return snapshots[0]
+    # Bring an older snapshot forward, through the newest segments that are here and unbroken.
+    run: list[Segment] = []
+    for one in reversed(sealed):
+        if one.archived or (run and one.last_index + 1 != run[0].first_index):
+            break
+        run.insert(0, one)
+    start = run[0].first_index - 1 if run else end
+    older = next((one for one in snapshots if start <= one.last.index <= end), None)
+    ledger = older or Ledger(Settings().producers_max)
+    for one in run:
+        if one.first_index > ledger.last.index:
+            for entry in entries_in(sealed[one].read_bytes()):
+                ledger.apply(entry)
+    if older is None and start > 0:
+        if ledger.last is ORIGIN:
+            raise InvalidInput("those data folders hold only markers of archived segments, and no snapshot")
+        ledger.attested, ledger.archives = _rewound(latest.attested, end), latest.archives
+    return ledger
+
+
+def _rewound(later: Attested, index: int) -> Attested:
+    """What a later ledger shows to have been true at `index`. The gates confirm the rest anew."""
+    seals = [seal for seal in later.seals if seal.index <= index]
+    confirmed, digest = (seals[-1].index, seals[-1].digest) if seals else (0, "")
+    set_aside = [one for one in later.set_aside if one <= index]
+    return Attested(index, later.epoch + 1, confirmed, digest, set_aside=set_aside, seals=seals)

@@ -1,0 +1,131 @@
+"""Piecing a log together from data folders, whole or not."""
+
+import itertools
+
+import pytest
+
+from galewatch.errors import InvalidInput
+from galewatch.log import records, segment
+from galewatch.log.attestations import Seal
+from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.log.ledger import Ledger
+from galewatch.log.segment import Segment
+from galewatch.log.survey import PROMISES, SNAPSHOT, Promises, open_name
+from galewatch.recovery.remains import Remains
+from galewatch.recovery.salvage import salvage
+
+SEGMENT = 10
+
+
+def entry(index, term=1):
+    return Entry(index, term, index, 1, index, index, Kind.EVENTS, [Batch(1, "p", index)], [], b"%d" % index)
+
+
+LOG = [entry(index) for index in range(1, 46)]
+
+
+def segment_at(first):
+    return Segment.of(LOG[first - 1 : first - 1 + SEGMENT])
+
+
+def folder(path, log, snapshot_at=None, sealed_at=0, lineage="c"):
+    """A member's data folder. `snapshot_at` puts in a snapshot from another moment."""
+    (path / "log").mkdir(parents=True)
+    whole = len(log) // SEGMENT * SEGMENT
+    for first in range(0, len(log), SEGMENT):
+        entries = log[first : first + SEGMENT]
+        encoded = [records.encode(one) for one in entries]
+        if first < whole:
+            footer = segment.footer(entries, [0, *itertools.accumulate(map(len, encoded))])
+            (path / "log" / Segment.of(entries).name).write_bytes(b"".join(encoded) + footer)
+        else:
+            (path / "log" / open_name(first + 1)).write_bytes(b"".join(encoded))
+    ledger = Ledger(10)
+    for one in LOG[: whole if snapshot_at is None else snapshot_at]:
+        ledger.apply(one)
+    if sealed_at:
+        ledger.attested.seals = [Seal(0, sealed_at, sealed_at, "digest", "snapshot", 5)]
+    (path / "log" / SNAPSHOT).write_bytes(ledger.snapshot())
+    (path / "log" / PROMISES).write_bytes(records.encode(Promises(lineage, log[-1].term)))
+    return path
+
+
+def salvaged(*paths):
+    return salvage([Remains.read(path) for path in paths])
+
+
+def rot(path, first):
+    file = path / "log" / segment_at(first).name
+    file.write_bytes(file.read_bytes().replace(b"\xc4\x02%d" % (first + 1), b"\xc4\x02??"))
+
+
+def last_batch(found):
+    return int.from_bytes(found.ledger.producers["p"][:8], "little")
+
+
+def test_the_end_that_would_win_an_election_is_taken(tmp_path):
+    longer = folder(tmp_path / "longer", LOG[:29])
+    later = folder(tmp_path / "later", [*LOG[:23], entry(24, term=2)])
+    found = salvaged(longer, later, folder(tmp_path / "behind", LOG[:12]))
+    assert (found.last.index, found.last.term, found.sources[0].data) == (24, 2, later)
+
+
+def test_each_damaged_segment_comes_from_a_disk_where_it_is_sound(tmp_path):
+    one, other = folder(tmp_path / "one", LOG), folder(tmp_path / "other", LOG[:35])
+    rot(one, 11)
+    rot(other, 21)
+    found = salvaged(one, other)
+    assert (found.last.index, found.holes) == (45, [])
+    assert (found.sealed[segment_at(11)].parents[1], found.sealed[segment_at(21)].parents[1]) == (other, one)
+
+
+def test_a_torn_end_loses_only_its_last_entry(tmp_path):
+    data = folder(tmp_path / "data", LOG)
+    file = data / "log" / open_name(41)
+    file.write_bytes(file.read_bytes()[:-3])
+    assert salvaged(data).last.index == 44
+
+
+@pytest.mark.parametrize("snapshot_at", [0, 10, 20, 30, 40])
+def test_a_backup_whose_snapshot_is_from_another_moment_gives_the_ledger_of_its_segments(
+    tmp_path, snapshot_at
+):
+    found = salvaged(folder(tmp_path / "backup", LOG[:25], snapshot_at))
+    assert (found.ledger.last.index, last_batch(found), found.last.index) == (20, 20, 25)
+
+
+def test_a_snapshot_that_is_too_new_is_wound_back_where_older_segments_are_archived(tmp_path):
+    data = folder(tmp_path / "backup", LOG[:35], snapshot_at=40, sealed_at=38)
+    (data / "log" / segment_at(1).name).unlink()
+    (data / "log" / segment_at(1)._replace(archived=True).name).touch()
+    found = salvaged(data)
+    assert (found.last.index, last_batch(found), found.holes) == (35, 30, [])
+    assert (found.ledger.attested.seals, found.ledger.attested.index) == ([], 30)
+
+
+def test_a_hole_before_the_newest_seal_is_reported_and_all_else_kept(tmp_path):
+    data = folder(tmp_path / "data", LOG, sealed_at=25)
+    rot(data, 11)
+    found = salvaged(data)
+    assert (found.holes, found.last.index) == ([(11, 20)], 45)
+
+
+def test_the_log_ends_at_a_hole_that_no_gate_could_cross(tmp_path):
+    data = folder(tmp_path / "data", LOG, sealed_at=15)
+    rot(data, 21)
+    found = salvaged(data)
+    assert (found.holes, found.last.index, last_batch(found)) == ([], 20, 20)
+
+
+def test_a_disk_from_before_an_earlier_recovery_is_not_mixed_in(tmp_path):
+    old, new = folder(tmp_path / "old", LOG), folder(tmp_path / "new", LOG[:15], lineage="c-1800000000")
+    found = salvaged(old, new)
+    assert (found.last.index, [one.data for one in found.outdated]) == (15, [old])
+
+
+def test_a_folder_with_no_log_is_refused(tmp_path):
+    with pytest.raises(InvalidInput, match="has no log/"):
+        salvaged(tmp_path)
+    (tmp_path / "log").mkdir()
+    with pytest.raises(InvalidInput, match="hold no entry"):
+        salvaged(tmp_path)
