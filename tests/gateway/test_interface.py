@@ -3,14 +3,16 @@
 import asyncio
 import gzip
 import json
+import socket
 import time
+from contextlib import ExitStack
+from urllib.parse import urlsplit
 
 import numpy as np
 import pytest
 import zstandard
 
 from galewatch.client import Client, Producer, Rejected
-from galewatch.client.access import Access
 from galewatch.errors import InvalidInput
 from tests.cluster import running_cluster, samples
 
@@ -142,28 +144,22 @@ def test_the_client_batches_sends_columns_and_follows_through_a_dead_machine(clu
     assert [line["event"]["value"] for line in log[stored.first - 1 : stored.first + 2]] == [2, 2.5, 3]
 
 
-def test_chunked_and_gzip_bodies_hold_only_the_room_that_they_need(cluster):
-    line = json.dumps(samples("hw_errors", 0, 1, host="h1")[0]).encode() + b"\n"
-    senders = 16
+def test_a_compressed_batch_is_stored_whole_or_not_at_all(cluster):
+    member, zipped = gzip.compress(b'{"ts": 1, "signal": "x"}\n' * 50), {"Content-Encoding": "gzip"}
+    path = "/v1/events?producer=zipped&seq=1"
+    assert refusal(cluster, "POST", path, member + member[:-8], headers=zipped)[0] == 400
+    assert cluster.json("POST", path, member * 2, headers=zipped)["count"] == 100
 
-    async def post(session, together, headers, body):
-        async def chunks():
-            yield body[:10]
-            await together.wait()
-            await asyncio.sleep(0.2)
-            yield body[10:]
 
-        url = cluster.access["urls"][cluster.running[0]] + "/v1/events"
-        async with session.post(url, data=chunks(), headers=headers) as response:
-            return await response.text()
-
-    async def post_all(headers, body):
-        together = asyncio.Barrier(senders)
-        async with Access.load(cluster.client).session(30) as session:
-            return await asyncio.gather(*(post(session, together, headers, body) for _ in range(senders)))
-
-    for form in ({}, line), ({"Content-Encoding": "gzip"}, gzip.compress(line)):
-        assert not [text for text in asyncio.run(post_all(*form)) if "too many events" in text]
+def test_uploads_that_announce_much_and_send_nothing_shut_nobody_out(cluster):
+    address = urlsplit(cluster.access["urls"][cluster.running[0]])
+    head = f"POST /v1/events HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {cluster.access['token']}\r\n"
+    with ExitStack() as stack:
+        for _ in range(20):
+            stalled = stack.enter_context(socket.create_connection((address.hostname, address.port)))
+            stalled.sendall(f"{head}Content-Length: {15 << 20}\r\n\r\n{{".encode())
+        cluster.status()
+        assert cluster.http("POST", "/v1/events", samples("x", 0, 1, text="a" * (12 << 20)))[0] == 200
 
 
 def test_a_limit_is_a_ceiling(cluster):

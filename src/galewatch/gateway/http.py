@@ -4,7 +4,6 @@ import functools
 import hashlib
 import hmac
 import logging
-import math
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -116,7 +115,7 @@ def query_number(request: web.Request, name: str, default: T, low: float, high: 
         number = msgspec.convert(text, kind, strict=False)
     except msgspec.ValidationError:
         number = None
-    if not isinstance(number, int | float) or math.isnan(number) or not low <= number <= high:
+    if not isinstance(number, int | float) or not low <= number <= high:
         what = "a whole number" if kind is int else "a number"
         raise InvalidInput(f"{name}: {text!r} is not {what} from {low} to {high}")
     return number
