@@ -2,13 +2,16 @@
 format: 1
 
 labels:
-  signals: {DiskFailing: disk_alert}
+  signals: {DiskFailing: disk_alert, node_time_seconds: alive}
 
 signals:
   disk_alert: {of: host}
+  # Alertmanager also says "resolved" when a host dies, so an undrain waits for another sign of life.
+  alive: {of: host}
 
-# An alert is one sample when it starts and one when it ends, so it stays known for this long after each.
-unknown_after_s: 86400
+# A firing alert that is not repeated for this long, as under a silence, is unknown, and a person is paged.
+unknown_after_s: 300
+resolved_for_s: 300
 
 conditions:
   # The alerting rule has done the waiting, so one sample is enough.

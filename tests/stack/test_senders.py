@@ -11,6 +11,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import cramjam
 import pytest
+import yaml
 import zstandard
 from google.rpc.status_pb2 import Status
 from opentelemetry.exporter.otlp.proto.http import Compression
@@ -27,6 +28,7 @@ from opentelemetry.sdk.resources import Resource
 
 from galewatch.ingest.limits import ALERTS_BYTES_MAX, OTLP_BYTES_MAX, REMOTE_WRITE_BYTES_MAX
 from galewatch.ingest.remote_write import WriteRequest
+from galewatch.policy.parse import default_policy_text
 from tests.cluster import running_cluster, samples, small_inventory
 from tests.monitoring import prometheus
 from tests.programs import eventually
@@ -38,7 +40,11 @@ VERSION_2 = {"Content-Type": "application/x-protobuf;proto=io.prometheus.write.v
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with running_cluster(tmp_path_factory.mktemp("senders"), inventory=small_inventory(100)) as cluster:
+    folder, policy = tmp_path_factory.mktemp("senders"), yaml.safe_load(default_policy_text())
+    policy["labels"] = {"signals": {"host:hw_errors:max": "hw_errors"}}
+    (folder / "policy.yaml").write_text(yaml.safe_dump(policy))
+    extra = ["--policy", folder / "policy.yaml"]
+    with running_cluster(folder, inventory=small_inventory(100), extra=extra) as cluster:
         yield cluster
 
 
@@ -101,6 +107,33 @@ def test_prometheus_twins_and_their_copies_do_not_add_up_to_three_in_a_row(clust
     assert set(third["event"]) == {"ts", "signal", "host", "value"}
     assert cluster.decided("drain_host", "h1")["opened"] >= third["time"]
     assert stored(cluster, signal="up")[0]["event"]["labels"]["job"] == "hosts"
+
+
+def test_a_healthy_disk_does_not_hide_a_failing_one_and_a_quick_rule_does_not_triple_a_reading(
+    cluster, tmp_path
+):
+    rule = {"record": "host:hw_errors:max", "expr": "max by (host) (raw_errors)"}
+    (tmp_path / "rules.yml").write_text(yaml.safe_dump({"groups": [{"name": "quick", "rules": [rule]}]}))
+    write = {
+        "url": f"{cluster.access['urls']['n1']}/api/v1/write",
+        "authorization": {"credentials": cluster.access["token"]},
+        "queue_config": {"batch_send_deadline": "50ms"},
+    }
+    with pages() as (texts, address):
+        config = {
+            "global": {"scrape_interval": "2s", "evaluation_interval": "200ms"},
+            "rule_files": [str(tmp_path / "rules.yml")],
+            "scrape_configs": [{"job_name": "hosts", "static_configs": [{"targets": [address]}]}],
+            "remote_write": [write],
+        }
+        disks = 'hw_errors{host="h50",disk="a"} 50\nhw_errors{host="h50",disk="b"} 0\n'
+        texts["/metrics"] = disks + 'raw_errors{host="h60"} 50\n'
+        with prometheus(tmp_path / "server", config):
+            eventually(lambda: len(stored(cluster, signal="hw_errors", host="h60")) > 5, "the rule's samples")
+            texts["/metrics"] = disks + 'raw_errors{host="h60"} 0\n'
+            cluster.decided("drain_host", "h50")
+
+    assert "h60" not in [decision["subject"] for decision in cluster.decisions()]
 
 
 def test_the_opentelemetry_sdk_reports_a_deploy_and_the_errors_that_roll_it_back(cluster):
