@@ -123,3 +123,9 @@ def serve_v2(plane, namespace):
 
 def quota(plane, namespace):
     return plane.get("quota/galewatch-throttle", "-n", namespace)
+
+
+def held_by_a_budget(plane, namespace, name):
+    plane.create(pod(namespace, name))
+    mark_ready(plane, namespace, name)
+    plane.kubectl("create", "pdb", name, "-n", namespace, f"--selector=app={name}", "--min-available=1")

@@ -16,19 +16,13 @@ from tests.actuators.kubernetes.scene import (
     drained,
     execute,
     fences,
-    mark_ready,
+    held_by_a_budget,
     pod,
     pods,
     reply,
     settle,
 )
 from tests.programs import eventually
-
-
-def held_by_a_budget(plane, namespace, name):
-    plane.create(pod(namespace, name))
-    mark_ready(plane, namespace, name)
-    plane.kubectl("create", "pdb", name, "-n", namespace, f"--selector=app={name}", "--min-available=1")
 
 
 def test_a_drain_cordons_evicts_what_can_move_and_waits_for_it_to_go(plane, name):
