@@ -1,4 +1,4 @@
-"""The webhook actuator and the pager, against servers that answer well and badly."""
+"""The webhook actuator, against servers that answer well and badly."""
 
 import asyncio
 import json
@@ -12,8 +12,6 @@ from yarl import URL
 
 from galewatch.actuators.base import Attempt, Outcome
 from galewatch.actuators.http import ANSWER_BYTES_MAX
-from galewatch.actuators.open import check_actuator_url, open_actuator
-from galewatch.actuators.pager import Page, open_pager
 from galewatch.actuators.webhook import Webhook
 from galewatch.errors import InvalidInput
 
@@ -26,7 +24,7 @@ async def serving(answer):
     received = []
 
     async def handle(request):
-        received.append((request.path_qs, await request.json()))
+        received.append((request.path_qs, await request.json() if request.body_exists else None))
         return await answer(request)
 
     app = web.Application()
@@ -42,15 +40,22 @@ def respond(status, body=b"", **headers):
     return answer
 
 
-def call(verb, answer, path=""):
+def ask(verb, answer, *arguments, path=""):
+    """The actuator's reply, and what the server received."""
+
     async def scenario():
         async with serving(answer) as (url, received):
-            actuator = open_actuator(url + path)
-            outcome = await getattr(actuator, verb)(ATTEMPT)
+            actuator = Webhook(lambda: URL(url + path))
+            reply = await getattr(actuator, verb)(ATTEMPT, *arguments)
             await actuator.close()
-            return outcome, received
+            return reply, received
 
     return asyncio.run(scenario())
+
+
+def call(verb, answer, path=""):
+    reply, received = ask(verb, answer, path=path)
+    return reply.outcome, received
 
 
 def test_requests_have_the_documented_shape_and_keep_the_path_and_query():
@@ -66,7 +71,10 @@ def test_requests_have_the_documented_shape_and_keep_the_path_and_query():
         (200, "done"),
         (202, "running"),
         (409, "refused"),
-        (429, "refused"),
+        (403, "refused"),
+        (401, "deferred"),
+        (408, "deferred"),
+        (429, "deferred"),
         (204, "lost"),
         (307, "lost"),
         (503, "lost"),
@@ -82,13 +90,17 @@ def test_execute_is_sent_once_whatever_the_answer(status, outcome):
     [
         *[
             (200, json.dumps({"state": state}).encode(), state)
-            for state in ("done", "running", "failed", "void")
+            for state in ("done", "running", "failed", "overruled", "void")
         ],
         (404, b"", "cannot_settle"),
         (500, b'{"state": "void"}', "lost"),
-        (200, b'{"state": "unsent"}', "lost"),
-        (200, b'{"state": "\xff"}', "lost"),
-        (200, b"<html>", "lost"),
+        (429, b"", "lost"),
+        (401, b"", "unsent"),
+        (307, b'{"state": "void"}', "cannot_settle"),
+        (405, b"", "cannot_settle"),
+        (200, b'{"state": "unsent"}', "cannot_settle"),
+        (200, b'{"state": "\xff"}', "cannot_settle"),
+        (200, b"<html>", "cannot_settle"),
     ],
 )
 def test_only_a_clear_answer_settles(status, body, outcome):
@@ -110,8 +122,8 @@ def test_a_dropped_connection_is_lost_and_not_resent():
 
 def test_a_silent_target_is_lost_not_unsent():
     async def scenario(port):
-        actuator = Webhook(URL(f"http://127.0.0.1:{port}"), timeout_s=0)
-        outcome = await actuator.execute(ATTEMPT)
+        actuator = Webhook(lambda: URL(f"http://127.0.0.1:{port}"), timeout_s=0)
+        outcome = (await actuator.execute(ATTEMPT)).outcome
         await actuator.close()
         return outcome
 
@@ -122,48 +134,65 @@ def test_a_silent_target_is_lost_not_unsent():
 def test_a_target_that_went_down_after_a_call_is_unsent():
     async def scenario():
         async with serving(respond(200)) as (url, _):
-            actuator = open_actuator(url)
+            actuator = Webhook(lambda: URL(url))
             first = await actuator.execute(ATTEMPT)
         with socket.socket() as keeper:  # Holds the port, but does not listen.
             keeper.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             keeper.bind(("127.0.0.1", URL(url).port))
             second = await actuator.execute(ATTEMPT)
+            why_not = await actuator.probe()
         await actuator.close()
-        return first, second
+        assert why_not.startswith(f"cannot connect to {url}")
+        return first.outcome, second.outcome
 
     assert asyncio.run(scenario()) == (Outcome.DONE, Outcome.UNSENT)
 
 
-@pytest.mark.parametrize("url", ["", "localhost:80", "ftp://a", "http://", "http://a:port", "kubernetes:"])
-def test_bad_actuator_urls_are_refused(url):
-    with pytest.raises(InvalidInput, match="actuator"):
-        check_actuator_url(url)
+def test_a_reply_quotes_the_target_without_its_credentials():
+    async def echo(request):
+        text = f"no such\nhost; see {request.path_qs}" + "!" * 5000
+        return web.Response(status=429, text=text, headers={"Retry-After": "7"})
+
+    reply, _ = ask("execute", echo, path="/?token=hunter2hunter2")
+    assert reply.note.startswith("the target answered 429: no such host; see /execute?***!")
+    assert (len(reply.note) < 400, reply.wait_s) == (True, 7)
 
 
-@pytest.mark.parametrize(
-    ("user", "cause"),
-    [({"exec": {"command": "login"}}, "plugins are not run"), ({"tokenFile": "missing"}, "No such file")],
-)
-def test_a_kubeconfig_that_cannot_work_is_refused_at_once(tmp_path, user, cause):
-    config = {
-        "current-context": "a",
-        "contexts": [{"name": "a", "context": {"cluster": "a", "user": "a"}}],
-        "clusters": [{"name": "a", "cluster": {"server": "https://127.0.0.1:1"}}],
-        "users": [{"name": "a", "user": user}],
-    }
-    (tmp_path / "config").write_text(json.dumps(config))
-    with pytest.raises(InvalidInput, match=cause):
-        check_actuator_url(f"kubernetes://{tmp_path}/config")
+def test_an_abort_is_a_settle_with_a_reason():
+    reply, received = ask("abort", respond(200, b'{"state": "failed", "note": "2 of 5 moved"}'), "on hold")
+    assert (reply.outcome, reply.note) == (Outcome.FAILED, "2 of 5 moved")
+    assert received == [("/settle", {"id": "a-1", "attempt": 2, "abort": "on hold"})]
 
 
-@pytest.mark.parametrize(("status", "taken"), [(204, True), (500, False)])
-def test_a_page_goes_to_a_plain_webhook_as_json(status, taken):
+def test_a_target_that_allows_no_abort_is_still_settled():
+    async def strict(request):
+        return web.json_response({"state": "done"}, status=422 if "abort" in await request.json() else 200)
+
+    assert ask("abort", strict, "on hold")[0].outcome == Outcome.DONE
+
+
+def test_a_probe_fails_until_the_target_takes_this_machines_credentials():
+    async def guarded(request):
+        return web.json_response({"state": "void"}, status=200 if request.query["key"] == "new" else 401)
+
     async def scenario():
-        async with serving(respond(status)) as (url, received):
-            pager = open_pager(f"{url}/page")
-            result = await pager.page(Page("k", "look", {"host": "h-1"}))
-            await pager.close()
-            return result, received
+        async with serving(guarded) as (url, received):
+            key = "old"
+            actuator = Webhook(lambda: URL(f"{url}/?key={key}"))
+            assert (await actuator.probe(), received) == (None, [])
+            await actuator.settle(ATTEMPT)
+            assert "answered 401" in await actuator.probe()
+            key = "new"
+            assert await actuator.probe() is None
+            await actuator.close()
 
-    body = {"key": "k", "summary": "look", "details": {"host": "h-1"}}
-    assert asyncio.run(scenario()) == (taken, [("/page", body)])
+    asyncio.run(scenario())
+
+
+def test_missing_credentials_are_a_reason_and_not_a_crash():
+    def url():
+        raise InvalidInput("cannot read secrets/actuator")
+
+    actuator = Webhook(url)
+    assert asyncio.run(actuator.probe()) == "cannot read secrets/actuator"
+    assert asyncio.run(actuator.execute(ATTEMPT)).outcome == Outcome.UNSENT

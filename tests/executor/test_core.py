@@ -1,61 +1,169 @@
 """Real executors against a real gate, with a target that the test plays."""
 
-from collections import Counter
+import copy
 
 import pytest
 
-from galewatch.actuators.base import Outcome
+from galewatch.actuators.base import Outcome, Reply
 from galewatch.cluster.config import Machine
 from galewatch.executor.core import Executor
-from galewatch.gate.api import Work
+from galewatch.gate import records
+from galewatch.gate.work import Work
 from tests.gate.rig import Rig
 
+OLD, NEW = "http://old", "http://new"
 
-def run(answer, seconds=120):
-    """`answer(call, now)` gives an outcome, or nothing to keep the call waiting."""
-    rig = Rig()
-    rig.request("drain_host", "h5")
-    act, calls, waiting = rig.last_act(), Counter(), []
-    executors = [Executor(Machine(f"n{zone}", "localhost", 1, zone, True), "x") for zone in range(2)]
-    heard = None
-    for now in (step / 10 for step in range(seconds * 10)):
-        news, heard = heard != len(rig.entries), len(rig.entries)
-        for executor in executors:
-            if news:
-                copy = type(act)(**{name: getattr(act, name) for name in act.__struct_fields__})
-                executor.see(Work(heard, False, [copy], None, True, [0, 1], 2), now)
-            records, started = executor.step(now)
-            for record in records:
-                rig.record(record)
-            calls.update((call.verb, call.attempt.attempt) for call in started)
-            waiting += [(executor, call) for call in started]
-        for executor, call in list(waiting):
-            if outcome := answer(call, now):
-                waiting.remove((executor, call))
-                executor.learn(call, outcome, now)
-    return act, calls
+
+class Scene:
+    """One drain, and an executor in each of three zones."""
+
+    def __init__(self):
+        self.rig = Rig()
+        self.set_actuator(OLD)
+        self.rig.request("drain_host", "h5")
+        self.executors = {zone: self.executor(zone) for zone in range(3)}
+        self.usable = {zone: {OLD, NEW} for zone in self.executors}
+        self.made, self._waiting, self._seen, self._now = [], [], {}, 0
+
+    @staticmethod
+    def executor(zone):
+        return Executor(Machine(f"n{zone}", "localhost", 1, zone, True), "x")
+
+    @property
+    def act(self):
+        return self.rig.last_act()
+
+    @property
+    def claimant(self):
+        return int(self.act.claimant[1])
+
+    def set_actuator(self, value):
+        self.setting = value
+        self.rig.record(records.Setting("actuator", value))
+
+    def calls(self, verb):
+        return [(call.attempt.attempt, call.actuator) for _, call in self.made if call.verb == verb]
+
+    def run(self, answer, seconds=120):
+        """`answer(zone, call, now)` gives an outcome or a reply, or nothing to keep the call waiting."""
+        for _ in range(int(seconds * 10)):
+            self._now = now = self._now + 0.1
+            for zone, executor in self.executors.items():
+                self._step(zone, executor, now)
+            for zone, call in list(self._waiting):
+                if zone in self.executors and (reply := answer(zone, call, now)):
+                    self._waiting.remove((zone, call))
+                    self.executors[zone].learn(call, reply if isinstance(reply, Reply) else Reply(reply), now)
+        return self
+
+    def _step(self, zone, executor, now):
+        if self._seen.get(zone) != (index := len(self.rig.entries)):
+            self._seen[zone], settings = index, {"actuator": self.setting}
+            executor.see(Work(index, index, False, [copy.copy(self.act)], settings, 0, [0, 1, 2], 3), now)
+        steps, calls = executor.step(now, self.usable[zone])
+        for step in steps:
+            self.rig.record(step)
+        for call in calls:
+            if executor.still_wants(call):
+                self.made.append((zone, call))
+                self._waiting.append((zone, call))
+            else:
+                executor.learn(call, Reply(Outcome.UNSENT), now)
+
+
+def answers(execute, settle):
+    return lambda _, call, __: execute if call.verb == "execute" else settle
 
 
 def test_an_unknown_outcome_is_asked_about_rarely():
-    act, calls = run(lambda call, _: Outcome.LOST if call.verb == "execute" else Outcome.CANNOT_SETTLE)
-    assert (act.state, calls["execute", 1]) == ("unknown", 1)
-    assert 2 <= calls["settle", 1] <= 12
+    scene = Scene().run(answers(Outcome.LOST, Outcome.CANNOT_SETTLE))
+    assert (scene.act.state, scene.calls("execute")) == ("unknown", [(1, OLD)])
+    assert 2 <= len(scene.calls("settle")) <= 18
 
 
 def test_a_late_answer_from_a_target_that_cannot_settle_ends_the_action():
-    act, calls = run(
-        lambda call, now: Outcome.CANNOT_SETTLE if call.verb == "settle" else now > 40 and Outcome.DONE
+    scene = Scene().run(
+        lambda _, call, now: Outcome.CANNOT_SETTLE if call.verb == "settle" else now > 40 and Outcome.DONE
     )
-    assert (act.state, calls["execute", 1]) == ("done", 1)
-    assert calls["settle", 1]
+    assert (scene.act.state, scene.calls("execute")) == ("done", [(1, OLD)])
+    assert scene.calls("settle")
 
 
 @pytest.mark.parametrize("void_answered_at", [0, 30])
 def test_a_hanging_call_is_voided_and_tried_again_even_if_it_is_refused_first(void_answered_at):
-    def answer(call, now):
+    def answer(_, call, now):
         if call.verb == "settle":
             return now > void_answered_at and Outcome.VOID
         return Outcome.DONE if call.attempt.attempt == 2 else now > 20 and Outcome.REFUSED
 
-    act, calls = run(answer)
-    assert (act.state, calls["execute", 1], calls["execute", 2]) == ("done", 1, 1)
+    scene = Scene().run(answer)
+    assert (scene.act.state, scene.calls("execute")) == ("done", [(1, OLD), (2, OLD)])
+
+
+@pytest.mark.parametrize("claimant_dies", [False, True])
+def test_only_the_actuator_that_got_an_attempt_settles_it(claimant_dies):
+    scene = Scene().run(answers(Outcome.LOST, Outcome.LOST), 1)
+    scene.set_actuator(NEW)
+    if claimant_dies:
+        del scene.executors[scene.claimant]
+    scene.run(lambda _, call, __: Outcome.DONE if call.actuator == OLD else Outcome.VOID)
+    assert (scene.act.state, {call.actuator for _, call in scene.made}) == ("done", {OLD})
+
+
+def test_the_attempt_after_a_void_goes_to_the_new_actuator():
+    scene = Scene().run(answers(Outcome.LOST, Outcome.LOST), 1)
+    scene.set_actuator(NEW)
+    scene.run(answers(Outcome.DONE, Outcome.VOID))
+    assert (scene.act.state, scene.calls("execute")) == ("done", [(1, OLD), (2, NEW)])
+
+
+@pytest.mark.parametrize("claimant_dies", [False, True])
+def test_a_void_after_the_target_said_it_started_allows_no_other_attempt(claimant_dies):
+    scene = Scene().run(answers(Outcome.RUNNING, None), 0.5)
+    if claimant_dies:
+        del scene.executors[scene.claimant]
+    scene.run(answers(Outcome.RUNNING, Outcome.VOID))
+    assert (scene.act.state, scene.calls("execute")) == ("unknown", [(1, OLD)])
+    assert scene.run(answers(None, Outcome.DONE)).act.state == "done"
+
+
+@pytest.mark.parametrize("reaches", range(3))
+def test_the_one_machine_that_reaches_the_target_gets_the_work(reaches):
+    def answer(zone, *_):
+        if zone != reaches:
+            scene.usable[zone] = set()
+        return Outcome.DONE if zone == reaches else Outcome.UNSENT
+
+    scene = Scene()
+    assert scene.run(answer, 10).act.state == "done"
+    assert len(scene.made) <= 3
+
+
+@pytest.mark.parametrize("bad", range(3))
+def test_a_machine_whose_calls_are_all_lost_does_not_keep_the_action(bad):
+    good = answers(Outcome.DONE, Outcome.VOID)
+    scene = Scene().run(lambda zone, call, now: Outcome.LOST if zone == bad else good(zone, call, now), 30)
+    assert scene.act.state == "done"
+
+
+def test_a_claimant_that_loses_the_target_lets_another_settle():
+    scene = Scene().run(answers(Outcome.RUNNING, Outcome.RUNNING), 20)
+    assert {zone for zone, _ in scene.made} == {scene.claimant}
+    scene.usable[scene.claimant] = set()
+    assert scene.run(answers(None, Outcome.DONE), 15).act.state == "done"
+
+
+def test_a_busy_target_gets_a_new_attempt_after_the_wait_that_it_asked_for():
+    def answer(_, call, __):
+        if call.verb == "settle":
+            return Outcome.VOID
+        return Outcome.DONE if call.attempt.attempt > 1 else Reply(Outcome.DEFERRED, "429", wait_s=20)
+
+    scene = Scene().run(answer, 19)
+    assert len(scene.made) == 1
+    assert (scene.run(answer).act.state, scene.calls("execute")) == ("done", [(1, OLD), (2, OLD)])
+
+
+def test_a_busy_target_that_cannot_settle_is_not_tried_again():
+    scene = Scene().run(answers(Outcome.DEFERRED, Outcome.CANNOT_SETTLE))
+    assert (scene.act.state, scene.calls("execute")) == ("failed", [(1, OLD)])

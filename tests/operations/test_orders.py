@@ -202,3 +202,57 @@ def test_an_order_that_was_overtaken_is_stale(cluster, tighten, loosen):
     body = body | {"prefix": cluster.json("GET", "/v1/head")["position"]}
     for _ in range(1 if path == "/v1/release" else 2):
         cluster.json("POST", path, body)
+
+
+def test_an_order_that_is_sent_again_under_its_key_takes_effect_once(cluster):
+    orders = [("/v1/stop", {"key": "s"}), ("/v1/hold", {"target": "h298", "key": "h"})]
+    first = [cluster.json("POST", *order, on="n1") for order in orders]
+    lifts = [("/v1/resume", {"key": "r"}), ("/v1/release", {"target": "h298", "key": "l"})]
+    for lift in lifts * 2:
+        cluster.json("POST", *lift)
+    assert [cluster.json("POST", *order, on="n2") for order in orders] == first
+    controls = cluster.json("GET", "/v1/controls")
+    assert (controls["stop"], [hold for hold in controls["holds"] if hold["target"] == "h298"]) == (None, [])
+
+
+def test_a_token_that_is_ordered_twice_is_made_once(cluster):
+    order, key = {"name": "twice", "roles": ["read"]}, {"Idempotency-Key": "some-key"}
+    one, other = (cluster.json("POST", "/v1/tokens", order, headers=key, on=name) for name in ("n1", "n2"))
+    assert one == other
+    eventually(lambda: cluster.ask("GET", "/v1/head", token=one["token"])[0] == 200, "the token to work")
+    ok(cluster, "token", "revoke", "twice")
+
+
+@pytest.mark.parametrize("key", [{}, {"key": "abandoned"}])
+def test_an_order_whose_sender_gave_up_does_not_come_back(cluster, key):
+    with cluster.paused("gateway", "n1"):
+        for path, body in ("/v1/stop", key), ("/v1/hold", {"target": "h297"} | key):
+            assert cluster.http("POST", path, body, on="n1", timeout=0.3)[0] == 0
+    for _ in range(5):
+        controls = cluster.json("GET", "/v1/controls", on="n1")
+        assert (controls["stop"], [h for h in controls["holds"] if h["target"] == "h297"]) == (None, [])
+
+
+def test_a_stop_needs_no_gate(cluster):
+    with cluster.paused("gate", *cluster.running):
+        assert cluster.http("POST", "/v1/stop", {"reason": "no gate"})[0] == 200
+    assert cluster.json("GET", "/v1/controls")["stop"]["reason"] == "no gate"
+    ok(cluster, "resume")
+
+
+@pytest.mark.parametrize(
+    ("path", "body", "field"),
+    [
+        ("/v1/stop", {"reason": "x" * 1001}, "reason"),
+        ("/v1/stop", {"key": "x" * 201}, "key"),
+        ("/v1/resume", {"prefix": 10**30}, "prefix"),
+        ("/v1/hold", {"target": "x" * 1025}, "target"),
+        ("/v1/hold", {"target": "h1", "kind": "x" * 201}, "kind"),
+        ("/v1/mode", {"kind": "x" * 201, "mode": "live"}, "kind"),
+        ("/v1/settings", {"name": "pager", "value": "x" * 4097}, "value"),
+        ("/v1/settings", {"name": "colour", "value": "x"}, "name"),
+    ],
+)
+def test_every_field_of_an_order_is_bounded(cluster, path, body, field):
+    status, answer = cluster.ask("POST", path, body)
+    assert (status, field in json.loads(answer)["message"], len(answer) < 300) == (400, True, True)

@@ -109,7 +109,9 @@ class Executor:
             if act.finished is not None:
                 self._jobs.pop(act.id, None)
             elif job is None or (job.act.attempt, job.act.releases) != (act.attempt, act.releases):
-                backoff_s = min(2.0 ** min(_tries(act) - 2, 16), RETRY_BACKOFF_MAX_S) if job else 0
+                # A claim that comes back unsent goes round all the zones before anyone waits longer.
+                rounds = act.attempt - 1 + act.releases // ZONES
+                backoff_s = min(2.0 ** min(rounds - 2, 16), RETRY_BACKOFF_MAX_S) if job else 0
                 self._tickets += 1
                 self._jobs[act.id] = Job(act, now, now + self._turn_s(act) + backoff_s, self._tickets)
             else:
@@ -117,6 +119,7 @@ class Executor:
                 job.heard = job.heard if act.settling and not job.act.settling else now
                 job.due = now if act.abort and not job.act.abort else job.due
                 job.act = act
+                job.result = None if job.result and _has_taken_effect(job.result, act) else job.result
 
     def step(self, now: float, usable: Container[str]) -> tuple[list[Claim | Result], list[Call]]:
         """`usable` holds the actuators that this machine can reach."""
@@ -167,8 +170,7 @@ class Executor:
         if result is None or _has_taken_effect(result, job.act):
             return
         # The call to execute may have answered while the question was on its way, and it knows better.
-        unlogged = job.result is not None and not _has_taken_effect(job.result, job.act)
-        if not (unlogged and result.outcome in ("unknown", "started")):
+        if not (job.result and result.outcome in ("unknown", "started")):
             job.result, job.due = result, now
 
     def _next(self, job: Job, now: float, usable: bool) -> Claim | Result | Call | None:
@@ -176,7 +178,7 @@ class Executor:
         if ours and not job.executed:
             job.executed, job.renewed = True, now
             return self._call(job, "execute")
-        if job.result is not None and not _has_taken_effect(job.result, act):
+        if job.result is not None:
             if now < job.due:
                 return None
             job.due = now + RESEND_S
@@ -230,7 +232,7 @@ class Executor:
         return f"{self._machine.name}/{self._incarnation}/{job.ticket}"
 
     def _turn_s(self, act: Act) -> float:
-        return TURN_S * self.turn(act.id, _tries(act))
+        return TURN_S * self.turn(act.id, act.attempt - 1 + act.releases)
 
 
 _TOLD: dict[Outcome, Learnt] = {
@@ -243,10 +245,6 @@ _TOLD: dict[Outcome, Learnt] = {
     Outcome.UNSENT: "unsent",
     Outcome.CANNOT_SETTLE: "unknown",
 }
-
-
-def _tries(act: Act) -> int:
-    return act.attempt - 1 + act.releases
 
 
 def _has_taken_effect(result: Result, act: Act) -> bool:

@@ -13,9 +13,11 @@ from galewatch.actuators.api import Troubles
 from galewatch.actuators.pager import Page
 from galewatch.trouble import Trouble
 
-GRACE_S = 5.0
+GRACE_S = 10.0
 """A trouble must last this long to page. The other machines have then noticed it too, if they share it."""
 TURN_S = 5.0
+WIDESPREAD = 3
+"""Once pages name this many machines for one trouble, the cause is known to be shared, and no more follow."""
 LINGER_S = 30.0
 """A page stands this long after its trouble has gone, so that one which comes and goes pages once."""
 
@@ -63,7 +65,7 @@ class TroublePages:
     def _consider(self, watched: _Watched, peers: Mapping[str, Troubles], now: float, time: float) -> None:
         key = watched.trouble.key
         paged = {machine for told in peers.values() for machine in told.paged.get(key, ())}
-        if self._machine in paged:
+        if self._machine in paged or len(paged) >= WIDESPREAD:
             watched.page, watched.unpaged_since = None, now
             return
         sharing = {name for name, told in peers.items() if any(t.key == key for t in told.present)}

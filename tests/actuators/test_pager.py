@@ -1,0 +1,87 @@
+"""The pager, against a plain webhook and a real Alertmanager."""
+
+import asyncio
+import json
+import time
+
+import pytest
+from aiohttp import web
+from yarl import URL
+
+from galewatch.actuators.pager import Page, Pager
+from tests.actuators.test_webhook import respond, serving
+from tests.executor.receiver import running_receiver
+from tests.monitoring import alertmanager, fetch
+from tests.programs import eventually
+
+PAGE = Page("failed drain_host h1", "look", time.time(), {"the host": "h1"}, 7)
+
+
+def send(url, page, **update):
+    async def scenario():
+        pager = Pager(lambda: URL(url))
+        why_not = await (pager.update(page, **update) if update else pager.page(page))
+        await pager.close()
+        return why_not
+
+    return asyncio.run(scenario())
+
+
+def to_webhook(answer, page):
+    async def scenario():
+        async with serving(answer) as (url, received):
+            pager = Pager(lambda: URL(url))
+            why_not = await pager.page(page)
+            for resolved in False, True:
+                await pager.update(page, resolved=resolved)
+            await pager.close()
+            return why_not, [body for _, body in received]
+
+    return asyncio.run(scenario())
+
+
+@pytest.mark.parametrize(("status", "why_not"), [(204, None), (500, "the pager answered 500")])
+def test_a_plain_webhook_gets_a_page_once_as_json(status, why_not):
+    body = {"key": PAGE.key, "number": 7, "summary": "look", "details": {"the host": "h1"}}
+    assert to_webhook(respond(status), PAGE) == (why_not, [body])
+
+
+def test_long_texts_are_cut_and_a_refused_page_is_offered_in_brief():
+    async def terse(request):
+        return web.Response(status=413 if request.content_length > 300 else 200)
+
+    host = "h" * 100_000
+    why_not, (whole, brief) = to_webhook(
+        terse, Page(f"failed {host}", f"drain of {host} failed", 0, {"a": host})
+    )
+    assert why_not is None
+    assert len(json.dumps(whole)) < 3000
+    assert brief["summary"].startswith("drain of hh") and brief["summary"].endswith("hh failed")
+    assert brief["key"] != to_webhook(terse, Page(f"failed {host}2", "", 0))[1][-1]["key"]
+
+
+def test_alertmanager_notifies_of_each_failure_and_its_end_and_recovers_from_a_restart(tmp_path):
+    def notified(number, status):
+        alerts = [alert for body in receiver.taken for alert in body["alerts"]]
+        return any((a["labels"]["number"], a["status"]) == (number, status) for a in alerts)
+
+    with running_receiver() as receiver:
+        config = {
+            "route": {"receiver": "r", "group_by": ["key"], "group_wait": "0s", "group_interval": "1s"},
+            "receivers": [{"name": "r", "webhook_configs": [{"url": receiver.url}]}],
+        }
+        with alertmanager(tmp_path, config) as address:
+            assert send(f"http://{address}/api/v2/alerts", PAGE) is None
+            eventually(lambda: notified("7", "firing"), "the first notification")
+        with alertmanager(tmp_path, config) as address:
+            url = f"http://{address}/api/v2/alerts"
+            assert json.loads(fetch(url)) == []
+            assert send(url, PAGE, resolved=False) is None
+            (alert,) = json.loads(fetch(url))
+            assert alert["annotations"] == {"summary": "look", "the_host": "h1"}
+
+            assert send(url, Page(PAGE.key, "again", time.time(), {}, 8)) is None
+            eventually(lambda: notified("8", "firing"), "the second failure under the same key")
+            assert send(url, PAGE, resolved=True) is None
+            eventually(lambda: notified("7", "resolved"), "the resolution")
+            assert [alert["labels"]["number"] for alert in json.loads(fetch(url))] == ["8"]

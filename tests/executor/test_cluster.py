@@ -1,0 +1,93 @@
+"""Settings and pages in a running cluster."""
+
+import json
+
+import pytest
+
+from tests.cluster import running_cluster, small_inventory, webhook
+from tests.executor.receiver import running_receiver
+from tests.operations.stage import galewatch, ok, running_target
+from tests.programs import eventually, free_port
+
+
+@pytest.fixture(scope="module")
+def pager():
+    with running_receiver() as receiver:
+        yield receiver
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, pager):
+    """It has no actuator at first. Each test sets its own, and has its own rack."""
+    extra = ["--pager", pager.url.replace("//", "//ann:first-password@")]
+    with running_cluster(
+        tmp_path_factory.mktemp("executor"), inventory=small_inventory(100), extra=extra
+    ) as running:
+        yield running
+
+
+def drain(cluster, host):
+    return json.loads(ok(cluster, "act", "drain_host", host, "--json"))
+
+
+def test_a_running_attempt_stays_with_its_actuator_when_the_setting_moves(cluster):
+    with running_target() as old, webhook() as new:
+        ok(cluster, "settings", "set", "actuator", old.url)
+        old.stalls.add("h0")
+        running = drain(cluster, "h0")
+        eventually(lambda: old.effects, "the first drain to start")
+        ok(cluster, "settings", "set", "actuator", new.url, "-m", "moved")
+        assert cluster.ended(drain(cluster, "h10")) == "done"
+        # The call still hangs, so only a settle can end it.
+        assert cluster.ended(running) == "done"
+    assert [[call["target"] for call in calls] for calls in (old.effects, new.executed)] == [["h0"], ["h10"]]
+    shown = json.loads(ok(cluster, "settings", "show", "--json"))["actuator"]
+    assert shown == {"value": new.url, "author": "admin", "reason": "moved"}
+
+
+def test_no_password_reaches_the_log_or_any_answer(cluster):
+    with webhook() as target:
+        url = target.url.replace("//", "//ann:second-password@")
+        said = ok(cluster, "settings", "set", "actuator", "-", typed=url + "\n")
+        assert cluster.ended(drain(cluster, "h20")) == "done"
+    said += ok(cluster, "settings", "show") + ok(cluster, "status", "--json")
+    said += json.dumps(cluster.lines("/v1/log?limit=100000")) + (cluster.folder / "cluster.json").read_text()
+    said += "".join(path.read_text() for path in cluster.folder.parent.glob("*.log"))
+    assert target.url in said and "-password" not in said
+    assert url + "\n" in [path.read_text() for path in (cluster.folder / "secrets").iterdir()]
+
+
+def test_a_target_that_nobody_reaches_pages_once_and_its_work_waits(cluster, pager):
+    def troubles():
+        return [page for page in pager.taken if page["key"].startswith("trouble actuator")]
+
+    nowhere = f"http://127.0.0.1:{free_port()}"
+    ok(cluster, "settings", "set", "actuator", nowhere)
+    waiting = drain(cluster, "h30")
+    assert f"cannot connect to {nowhere}" in eventually(troubles, "a page")[0]["summary"]
+    with webhook() as target:
+        ok(cluster, "settings", "set", "actuator", target.url)
+        assert cluster.ended(waiting) == "done"
+    assert [page["details"]["machines"] for page in troubles()] == [", ".join(cluster.names)]
+
+
+def test_a_refused_page_holds_up_no_other(cluster, pager):
+    refused = []
+    pager.refuses = lambda page: "h40" in page["summary"] and not refused.append(page)
+    with running_target() as target:
+        target.loses |= {"h40", "h50"}
+        ok(cluster, "settings", "set", "actuator", target.url)
+        lost = [drain(cluster, "h40")]
+        eventually(lambda: refused, "the first page")
+        lost.append(drain(cluster, "h50"))
+        eventually(lambda: any("h50" in page["summary"] for page in pager.taken), "the second page")
+        pager.refuses = lambda _: False
+        eventually(lambda: any("h40" in page["summary"] for page in pager.taken), "the first page again")
+        for decision in lost:
+            ok(cluster, "resolve", decision["action"]["id"], "done")
+
+
+def test_without_an_actuator_every_action_is_a_shadow(cluster):
+    assert "http://" in galewatch(cluster, "settings", "set", "actuator", "nowhere").err
+    ok(cluster, "settings", "unset", "actuator")
+    assert cluster.ended(drain(cluster, "h60")) == "shadow"

@@ -1,0 +1,117 @@
+"""What a setting may be, and where its credentials go."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from galewatch.actuators import api, credentials
+from galewatch.cluster.config import Cluster, Machine, Port, Site
+from galewatch.errors import InvalidInput
+from galewatch.executor.settings import Settings
+from galewatch.gate.controls import Controls
+from galewatch.gate.records import Setting
+from galewatch.gate.work import Work
+from galewatch.gateway import settings
+from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch.wire.rpc import Server
+from tests.programs import free_port
+
+POLICY = parse_policy(default_policy_text())
+SECRET_URL = "https://ann:hunter2@target.example/hook?token=swordfish"
+
+
+def site_in(folder, name="n1", machines=None, **fields):
+    machines = machines or [Machine("n1", "127.0.0.1", 1, 0, True)]
+    cluster = Cluster(format=1, id="c", machines=machines, token="t", secret="s", tls=False, **fields)
+    return Site(folder, cluster, cluster.machine(name), folder)
+
+
+@pytest.mark.parametrize(
+    ("name", "value", "cause"),
+    [
+        *[
+            ("actuator", url, "actuator")
+            for url in ("", "localhost:80", "ftp://a", "http://", "http://a:port")
+        ],
+        ("actuator", "kubernetes:", "kubernetes:///PATH"),
+        ("actuator", "http://a/\n", "printable"),
+        ("actuator", "http://a/" + "x" * 5000, "4096"),
+        ("actuator", "http://ann:123#word@a", "%23"),
+        ("pager", "http://a/#credentials=../cluster.json", "%23"),
+        ("pager", "kubernetes:///config", "must start with http"),
+        ("archive", "relative", "absolute"),
+        ("reasoner", "quick", "JSON"),
+        ("reasoner", '{"mean_s": 1}', "mean_s"),
+        ("reasoner", '{"median_s": 9}', "p99_s"),
+        ("reasoner", '{"error": 2}', "from 0 to 1"),
+        ("reasoner", '{"seed": 1' + "0" * 30 + "}", "seed"),
+    ],
+)
+def test_a_bad_setting_is_refused_with_its_cause(name, value, cause):
+    with pytest.raises(InvalidInput, match=cause):
+        settings.check(name, value, POLICY, "1")
+
+
+def test_a_kind_that_the_actuator_cannot_do_is_refused():
+    policy = replace(POLICY, actions=POLICY.actions | {"reboot": POLICY.actions["drain_host"]})
+    settings.check_kinds("kubernetes:///config", POLICY)
+    settings.check_kinds("http://webhook", policy)
+    with pytest.raises(InvalidInput, match="cannot do the policy's reboot of a host"):
+        settings.check_kinds("kubernetes:///config", policy)
+
+
+def test_credentials_go_to_a_private_file_that_is_read_at_each_call(tmp_path):
+    setting = settings.prepare(tmp_path, "actuator", SECRET_URL, POLICY)
+    (file,) = (tmp_path / "secrets").iterdir()
+    assert setting == f"https://target.example/hook#credentials={file.name}"
+    assert (str(credentials.resolve(tmp_path, setting)), file.stat().st_mode & 0o777) == (SECRET_URL, 0o600)
+    file.write_text(SECRET_URL.replace("hunter2", "hunter3"))
+    assert credentials.resolve(tmp_path, setting).password == "hunter3"
+
+
+def test_a_setting_cannot_send_credentials_to_another_address(tmp_path):
+    setting = settings.prepare(tmp_path, "actuator", SECRET_URL, POLICY)
+    with pytest.raises(InvalidInput, match="must hold") as refusal:
+        credentials.resolve(tmp_path, setting.replace("target.", "other."))
+    assert "hunter2" not in str(refusal.value)
+
+
+def test_a_password_in_cluster_json_reaches_neither_the_log_nor_status(tmp_path):
+    site = site_in(tmp_path, actuator=SECRET_URL)
+    logged = settings.founding(site)["actuator"]
+    assert "hunter2" not in logged and "swordfish" not in logged
+    assert (
+        settings.differences(site.cluster, Controls(settings={"actuator": Setting("actuator", logged)})) == []
+    )
+    (difference,) = settings.differences(site.cluster, Controls())
+    assert "galewatch settings set actuator" in difference.summary and "hunter2" not in difference.summary
+
+
+def test_a_machine_fetches_credentials_that_it_missed_and_remembers_its_pager(tmp_path):
+    machines = [Machine(name, "127.0.0.1", free_port() - Port.EXECUTOR, 0, False) for name in ("n1", "n2")]
+    has, lacks = (site_in(tmp_path / m.name, m.name, machines, pager="http://founded-with") for m in machines)
+    lacks.folder.mkdir()
+    pager = settings.prepare(has.folder, "pager", SECRET_URL, POLICY)
+
+    async def members():
+        return machines
+
+    async def scenario():
+        log, server = SimpleNamespace(members=members), Server(has)
+        server.on(api.CREDENTIALS, Settings(has, log).give_credentials)
+        late = Settings(lacks, log)
+        assert late.pager == "http://founded-with"
+        late.see(Work(1, 1, True, [], {"pager": pager}, 0, [0], 2))
+        jobs = [asyncio.create_task(job) for job in (server.serve(Port.EXECUTOR), late.keep_applied())]
+        async with asyncio.timeout(60):
+            while Settings(lacks, log).pager != pager or not list(
+                lacks.folder.glob("secrets/pager-????????")
+            ):
+                await asyncio.sleep(0.05)
+        for job in jobs:
+            job.cancel()
+
+    asyncio.run(scenario())
+    assert str(credentials.resolve(lacks.folder, pager)) == SECRET_URL
