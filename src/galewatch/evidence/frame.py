@@ -141,6 +141,7 @@ class Frame:
         if stored.variants is None and (stored.format > 1 or not any(stored.sources)):
             return None
         counts = [batch.count for batch in batches]
+        column: Integers
         if stored.variants is None:
             column = np.repeat(np.array(list(map(_unlabelled, stored.sources)), np.int64), counts)
         else:

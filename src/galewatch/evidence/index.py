@@ -9,9 +9,10 @@ import numpy as np
 
 from galewatch.evidence.event import EXACT_BELOW, Event, parse_pieces
 from galewatch.evidence.frame import Detail, Rows
+from galewatch.evidence.variants import EARLY
 from galewatch.native.events import ODD, WORDED, SeriesTable
 from galewatch.native.library import Integers
-from galewatch.policy.catalog import Catalog, Key
+from galewatch.policy.catalog import STRAY, Catalog, Key
 from galewatch.policy.schema import Signal
 
 _DOUBLE_MAX = 1e308
@@ -25,6 +26,7 @@ class SeriesIndex:
         self._table = SeriesTable(Event, _named(catalog.keys()), catalog.size - 1)
         self._subjects = {block.signal: block.of for block in catalog.blocks}
         self._subjects |= {name: signal.of for name, signal in signals.items()}
+        self._stated = {name for name, signal in signals.items() if signal.role != "sample"}
         superseded = [False] + [block.of != self._subjects[block.signal] for block in catalog.blocks]
         sizes = np.diff(catalog.starts, prepend=0)
         self._superseded = np.repeat(superseded, sizes) if any(superseded) else None
@@ -41,7 +43,10 @@ class SeriesIndex:
             return rows
         if len(variants) != len(events):
             raise ValueError(f"{len(events)} events came with {len(variants)} variants")
-        return msgspec.structs.replace(rows, variants=np.array(variants, np.int64))
+        column = np.array(variants, np.int64)
+        if rows.variants is not None:
+            column[rows.variants == EARLY] = EARLY
+        return msgspec.structs.replace(rows, variants=column)
 
     def rows_of_lines(self, body: bytes) -> Rows:
         """Each piece's events are dropped before the next is decoded, so they never leave the cache."""
@@ -60,7 +65,13 @@ class SeriesIndex:
             del events
         whole = np.concatenate(parts, axis=1)
         doubles = whole.view(np.float64)
-        return Rows(whole[0], doubles[1], doubles[2], details, self.catalog.version, source)
+        variants = None
+        if early := [
+            d.row for d in details if d.key and d.key[0] in self._stated and whole[0, d.row] == STRAY
+        ]:
+            variants = np.zeros(first, np.int64)
+            variants[early] = EARLY
+        return Rows(whole[0], doubles[1], doubles[2], details, self.catalog.version, source, variants)
 
     def _details(self, events: list[Event], columns: Integers, first: int) -> list[Detail]:
         """What the columns cannot hold. It also corrects the columns of odd events."""

@@ -1,17 +1,11 @@
-"""Folds samples into conditions, facts and releases. The gate and each replica keep their own.
+"""Folds events into conditions, facts and deploy notices. The gate and each replica keep their own.
 
-Invariant: the result depends on the samples and their order, never on how they were cut into runs.
-
-Nearly every sample changes nothing: a healthy series stays healthy, a firing one keeps firing. So each
-series has a *quiet range* of values, and `native/skim.c` runs through the samples until one leaves its range.
-Only that sample is stepped through here.
-
-A sample with a `source` comes from a sender that retries and may have a twin, such as Prometheus. It
-counts only if it is its series' newest, and only towards that source's own run.
+Invariants:
+- The result depends on the events and their order, never on how they were cut into runs.
+- `save` gives the same bytes for the same log, whether or not the state was restored on the way.
+- What a checkpoint may still be encoding is replaced, and never changed in place.
 """
 
-import copy
-import enum
 import math
 from collections.abc import Callable, Iterable
 from typing import Protocol
@@ -20,66 +14,22 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.capture import Captures
+from galewatch.evidence import edits, readings
+from galewatch.evidence.conditions import State
+from galewatch.evidence.deploys import Deploys, Histories
+from galewatch.evidence.early import Awaited, Early, WaitingRoom, fresh
+from galewatch.evidence.facts import NEVER_STATED, Fact, Statement
+from galewatch.evidence.readings import Reading
+from galewatch.evidence.releases import Notice
 from galewatch.evidence.samples import Samples
-from galewatch.native.skim import CHANGED, DORMANT, HIGH, IGNORED, LOW, NEVER_QUIET, NEWEST, Skim, new_table
-from galewatch.policy.schema import Condition, Threshold
+from galewatch.evidence.tracks import Change, Track, Tracks
+from galewatch.native.skim import ROW, Skim, Stop
+from galewatch.policy.catalog import STRAY, Key
 from galewatch.policy.world import World
 
-FUTURE_S_MAX = 600.0
-"""A sample dated further ahead of log time counts as dated now, or it would be the newest for ever."""
+__all__ = ["OBSERVED_BULK", "Observations", "Observed", "Reading", "State", "Watcher"]
+
 _BEYOND_ALL = 2**63 - 1
-
-
-class State(enum.StrEnum):
-    CLEAR = "clear"
-    FIRING = "firing"
-    UNKNOWN = "unknown"
-
-
-class Precedent(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The bad samples that a series had when an edit replaced its condition: a run, or part of one."""
-
-    condition: Condition
-    proof: list[int]
-
-    @property
-    def lacking(self) -> int:
-        """How many more would make a run."""
-        return max(0, self.condition.samples - len(self.proof))
-
-
-class Cell(msgspec.Struct, array_like=True, gc=False):
-    """One condition on one series. A clear one that is not `turning` has no cell."""
-
-    series: int
-    condition: str
-    state: State = State.CLEAR
-    since: int = 0
-    proof: list[int] = []
-    """The positions of the samples that brought it to this state."""
-    toward: State = State.FIRING
-    runs: dict[str, list[int]] = {}
-    """For each source, the positions of its samples in a row that lead `toward` another state."""
-    interval_s: float = 0
-    """Between the newest sample of the run and the one before it, or 0 if there was none."""
-    precedent: Precedent | None = None
-    """Kept while every sample since the edit would fire this condition too. Only replicas set it."""
-
-    @property
-    def turning(self) -> bool:
-        """Whether any sample at all may change it."""
-        return bool(self.runs or self.precedent)
-
-    @property
-    def run(self) -> int:
-        return max(map(len, self.runs.values()), default=0)
-
-
-class Deploy(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    position: int
-    ts: float
-    version: str
 
 
 class Observed(msgspec.Struct, frozen=True):
@@ -87,116 +37,125 @@ class Observed(msgspec.Struct, frozen=True):
 
     series: bytes
     """A bit for each series: whether it is included."""
-    columns: memoryview
-    cells: list[Cell]
-    facts: dict[int, float]
-    deploys: dict[int, tuple[Deploy, Deploy]]
+    owners: memoryview
+    rows: memoryview
+    tracks: dict[int, tuple[Track, ...]]
+    facts: dict[int, Fact]
+    notices: dict[int, tuple[Notice, ...]]
+    awaited: list[Awaited]
+    changed: dict[int, int]
 
 
-OBSERVED_BULK = "columns", "cells", "facts", "deploys"
+OBSERVED_BULK = "owners", "rows", "tracks", "facts", "notices", "awaited", "changed"
 """The fields that a capture may encode later."""
 
 
 class Watcher(Protocol):
-    def condition_moved(self, cell: Cell, was: State, position: int, interval_s: float) -> None:
-        """A run began, grew or broke, or the state changed. The interval is NaN at a first sample."""
-
-    def fact_seen(self, series: int, position: int, value: float) -> None: ...
-
-    def deploy_seen(self, series: int, deploy: Deploy, time: float) -> None:
-        """Called before the deploy takes effect."""
+    def moved(self, series: int, position: int) -> None:
+        """Called after a reading, a run, a fact or a service's notices changed. Unless only a run did,
+        `changed_at` is now `position`. Silence alone calls nothing, and the end of it does."""
 
 
 class Observations:
-    def __init__(self, world: World, watcher: Watcher, captures: Captures, first_rules: bool = False) -> None:
-        """`first_rules` is for a gate whose log is under rules version 1, so that it replays unchanged."""
-        self._first_rules = first_rules
-        self.world = world
-        self._watcher, self._spare = watcher, captures.spare
-        self._table = new_table(world.catalog.size)
-        self._table[:, LOW : HIGH + 1] = IGNORED
-        self._table[:, NEWEST] = math.nan
-        self._scalars = self._table.data.cast("B").cast("d")
-        self.cells: dict[tuple[int, str], Cell] = {}
-        self.facts: dict[int, float] = {}
-        self.deploys: dict[int, tuple[Deploy, Deploy]] = {}
-        """By a service's deploy series: its latest deploy, and the one before."""
-        signals, conditions = world.policy.signals, world.policy.conditions
-        self._conditions = {
-            signal: {name: condition for name, condition in conditions.items() if condition.signal == signal}
-            for signal in signals
-        }
-        self._usual_ranges = {signal: self._usual_range(signal) for signal in signals}
-        for signal, series in world.series.items():
-            self._table[series, LOW : HIGH + 1] = self._usual_ranges[signal]
+    def __init__(self, world: World, watcher: Watcher) -> None:
+        self.world, self._watcher = world, watcher
+        self.histories = Histories(world)
+        self.tracks = Tracks(world, self.histories.resets)
+        self.deploys = Deploys(self.histories, self.tracks)
+        self.facts: dict[int, Fact] = {}
+        self._changed: dict[int, int] = {}
+        self._waiting = WaitingRoom()
 
-    def follow_edit(self, old: "Observations", inherit: bool) -> None:
-        """Under a condition whose definition changed, all but the plainly clear becomes unknown.
+    # Conditions
 
-        A new name for an old definition may `inherit` its state: of the name that is gone, if there are two.
+    def reading(self, series: int, condition: str, time: float) -> Reading:
+        return readings.reading(self.tracks, series, condition, time)
+
+    def run_dated(self, series: int, condition: str) -> float:
+        """The `ts` of the oldest sample of the newest whole run that agrees with the state.
+
+        Quiet samples advance it. It is minus infinity if there is no such run, and infinity for a series that
+        is clear because its alerts have resolved.
         """
-        before, now = old.world.policy.conditions, self.world.policy.conditions
-        changed = {name for name, condition in before.items() if now.get(name) != condition}
-        for cell in [cell for cell in self.cells.values() if cell.condition in changed]:
-            if cell.state is State.CLEAR and not cell.runs:
-                self._keep(Cell(cell.series, cell.condition))
-            else:
-                self.doubt(cell.series, cell.condition, cell.since)
-        forerunners = {before[name]: name for name in sorted(before, key=lambda name: name not in now)}
-        for name, condition in now.items():
-            if inherit and name not in before and condition in forerunners:
-                self._inherit(name, old, forerunners[condition])
+        return readings.run_dated(self.tracks, series, condition)
 
-    def _inherit(self, name: str, old: "Observations", forerunner: str) -> None:
-        for (series, of), cell in old.cells.items():
-            if of == forerunner and self.world.signal_of(series):
-                self._keep(msgspec.structs.replace(copy.deepcopy(cell), condition=name))
+    def recovery_is_unproven(self, series: int, time: float) -> bool:
+        """Whether it has a resolved alert that cannot support an undo yet. Alertmanager also says "resolved"
+        when the subject has died, so it must stay resolved, and the subject must have sent samples since."""
+        return readings.recovery_is_unproven(self.tracks, series, time)
 
-    def doubt(self, series: int, condition: str, since: int) -> None:
-        """Makes it unknown until its next whole run."""
-        self._keep(Cell(series, condition, State.UNKNOWN, since))
-
-    def presume(self, series: int, condition: str, precedent: Precedent) -> None:
-        cell = self.cells.get((series, condition)) or Cell(series, condition)
-        if cell.state is not State.FIRING:
-            self._keep(msgspec.structs.replace(cell, precedent=precedent))
-
-    # Questions
-
-    def changed_at(self, series: int) -> int:
-        """The position at which a series' fact, or the state of one of its conditions, last changed."""
-        return int(self._scalars[series * 4 + CHANGED])
+    def notable(self) -> Iterable[int]:
+        """The series on which some condition is firing, unknown other than by silence, or turning."""
+        return [
+            series
+            for series, tracks in self.tracks.by_series.items()
+            if any(
+                c.now.state is not State.CLEAR or c.now.toward
+                for track in tracks
+                for c in track.cells.values()
+            )
+        ]
 
     def newest(self, series: int) -> float:
-        """The greatest `ts` of a series, or NaN if it has never reported."""
-        return self._scalars[series * 4 + NEWEST]
+        """The greatest `ts` that came with a value, or NaN if the series has never reported."""
+        return max(map(self.tracks.table.heard, self.tracks.rows_of(series)), default=math.nan)
 
-    def is_silent(self, series: int, time: float) -> bool:
-        return self._scalars[series * 4 + NEWEST] < time - self.world.policy.unknown_after_s
+    def interval_s(self, series: int) -> float:
+        """The mean time between its last few samples, or NaN if it has fewer than two."""
+        table = self.tracks.table
+        row = max(self.tracks.rows_of(series), key=table.heard, default=series)
+        times = [ts for ts in table.samples(row)[0] if ts > -math.inf]
+        return (times[-1] - times[0]) / (len(times) - 1) if len(times) > 1 else math.nan
 
-    def state(self, series: int, condition: str, time: float) -> tuple[State, int]:
-        """A condition's state, and a position since which it has been so without a break."""
-        if self.is_silent(series, time):
-            return State.UNKNOWN, 0
-        cell = self.cells.get((series, condition))
-        if cell is None or cell.state is State.CLEAR:
-            return State.CLEAR, self.changed_at(series)
-        return cell.state, cell.since
+    # Silence
 
-    def releases(self, service: str) -> tuple[Deploy, Deploy | None]:
-        """A service's latest deploy and the one before. The inventory's version is a deploy of long ago."""
-        (series,) = self.world.series_about(self.world.deploy_signal or "", "service", service)
-        return self.deploys.get(series) or (
-            Deploy(0, -math.inf, self.world.services.version_of(service)),
-            None,
-        )
+    def silent_at(self, series: int) -> float:
+        """The log time after which silence makes it unknown. Infinity if it has never reported, or if silence
+        says nothing of it."""
+        return readings.silent_at(self.tracks, series)
 
-    def silent_series(self, time: float) -> tuple[int, int]:
-        """How many sampled series have gone unknown, and how many have ever reported."""
-        signals = [signal for signal, conditions in self._conditions.items() if conditions]
-        newest = [self._table[self.world.series[signal], NEWEST] for signal in signals]
-        cutoff = time - self.world.policy.unknown_after_s
-        return sum(int((n < cutoff).sum()) for n in newest), sum(int((n == n).sum()) for n in newest)
+    def next_silence(self, series: int, time: float) -> float:
+        """When the next of its variants falls silent, which may change its readings with no event."""
+        ends = map(self.tracks.silent_at, self.tracks.rows_of(series))
+        return min((end for end in ends if end >= time), default=math.inf)
+
+    def silent_hosts(self, time: float) -> set[str]:
+        """Those that once sent samples, and whose series and instances' are all silent. Alerts do not count."""
+        return readings.silent_hosts(self.tracks, time)
+
+    def silence(self, time: float) -> dict[str, tuple[int, int]]:
+        """For each signal that a condition reads: how many of its series are silent, and how many have ever
+        reported. Alerts do not count."""
+        policy, counts = self.world.policy, {}
+        for signal in dict.fromkeys(condition.signal for condition in policy.conditions.values()):
+            newest = readings.heard(self.tracks, self.world.series[signal])
+            newest = newest[newest > -math.inf]
+            counts[signal] = int((newest + policy.unknown_after_s < time).sum()), len(newest)
+        return counts
+
+    def lost_firing(self, time: float) -> list[int]:
+        """The series with a variant that fell silent while it was firing."""
+        firing = np.array(sorted(self.tracks.firing), np.int64)
+        table, cutoff = self.tracks.table, time - self.world.policy.unknown_after_s
+        suspects = firing[(table.rows["heard"][firing] <= cutoff) | (table.next[firing] > 0)]
+        return [series for series in suspects.tolist() if readings.lost_firing(self.tracks, series, time)]
+
+    # Facts and deploys
+
+    def fact(self, series: int) -> float | None:
+        return self.facts.get(series, NEVER_STATED).value
+
+    def fact_in_doubt(self, series: int) -> bool:
+        """Whether a retraction has brought back an earlier value that is no longer kept."""
+        return self.facts.get(series, NEVER_STATED).in_doubt
+
+    def notices(self, service: str) -> tuple[Notice, ...]:
+        """In order of `ts`, and never empty: a service starts with the version that it joined with."""
+        return self.histories.of(service)
+
+    def changed_at(self, series: int) -> int:
+        """The position at which a condition's state, a fact's value or a service's notices last changed."""
+        return self._changed.get(series, 0)
 
     # The fold
 
@@ -207,183 +166,126 @@ class Observations:
         """For a fold in stages. Each call takes it further, to just before a position."""
         if not samples.spans:
             return lambda _: None
-        world = self.world
-        skim = Skim(self._table, samples.columns, samples.spans, world.policy.unknown_after_s, FUTURE_S_MAX)
+        unknown_after_s = self.world.policy.unknown_after_s
+        skim = Skim(self.tracks.table, samples.columns, samples.variants, samples.spans, unknown_after_s)
 
         def fold_before(end: int) -> None:
-            for position, series, ts, value, newest_before, time, source in skim.before(end):
-                signal = world.signal_of(series)
-                if signal is None:
-                    continue
-                role = world.policy.signals[signal].role
-                if role == "sample":
-                    self._sample(signal, series, position, value, ts, newest_before, time, source or "")
-                elif role == "fact":
-                    self._fact(series, position, value)
-                elif position in samples.versions:
-                    self._deploy(series, Deploy(position, ts, samples.versions[position]), time)
+            while why := skim.go(end):
+                if self._attend(why, skim, samples):
+                    skim.cursor.next += 1
 
         return fold_before
 
-    def _sample(
-        self,
-        signal: str,
-        series: int,
-        position: int,
-        value: float,
-        ts: float,
-        newest_before: float,
-        time: float,
-        source: str,
-    ) -> None:
-        stale_before = time - self.world.policy.unknown_after_s
-        too_old, interval_s = ts < stale_before, ts - newest_before
-        lapsed = too_old if math.isnan(newest_before) else newest_before < stale_before
-        for name, condition in self._conditions[signal].items():
-            cell = self.cells.get((series, name))
-            leads, unknown = leads_to(condition, value), lapsed
-            if too_old:
-                # A backfilled sample fires and clears nothing. If it disagrees, fresh ones must settle it.
-                unknown |= not self._first_rules and leads not in (None, cell.state if cell else State.CLEAR)
-                leads = None
-            if cell is None:
-                if not unknown and leads is not State.FIRING:
-                    continue
-                cell = Cell(series, name)
-            self._spare(cell)
-            was, was_turning = cell.state, cell.turning
-            if unknown:
-                cell.runs = {}
-                if was is not State.UNKNOWN:
-                    cell.state, cell.since, cell.proof = State.UNKNOWN, position, []
-            if leads is None or leads is cell.state:
-                cell.runs = {}
-            else:
-                if leads is not cell.toward:
-                    cell.toward, cell.runs = leads, {}
-                run = cell.runs.setdefault(source, [])
-                run.append(position)
-                cell.interval_s = interval_s if interval_s > 0 else 0
-                if len(run) >= condition.samples:
-                    cell.state, cell.since, cell.proof, cell.runs = leads, position, run, {}
-            if unknown or leads is not State.FIRING or not cell.runs:
-                cell.precedent = None
-            if cell.state is not was or cell.runs or was_turning:
-                self.settle(cell, was, position, interval_s)
-
-    def _fact(self, series: int, position: int, value: float) -> None:
-        if math.isnan(value):
-            return
-        if self.facts.get(series) != value:
-            self.facts[series] = value
-            self._scalars[series * 4 + CHANGED] = position
-        self._watcher.fact_seen(series, position, value)
-
-    def _deploy(self, series: int, deploy: Deploy, time: float) -> None:
-        service = self.world.subject_name(series, "service")
-        self._watcher.deploy_seen(series, deploy, time)
-        if service in self.world.services:
-            self.deploys[series] = deploy, self.releases(service)[0]
-        elif self._first_rules:
-            return
+    def _attend(self, why: int, skim: Skim, samples: Samples) -> bool:
+        """Deals with the sample that stopped the skim. False if it is ready to be filed now."""
+        cursor, tracks = skim.cursor, self.tracks
+        at = cursor.next
+        position, series = samples.positions.item(at), samples.series.item(at)
+        time, ts = samples.spans[cursor.span][1], cursor.dated
+        if why == Stop.LOUD:
+            evicted = cursor.evicted_ts, cursor.evicted_value
+            self.note(series, position, tracks.take(series, cursor.row, cursor.place, evicted, position))
+            if deploys := self.deploys.late_sample(series, ts):
+                self.note(deploys, position)
+            return True
+        value = samples.value.item(at)
+        if why == Stop.STATEMENT:
+            event = Early(position, time, samples.ts.item(at), value, samples.versions.get(position))
+            self._hear(series, samples.strays.get(position), event)
+            return True
+        ready = True
+        if why == Stop.UNSEEN:
+            variant = 0 if samples.variants is None else samples.variants.item(at)
+            was_heard = bool(tracks.rows_of(series))
+            ready = tracks.admit(series, variant, ts, value, time, position)
+            if was_heard and not ready:
+                return True
+        elif tracks.is_resolved(cursor.row):
+            tracks.table.rows["heard"][cursor.row] = ts
         else:
-            self.deploys.pop(series, None)  # If the service returns, the inventory says what it runs.
-        self._scalars[series * 4 + CHANGED] = deploy.position
-        for instance, condition in self._reset_by(series, service):
-            if cell := self.cells.get((instance, condition)):
-                self.settle(Cell(instance, condition), cell.state, deploy.position)
+            tracks.restart(series, cursor.row, ts, time, position)
+        self.note(series, position)
+        return not ready
 
-    def settle(self, cell: Cell, was: State, position: int, interval_s: float = math.nan) -> None:
-        """Records a cell's new contents, and tells the watcher."""
-        self._keep(cell)
-        if cell.state is not was:
-            self._scalars[cell.series * 4 + CHANGED] = position
-        self._watcher.condition_moved(cell, was, position, interval_s)
+    def note(self, series: int, position: int, change: Change = Change.STATE) -> None:
+        """Records a change that has been made, and tells the watcher."""
+        if change is Change.STATE:
+            self._changed[series] = position
+        if change:
+            self._watcher.moved(series, position)
 
-    def revise(self, series: int, position: int) -> None:
-        """Records that a fact or deploy changed at this position by other means than an event."""
-        self._scalars[series * 4 + CHANGED] = position
+    def _hear(self, series: int, key: Key | None, event: Early) -> None:
+        if self.world.present[series]:
+            for moved, change in self._state(series, event, event.position).items():
+                self.note(moved, event.position, change)
+        elif key := key if series == STRAY else self.world.catalog.keys_of(np.array([series]))[0]:
+            self._waiting.add(key, event)
 
-    def _reset_by(self, deploy_series: int, service: str) -> Iterable[tuple[int, str]]:
-        for name, condition in self.world.policy.conditions.items():
-            if condition.reset_by_deploy:
-                series = self.world.series_about(condition.signal, "service", service)
-                if not self._first_rules:
-                    series += self.world.retired_series(condition.signal, deploy_series)
-                yield from ((one, name) for one in series)
+    def _state(self, series: int, event: Early, position: int) -> dict[int, Change]:
+        """Takes a fact or a deploy when the log is at `position`, and returns what it did to each series."""
+        role = self.world.policy.signals[self.world.signal_of(series) or ""].role
+        if role == "deploy" and event.version:
+            return self.deploys.notice(
+                series, Notice(event.version, event.ts, event.position, event.sent_ts), position
+            )
+        if role != "fact" or math.isnan(event.value):
+            return {}
+        old = self.facts.get(series, NEVER_STATED)
+        new = self.facts[series] = old.stated(Statement(event.ts, event.position, event.sent_ts, event.value))
+        return {} if new.says_the_same(old) else {series: Change.STATE}
 
-    def _keep(self, cell: Cell) -> None:
-        if cell.state is State.CLEAR and not cell.turning:
-            self.cells.pop((cell.series, cell.condition), None)
-        else:
-            self.cells[cell.series, cell.condition] = cell
-        row, quiet = cell.series * 4, NEVER_QUIET if cell.turning else self._quiet_range(cell.series)
-        self._scalars[row + LOW], self._scalars[row + HIGH] = quiet
+    # Edits and checkpoints
 
-    def _usual_range(self, signal: str) -> tuple[float, float]:
-        """Of a series with no cell."""
-        if self.world.policy.signals[signal].role != "sample":
-            return NEVER_QUIET
-        thresholds = [condition.fires for condition in self._conditions[signal].values()]
-        return _short_of(thresholds) if thresholds else IGNORED
+    def after_edit(self, world: World, position: int, time: float) -> "Observations":
+        """What is known under the policy and inventory that an edit at this position brings.
 
-    def _quiet_range(self, series: int) -> tuple[float, float]:
-        signal = self.world.signal_of(series) or ""
-        conditions, exits, unknown, clear = self._conditions[signal], [], 0, 0
-        for name, condition in conditions.items():
-            cell = self.cells.get((series, name))
-            if cell is None:
-                clear += 1
-            elif cell.turning:
-                return NEVER_QUIET
-            elif cell.state is State.UNKNOWN:
-                unknown += 1
-            exits.append(condition.fires if cell is None else condition.clears)
-        if unknown:
-            return DORMANT if unknown == len(conditions) else NEVER_QUIET
-        return self._usual_ranges[signal] if clear == len(conditions) else _short_of(exits)
-
-    # Checkpoints
+        The watcher stays the same, and is not called: every reading should be taken afresh.
+        """
+        new = Observations(world, self._watcher)
+        stays = np.zeros(world.catalog.size, np.bool_)
+        stays[: self.world.catalog.size] = self.world.present & world.present[: self.world.catalog.size]
+        for signal, declared in world.policy.signals.items():
+            if self.world.policy.signals.get(signal) != declared:
+                stays[world.series[signal]] = False
+        new.facts = {series: fact for series, fact in self.facts.items() if stays[series]}
+        new._changed = {series: at for series, at in self._changed.items() if stays[series]}
+        edited = edits.carry_notices(self.histories, new.histories, position, time)
+        edited += edits.carry_tracks(self.tracks, new.tracks, stays, position)
+        for awaited in self._waiting.awaited.values():
+            series = world.series_named(*awaited.key)
+            for event in fresh(awaited, time):
+                if series == STRAY:
+                    new._waiting.add(awaited.key, event)
+                else:
+                    new._state(series, event, position)
+                    edited.append(series)
+        new._changed.update(dict.fromkeys(edited, position))
+        return new
 
     def save(self, only: NDArray[np.bool_] | None = None) -> Observed:
-        """The columns are a copy, of `only` some series. The rest is live and whole: `restore` sifts it."""
-        pairs = self._table.view(np.complex128)[:, NEWEST // 2]  # Newest and changed, copied as one item.
-        mask, copy = (np.ones(len(pairs), np.bool_), pairs.copy()) if only is None else (only, pairs[only])
+        """The rows are a copy, of `only` some series. The rest is live and whole: `restore` sifts it."""
+        only = np.ones(self.world.catalog.size, np.bool_) if only is None else only
+        owners, rows = self.tracks.save(only)
         return Observed(
-            np.packbits(mask).tobytes(), _bytes_of(copy), list(self.cells.values()), self.facts, self.deploys
+            np.packbits(only).tobytes(),
+            owners.view(np.uint8).data,
+            rows.view(np.uint8).data,
+            self.tracks.by_series,
+            self.facts,
+            self.histories.by_series,
+            list(self._waiting.awaited.values()),
+            self._changed,
         )
 
     def restore(self, saved: Observed, only: NDArray[np.bool_] | None = None) -> None:
-        """Takes over the saved series, or `only` some."""
-        included = np.flatnonzero(np.unpackbits(np.frombuffer(saved.series, np.uint8)))
-        mask = np.ones(len(self._table), np.bool_) if only is None else only
-        columns = np.frombuffer(saved.columns).reshape(-1, 2)
-        self._table[included[mask[included]], NEWEST:] = columns[mask[included]]
-        self.facts.update({series: value for series, value in saved.facts.items() if mask[series]})
-        self.deploys.update({series: pair for series, pair in saved.deploys.items() if mask[series]})
-        for cell in saved.cells:
-            condition = self._conditions.get(self.world.signal_of(cell.series) or "", {}).get(cell.condition)
-            if condition is None or not mask[cell.series]:
-                continue
-            self._keep(cell)
-
-
-def _bytes_of(array: NDArray[np.generic]) -> memoryview:
-    return array.view(np.uint8).data
-
-
-def _short_of(thresholds: Iterable[Threshold]) -> tuple[float, float]:
-    """The range of values that meet none of them."""
-    low, high = -math.inf, math.inf
-    for threshold in thresholds:
-        if threshold.above is not None:
-            high = min(high, threshold.above)
-        if threshold.below is not None:
-            low = max(low, threshold.below)
-    return low, high
-
-
-def leads_to(condition: Condition, value: float) -> State | None:
-    if condition.fires.met_by(value):
-        return State.FIRING
-    return State.CLEAR if condition.clears.met_by(value) else None
+        """Takes over the saved series, or `only` some. Nothing of them may have been folded yet."""
+        only = np.ones(self.world.catalog.size, np.bool_) if only is None else only
+        self.tracks.restore(
+            np.frombuffer(saved.owners, "<u4"), np.frombuffer(saved.rows, ROW), saved.tracks, only
+        )
+        self.facts.update({series: fact for series, fact in saved.facts.items() if only[series]})
+        self.histories.by_series.update(
+            {series: its for series, its in saved.notices.items() if only[series]}
+        )
+        self._changed.update({series: at for series, at in saved.changed.items() if only[series]})
+        self._waiting.awaited.update({awaited.key: awaited for awaited in saved.awaited})

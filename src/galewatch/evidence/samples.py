@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field
 from itertools import accumulate, pairwise
 from typing import Any
 
@@ -11,15 +11,17 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
-from galewatch.evidence.frame import Frame
+from galewatch.evidence.frame import Detail, Frame
+from galewatch.evidence.releases import bounded
+from galewatch.evidence.variants import EARLY
 from galewatch.log.entries import Entry, Kind
 from galewatch.native.library import Columns, Floats, Integers, new_columns
 from galewatch.native.planes import Packed, pack, unpack
-from galewatch.policy.catalog import STRAY
+from galewatch.policy.catalog import STRAY, Key
 from galewatch.policy.world import World
 
-Span = tuple[int, float, str | None]
-"""From this position on: the log time, and the batch's source."""
+Span = tuple[int, float]
+"""The log time from this position on."""
 
 PACKED_ROWS_MIN = 500
 """Fewer are quicker to send as plain bytes."""
@@ -35,6 +37,8 @@ class PackedSamples(msgspec.Struct, frozen=True, array_like=True):
     count: int
     spans: list[Span]
     versions: dict[int, str]
+    variants: Packed | None
+    strays: dict[int, Key]
 
 
 _decoder = msgspec.msgpack.Decoder(PackedSamples)
@@ -58,6 +62,10 @@ class Samples:
     spans: list[Span]
     versions: dict[int, str]
     """The text of each deploy event, by position."""
+    variants: Integers | None = None
+    """None if all are plain."""
+    strays: dict[int, Key] = field(default_factory=dict)
+    """What each fact or deploy with no series named, by position."""
 
     @property
     def columns(self) -> Columns:
@@ -74,26 +82,27 @@ class Samples:
         for frame, start in zip(frames, starts, strict=False):
             if frame.catalog_version < world.catalog.version:
                 _adopt_strays(frame, series[start : start + frame.entry.count], world)
-        versions = {}
-        if any(frame.has_details for frame in frames):
-            for row in world.deploys_among(series).tolist():
-                number = bisect_right(starts, row) - 1
-                detail = frames[number].details.get(row - starts[number])
-                if detail and detail.text:
-                    versions[positions.item(row)] = detail.text
-        spans = [(f.entry.first + row, f.entry.time, source) for f in frames for row, source in f.sources()]
-        return cls(positions, series, ts, value, spans, versions)
-
-    def with_ts_capped(self, ahead_s: float) -> "Samples":
-        if self.ts.max(initial=0) <= self.spans[0][1] + ahead_s:
-            return self
-        starts, times, _ = zip(*self.spans, strict=True)
-        time = np.array(times)[np.searchsorted(starts, self.positions, side="right") - 1]
-        return replace(self, ts=np.where(self.ts > time + ahead_s, time, self.ts))
+        variants = None
+        for frame, start in zip(frames, starts, strict=False):
+            if (its := frame.variants()) is not None:
+                variants = np.zeros(len(series), np.int64) if variants is None else variants
+                variants[start : start + len(its)] = its
+        versions, strays = {}, {}
+        early = [] if variants is None else np.flatnonzero(variants == EARLY).tolist()
+        for row in world.deploys_among(series).tolist() + early:
+            number, position = bisect_right(starts, row) - 1, positions.item(row)
+            detail = frames[number].details.get(row - starts[number]) or Detail(row)
+            if version := detail.text or detail.integer or _whole_number(value.item(row)):
+                versions[position] = bounded(version)
+            if detail.key and series[row] == STRAY:
+                strays[position] = detail.key
+        spans = [(frame.entry.first, frame.entry.time) for frame in frames]
+        return cls(positions, series, ts, value, spans, versions, variants, strays)
 
     def select(self, rows: Integers | NDArray[np.bool_] | slice) -> "Samples":
         columns = self.positions[rows], self.series[rows], self.ts[rows], self.value[rows]
-        return Samples(*columns, self.spans, self.versions)
+        variants = None if self.variants is None else self.variants[rows]
+        return Samples(*columns, self.spans, self.versions, variants, self.strays)
 
     def split_after(self, position: int) -> tuple["Samples", "Samples"]:
         row = self.positions.searchsorted(position, "right")
@@ -111,9 +120,12 @@ class Samples:
             bounds = list(pairwise(accumulate(counts, initial=0)))
             for column, dtype in zip((self.positions - first, *self.columns[1:]), _PLAIN_TYPES, strict=True):
                 pieces.append([column[start:stop].astype(dtype).tobytes() for start, stop in bounds])
+        variants = [None] * len(counts) if self.variants is None else pack(self.variants, counts)
         return [
-            PackedSamples(offsets, series, ts, value, count, self.spans, self.versions)
-            for offsets, series, ts, value, count in zip(*pieces, counts, strict=True)
+            PackedSamples(offsets, series, ts, value, count, self.spans, self.versions, its, self.strays)
+            for (offsets, series, ts, value), count, its in zip(
+                zip(*pieces, strict=True), counts, variants, strict=True
+            )
         ]
 
     @classmethod
@@ -127,10 +139,18 @@ class Samples:
             else:
                 column[:] = np.frombuffer(one, dtype)
         np.add(columns[0], packed.spans[0][0], out=columns[0])
-        return cls(*columns, packed.spans, packed.versions)
+        variants = None
+        if packed.variants is not None:
+            unpack([packed.variants], [packed.count], variants := np.empty(packed.count, np.int64))
+        return cls(*columns, packed.spans, packed.versions, variants, packed.strays)
 
 
 _NONE = Samples(*new_columns(0), [], {})
+
+
+def _whole_number(value: float) -> str | None:
+    """A build number may come as a deploy's value."""
+    return str(int(value)) if value.is_integer() else None
 
 
 def _adopt_strays(frame: Frame, series: Integers, world: World) -> None:

@@ -1,15 +1,21 @@
 """Variants: the series that share one signal and one subject, such as the disks of a host.
 
-Each row of a frame carries its variant as one number, so the fold needs no labels. From the top, it has 32 bits
-of a hash of the labels that tell variants apart, 14 of a hash of the replica label, and 2 of the `Origin`.
-Two variants that differ only in the replica label are *twins*: an HA pair's two views of the same thing.
+Each row of a frame carries its variant as one number, so the fold needs no labels. From the top, it has 32
+bits of a hash of the labels that tell variants apart, 14 of a hash of the replica label, and 2 of the
+`Origin`. Two variants that differ only in the replica label are *twins*: an HA pair's views of one thing.
 """
 
 import enum
-import hashlib
 from collections.abc import Mapping
+from typing import TypeVar
 
 import msgspec
+import xxhash
+
+from galewatch.native.library import Integers
+
+_Variants = TypeVar("_Variants", int, Integers)
+_encode = msgspec.msgpack.Encoder().encode
 
 
 class Origin(enum.IntEnum):
@@ -20,13 +26,15 @@ class Origin(enum.IntEnum):
     RULE = 2
     """A recording rule, which may run more often than the scrape that it reads."""
     ALERT = 3
-    """1 at each notification that says firing, and 0 at one that says resolved."""
+    """1 for a notification of firing, and 0 for one of resolved. The fold dates each at its arrival."""
 
 
 PLAIN = 0
 """The one variant of events that come as JSON Lines."""
 UNLABELLED = 1 << 2
 """With an origin added: stored by 0.4.0, which kept no labels. The next variant to report takes it over."""
+EARLY = 2 << 2
+"""Marks a fact or a deploy whose subject the gateway did not know. It may join the inventory soon."""
 
 
 def variant(origin: Origin, labels: Mapping[str, str], replica: str | None = None) -> int:
@@ -36,7 +44,7 @@ def variant(origin: Origin, labels: Mapping[str, str], replica: str | None = Non
     )
 
 
-def origin_of(variant: int) -> int:
+def origin_of(variant: _Variants) -> _Variants:
     return variant & 3
 
 
@@ -49,4 +57,4 @@ def is_unlabelled(variant: int) -> bool:
 
 
 def _hash(value: object) -> int:
-    return int.from_bytes(hashlib.blake2s(msgspec.msgpack.encode(value), digest_size=4).digest(), "little")
+    return xxhash.xxh32_intdigest(_encode(value))

@@ -21,16 +21,16 @@ int64_t look_up_readers(
     return 0;
 }
 
-// Copies each row of four columns to its readers' `next` rows in four others.
+// Copies each row of some columns to its readers' `next` rows in as many others.
 int64_t deal(
-    const uint32_t *readers, int64_t count, const uint64_t *const from[restrict 4],
-    uint64_t *const to[restrict 4], int64_t next[restrict 32]
+    const uint32_t *readers, int64_t count, int64_t column_count, const uint64_t *const *restrict from,
+    uint64_t *const *restrict to, int64_t next[restrict 32]
 ) {
     for (int64_t row = 0; row < count; row++)
         for (uint32_t left = readers[row]; left; left &= left - 1) {
             const int64_t place = next[__builtin_ctz(left)]++;
-            for (int column = 0; column < 4; column++) {
-                // The processor cannot follow four streams for each reader by itself.
+            for (int column = 0; column < column_count; column++) {
+                // The processor cannot follow several streams for each reader by itself.
                 __builtin_prefetch((void *)((uintptr_t)&to[column][place] + 128), 1);
                 to[column][place] = from[column][row];
             }

@@ -1,27 +1,34 @@
 """Deals samples to their readers."""
 
+from collections.abc import Sequence
 from ctypes import c_int64, c_void_p
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.errors import Malformed
-from galewatch.native.library import Columns, address, addresses, kernel, new_columns
+from galewatch.native.library import address, kernel
 
 READERS_MAX = 32
 
 _look_up = kernel("look_up_readers", c_void_p, c_int64, c_void_p, c_int64, c_void_p, c_void_p)
-_deal = kernel("deal", c_void_p, c_int64, c_void_p, c_void_p, c_void_p)
-_Four = c_void_p * 4
+_deal = kernel("deal", c_void_p, c_int64, c_int64, c_void_p, c_void_p, c_void_p)
 
 
-def deal(run: Columns, table: NDArray[np.uint32]) -> tuple[Columns, list[int]]:
+def deal(columns: Sequence[NDArray[Any]], table: NDArray[np.uint32]) -> tuple[list[NDArray[Any]], list[int]]:
     """The first reader's rows in order, then the second's, and so on, with how many each has.
-    The table has a bit for each reader of each series."""
-    at, rows = address(table, np.uint32, len(table)), _Four(*addresses(run))
-    readers, counts = np.empty(len(run[0]), np.uint32), np.zeros(READERS_MAX, np.int64)
-    if _look_up(at, len(table), rows[1], len(readers), readers.ctypes.data, counts.ctypes.data) < 0:
+    The second column is the series, and the table has a bit for each reader of each."""
+    count, pointers = len(columns[0]), c_void_p * len(columns)
+    sources = pointers(*(address(column.view(np.int64), np.int64, count) for column in columns))
+    at, readers, counts = (
+        address(table, np.uint32, len(table)),
+        np.empty(count, np.uint32),
+        np.zeros(READERS_MAX, np.int64),
+    )
+    if _look_up(at, len(table), sources[1], count, readers.ctypes.data, counts.ctypes.data) < 0:
         raise Malformed(f"a sample names a series beyond the catalog's {len(table)}")
-    dealt, places = new_columns(int(counts.sum())), counts.cumsum() - counts
-    _deal(readers.ctypes.data, len(readers), rows, _Four(*addresses(dealt)), places.ctypes.data)
-    return dealt, counts.tolist()
+    block, places = np.empty((len(columns), counts.sum()), np.int64), counts.cumsum() - counts
+    targets = pointers(*(column.ctypes.data for column in block))
+    _deal(readers.ctypes.data, count, len(columns), sources, targets, places.ctypes.data)
+    return [dealt.view(column.dtype) for dealt, column in zip(block, columns, strict=True)], counts.tolist()

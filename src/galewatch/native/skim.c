@@ -1,93 +1,170 @@
-// Folds the samples that only raise their series' newest time, and stops at any that may do more.
-// It is the fast half of evidence/observations.py, which keeps each series' quiet range.
+// Files each sample in its variant's reorder buffer, and stops at any that may change a condition.
+// It is the fast half of evidence/tracks.py, which keeps each row's quiet range.
 
 #include <stdbool.h>
 #include <stdint.h>
+#include <string.h>
 
 // A big table misses the cache at nearly every sample, so its rows are asked for this many samples early.
-#define AHEAD 48
+#define AHEAD 32
+#define DEPTH 4
 
-struct series {
-    double low, high, newest, changed;
+// One variant of one series. Its samples are in order of `ts`, and an empty place has minus infinity.
+struct row {
+    double heard;  // The newest `ts` that came with a value.
+    int64_t variant;
+    double ts[DEPTH], value[DEPTH];
+    uint32_t stamp[DEPTH];  // A hash of the `ts` as it was sent, which may have been ahead of log time.
 };
 
-// With `high` NaN there is no range, and `low` is one of these.
-enum { IGNORED, DORMANT };
+struct range {
+    double low, high, admits_no_value;
+};
 
-enum { END = -1, UNKNOWN_SERIES = -2 };
+// The first variant of series N is in row N. The rest are beyond all of those, in a chain.
+struct table {
+    struct row *rows;
+    const uint32_t *next;
+    const uint16_t *quiet;  // For each row, the number of a range.
+    const struct range *ranges;
+    uint64_t series_count;
+};
 
-// From this position on: the log time, and whether samples have a source.
+// In place of a range's number.
+enum { IGNORED, STATED };
+
+// Of variants: see evidence/variants.py.
+enum { UNCLAIMED = -1, EARLY = 2 << 2, ORIGIN_BITS = 3, ALERT = 3 };
+
+// Why it stopped.
+enum { END, UNKNOWN_SERIES, STATEMENT, UNSEEN, LAPSED, LOUD };
+
+// The log time from this position on.
 struct span {
     int64_t position;
     double time;
-    int64_t sourced;
 };
 
 struct skim {
-    struct series *table;
-    int64_t table_size;
+    const struct table *table;
     const int64_t *positions;
     const uint64_t *series;
     const double *ts, *value;
+    const int64_t *variants;  // Null if all are plain.
     int64_t count;
     const struct span *spans;
     int64_t span_count;
-    double unknown_after_s, future_s_max;
+    double unknown_after_s;
     int64_t before;  // The position to stop short of.
-    int64_t next, span;  // Where to go on from.
-    double stopped_ts, newest_before;  // Of the sample that it stopped at.
+    int64_t next, span;  // The sample that it stopped at, or will go on from.
+    int64_t row, place;  // Where a loud sample was filed.
+    double dated;  // The `ts` that it counts as having.
+    double evicted_ts, evicted_value;
 };
 
-static bool is_quiet(const struct series *series, double ts, double value, double stale_before) {
-    if (series->low <= series->high) {
-        bool lapsed = ts < stale_before ? !(series->newest >= stale_before) : series->newest < stale_before;
-        return !(lapsed || value < series->low || value > series->high);
-    }
-    return __builtin_isnan(series->high) && (series->low == IGNORED || ts < stale_before);
+static uint32_t stamp_of(double ts) {
+    uint64_t bits;
+    memcpy(&bits, &ts, sizeof bits);
+    return bits ^ bits >> 32;
 }
 
-// The first row, from `row` on, that is at or after a position.
-static int64_t seek(const struct skim *state, int64_t row, int64_t position) {
+static bool is_repeat(const struct row *row, uint32_t stamp, double value) {
+    for (int place = 0; place < DEPTH; place++) {
+        if (row->stamp[place] != stamp) continue;
+        if (row->value[place] == value || (value != value && row->value[place] != row->value[place])) return true;
+    }
+    return false;
+}
+
+// Drops the oldest sample, and returns the place of the new one.
+static int file(struct row *row, double ts, double value, uint32_t stamp) {
+    int place = DEPTH - 1;
+    while (row->ts[place] > ts) place--;
+    for (int to = 0; to < DEPTH - 1; to++) {
+        if (to == place) break;
+        row->ts[to] = row->ts[to + 1], row->value[to] = row->value[to + 1], row->stamp[to] = row->stamp[to + 1];
+    }
+    row->ts[place] = ts, row->value[place] = value, row->stamp[place] = stamp;
+    if (value == value && ts > row->heard) row->heard = ts;
+    return place;
+}
+
+// The first sample, from `at` on, that is at or after a position.
+static int64_t seek(const struct skim *state, int64_t at, int64_t position) {
     int64_t end = state->count;
-    while (row < end) {
-        const int64_t middle = row + (end - row) / 2;
-        if (state->positions[middle] < position) row = middle + 1;
+    while (at < end) {
+        const int64_t middle = at + (end - at) / 2;
+        if (state->positions[middle] < position) at = middle + 1;
         else end = middle;
     }
-    return row;
+    return at;
 }
 
-// Skims up to row `end`, all within the present span.
+// Skims up to sample `end`, all within the present span.
 static int64_t skim_span(struct skim *state, int64_t end) {
-    const struct span span = state->spans[state->span];
-    const double stale_before = span.time - state->unknown_after_s, ts_max = span.time + state->future_s_max;
-    const uint64_t size = state->table_size, *numbers = state->series;
+    const struct table table = *state->table;
+    const double time = state->spans[state->span].time, stale_before = time - state->unknown_after_s;
+    const uint64_t *numbers = state->series;
     const double *times = state->ts, *values = state->value;
-    struct series *table = state->table;
-    for (int64_t row = state->next, last = state->count - AHEAD; row < end; row++) {
-        if (row < last && numbers[row + AHEAD] < size) __builtin_prefetch(&table[numbers[row + AHEAD]], 1);
-        if (numbers[row] >= size) return UNKNOWN_SERIES;
-        struct series *series = &table[numbers[row]];
-        const double newest = series->newest, ts = times[row] > ts_max ? span.time : times[row];
-        if (span.sourced && ts <= newest) continue;
-        const bool quiet = is_quiet(series, ts, values[row], stale_before);
-        series->newest = newest > ts ? newest : ts;
-        if (!quiet) {
-            state->next = row + 1, state->stopped_ts = ts, state->newest_before = newest;
-            return row;
+    const int64_t *variants = state->variants;
+    int64_t at = state->next, why = END;
+    for (const int64_t last = state->count - AHEAD; at < end; at++) {
+        if (at < last && numbers[at + AHEAD] < table.series_count) {
+            const struct row *soon = &table.rows[numbers[at + AHEAD]];
+            __builtin_prefetch(soon, 1);
+            __builtin_prefetch(soon->stamp, 1);
+            __builtin_prefetch(&table.quiet[numbers[at + AHEAD]]);
         }
+        uint64_t number = numbers[at];
+        if (number >= table.series_count) return UNKNOWN_SERIES;
+        const int64_t variant = variants ? variants[at] : 0;
+        if (table.quiet[number] <= STATED) {
+            if (table.quiet[number] == IGNORED && variant != EARLY) continue;
+            why = STATEMENT;
+            break;
+        }
+        // A notification says what is so now, whenever its alert began.
+        const bool alert = (variant & ORIGIN_BITS) == ALERT;
+        const double value = values[at], ts = times[at] < time && !alert ? times[at] : time;
+        state->dated = ts;
+        while (table.rows[number].variant != variant && table.next[number]) number = table.next[number];
+        struct row *row = &table.rows[number];
+        if (row->variant != variant) {
+            const bool first = row->variant == UNCLAIMED, stale = ts < stale_before;
+            if (value != value || (stale && !first)) continue;
+            if (stale || !first) {
+                why = UNSEEN;
+                break;
+            }
+            row->variant = variant, row->heard = ts;
+        }
+        const uint32_t stamp = stamp_of(times[at]);
+        if (ts < stale_before || ts < row->ts[0] || (!alert && is_repeat(row, stamp, value))) continue;
+        if (row->heard < stale_before) {
+            if (value != value) continue;
+            state->row = number, why = LAPSED;
+            break;
+        }
+        const double evicted_ts = row->ts[0], evicted_value = row->value[0];
+        const int place = file(row, ts, value, stamp);
+        const struct range *range = &table.ranges[table.quiet[number]];
+        if (value >= range->low && value <= range->high) continue;
+        if (value != value && range->admits_no_value) continue;
+        state->row = number, state->place = place, why = LOUD;
+        state->evicted_ts = evicted_ts, state->evicted_value = evicted_value;
+        break;
     }
-    state->next = end;
-    return END;
+    state->next = at;
+    return why;
 }
 
-// Returns the row of a sample that matters, with its series' newest time already raised.
+// Returns why it stopped. Only a loud sample has been filed.
 int64_t skim(struct skim *state) {
     for (;; state->span++) {
         const bool last = state->span + 1 == state->span_count ||
                           state->spans[state->span + 1].position >= state->before;
         const int64_t before = last ? state->before : state->spans[state->span + 1].position;
-        const int64_t found = skim_span(state, seek(state, state->next, before));
-        if (found != END || last) return found;
+        const int64_t why = skim_span(state, seek(state, state->next, before));
+        if (why != END || last) return why;
     }
 }

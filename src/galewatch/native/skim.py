@@ -1,83 +1,169 @@
-"""Walks samples in order, and yields the few that may do more than raise their series' newest time."""
+"""The table of reorder buffers, and the walk that files samples in it. `skim.c` has the layout."""
 
 import ctypes
+import enum
 import math
-from collections.abc import Iterator, Sequence
+import struct
+from collections.abc import Sequence
 from ctypes import c_double, c_int64, c_void_p
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.errors import Malformed
-from galewatch.native.library import Columns, address, addresses, kernel
+from galewatch.native.library import Columns, Integers, address, addresses, kernel
 
-# A series' row in the table: 32 bytes, so that a sample touches one cache line.
-LOW, HIGH, NEWEST, CHANGED = range(4)
+DEPTH = 4
+UNCLAIMED = -1
+"""The variant of a series' first row, until it reports."""
+ROW = np.dtype(
+    [
+        ("heard", "<f8"),
+        ("variant", "<i8"),
+        ("ts", "<f8", DEPTH),
+        ("value", "<f8", DEPTH),
+        ("stamp", "<u4", DEPTH),
+    ]
+)
+EMPTY = np.array((-math.inf, UNCLAIMED, [-math.inf] * DEPTH, [math.nan] * DEPTH, [0] * DEPTH), ROW)
 
-NEVER_QUIET = math.inf, -math.inf
-IGNORED = 0.0, math.nan
-"""In place of a range: no sample matters."""
-DORMANT = 1.0, math.nan
-"""In place of a range: every fresh sample matters, and no old one."""
+Range = tuple[float, float, bool]
+"""The lowest and highest quiet value, and whether a sample with no value is quiet."""
+NEVER_QUIET: Range = math.inf, -math.inf, False
+IGNORED, STATED, _NEVER_QUIET = range(3)
+"""In place of a range's number: the series' events count for nothing, or are facts or deploys."""
 
-_END, _UNKNOWN_SERIES = -1, -2
-_SPAN = np.dtype([("position", np.int64), ("time", np.float64), ("sourced", np.int64)])
+_RANGES_MAX = 1 << 16
+_WORDS = ROW.itemsize // 8
+_SAMPLES = struct.Struct(f"<16x{2 * DEPTH}d")
+_SPAN = np.dtype([("position", np.int64), ("time", np.float64)])
 _skim = kernel("skim", c_void_p, brief=True)
 
 
-class _State(ctypes.Structure):
+class _Table(ctypes.Structure):
     _fields_ = (
-        ("table", c_void_p),
-        ("table_size", c_int64),
-        *((column, c_void_p) for column in ("positions", "series", "ts", "value")),
-        ("count", c_int64),
-        ("spans", c_void_p),
-        ("span_count", c_int64),
-        *((name, c_double) for name in ("unknown_after_s", "future_s_max")),
-        *((name, c_int64) for name in ("before", "next", "span")),
-        *((name, c_double) for name in ("stopped_ts", "newest_before")),
+        *((name, c_void_p) for name in ("rows", "next", "quiet", "ranges")),
+        ("series_count", c_int64),
     )
 
 
-def new_table(size: int) -> NDArray[np.float64]:
-    """Aligned, so that no row straddles two cache lines."""
-    block = np.zeros(4 * size + 3)
-    return block[-block.ctypes.data % 32 // 8 :][: 4 * size].reshape(size, 4)
+class Table:
+    """A row for each variant of each series. Row N is the first of series N, and further ones are added."""
+
+    def __init__(self, series_count: int) -> None:
+        self.series_count = self.size = series_count
+        self._ranges, self._numbers = np.zeros((_RANGES_MAX, 3)), {NEVER_QUIET: _NEVER_QUIET}
+        self._ranges[_NEVER_QUIET] = NEVER_QUIET
+        self.native = _Table(ranges=self._ranges.ctypes.data, series_count=series_count)
+        self.rows: NDArray[Any] = np.empty(0, ROW)
+        self.next, self.quiet = np.zeros(0, np.uint32), np.zeros(0, np.uint16)
+        self.owners: list[int] = []
+        """The series of each further row."""
+        self._make_room(series_count)
+
+    def _make_room(self, capacity: int) -> None:
+        block = np.empty(capacity * ROW.itemsize + 32, np.uint8)
+        # Aligned, so that no row touches three cache lines.
+        block = block[-block.ctypes.data % 32 :][: capacity * ROW.itemsize]
+        rows, more = block.view(ROW), capacity - len(self.rows)
+        rows[: len(self.rows)], rows[len(self.rows) :] = self.rows, EMPTY
+        self.rows, self.next, self.quiet = rows, np.pad(self.next, (0, more)), np.pad(self.quiet, (0, more))
+        self._bytes, self._next = block.data, self.next.data
+        self._doubles, self._integers = block.data.cast("d"), block.data.cast("q")
+        self.native.rows, self.native.next, self.native.quiet = (
+            array.ctypes.data for array in (rows, self.next, self.quiet)
+        )
+
+    def add_row(self, series: int) -> int:
+        row = self.size
+        if row == len(self.rows):
+            self._make_room(row + max(1024, len(self.owners)))
+        self.next[self.rows_of(series)[-1]], self.quiet[row] = row, _NEVER_QUIET
+        self.owners.append(series)
+        self.size += 1
+        return row
+
+    def rows_of(self, series: int) -> list[int]:
+        rows = [row := series]
+        while row := self._next[row]:
+            rows.append(row)
+        return rows
+
+    def heard(self, row: int) -> float:
+        return self._doubles[row * _WORDS]
+
+    def variant(self, row: int) -> int:
+        return self._integers[row * _WORDS + 1]
+
+    def samples(self, row: int) -> tuple[tuple[float, ...], tuple[float, ...]]:
+        """Times and values, oldest first."""
+        both = _SAMPLES.unpack_from(self._bytes, row * ROW.itemsize)
+        return both[:DEPTH], both[DEPTH:]
+
+    def number_of(self, quiet: Range) -> int:
+        if quiet not in self._numbers and (number := len(self._numbers) + _NEVER_QUIET) < _RANGES_MAX:
+            self._numbers[quiet], self._ranges[number] = number, quiet
+        return self._numbers.get(quiet, _NEVER_QUIET)
+
+
+class Stop(enum.IntEnum):
+    END = 0
+    UNKNOWN_SERIES = 1
+    STATEMENT = 2
+    """A fact or a deploy."""
+    UNSEEN = 3
+    """No row has the sample's variant."""
+    LAPSED = 4
+    """The sample's row has been silent."""
+    LOUD = 5
+    """The sample has been filed, and is outside its row's quiet range."""
+
+
+class Cursor(ctypes.Structure):
+    _fields_ = (
+        *((name, c_void_p) for name in ("table", "positions", "series", "ts", "value", "variants")),
+        ("count", c_int64),
+        ("spans", c_void_p),
+        ("span_count", c_int64),
+        ("unknown_after_s", c_double),
+        *((name, c_int64) for name in ("before", "next", "span", "row", "place")),
+        *((name, c_double) for name in ("dated", "evicted_ts", "evicted_value")),
+    )
 
 
 class Skim:
+    """The table may change between two calls of `go`."""
+
     def __init__(
         self,
-        table: NDArray[np.float64],
+        table: Table,
         columns: Columns,
-        spans: Sequence[tuple[int, float, str | None]],
+        variants: Integers | None,
+        spans: Sequence[tuple[int, float]],
         unknown_after_s: float,
-        future_s_max: float,
     ) -> None:
         if not spans:
             raise Malformed("samples came without their log time")
-        times = np.array([(position, time, source is not None) for position, time, source in spans], _SPAN)
-        self._arrays, self._spans = (table, columns, times), spans
-        self._positions, self._series, self._value = columns[0].item, columns[1].item, columns[3].item
-        self._state = _State(
-            address(table, np.float64, 4 * len(table)),
-            len(table),
+        times, count = np.array(spans, _SPAN), len(columns[0])
+        self._kept_alive = table, columns, variants, times
+        self.cursor = Cursor(
+            ctypes.addressof(table.native),
             *addresses(columns),
-            len(columns[0]),
+            None if variants is None else address(variants, np.int64, count),
+            count,
             times.ctypes.data,
             len(times),
             unknown_after_s,
-            future_s_max,
         )
+        self._at = ctypes.addressof(self.cursor)
 
-    def before(self, position: int) -> Iterator[tuple[int, int, float, float, float, float, str | None]]:
-        """Goes on from where it stopped. For each sample: its position, series, capped `ts` and value, its
-        series' newest time before it, the log time, and its source. The table may change in between."""
-        state, at = self._state, ctypes.addressof(self._state)
-        positions, series, value = self._positions, self._series, self._value
-        state.before = position
-        while (row := _skim(at)) > _END:
-            _, time, source = self._spans[state.span]
-            yield positions(row), series(row), state.stopped_ts, value(row), state.newest_before, time, source
-        if row == _UNKNOWN_SERIES:
-            raise Malformed(f"a sample names a series beyond the catalog's {state.table_size}")
+    def go(self, before: int) -> int:
+        """Goes on from sample `cursor.next` to the next `Stop`, and leaves `cursor.next` at that sample."""
+        self.cursor.before = before
+        why = _skim(self._at)
+        if why == Stop.UNKNOWN_SERIES:
+            raise Malformed(
+                f"a sample names a series beyond the catalog's {self._kept_alive[0].series_count}"
+            )
+        return why

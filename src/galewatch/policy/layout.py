@@ -69,9 +69,7 @@ class Layout(Mapping[str, Service]):
             "tenant": self._tenants[ever_services],
         }
         is_running = np.isin(ever_services << 32 | ever_hosts, placed, assume_unique=True)
-        running, retired = np.flatnonzero(is_running), np.flatnonzero(~is_running)
-        self.retired = Grouped(retired, ever_services[retired], len(catalog.services))
-        """The instances that have left the inventory, by service."""
+        running = np.flatnonzero(is_running)
         self.instances = {
             of: Grouped(running, subjects[running], catalog.subjects(of))
             for of, subjects in self.instance_subjects.items()
@@ -80,6 +78,10 @@ class Layout(Mapping[str, Service]):
 
     def version_of(self, service: str) -> str:
         return self._versions[self._version_numbers.item(self.targets["service"][service])]
+
+    def other_versions_than(self, other: "Layout") -> list[str]:
+        """The services that are in both, with different versions."""
+        return [name for name in self if name in other and self.version_of(name) != other.version_of(name)]
 
     def __getitem__(self, name: str) -> Service:
         number = self.targets["service"][name]

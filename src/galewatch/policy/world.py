@@ -1,6 +1,7 @@
 """A policy and an inventory, compiled for look-up. Immutable: a change makes a new `World`."""
 
 from collections.abc import Collection, Iterator
+from functools import cached_property
 from typing import NamedTuple, cast
 
 import msgspec
@@ -130,13 +131,28 @@ class World:
         instances: list[int] = [] if subject is None else self._instances["service"].of(subject).tolist()
         return instances
 
-    def retired_series(self, signal: str, deploy_series: int) -> list[int]:
-        """What `series_about` leaves out of a deployed service's series, as not in the inventory now."""
-        service = self._series_subject.item(deploy_series)
-        if self.policy.signals[signal].of == "instance":
-            series: list[int] = self.series[signal].take(self.services.retired.of(service)).tolist()
-            return series
-        return [] if self.catalog.services[service] in self.services else [self.series[signal].item(service)]
+    def deploy_series_of(self, series: int) -> int:
+        """That of the service which a series is about, or `STRAY` if there is none."""
+        declared, subject = (
+            self.policy.signals.get(self.signal_of(series) or ""),
+            self._series_subject.item(series),
+        )
+        if self.deploy_signal is None or declared is None or declared.of not in ("service", "instance"):
+            return STRAY
+        service = self.catalog.instance_services[subject] if declared.of == "instance" else subject
+        return self.series[self.deploy_signal].item(service)
+
+    @cached_property
+    def present(self) -> NDArray[np.bool_]:
+        """For each series: whether the policy declares its signal, and the inventory has its subject."""
+        subjects: dict[str, Numbers] = {
+            of: np.fromiter(its.values(), np.int64) for of, its in self.targets.items()
+        }
+        subjects["instance"] = self._instances["service"].items
+        present = np.zeros(self.catalog.size, np.bool_)
+        for signal, declared in self.policy.signals.items():
+            present[self.series[signal][subjects[declared.of]]] = True
+        return present
 
     def service_series(
         self, groups: Collection[str], touching: NDArray[np.bool_] | None = None

@@ -8,7 +8,6 @@ Invariants:
 
 from collections import deque
 from collections.abc import Iterable, Sequence
-from dataclasses import replace
 
 import numpy as np
 
@@ -16,6 +15,7 @@ from galewatch.errors import Unavailable
 from galewatch.evidence.samples import PackedSamples, Samples, compress
 from galewatch.log.entries import Entry
 from galewatch.native.deal import READERS_MAX, deal
+from galewatch.policy.catalog import STRAY
 from galewatch.policy.world import World
 from galewatch.replica.api import Dealt
 
@@ -78,9 +78,18 @@ class Dealer:
     def deal(self, entries: Sequence[Entry]) -> dict[Share, bytes]:
         """Leaves out the shares that get nothing. Raises `Malformed` at a later inventory's series."""
         run, packed = Samples.read(entries, self.world), dict[Share, PackedSamples]()
+        if run.strays:  # No group reads them yet, so all get them.
+            run = run.select((run.series != STRAY) | np.isin(run.positions, list(run.strays)))
+        columns = run.columns if run.variants is None else (*run.columns, run.variants)
         for shares, table in self._tables if len(run.series) else ():
-            (positions, series, ts, value), counts = deal(run.columns, table)
-            dealt = replace(run, positions=positions, series=series, ts=ts, value=value)
+            readers = table
+            if run.strays:
+                readers = table.copy()
+                readers[STRAY] = (1 << len(shares)) - 1
+            (positions, series, ts, value, *variants), counts = deal(columns, readers)
+            dealt = Samples(
+                positions, series, ts, value, run.spans, run.versions, next(iter(variants), None), run.strays
+            )
             pieces = zip(shares, dealt.pack(counts[: len(shares)]), strict=True)
             packed |= {share: piece for share, piece in pieces if piece.count}
         return dict(zip(packed, compress(list(packed.values())), strict=True))

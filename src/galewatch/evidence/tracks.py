@@ -1,0 +1,291 @@
+"""Conditions on each variant of each series, behind a reorder buffer.
+
+A variant's last four samples are in a table, in order of `ts`. Each of its conditions has a `base` machine,
+which has taken the samples that left the buffer, and a machine `now`, which has taken the buffer too. A late
+sample takes its place in the buffer, and `now` is worked out again.
+
+Nearly every sample changes nothing. So each row has a *quiet range* of values, and `native/skim.c` files
+samples by itself until one is outside its range. A row is quiet only while its whole buffer is, so `base` can
+do without the samples that C drops. A variant that has always been clear has no `Track` at all.
+"""
+
+import enum
+import math
+from collections.abc import Callable, Iterator, Sequence
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.evidence.conditions import (
+    CLEAR,
+    FIRING,
+    LONG_AGO,
+    UNKNOWN,
+    Machine,
+    Moment,
+    Rules,
+    Sample,
+    quiet_range,
+    scrape_s_of,
+)
+from galewatch.evidence.variants import Origin, are_twins, is_unlabelled, origin_of
+from galewatch.native.skim import DEPTH, EMPTY, NEVER_QUIET, ROW, STATED, UNCLAIMED, Range, Table
+from galewatch.policy.schema import Condition
+from galewatch.policy.world import World
+
+VARIANTS_MAX = 64
+"""Of one series. Past it, a bad sample takes the place of a healthy variant, and a good one is dropped."""
+FURTHER_ROWS_MAX = 1 << 20
+_UNKEPT = (0,) * DEPTH
+
+
+class Change(enum.IntEnum):
+    NONE = 0
+    RUN = 1
+    STATE = 2
+
+
+class Cell(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One condition on one variant."""
+
+    base: Machine = msgspec.field(default_factory=Machine)
+    now: Machine = msgspec.field(default_factory=Machine)
+    since: int = 0
+    """The position at which `now` took its state, which a late sample or a retraction may have caused."""
+    began: int = 0
+
+
+ALWAYS_CLEAR = Cell()
+
+
+class Track(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    variant: int
+    cells: dict[str, Cell]
+    positions: tuple[int, ...] = _UNKEPT
+    """Of the samples in the buffer, where they are known."""
+    quiet: Range = NEVER_QUIET
+
+    @property
+    def fires(self) -> bool:
+        return any(cell.now.state is FIRING for cell in self.cells.values())
+
+
+class Tracks:
+    def __init__(self, world: World, resets: Callable[[int], Sequence[Moment]]) -> None:
+        """`resets` gives the deploys of a series' service."""
+        self.world, self._resets = world, resets
+        self.table = Table(world.catalog.size)
+        self.by_series: dict[int, tuple[Track, ...]] = {}
+        self.firing: set[int] = set()
+        """The series with a variant that was firing when it was last heard."""
+        policy = world.policy
+        self._conditions = {
+            signal: {name: one for name, one in policy.conditions.items() if one.signal == signal}
+            for signal in policy.signals
+        }
+        self._usual = {
+            signal: quiet_range([(one, CLEAR) for one in conditions.values()], math.nan)
+            for signal, conditions in self._conditions.items()
+        }
+        for signal, series in world.series.items():
+            if policy.signals[signal].role == "sample":
+                self.table.quiet[series[world.present[series]]] = self.table.number_of(self._usual[signal])
+            else:
+                self.table.quiet[series] = STATED
+
+    def conditions_of(self, series: int) -> dict[str, Condition]:
+        return self._conditions.get(self.world.signal_of(series) or "", {})
+
+    def track(self, series: int, row: int) -> Track:
+        variant = self.table.variant(row)
+        for track in self.by_series.get(series, ()):
+            if track.variant == variant:
+                return track
+        return Track(variant, {})
+
+    def rows_of(self, series: int) -> list[int]:
+        """Those that have reported."""
+        return [] if self.table.variant(series) == UNCLAIMED else self.table.rows_of(series)
+
+    def buffer(self, row: int, track: Track) -> list[Sample]:
+        times, values = self.table.samples(row)
+        return list(zip(times, track.positions, values, strict=True))
+
+    def rules(self, series: int, row: int, condition: Condition) -> Rules:
+        scrape_s = scrape_s_of(origin_of(self.table.variant(row)), self.world.policy.scrape_interval_s)
+        return Rules(condition, scrape_s, self._resets(series) if condition.reset_by_deploy else ())
+
+    # Silence
+
+    def is_resolved(self, row: int) -> bool:
+        return origin_of(self.table.variant(row)) == Origin.ALERT and self.table.samples(row)[1][-1] == 0
+
+    def silent_at(self, row: int) -> float:
+        """Nothing follows an alert's resolution, so silence says nothing of it."""
+        return (
+            math.inf if self.is_resolved(row) else self.table.heard(row) + self.world.policy.unknown_after_s
+        )
+
+    def has_later_twin(self, row: int, rows: Sequence[int]) -> bool:
+        """Then its silence is that of one server of an HA pair, and the other still sees the subject."""
+        table = self.table
+        variant, heard = table.variant(row), table.heard(row)
+        return any(table.heard(other) > heard and are_twins(variant, table.variant(other)) for other in rows)
+
+    # Samples
+
+    def take(self, series: int, row: int, place: int, evicted: tuple[float, float], position: int) -> Change:
+        """Follows up a loud sample that has been filed at `place`."""
+        track = self.track(series, row)
+        known = track.positions
+        positions = (*known[1 : place + 1], position, *known[place + 1 :])
+        return self.work_out(series, row, track, position, {}, positions, (evicted[0], known[0], evicted[1]))
+
+    def work_out(
+        self,
+        series: int,
+        row: int,
+        old: Track,
+        position: int,
+        bases: dict[str, Machine],
+        positions: tuple[int, ...] | None = None,
+        evicted: Sample | None = None,
+    ) -> Change:
+        """Replays a row's buffer, from `bases` where they are given."""
+        times, values = self.table.samples(row)
+        positions = positions or old.positions
+        buffer = list(zip(times, positions, values, strict=True))
+        cells, states, change, settled = {}, [], Change.NONE, True
+        for name, condition in self.conditions_of(series).items():
+            cell, rules = old.cells.get(name, ALWAYS_CLEAR), self.rules(series, row, condition)
+            base = bases.get(name, cell.base)
+            if evicted:
+                base = base.after([evicted], rules, position)
+            now = base.after(buffer, rules, position)
+            now.take_deploys(rules.resets)
+            was, since, began = cell.now, cell.since, cell.began
+            if now.state is not was.state:
+                since, began = position, now.proof[0] if now.proof[0] and now.proof[1] > since else position
+                change = Change.STATE
+            elif now.toward or was.toward:
+                change = max(change, Change.RUN)
+            settled = settled and base.state is now.state and not base.toward
+            settled = settled and (now.state is CLEAR or base.reset == now.reset)
+            cells[name] = Cell(base, now, since, began)
+            states.append((condition, now.state))
+        low, high, admits_no_value = quiet = quiet_range(states, values[-1]) if settled else NEVER_QUIET
+        if not all(low <= value <= high or (admits_no_value and math.isnan(value)) for value in values):
+            self._keep(series, row, Track(old.variant, cells, positions))
+        else:
+            cells = {name: cell for name, cell in cells.items() if cell.since or cell.now.state is not CLEAR}
+            self._keep(series, row, Track(old.variant, cells, _UNKEPT, quiet))
+        return change
+
+    def _keep(self, series: int, row: int, track: Track) -> None:
+        others = tuple(one for one in self.by_series.get(series, ()) if one.variant != track.variant)
+        self._keep_all(series, (*others, track) if track.cells else others)
+        self.table.quiet[row] = self.table.number_of(track.quiet)
+
+    def _keep_all(self, series: int, tracks: tuple[Track, ...]) -> None:
+        if tracks:
+            self.by_series[series] = tracks
+        else:
+            self.by_series.pop(series, None)
+        if any(track.fires for track in tracks):
+            self.firing.add(series)
+        else:
+            self.firing.discard(series)
+
+    def admit(self, series: int, variant: int, ts: float, value: float, time: float, position: int) -> bool:
+        """Finds a row for a variant that has none. False if its sample is not to be filed."""
+        table, rows = self.table, self.rows_of(series)
+        if not rows:  # Its first sample is so old that it has fallen silent already.
+            table.rows["variant"][series], table.rows["heard"][series] = variant, ts
+            return False
+        for row in rows:
+            if is_unlabelled(table.variant(row)):
+                self._rename(series, row, variant)
+                return True
+        spare = self._spare_row(series, rows, value, time)
+        if spare is None:
+            return False
+        self._rename(series, spare, variant)
+        self.restart(series, spare, ts, time, position)
+        return True
+
+    def _spare_row(self, series: int, rows: list[int], value: float, time: float) -> int | None:
+        for row in rows:
+            if self.silent_at(row) < time and not self.track(series, row).fires:
+                return row
+        if len(rows) < VARIANTS_MAX and len(self.table.owners) < FURTHER_ROWS_MAX:
+            return self.table.add_row(series)
+        low, high, _ = self._usual[self.world.signal_of(series) or ""]
+        return (
+            None
+            if low <= value <= high
+            else min(self._healthy(series, rows), key=self.table.heard, default=None)
+        )
+
+    def _healthy(self, series: int, rows: list[int]) -> Iterator[int]:
+        for row in rows:
+            if all(c.now.state is CLEAR and not c.now.toward for c in self.track(series, row).cells.values()):
+                yield row
+
+    def _rename(self, series: int, row: int, variant: int) -> None:
+        old, self.table.rows["variant"][row] = self.table.variant(row), variant
+        renamed = (
+            msgspec.structs.replace(track, variant=variant) if track.variant == old else track
+            for track in self.by_series.get(series, ())
+        )
+        self._keep_all(series, tuple(renamed))
+
+    def restart(self, series: int, row: int, ts: float, time: float, position: int) -> None:
+        """Empties the buffer of a variant that is new, or has been silent, for a sample dated `ts`.
+
+        It starts clear if the series' other variants have been reporting meanwhile, and otherwise unknown.
+        """
+        track, rows = self.track(series, row), self.rows_of(series)
+        watched = any(self.silent_at(other) >= time for other in rows if other != row)
+        bases = {}
+        for name, condition in self.conditions_of(series).items():
+            lost = track.cells.get(name, ALWAYS_CLEAR).now.state is FIRING and not self.has_later_twin(
+                row, rows
+            )
+            reset = max(self.rules(series, row, condition).resets, default=LONG_AGO)
+            bases[name] = Machine(CLEAR if watched and not lost else UNKNOWN, reset=reset)
+        self.table.rows[row] = EMPTY
+        self.table.rows["variant"][row], self.table.rows["heard"][row] = track.variant, ts
+        self.work_out(series, row, track, position, bases, _UNKEPT)
+
+    # Checkpoints
+
+    def save(self, only: NDArray[np.bool_]) -> tuple[NDArray[np.uint32], NDArray[np.void]]:
+        """A copy of these series' rows, less those that never reported, and the series of each."""
+        table = self.table
+        owners = np.concatenate([np.arange(table.series_count), np.array(table.owners, np.int64)])
+        rows = np.flatnonzero(only[owners] & (table.rows["variant"][: table.size] != UNCLAIMED))
+        return owners[rows].astype("<u4"), table.rows.take(rows)
+
+    def restore(
+        self,
+        owners: NDArray[np.uint32],
+        rows: NDArray[np.void],
+        tracks: dict[int, tuple[Track, ...]],
+        only: NDArray[np.bool_],
+    ) -> None:
+        """Of series that have no rows yet."""
+        table, first = self.table, np.zeros(len(owners), np.bool_)
+        first[np.unique(owners, return_index=True)[1]] = True
+        wanted = only[owners]
+        whole = np.dtype((np.void, ROW.itemsize))  # Copied as one item, and not field by field.
+        table.rows.view(whole)[owners[wanted & first]] = rows.view(whole)[wanted & first]
+        for at in np.flatnonzero(wanted & ~first).tolist():
+            row = table.add_row(series := owners.item(at))
+            table.rows[row], table.quiet[row] = rows[at], table.quiet[series]
+        for series, its_tracks in tracks.items():
+            if only[series]:
+                self._keep_all(series, its_tracks)
+                for row in self.rows_of(series):
+                    if (track := self.track(series, row)).cells:
+                        table.quiet[row] = table.number_of(track.quiet)

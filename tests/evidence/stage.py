@@ -1,0 +1,121 @@
+"""A fold with nothing around it. Events reach it as they do in a cluster: indexed, framed and read back."""
+
+import msgspec
+
+from galewatch.evidence.event import Event
+from galewatch.evidence.frame import pack_frame
+from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.observations import Observations, Observed
+from galewatch.evidence.releases import current_release
+from galewatch.evidence.retraction import Retraction, retract
+from galewatch.evidence.samples import Samples
+from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.policy.catalog import Catalog
+from galewatch.policy.inventory import parse_inventory
+from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch.policy.world import World
+
+START = 1_800_000_000.0
+
+
+def fleet(hosts=4, version="v1", services=("cart",)):
+    names = [f"h{number}" for number in range(hosts)]
+    listed = [
+        {"id": one, "group": "g", "tenant": "t", "hosts": names[:3], "version": version} for one in services
+    ]
+    inventory = {
+        "hosts": [{"id": h, "rack": "r"} for h in names],
+        "tenants": [{"id": "t"}],
+        "services": listed,
+    }
+    return parse_inventory(msgspec.json.encode(inventory))
+
+
+def edited(*replacements):
+    text = default_policy_text().decode()
+    for old, new in replacements:
+        assert old in text
+        text = text.replace(old, new)
+    return parse_policy(text.encode())
+
+
+class Notes:
+    def __init__(self):
+        self.moves = []
+
+    def moved(self, series, position):
+        self.moves.append((series, position))
+
+
+class Stage:
+    def __init__(self, policy=None, inventory=None):
+        policy, inventory = policy or edited(), inventory or fleet()
+        self.time, self.head, self.notes, self.entries = START, 0, Notes(), []
+        self.seen = Observations(World(policy, inventory, Catalog().extended(policy, inventory)), self.notes)
+        self._index = SeriesIndex(self.world.catalog, policy.signals)
+
+    @property
+    def world(self):
+        return self.seen.world
+
+    def append(self, events, variants=()):
+        """Returns the position of the first."""
+        first, payload = self.head + 1, pack_frame([self._index.rows(events, None, variants)])
+        count, self.head = len(events), self.head + len(events)
+        entry = Entry(first, 1, first, count, self.time, self.time, Kind.EVENTS, [Batch(count)], [], payload)
+        self.entries.append(entry)
+        self.seen.fold(Samples.read([entry], self.world))
+        return first
+
+    def send(self, signal, *values, gap_s=1.0, ago_s=0.0, variant=0, text=None, **subject):
+        """Each value after a pause. Returns their positions."""
+        positions = []
+        for value in values:
+            self.time += gap_s
+            event = Event(self.time - ago_s, signal, value=value, text=text, **subject)
+            positions.append(self.append([event], [variant] if variant else ()))
+        return positions
+
+    def hardware(self, *values, host="h0", **how):
+        return self.send("hw_errors", *values, host=host, **how)
+
+    def errors(self, *values, hosts=("h0", "h1"), gap_s=1.0, **how):
+        for value in values:
+            self.time += gap_s
+            for host in hosts:
+                self.send("error_rate", value, service="cart", host=host, gap_s=0, **how)
+
+    def deploy(self, version, service="cart", **how):
+        return self.send("deploy", None, service=service, text=version, **how)[0]
+
+    def series(self, signal="hw_errors", host="h0", service="cart"):
+        return self.world.series_named(signal, service, host, "t")
+
+    def reading(self, host="h0", condition="host_faulty"):
+        signal = self.world.policy.conditions[condition].signal
+        return self.seen.reading(self.series(signal, host), condition, self.time)
+
+    def state(self, host="h0", condition="host_faulty"):
+        return self.reading(host, condition).state
+
+    def release(self, *rollbacks, service="cart"):
+        return current_release(self.seen.notices(service), rollbacks, 900)
+
+    def edit(self, policy=None, inventory=None):
+        old, self.head = self.world, self.head + 1
+        policy, inventory = policy or old.policy, inventory or old.inventory
+        world = World(policy, inventory, old.catalog.extended(policy, inventory))
+        self.seen = self.seen.after_edit(world, self.head, self.time)
+        self._index = SeriesIndex(world.catalog, policy.signals)
+
+    def retract(self, series, first, last):
+        last_time = max((entry.time for entry in self.entries if entry.first <= last), default=START)
+        self.head += 1
+        retract(self.seen, Retraction(series, first, last, last_time), self.head)
+
+    def saved(self):
+        return msgspec.msgpack.encode(self.seen.save())
+
+    def restart(self):
+        saved, self.seen = self.saved(), Observations(self.world, self.notes)
+        self.seen.restore(msgspec.msgpack.decode(saved, type=Observed))

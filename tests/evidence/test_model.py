@@ -1,0 +1,168 @@
+"""The fold against a model that keeps every sample and starts again each time, on seeded random streams."""
+
+import math
+import random
+from collections import Counter
+
+import pytest
+
+from galewatch.evidence.event import Event
+from galewatch.evidence.observations import Observations
+from galewatch.evidence.samples import Samples
+from galewatch.evidence.variants import Origin, variant
+from tests.evidence.stage import Notes, Stage, edited, fleet
+
+HOSTS = "h0", "h1", "h2"
+
+
+class Model:
+    """`service_errors` on one instance, with samples that are each a reading of their own."""
+
+    def __init__(self, length):
+        self.length, self.samples, self.deploys, self.start, self.heard = length, [], [], "clear", None
+        self.woke_at = 0
+
+    def sample(self, sent, value, time, position, met):
+        ts, last_few = min(sent, time), self.samples[-4:]
+        if ts < time - 120:
+            met["stale"] += 1
+            self.heard = ts if self.heard is None and value is not None else self.heard
+        elif any((sent, value) == one[2:] for one in last_few):
+            met["repeat"] += 1
+        elif len(last_few) == 4 and ts < last_few[0][0]:
+            met["too late"] += 1
+        elif value is not None or not (self.heard is None or self.is_silent(time)):
+            if self.is_silent(time):
+                met["woke"] += 1
+                self.samples, self.start, self.woke_at = [], "unknown", position
+            met["late"] += bool(last_few) and ts < last_few[-1][0]
+            self.samples = sorted([*self.samples, (ts, position, sent, value)], key=lambda one: one[:2])
+            self.heard = self.heard if value is None else max(ts, self.heard or ts)
+
+    def is_silent(self, time):
+        return self.heard is not None and self.heard < time - 120
+
+    def read(self, time):
+        """The state, the length of the run towards another, and the date of the newest whole run."""
+        state, run, dated = self.start, [], -math.inf
+        for ts, position, sent, value in sorted(self.samples + self.deploys, key=lambda one: one[:2]):
+            if sent == "deploy":
+                state, run, dated = self.start if position < self.woke_at else "clear", [], -math.inf
+                continue
+            leads = None if value is None else "firing" if value > 0.05 else "clear" if value < 0.02 else None
+            run = [*(run if run and run[-1][1] == leads else []), (ts, leads)] if leads else []
+            if len(run) >= self.length:
+                state, dated = leads, run[-self.length][0]
+        if self.is_silent(time):
+            return "unknown", 0, None
+        return state, len(run) if run and run[-1][1] != state else 0, dated if state == "firing" else None
+
+
+def random_event(draw, time, sent, mood):
+    if sent and draw.random() < 0.08:
+        return draw.choice(sent[-12:])
+    host = draw.choice(HOSTS)
+    if draw.random() < 0.1:
+        mood[host] = draw.choice([0, 0.03, 0.5])
+    value = mood[host] if draw.random() < 0.85 else draw.choice([0, 0.02, 0.03, 0.05, 0.5, None])
+    ago_s = draw.choice([0] * 20 + [0.5, 1, 2, 4, 119, 121, 500, -0.25, -700])
+    return Event(time - ago_s, "error_rate", "cart", host, value=value)
+
+
+@pytest.mark.parametrize("length", [1, 3, 6])
+@pytest.mark.parametrize("seed", range(8))
+def test_readings_are_those_of_the_model(seed, length):
+    draw, met, sent, mood = random.Random(seed), Counter(), [], dict.fromkeys(HOSTS, 0)
+    stage = Stage(edited(("reset_by_deploy: true", f"reset_by_deploy: true, samples: {length}")))
+    models, before = {host: Model(length) for host in HOSTS}, {}
+    for _ in range(1500):
+        stage.time += draw.choices([0, 0.25, 1, 125], [20, 60, 19.5, 0.5])[0]
+        held, stage.notes.moves = {h: stage.reading(h, "service_errors") for h in HOSTS}, []
+        if draw.random() < 0.01:
+            position = stage.deploy(f"v{stage.head + 2}", gap_s=0)
+            for model in models.values():
+                model.deploys.append((stage.time, position, "deploy", None))
+        else:
+            sent.append(event := random_event(draw, stage.time, sent, mood))
+            models[event.host].sample(event.ts, event.value, stage.time, stage.append([event]), met)
+        for host, model in models.items():
+            series, reading = stage.series("error_rate", host), stage.reading(host, "service_errors")
+            state, run, dated = model.read(stage.time)
+            assert (reading.state, reading.run) == (state, run), (stage.head, host)
+            if state == "firing":
+                # A late sample that breaks the newest run may uncover one that passed through unseen.
+                ours, unbroken = (
+                    stage.seen.run_dated(series, "service_errors"),
+                    dated == model.samples[-length][0],
+                )
+                assert ours == dated if unbroken else ours <= dated
+            if reading != held[host] and not model.is_silent(stage.time):
+                assert (series, stage.head) in stage.notes.moves
+            if reading.state != "unknown":
+                changed = reading.state != held[host].state
+                assert reading.since == (stage.head if changed else held[host].since)
+                assert not changed or stage.seen.changed_at(series) == stage.head
+            met[reading.state] += reading.state != before.get(host)
+            before[host] = reading.state
+    assert all(met[what] for what in ("stale", "repeat", "too late", "late", "woke", "firing", "unknown")), (
+        met
+    )
+
+
+def eventful(stage, seed, restart_share=0.0, edits=True):
+    """Variants of every origin, facts, notices, subjects that are not there yet, edits and retractions."""
+    draw, restarts = random.Random(seed), random.Random(seed + 1)
+    variants = [
+        0,
+        *(variant(origin, {"disk": disk}, r) for origin in Origin for disk in "ab" for r in (None, "x")),
+    ]
+    for _ in range(500):
+        roll, host = draw.random(), f"h{draw.randrange(6)}"
+        how = {"ago_s": draw.choice([0] * 9 + [1, 3, 130, -9]), "gap_s": draw.choice([0, 0.5, 0.5, 2, 9])}
+        if roll < 0.5:
+            values = [draw.choice([0, 0, 5, 50, None])] * draw.randint(1, 5)
+            stage.hardware(*values, host=host, variant=draw.choice(variants[:5] * 3 + variants), **how)
+        elif roll < 0.75:
+            stage.errors(*[draw.choice([0, 0.5])] * 3, **how)
+        elif roll < 0.85:
+            stage.deploy(f"v{draw.randrange(4)}", draw.choice(["cart", "shop"]), **how)
+        elif roll < 0.95 or not edits:
+            stage.send("burn_in", draw.randrange(2), host=host, **how)
+        elif roll < 0.98:
+            series = [stage.series(draw.choice(["hw_errors", "burn_in", "error_rate"]))]
+            stage.retract(series, max(1, stage.head - 40), stage.head)
+        else:
+            policy = edited(("above: 10", f"above: {draw.choice([4, 10])}"))
+            services = ("cart", "shop")[: draw.randint(1, 2)]
+            stage.edit(policy, fleet(draw.randint(3, 6), f"v{draw.randrange(3)}", services))
+        if restarts.random() < restart_share:
+            stage.restart()
+    return stage
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_restarts_change_no_byte_of_a_checkpoint(seed):
+    steady, restarted = eventful(Stage(), seed), eventful(Stage(), seed, restart_share=0.1)
+    assert steady.seen.tracks.table.owners and steady.seen.facts and steady.seen.tracks.firing
+    assert restarted.saved() == steady.saved()
+    assert restarted.notes.moves == steady.notes.moves
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_how_samples_are_cut_and_packed_changes_nothing(seed):
+    stage, draw = eventful(Stage(), seed, edits=False), random.Random(seed)
+    expected, moves = stage.saved(), stage.notes.moves
+    whole = Samples.read(stage.entries, stage.world)
+    cuts = [*sorted(draw.sample(range(1, stage.head), 30)), stage.head]
+
+    stage.seen = Observations(stage.world, staged := Notes())
+    fold_before = stage.seen.folding(whole)
+    for cut in cuts:
+        fold_before(cut + 1)
+    assert (stage.saved(), staged.moves) == (expected, moves)
+
+    stage.seen = Observations(stage.world, shipped := Notes())
+    for cut in cuts:
+        piece, whole = whole.split_after(cut)
+        stage.seen.fold(Samples.unpack(piece.pack([len(piece.series)])[0]))
+    assert (stage.saved(), shipped.moves) == (expected, moves)
