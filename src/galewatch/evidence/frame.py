@@ -148,7 +148,7 @@ class Frame:
             column = np.empty(sum(counts), np.int64)
             unpack([stored.variants], [len(column)], column)
         if self.entry.skipped:
-            return column[np.repeat([n not in self.entry.skipped for n in range(len(batches))], counts)]
+            column = column[np.repeat([n not in self.entry.skipped for n in range(len(batches))], counts)]
         return column
 
     def sources(self) -> list[tuple[int, str | None]]:

@@ -71,6 +71,11 @@ class Observations:
     def reading(self, series: int, condition: str, time: float) -> Reading:
         return readings.reading(self.tracks, series, condition, time)
 
+    def last_reading(self, series: int, condition: str) -> Reading:
+        """As it stood when the series last reported."""
+        newest = self.newest(series)
+        return self.reading(series, condition, 0.0 if math.isnan(newest) else newest)
+
     def run_dated(self, series: int, condition: str) -> float:
         """The `ts` of the oldest sample of the newest whole run that agrees with the state.
 
@@ -120,7 +125,7 @@ class Observations:
         return min((end for end in ends if end >= time), default=math.inf)
 
     def silent_hosts(self, time: float) -> set[str]:
-        """Those that once sent samples, and whose series and instances' are all silent. Alerts do not count."""
+        """Those that once sent samples, and whose own series and instances' are silent, alerts aside."""
         return readings.silent_hosts(self.tracks, time)
 
     def silence(self, time: float) -> dict[str, tuple[int, int]]:

@@ -106,13 +106,14 @@ def with_notice(notices: tuple[Notice, ...], new: Notice) -> tuple[Notice, ...]:
     return tuple(kept[-NOTICES_MAX:])
 
 
+def changes(notices: Sequence[Notice]) -> list[Notice]:
+    """Those that name another version than the one before."""
+    return [new for old, new in pairwise(notices) if new.version != old.version]
+
+
 def resets(notices: Sequence[Notice]) -> list[tuple[float, int]]:
-    """The `ts` and position of each notice that changed the version."""
-    return [
-        (new.ts, new.position)
-        for old, new in pairwise(notices)
-        if new.version != old.version and new.sent_ts is not None
-    ]
+    """The `ts` and position of each deploy that has a date."""
+    return [(notice.ts, notice.position) for notice in changes(notices) if notice.sent_ts is not None]
 
 
 def bounded(version: str) -> str:

@@ -92,8 +92,8 @@ class Samples:
         for row in world.deploys_among(series).tolist() + early:
             number, position = bisect_right(starts, row) - 1, positions.item(row)
             detail = frames[number].details.get(row - starts[number]) or Detail(row)
-            if version := detail.text or detail.integer or _whole_number(value.item(row)):
-                versions[position] = bounded(version)
+            if version := version_of(detail, value.item(row)):
+                versions[position] = version
             if detail.key and series[row] == STRAY:
                 strays[position] = detail.key
         spans = [(frame.entry.first, frame.entry.time) for frame in frames]
@@ -148,9 +148,10 @@ class Samples:
 _NONE = Samples(*new_columns(0), [], {})
 
 
-def _whole_number(value: float) -> str | None:
-    """A build number may come as a deploy's value."""
-    return str(int(value)) if value.is_integer() else None
+def version_of(detail: Detail, value: float) -> str | None:
+    """That of a deploy event: its text, or else a build number that came as its value."""
+    version = detail.text or detail.integer or (str(int(value)) if value.is_integer() else None)
+    return version and bounded(version)
 
 
 def _adopt_strays(frame: Frame, series: Integers, world: World) -> None:

@@ -10,20 +10,19 @@ import numpy as np
 from aiohttp import web
 
 from galewatch.errors import InvalidInput
-from galewatch.evidence.retraction import Reading, Retraction
+from galewatch.evidence.retraction import Retraction
 from galewatch.gate import api
 from galewatch.gate.decisions import Decision
 from galewatch.gate.records import Retract, unpack_record
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.decisions import read_decision
 from galewatch.gateway.http import BACKEND, authorize, json_response, read_json
-from galewatch.gateway.scan import Found, scan
+from galewatch.gateway.scan import scan
 from galewatch.gateway.why import read_proposal
+from galewatch.log.entries import Entry
 from galewatch.policy.schema import Policy, Target
 
 SERIES_MAX = 2000
-SEQUEL_RUNS = 4
-"""A sequel is this many times as long as the run that a condition needs."""
 DECISIONS_SEARCHED_MAX = 200_000
 DECISIONS_PER_READ = 1000
 
@@ -59,7 +58,7 @@ async def post_retraction(request: web.Request) -> web.Response:
         raise InvalidInput(f"the inventory has no series of {wanted.signal} for {names}")
     if len(series) > SERIES_MAX:
         raise InvalidInput(f"that is {len(series)} series, and one retraction takes at most {SERIES_MAX}")
-    retraction = Retraction(series, wanted.first, last, await _sequels(backend, wanted.signal, series, last))
+    retraction = Retraction(series, wanted.first, last, (await _entry_at(backend, last)).time)
     record = Retract(wanted.signal, subject, retraction, author=author, reason=wanted.reason)
     position = (await backend.order(record, resend=True)).position
     return json_response(await _account(backend, position, record))
@@ -104,38 +103,13 @@ def _subject(wanted: Wanted, policy: Policy) -> dict[Target, str]:
     return subject
 
 
-async def _sequels(backend: Backend, signal: str, series: list[int], last: int) -> dict[int, list[Reading]]:
-    policy, head = backend.settings.policy, await backend.log.barrier()
-    length = SEQUEL_RUNS * max(
-        (c.samples for c in policy.conditions.values() if c.signal == signal), default=0
-    )
-    if not length or last == head.position:
-        return {}
-    earlier = [one.retraction for one in await backend.gates.ask_any(api.RETRACTIONS, head.index)]
-    sequels: dict[int, list[Found]] = {one: [] for one in series}
-    steps = scan(backend.log, series, last + 1, head.position, policy.unknown_after_s)
-    async with backend.log_readers, aclosing(steps):
-        async for step in steps:
-            for found in step:
-                sequel = sequels[found.series]
-                taken = any(retraction.takes(found.series, found.position) for retraction in earlier)
-                if len(sequel) < length and not taken and (not sequel or _continues(sequel[-1], found)):
-                    sequel.append(found)
-            if all(len(sequel) == length for sequel in sequels.values()):
-                break
-    return {
-        one: [(found.position, found.reading(policy.unknown_after_s)) for found in sequel]
-        for one, sequel in sequels.items()
-    }
-
-
-def _continues(before: Found, found: Found) -> bool:
-    """A sender's twin, or its repeat of a sample, adds nothing to its run."""
-    return found.source == before.source and (found.source is None or found.ts > before.ts)
+async def _entry_at(backend: Backend, position: int) -> Entry:
+    (entry,) = [entry for entry in await backend.log.entries_at(position, 1) if entry.count]
+    return entry
 
 
 async def _read(backend: Backend, position: int) -> Retract:
-    (entry,) = [entry for entry in await backend.log.entries_at(position, 1) if entry.count]
+    entry = await _entry_at(backend, position)
     record = unpack_record(entry.payload) if entry.holds_record else None
     if not isinstance(record, Retract):
         raise web.HTTPNotFound(text=f"position {position} holds no retraction")
@@ -162,6 +136,7 @@ async def _account(backend: Backend, position: int, record: Retract) -> dict[str
     policy, catalog = backend.settings.policy, await backend.catalog(backend.settings.version)
     keys = [key for key in catalog.keys_of(np.array(record.retraction.series)) if key]
     names = {of: {key[at] for key in keys} for at, of in enumerate(("service", "host", "tenant"), 1)}
+    following = await _following(backend, record, position)
     relied, searched, complete = [], 0, True
     async for line in _decisions_from(backend, record.retraction.first):
         heading = _headings.decode(line)
@@ -173,9 +148,25 @@ async def _account(backend: Backend, position: int, record: Retract) -> dict[str
         action = policy.actions.get(heading.kind)
         if action and heading.subject in names[action.target]:
             decision = msgspec.json.decode(line, type=Decision)
-            if _premise_relied(decision, record, policy) or await _voter_relied(backend, decision, record):
+            if _premise_relied(decision, record, policy, following) or await _voter_relied(
+                backend, decision, record
+            ):
                 relied.append(decision)
     return {**_describe(position, record), "decisions": relied, "complete": complete}
+
+
+async def _following(backend: Backend, record: Retract, end: int) -> list[int]:
+    """The positions of a lone series' first samples after the range. A short run of them reaches into it."""
+    policy, retraction, positions = backend.settings.policy, record.retraction, list[int]()
+    wanted = max((c.samples for c in policy.conditions.values() if c.signal == record.signal), default=1) - 1
+    if wanted and len(retraction.series) == 1:
+        steps = scan(backend.log, retraction.series, retraction.last + 1, end, policy.unknown_after_s)
+        async with backend.log_readers, aclosing(steps):
+            async for step in steps:
+                positions += [found.position for found in step]
+                if len(positions) >= wanted:
+                    break
+    return positions[:wanted]
 
 
 class _Heading(msgspec.Struct):
@@ -204,7 +195,7 @@ async def _decisions_from(backend: Backend, position: int) -> AsyncIterator[byte
             yield line
 
 
-def _premise_relied(decision: Decision, record: Retract, policy: Policy) -> bool:
+def _premise_relied(decision: Decision, record: Retract, policy: Policy, following: list[int]) -> bool:
     """Whether the run that made a premise true can have reached into the range."""
     retraction = record.retraction
     deployed = max((int(premise["since"]) for premise in decision.premises if "deploy" in premise), default=0)
@@ -217,10 +208,8 @@ def _premise_relied(decision: Decision, record: Retract, policy: Policy) -> bool
             began = deployed if condition.reset_by_deploy else -math.inf
             if began < retraction.last:
                 return True
-        else:
-            sequel = [at for sequel in retraction.sequels.values() for at, _ in sequel if at <= since]
-            if since <= retraction.last or (since in sequel and len(sequel) < condition.samples):
-                return True
+        elif since <= retraction.last or since in following[: condition.samples - 1]:
+            return True
     return False
 
 

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 from aiohttp import web
 
-from galewatch.evidence.observations import leads_to
+from galewatch.evidence.conditions import leads_to
 from galewatch.gate import api
 from galewatch.gate.clock import LAG_ENTRIES_MAX, LAG_S_MAX
 from galewatch.gate.decisions import Decision, Voter

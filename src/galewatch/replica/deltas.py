@@ -11,58 +11,60 @@ import enum
 import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from itertools import pairwise
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
-from galewatch.evidence.frame import Frame
-from galewatch.evidence.observations import FUTURE_S_MAX, Deploy
+from galewatch.evidence.facts import NEVER_STATED, Fact
+from galewatch.evidence.frame import Detail, Frame
+from galewatch.evidence.releases import Notice
 from galewatch.evidence.retraction import Retraction
-from galewatch.evidence.samples import Samples
+from galewatch.evidence.samples import Samples, version_of
 from galewatch.log.entries import Entry, Kind
-from galewatch.policy.catalog import STRAY, Key
-from galewatch.policy.schema import Condition
+from galewatch.policy.catalog import Key
 from galewatch.policy.world import World
 from galewatch.replica.beliefs import Beliefs
-from galewatch.replica.lineage import Belief
 
 
 class Delta(msgspec.Struct, frozen=True):
     series: int
     changed_at: int
-    deploys: tuple[Deploy, Deploy] | None
-    beliefs: list[Belief]
+    fact: Fact = NEVER_STATED
+    notices: tuple[Notice, ...] = ()
 
     @classmethod
     def of(cls, beliefs: Beliefs, series: int) -> "Delta":
         seen = beliefs.seen
-        return cls(series, seen.changed_at(series), seen.deploys.get(series), beliefs.kept.get(series, []))
+        fact, notices = seen.facts.get(series, NEVER_STATED), seen.histories.by_series.get(series, ())
+        return cls(series, seen.changed_at(series), fact, notices)
+
+    @property
+    def sent(self) -> list[Notice]:
+        """The notices that the log has an event for. The others are the inventory's."""
+        return [notice for notice in self.notices if notice.sent_ts is not None]
 
     @property
     def cited(self) -> set[int]:
-        grounds = [ground for belief in self.beliefs for ground in (belief, *belief.rests_on)]
-        deploys = {deploy.position for deploy in self.deploys or () if deploy.position}
-        return deploys | {position for ground in grounds for position in ground.cited}
+        return {one.position for one in self.fact.statements} | {notice.position for notice in self.sent}
 
     @property
-    def rank(self) -> tuple[int, ...]:
-        if self.deploys:
-            return self.deploys[0].position, self.deploys[1].position, len(self.beliefs)
-        return (max(self.beliefs[-1].cited, default=self.beliefs[-1].evidence[1]),) if self.beliefs else ()
+    def rank(self) -> tuple[float, ...]:
+        if self.notices:
+            newest = max(notice.position for notice in self.notices)
+            return newest, len(self.notices), sum(len(notice.failing) for notice in self.notices)
+        return max(((one.ts, one.position) for one in self.fact.statements), default=())
 
 
 class Logged(NamedTuple):
-    series: int
+    key: Key | None
     ts: float
+    """No later than the log time at which it came."""
     value: float
-    text: str | None
-    named: Key | None = None
-    """For an event that was stored with no series: what it named."""
+    version: str | None
 
 
-_NO_EVENT = Logged(-1, math.nan, math.nan, None)
+_NO_EVENT = Logged(None, math.nan, math.nan, None)
 
 
 @dataclass
@@ -83,70 +85,44 @@ class Excerpt:
         if entry.kind is not Kind.EVENTS or not held:
             self.events.update(dict.fromkeys(held, _NO_EVENT))
             return
-        samples, details = (
-            Samples.read([entry], self.world).with_ts_capped(FUTURE_S_MAX),
-            Frame(entry).details,
-        )
-        for position in held:
-            row = position - entry.first
-            series, ts, value = (column.item(row) for column in (samples.series, samples.ts, samples.value))
-            detail = details.get(row)
-            text, named = (detail.text, detail.key) if detail else (None, None)
-            self.events[position] = Logged(int(series), ts, value, text, named if series == STRAY else None)
+        samples, details = Samples.read([entry], self.world), Frame(entry).details
+        for at in held:
+            row = at - entry.first
+            series, ts, value = (column.item(row) for column in samples.columns[1:])
+            detail = details.get(row) or Detail(row)
+            key = detail.key or self.world.catalog.keys_of(np.array([series]))[0]
+            self.events[at] = Logged(key, min(ts, entry.time), value, version_of(detail, value))
 
     def event(self, series: int, position: int) -> Logged:
-        """One that matches nothing, unless the position holds an event of this series that still stands."""
-        event = self.events.get(position, _NO_EVENT)
-        if any(retraction.takes(series, position) for retraction in self.retractions):
+        """One that matches nothing, unless the position holds an event of this series that still stands.
+
+        Names are compared, since the event may have come before its subject joined the inventory.
+        """
+        event, (key,) = self.events.get(position, _NO_EVENT), self.world.catalog.keys_of(np.array([series]))
+        if not (key and event.key) or any(
+            retraction.takes(series, position) for retraction in self.retractions
+        ):
             return _NO_EVENT
-        if event.named:  # Its subject may have been in the inventory then, and have left since.
-            (key,) = self.world.catalog.keys_of(np.array([series]))
-            if key and all(part in (None, name) for part, name in zip(key, event.named, strict=True)):
-                return event
-        return event if event.series == series else _NO_EVENT
+        first = 1 if self.world.is_deploy[series] else 0  # Notices outlast a new name for their signal.
+        same = all(part in (None, name) for part, name in zip(key[first:], event.key[first:], strict=True))
+        return event if same else _NO_EVENT
 
 
-def is_borne_out(delta: Delta, excerpt: Excerpt, beliefs: Beliefs) -> bool:
-    series = delta.series
-    if delta.deploys is None:
-        eras = [era for era in delta.beliefs if era.about != "doubt"]
-        return all(
-            (era.about, era.series, era.signal) == ("fact", series, excerpt.world.signal_of(series))
-            and era.cited
-            and all(excerpt.event(series, position).value == era.value for position in era.cited)
-            for era in eras
-        ) and all(a.evidence[1] < b.evidence[0] for a, b in pairwise(eras))
-    latest, before = delta.deploys
-    for deploy in delta.deploys if before.position else [latest]:
-        event = excerpt.event(series, deploy.position)
-        if (event.ts, event.text) != (deploy.ts, deploy.version):
+def is_borne_out(delta: Delta, excerpt: Excerpt) -> bool:
+    """The inventory's versions, and what was failing before a deploy, are taken on the peer's word. The gate
+    checks both itself."""
+    statements = delta.fact.statements
+    for one in statements:
+        event = excerpt.event(delta.series, one.position)
+        if (event.ts, event.value) != (one.ts, one.value):
             return False
-    return before.position < latest.position and all(
-        _was_failing(belief, delta.series, latest, excerpt, beliefs) for belief in delta.beliefs
-    )
-
-
-def _was_failing(belief: Belief, series: int, deploy: Deploy, excerpt: Excerpt, beliefs: Beliefs) -> bool:
-    """By the belief's own standard. Its instances, or even its signal, may have been retired since."""
-    catalog, symptoms = excerpt.world.catalog, belief.rests_on[1:]
-    standard, fired = beliefs.standard_of(series, belief), {symptom.series for symptom in symptoms}
-    if standard is None or len(fired) < standard.enough or not all(0 < one < catalog.size for one in fired):
-        return False
-    service = excerpt.world.subject_name(series, "service")
-    signals, services, *_ = catalog.names_of(np.array([*fired]))
-    return ({*signals}, {*services}) == ({standard.condition.signal}, {service}) and all(
-        symptom.name == belief.name
-        and _had_fired(symptom, (symptom.standard or standard).condition, deploy, excerpt)
-        for symptom in symptoms
-    )
-
-
-def _had_fired(symptom: Belief, condition: Condition, deploy: Deploy, excerpt: Excerpt) -> bool:
-    return (
-        len(set(symptom.cited)) >= condition.samples
-        and max(symptom.cited) < deploy.position
-        and all(condition.fires.met_by(excerpt.event(symptom.series, at).value) for at in symptom.cited)
-    )
+    for notice in delta.sent:
+        event = excerpt.event(delta.series, notice.position)
+        if (event.ts, event.version) != (notice.ts, notice.version):
+            return False
+    is_deploy = bool(excerpt.world.is_deploy[delta.series])
+    times = [notice.ts for notice in delta.notices] if is_deploy else [one.ts for one in statements]
+    return not (statements if is_deploy else delta.notices) and times == sorted(times)
 
 
 class Outcome(enum.Enum):
@@ -166,33 +142,23 @@ def graft(beliefs: Beliefs, theirs: Delta, excerpt: Excerpt, position: int) -> O
         return Outcome.UNCHECKED
     if max(ours.cited, default=0) > excerpt.prefix:
         return Outcome.UNCHECKED
-    in_doubt = bool(theirs.beliefs) and theirs.beliefs[-1].about == "doubt"
-    sound = not in_doubt and is_borne_out(theirs, excerpt, beliefs)
-    ours_sound = is_borne_out(ours, excerpt, beliefs)
+    sound = not theirs.fact.in_doubt and is_borne_out(theirs, excerpt)
+    ours_sound = is_borne_out(ours, excerpt)
     if sound and theirs.rank > (ours.rank if ours_sound else ()):
         _install(beliefs, theirs)
         return Outcome.GRAFTED
     if not ours_sound:
-        _install(beliefs, Delta(ours.series, 0, None, []))
+        _install(beliefs, Delta(ours.series, 0))
         return Outcome.DROPPED
     return Outcome.KEPT if sound else Outcome.REJECTED
 
 
 def _install(beliefs: Beliefs, delta: Delta) -> None:
     series, seen = delta.series, beliefs.seen
-    seen.revise(series, delta.changed_at)
-    seen.deploys.pop(series, None)
     seen.facts.pop(series, None)
-    if delta.deploys is None:
-        # After a retraction the next statement counts as a change, here as at the peer and in the gate.
-        if delta.beliefs and delta.changed_at <= delta.beliefs[-1].evidence[1]:
-            seen.facts[series] = delta.beliefs[-1].value
-        beliefs.keep(series, [beliefs.weigher.own(era) for era in delta.beliefs])
-        return
-    # The log has no event for the inventory's version, which may have changed since. The gate checks it.
-    latest, _ = seen.deploys[series] = delta.deploys
-    failing = []
-    for belief in delta.beliefs:
-        symptoms = [beliefs.weigher.recited(symptom, symptom.cited) for symptom in belief.rests_on[1:]]
-        failing.append(beliefs.failing_before(series, latest, beliefs.standard_of(series, belief), symptoms))
-    beliefs.keep(series, failing, latest)
+    seen.histories.by_series.pop(series, None)
+    if delta.notices:
+        seen.histories.by_series[series] = delta.notices
+    elif delta.fact.statements:
+        seen.facts[series] = delta.fact
+    seen.note(series, delta.changed_at)

@@ -108,14 +108,11 @@ class Fingerprints:
 
     def _take(self, series: int) -> int:
         """0 for no belief."""
-        kept, deploys = self._beliefs.kept.get(series, ()), self._beliefs.seen.deploys.get(series)
-        if deploys:
-            gist: object = (
-                [(d.position, d.ts, d.version) for d in deploys if d.position],
-                [b.name for b in kept],
-            )
-        elif kept:
-            gist = kept[-1].about, kept[-1].value
+        delta = Delta.of(self._beliefs, series)
+        if delta.notices:
+            gist: object = [(one.position, one.ts, one.version, one.failing) for one in delta.notices]
+        elif delta.fact.statements or delta.fact.in_doubt:
+            gist = delta.fact.value
         else:
             return 0
         return xxhash.xxh32_intdigest(repr(gist).encode()) | 1

@@ -7,7 +7,7 @@ Invariant: each entry is read under the policy and inventory of its own time, as
 depend on the log alone, and not on when a worker came to read it.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Literal
 
 import msgspec
@@ -15,30 +15,31 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.capture import Captures, Parts
-from galewatch.evidence.observations import OBSERVED_BULK
-from galewatch.evidence.retraction import Retraction
+from galewatch.evidence.observations import OBSERVED_BULK, Observed
+from galewatch.evidence.retraction import Retraction, retract
 from galewatch.evidence.samples import Samples
-from galewatch.gate.records import RENAMES, Configure, Retract, unpack_record
+from galewatch.gate.records import Configure, Retract, unpack_record
 from galewatch.log.entries import Entry, Kind
+from galewatch.policy.catalog import STRAY
 from galewatch.policy.world import World
-from galewatch.replica.beliefs import Beliefs, Remembered
+from galewatch.replica.beliefs import Beliefs
 from galewatch.replica.divergence import Comparison, Fingerprints, View
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
-    format: Literal[1]
+    format: Literal[2]
     index: int
     position: int
     time: float
     catalog_size: int
-    remembered: Remembered
-    version: int | None = None
-    world: bytes = b""
-    """The world at its position. A checkpoint that does not say is taken to be of the present one."""
+    observed: Observed
+    version: int
+    world: bytes
+    """The world at its position."""
 
 
-_BULK = "world", "remembered.kept", *(f"remembered.observed.{name}" for name in OBSERVED_BULK)
-"""What a capture encodes later. Only cells change in place, and they are spared first."""
+_BULK = "world", *(f"observed.{name}" for name in OBSERVED_BULK)
+"""What a capture encodes later. None of it changes in place."""
 
 
 class Memory:
@@ -55,6 +56,9 @@ class Memory:
         """Of dropped signals. None is waited for, but one may have been failing before a deploy."""
         self._held = self._wanted | self._unread
         self._known_to = np.where(self._held, 0, np.iinfo(np.int64).max)
+        self._known_to[STRAY] = 0  # A fact or a deploy may be about a subject that has yet to join.
+        self.set_aside: Collection[int] = ()
+        """The indexes of entries that the gates passed over."""
         self._places: list[tuple[int, int, float]] = []
         self._waiting: list[tuple[Checkpoint, NDArray[np.bool_]]] = []
         """Pieces, until the replay enters their world."""
@@ -64,12 +68,10 @@ class Memory:
     def adopt(self, checkpoint: Checkpoint, its_world: World | None = None) -> None:
         """Takes whichever missing series the checkpoint has. Passing `its_world` saves unpacking it."""
         size = checkpoint.catalog_size
-        if size > len(self.missing) or self._version_of(checkpoint) > self.world.catalog.version:
+        if size > len(self.missing) or checkpoint.version > self.world.catalog.version:
             return
         covered = np.ones_like(self.missing)  # A series that did not exist yet has no past to miss.
-        covered[:size] = np.unpackbits(
-            np.frombuffer(checkpoint.remembered.observed.series, np.uint8), count=size
-        )
+        covered[:size] = np.unpackbits(np.frombuffer(checkpoint.observed.series, np.uint8), count=size)
         # A deploy resets its service's conditions, so they must all be read from the same place.
         covered &= ~self.world.service_series(self.groups, touching=self.missing & ~covered)
         if not (covered & self.missing).any():
@@ -85,27 +87,24 @@ class Memory:
             self._held &= ~self._unread  # Nobody has supplied their past.
             if self._in_the_past:
                 first = min((piece for piece, _ in self._waiting), key=lambda piece: piece.index)
-                if self._version_of(first) == self.world.catalog.version:
+                if first.version == self.world.catalog.version:
                     self._enter(self.world)
                 else:
                     self._enter(its_world if its_world and first is checkpoint else World.unpack(first.world))
         self._restore_pieces()
 
-    def _version_of(self, checkpoint: Checkpoint) -> int:
-        return self.world.catalog.version if checkpoint.version is None else checkpoint.version
-
     def _enter(self, world: World) -> None:
-        self.beliefs = Beliefs(world, self._zone, self._captures)
+        self.beliefs = Beliefs(world, self._zone)
         self._fingerprints = Fingerprints(self.beliefs, self._wanted)
 
     def _restore_pieces(self) -> None:
         catalog, waiting, self._waiting = self.beliefs.world.catalog, self._waiting, []
         for piece, taken in waiting:
-            if self._version_of(piece) > catalog.version:
+            if piece.version > catalog.version:
                 self._waiting.append((piece, taken))
             else:
                 taken[catalog.size :] = False
-                self.beliefs.restore(piece.remembered, taken)
+                self.beliefs.restore(piece.observed, taken)
 
     @property
     def _in_the_past(self) -> bool:
@@ -121,6 +120,8 @@ class Memory:
             raise AssertionError(f"entry {entries[0].index} would leave a gap after {self.index}")
         events: list[Entry] = []
         for entry in entries:
+            if entry.index in self.set_aside:
+                continue
             if entry.count and entry.kind is Kind.EVENTS:
                 events.append(entry)
             elif entry.holds_record:
@@ -142,36 +143,36 @@ class Memory:
     def _retract(self, retraction: Retraction, position: int) -> None:
         known_to = self._known_to
         series = [one for one in retraction.series if one < len(known_to) and known_to[one] < position]
-        self.beliefs.retract(msgspec.structs.replace(retraction, series=series), position)
+        retract(self.beliefs.seen, msgspec.structs.replace(retraction, series=series), position)
 
     def _edit(self, edit: Configure, entry: Entry) -> None:
-        old, version = self.beliefs, self.beliefs.world.catalog.version
+        version = self.beliefs.world.catalog.version
         refused = edit.replaces != version or entry.first <= self.refused_edits.get(version, 0)
         if refused or not self._in_the_past:
             return
-        if version + 1 == self.world.catalog.version:
-            self._enter(self.world)
-        else:  # The present catalog numbers every earlier world's series too.
-            catalog = msgspec.structs.replace(self.world.catalog, version=version + 1)
-            self._enter(World(*edit.applied_to(old.world), catalog))
-        self.beliefs.succeed(old, edit.rules >= RENAMES, entry.first, entry.time)
+        world = self.world
+        if (
+            version + 1 != world.catalog.version
+        ):  # The present catalog numbers every earlier world's series too.
+            catalog = msgspec.structs.replace(world.catalog, version=version + 1)
+            world = World(*edit.applied_to(self.beliefs.world), catalog)
+        self.beliefs.follow_edit(world, entry.first, entry.time)
+        self._fingerprints = Fingerprints(self.beliefs, self._wanted)
         self._restore_pieces()
 
     def view(self) -> View:
-        self.beliefs.compact(self.time)
         return self._fingerprints.view(self.position)
 
     def compare(self, view: View) -> Comparison | None:
         if not self.index or self.index < self.whole_from or self._in_the_past:
             return None
-        self.beliefs.compact(self.time)
         return self._fingerprints.compare(view, self.position)
 
     def _state(self) -> Checkpoint:
         world = self.beliefs.world
         size, version = world.catalog.size, world.catalog.version
-        remembered = self.beliefs.save(self._held[:size])
-        return Checkpoint(1, self.index, self.position, self.time, size, remembered, version, world.packed)
+        observed = self.beliefs.seen.save(self._held[:size])
+        return Checkpoint(2, self.index, self.position, self.time, size, observed, version, world.packed)
 
     def checkpoint(self) -> bytes:
         return msgspec.msgpack.encode(self._state())

@@ -79,7 +79,7 @@ class Peers:
             return
         deltas = spot_checks(checkpoint, memory.world)
         excerpt = await self._read(memory, deltas, checkpoint.position)
-        if all(excerpt.lacks(d.cited) or is_borne_out(d, excerpt, memory.beliefs) for d in deltas):
+        if all(excerpt.lacks(d.cited) or is_borne_out(d, excerpt) for d in deltas):
             memory.adopt(checkpoint)
         else:
             log.warning("ignoring %s's checkpoint of beliefs: the log does not bear it out", whose)
@@ -144,14 +144,14 @@ class Peers:
 
 def spot_checks(checkpoint: Checkpoint, world: World) -> list[Delta]:
     """Some of its facts and deploys, among the series that the present policy still reads as such."""
-    kept, deploys = checkpoint.remembered.kept, checkpoint.remembered.observed.deploys
-    lasting = sorted(kept.keys() | deploys.keys())
+    facts, notices = checkpoint.observed.facts, checkpoint.observed.notices
+    lasting = sorted(facts.keys() | notices.keys())
     deltas = []
     for one in random.sample(lasting, min(len(lasting), SPOT_CHECKS)):
         signal = world.policy.signals.get(world.signal_of(one) or "")
-        if signal and signal.role == ("deploy" if one in deploys else "fact"):
+        if signal and signal.role == ("deploy" if one in notices else "fact"):
             deltas.append(
-                Delta(one, 0, deploys[one], []) if one in deploys else Delta(one, 0, None, kept[one])
+                Delta(one, 0, notices=notices[one]) if one in notices else Delta(one, 0, facts[one])
             )
     return deltas
 
@@ -167,7 +167,7 @@ def covers_any(sealed: bytes, wanted: bytes) -> bool:
     found = checkpoints.load(
         sealed, msgspec.msgpack.Decoder(_Coverage).decode, "a checkpoint that a peer wants"
     )
-    held = found.remembered.observed.series if found else b""
+    held = found.observed.series if found else b""
     return bool(int.from_bytes(held, "little") & int.from_bytes(wanted, "little"))
 
 
@@ -175,9 +175,5 @@ class _Series(msgspec.Struct):
     series: bytes
 
 
-class _Observed(msgspec.Struct):
-    observed: _Series
-
-
 class _Coverage(msgspec.Struct):
-    remembered: _Observed
+    observed: _Series
