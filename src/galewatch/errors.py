@@ -11,3 +11,11 @@ class Unavailable(Exception):
 
 class Malformed(Exception):
     """Bytes from a peer or a disk do not decode. That connection or file is abandoned, nothing more."""
+
+
+class Refusal(InvalidInput):
+    """An order that is well formed, and that every gate refuses alike for what came before it."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(message)
+        self.code = code

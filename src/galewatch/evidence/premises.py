@@ -1,148 +1,174 @@
-"""When an action is admissible: the one definition, which the gate applies at the head of the log."""
+"""When an action is admissible: the one definition, which the gate and the replicas share.
+
+It has two halves. `symptoms` asks the evidence whether the premises hold, and knows nothing of actions.
+`plan` asks whether past decisions and deploys leave the action open, and reads no samples. In the gate, a
+partition computes the first and the arbiter the second.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
 
 import msgspec
 
-from galewatch.evidence.observations import Observations, State
-from galewatch.policy.schema import Params, Premise
-from galewatch.policy.world import Need, World
+from galewatch.evidence.observations import Observations, Reading, State
+from galewatch.evidence.releases import Notice, Rollback, current_release
+from galewatch.policy.schema import Action, Params, Premise
+from galewatch.policy.world import Need
 
 AGENT = "agent"
+
+
+class Symptoms(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """An action's premises hold. One unbroken stretch of that is an *episode*."""
+
+    since: tuple[int, ...]
+    """For each premise, the position since which it has held without a break."""
+    began: int
+    """The position of the first sample of the run that made them true. No earlier call counts."""
+    dated: float
+    """The newest whole runs that show them hold no sample older than this `ts`."""
+
+
+def symptoms(need: Need, seen: Observations, time: float) -> Symptoms | None:
+    brief = seen.world.brief(need)
+    if brief is None:
+        return None
+    since, began, dated = [], 0, math.inf
+    for premise, series, enough in brief.premises:
+        found = [
+            pair for pair in readings(need, premise, series, seen, time) if pair[1].state == premise.state
+        ]
+        if len(found) < enough:
+            return None
+        # The longest-standing series make the premise true, so a flap in the rest voids nothing.
+        first = sorted((reading.since, reading.began) for _, reading in found)[:enough]
+        since.append(first[-1][0])
+        began = max(began, *(position for _, position in first))
+        dated = min(dated, sorted(seen.run_dated(one, premise.condition) for one, _ in found)[-enough])
+    return Symptoms(tuple(since), began, dated)
+
+
+def readings(
+    need: Need, premise: Premise, series: list[int], seen: Observations, time: float
+) -> Iterator[tuple[int, Reading]]:
+    """Those that can bear the premise out."""
+    is_recovery = _is_recovery(need, premise, seen)
+    for one in series:
+        if not (is_recovery and _is_unproven(one, seen, time)):
+            yield one, seen.reading(one, premise.condition, time)
+
+
+def _is_recovery(need: Need, premise: Premise, seen: Observations) -> bool:
+    return premise.state == "clear" and seen.world.policy.actions[need.kind].undoes is not None
+
+
+def _is_unproven(series: int, seen: Observations, time: float) -> bool:
+    """A series starts clear, and an alert resolves when its host dies. Neither may pass for a recovery."""
+    return math.isnan(seen.newest(series)) or seen.recovery_is_unproven(series, time)
+
+
+def awaits_proof(need: Need, seen: Observations, time: float) -> bool:
+    """Whether healthy samples alone could make an undo admissible. The fold would tell nobody of those."""
+    brief = seen.world.brief(need)
+    return brief is not None and any(
+        _is_recovery(need, premise, seen) and any(_is_unproven(one, seen, time) for one in series)
+        for premise, series, _ in brief.premises
+    )
+
+
+def has_gone(need: Need, seen: Observations, time: float) -> bool:
+    """Whether some premise is known to be false on every series, which no one flapping instance can do."""
+    brief = seen.world.brief(need)
+    return brief is None or any(
+        all(
+            seen.reading(one, premise.condition, time).state not in (premise.state, State.UNKNOWN)
+            for one in series
+        )
+        for premise, series, _ in brief.premises
+    )
+
+
+def is_blind(need: Need, seen: Observations, time: float) -> bool:
+    """Whether some premise is unknown on every series, or rests on recoveries that are long unproven."""
+    brief, policy = seen.world.brief(need), seen.world.policy
+
+    def is_unknown(premise: Premise, series: int) -> bool:
+        if _is_recovery(need, premise, seen) and _is_unproven(series, seen, time):
+            return not time < seen.newest(series) + policy.resolved_for_s + policy.unknown_after_s
+        return seen.reading(series, premise.condition, time).state is State.UNKNOWN
+
+    return brief is not None and any(
+        series and all(is_unknown(premise, one) for one in series) for premise, series, _ in brief.premises
+    )
+
+
+def explaining_fact(need: Need, seen: Observations) -> tuple[str | None, int]:
+    """Why a declared fact makes this a look-alike, if one does, and where those facts last changed."""
+    action, because, changed_at = seen.world.policy.actions[need.kind], None, 0
+    for caution in action.unless:
+        for series in seen.world.series_about(caution.fact or "", action.target, need.target):
+            changed_at = max(changed_at, seen.changed_at(series))
+            if because is None and (seen.fact(series) == caution.equals or seen.fact_in_doubt(series)):
+                because = caution.because
+    return because, changed_at
+
+
+def notices_for(need: Need, seen: Observations) -> tuple[Notice, ...]:
+    return seen.notices(need.target) if seen.world.policy.actions[need.kind].reverts_deploy_within_s else ()
 
 
 class Standing(msgspec.Struct, frozen=True, omit_defaults=True):
     """What past decisions have left on one target."""
 
-    in_force: dict[str, str] = {}
-    """Each kind that awaits its undo, and who took it."""
+    in_force: dict[str, bool] = {}
+    """Each kind that awaits its undo, and whether that is the agent's to take."""
     unfinished: str | None = None
     """The kind of the action under way."""
     settled_at: int = 0
-    """The position of the last outcome. Reasoning from before it does not count."""
+    """The position at which its last action ended. Reasoning from before it does not count."""
     free_at: float = 0
     """The log time at which the hold-down should end."""
-    restored: dict[int, str] = {}
-    """For a deploy that was rolled back, by its position: the version that replaced it."""
+    finished: dict[str, float] = {}
+    """The log time at which each kind last finished."""
+    rollbacks: tuple[Rollback, ...] = ()
 
 
-class Grounds(msgspec.Struct, frozen=True, gc=False):
-    since: int
-    """The premises have held without a break since this position."""
+class Plan(msgspec.Struct, frozen=True, gc=False):
+    """An action as it would be taken now, if its premises held."""
+
     params: Params
-    positions: list[int]
-    """The same, for each premise."""
+    dated_from: float = -math.inf
+    """Samples that are dated earlier do not call for it."""
+    deploy: int = 0
+    """For a rollback: the position of the deploy that it reverts."""
+    expires: float = math.inf
+    look_alike: str | None = None
+    """Why the policy says that going back would not help."""
+    known_bad: tuple[str, ...] = ()
+
+    def is_shown_by(self, found: Symptoms) -> bool:
+        return found.dated >= self.dated_from
 
 
-def possible_params(need: Need, seen: Observations, standing: Standing, time: float) -> Params | None:
-    """The action's parameters, or None if past decisions and deploys rule it out whatever the symptoms."""
-    action = seen.world.policy.actions[need.kind]
-    if need.kind in standing.in_force or need.kind == standing.unfinished:
+def plan(
+    kind: str, action: Action, standing: Standing, notices: Sequence[Notice], time: float
+) -> Plan | None:
+    """None if past decisions or deploys rule the action out, whatever the symptoms."""
+    if kind in standing.in_force or kind == standing.unfinished:
         return None
-    if action.undoes is not None and standing.in_force.get(action.undoes) != AGENT:
+    if action.undoes is not None and not standing.in_force.get(action.undoes):
         return None
-    params: Params = {name: param.value for name, param in action.params.items()} if action.params else {}
-    if action.reverts_deploy_within_s is not None:
-        latest, _ = seen.releases(need.target)
-        current, previous = versions(need.target, seen, standing)
-        if previous in (None, current) or time - latest.ts > action.reverts_deploy_within_s:
-            return None
-        params |= {"from": current, "to": previous or ""}
-    return params
-
-
-def versions(service: str, seen: Observations, standing: Standing) -> tuple[str, str | None]:
-    """What a service runs, and what it would go back to. A rollback is never itself rolled back."""
-    latest, before = seen.releases(service)
-    if latest.position in standing.restored:
-        return standing.restored[latest.position], None
-    return latest.version, standing.restored.get(before.position, before.version) if before else None
-
-
-def series_of(need: Need, premise: Premise, seen: Observations) -> tuple[list[int], int]:
-    """The series that a premise is about, and how many of them must agree with it."""
-    brief = seen.world.brief(need)
-    for declared, series, enough in brief.premises if brief else ():
-        if declared == premise:
-            return series, enough
-    return [], 1
-
-
-def _agreeing_since(
-    premise: Premise, series: list[int], enough: int, seen: Observations, time: float
-) -> int | None:
-    """The position since which enough of the same series have agreed. A flap in the rest voids nothing."""
-    agreeing, spare = [], len(series) - enough
-    for one in series:
-        state, since = seen.state(one, premise.condition, time)
-        if state == premise.state:
-            agreeing.append(since)
-        elif (spare := spare - 1) < 0:
-            return None
-    agreeing.sort()
-    return agreeing[enough - 1] if series else None
-
-
-def symptoms_since(need: Need, seen: Observations, time: float) -> list[int] | None:
-    """The position since which each of an action's premises has held, if they all hold."""
-    brief, positions = seen.world.brief(need), []
-    if brief is None:
+    params, finished = declared_params(action), standing.finished.get(kind, -math.inf)
+    if (within_s := action.reverts_deploy_within_s) is None:
+        return Plan(params, finished)
+    release = current_release(notices, standing.rollbacks, within_s)
+    if release.last_good is None or time > release.ts + within_s:
         return None
-    for premise, series, enough in brief.premises:
-        since = _agreeing_since(premise, series, enough, seen, time)
-        if since is None:
-            return None
-        positions.append(since)
-    return positions
+    no_better = (c.because for c in action.unless if c.failing_before_deploy in release.failing_before)
+    params |= {"from": release.version, "to": release.last_good}
+    dated_from, expires = max(finished, release.ts), release.ts + within_s
+    return Plan(params, dated_from, release.position, expires, next(no_better, None), release.skipped)
 
 
-def doubt_new_premises(need: Need, seen: Observations, old: World, position: int) -> None:
-    """Makes unknown whatever a need now takes for clear, and did not rest on in the old world.
-
-    A series starts clear. For an undo, that would pass for a recovery which no sample has shown.
-    """
-    for series, condition in sorted(_taken_for_clear(need, seen.world) - _taken_for_clear(need, old)):
-        doubt_if_clear(seen, series, condition, position)
-
-
-def doubt_if_clear(seen: Observations, series: int, condition: str, position: int) -> None:
-    cell = seen.cells.get((series, condition))
-    if cell is None or cell.state is State.CLEAR:
-        seen.doubt(series, condition, position)
-
-
-def _taken_for_clear(need: Need, world: World) -> set[tuple[int, str]]:
-    premises = brief.premises if (brief := world.brief(need)) else []
-    return {(one, p.condition) for p, series, _ in premises if p.state == "clear" for one in series}
-
-
-def last_change(need: Need, signals: list[str], seen: Observations) -> int:
-    """The position at which any of these signals last changed for the need's target."""
-    world, position = seen.world, 0
-    for signal in signals:
-        for one in world.series_about(signal, world.policy.actions[need.kind].target, need.target):
-            position = max(position, seen.changed_at(one))
-    return position
-
-
-def grounds(need: Need, seen: Observations, standing: Standing, time: float) -> Grounds | None:
-    """Why the action is admissible now, or None if it is not."""
-    params = possible_params(need, seen, standing, time)
-    positions = None if params is None else symptoms_since(need, seen, time)
-    if params is None or positions is None:
-        return None
-    since = max(positions)
-    if seen.world.policy.actions[need.kind].reverts_deploy_within_s is not None:
-        since = max(since, seen.releases(need.target)[0].position)
-    return Grounds(since, params, positions)
-
-
-def cited(need: Need, found: Grounds, seen: Observations) -> list[dict[str, str | int]]:
-    """The premises, as a decision lists them."""
-    action = seen.world.policy.actions[need.kind]
-    premises: list[dict[str, str | int]] = [
-        {"condition": premise.condition, "subject": need.target, "state": premise.state, "since": since}
-        for premise, since in zip(action.when, found.positions, strict=True)
-    ]
-    if action.reverts_deploy_within_s is not None:
-        latest, _ = seen.releases(need.target)
-        premises.append({"deploy": latest.version, "subject": need.target, "since": latest.position})
-    return premises
+def declared_params(action: Action) -> Params:
+    return {name: param.value for name, param in action.params.items()}

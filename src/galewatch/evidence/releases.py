@@ -58,6 +58,8 @@ class Release(msgspec.Struct, frozen=True, gc=False):
     """None if the release must never be rolled back."""
     failing_before: tuple[str, ...] = ()
     """The conditions that already fired when the last good version was replaced."""
+    skipped: tuple[str, ...] = ()
+    """The versions between the last good one and this, each of which was failing."""
 
 
 def current_release(notices: Sequence[Notice], rollbacks: Sequence[Rollback], within_s: float) -> Release:
@@ -83,7 +85,8 @@ def _replaced(old: Release, notice: Notice, within_s: float) -> Release:
     if notice.version == old.last_good:  # A person's rollback.
         return Release(notice.version, notice.ts, notice.position)
     if old.last_good is not None and notice.failing and notice.ts - old.ts <= within_s:
-        return Release(notice.version, notice.ts, notice.position, old.last_good, old.failing_before)
+        skipped = *old.skipped, old.version
+        return Release(notice.version, notice.ts, notice.position, old.last_good, old.failing_before, skipped)
     return Release(notice.version, notice.ts, notice.position, old.version, notice.failing)
 
 

@@ -9,10 +9,9 @@ from galewatch.errors import Unavailable
 from galewatch.evidence.premises import Standing
 from galewatch.evidence.samples import PackedSamples
 from galewatch.gate.actions import Act
-from galewatch.gate.cases import Case
 from galewatch.gate.controls import Controls
-from galewatch.gate.decisions import Page
 from galewatch.gate.memory import Answer, Retracted
+from galewatch.gate.pages import Page
 from galewatch.gate.support import Mood
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.schema import Policy, Target
@@ -42,6 +41,8 @@ class Assignment(msgspec.Struct, frozen=True):
     refused_edits: dict[int, int] = {}
     set_aside: list[int] = []
     """The indexes of the entries that nobody folds."""
+    reasoner: str | None = None
+    """The cluster's setting."""
 
 
 class Question(msgspec.Struct, frozen=True, array_like=True):
@@ -51,10 +52,8 @@ class Question(msgspec.Struct, frozen=True, array_like=True):
     open: bool = False
     round: int = 0
     mood: Mood = "waiting"
-
-    @classmethod
-    def about(cls, need: Need, case: Case | None) -> "Question":
-        return cls(need, case.slot is not None, case.round, case.mood) if case else cls(need)
+    parked: bool = False
+    """It is blocked, and may be for long."""
 
 
 class Update(msgspec.Struct, frozen=True):
@@ -96,8 +95,6 @@ class Settings(msgspec.Struct, frozen=True):
     policy_text: str
     catalog: Catalog | None
     """None if the gateway already has this version."""
-    rules: int = 1
-    """The version of the rules that is in force."""
 
 
 class Known(msgspec.Struct, frozen=True):
@@ -185,6 +182,7 @@ class InForce(msgspec.Struct, frozen=True):
     by: str
     action: str
     shadow: bool
+    half_done: bool
 
 
 class BudgetUse(msgspec.Struct, frozen=True):

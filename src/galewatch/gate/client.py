@@ -85,13 +85,6 @@ class GateClient:
             for task in calls:
                 _abandon(task)
 
-    async def rules_known_to_all(self) -> int:
-        """The newest version of the rules that every gate can follow. A silent one may be the oldest."""
-        try:
-            return min([(await self._link(g).call(api.STATUS, None, 1)).newest_rules for g in self._members])
-        except Unavailable:
-            return 1
-
     def peers(self) -> list[Machine]:
         self._start_review()
         return [gate for gate in self._members if gate.name != self._site.machine.name]

@@ -3,6 +3,7 @@
 import math
 from bisect import bisect_right
 from operator import itemgetter
+from typing import NamedTuple
 
 import msgspec
 
@@ -10,6 +11,11 @@ from galewatch.log.entries import Entry
 
 LAG_ENTRIES_MAX = 500
 LAG_S_MAX = 2.0
+
+
+class Moment(NamedTuple):
+    time: float
+    steady: float
 
 
 class Clock(msgspec.Struct):
@@ -31,6 +37,14 @@ class Clock(msgspec.Struct):
             self.recent.append((entry.first, entry.time))
         while self.recent and self.time - self.recent[0][1] > LAG_S_MAX:
             del self.recent[0]
+
+    @property
+    def now(self) -> Moment:
+        return Moment(self.time, self.steady)
+
+    def left_s(self, moment: Moment, wait_s: float) -> float:
+        """Of a wait that began then. It must pass on both clocks, so that no jump of log time shortens it."""
+        return wait_s - min(self.time - moment.time, self.steady - moment.steady)
 
     def is_fresh(self, prefix: int) -> bool:
         """Whether a decision at the current position may rely on this prefix."""

@@ -1,22 +1,34 @@
-"""What operators have set: the stop switch, holds, each kind's mode, and tokens."""
+"""What operators have set: the stop switch, holds, each kind's mode, the cluster's settings, and tokens."""
 
 import msgspec
 
-from galewatch.errors import InvalidInput
-from galewatch.gate.records import Grant, Hold, Mode, Revoke, SetMode, Setting, SettingName, Stop
+from galewatch.errors import InvalidInput, Refusal
+from galewatch.gate.records import (
+    Grant,
+    Hold,
+    Mode,
+    Revoke,
+    SetMode,
+    Setting,
+    SettingName,
+    Stop,
+    Switch,
+    hold_name,
+)
 from galewatch.policy.schema import Target
-from galewatch.policy.world import target_key
 
 FIRST_TOKEN = "admin"
 TOKENS_MAX = 10_000
 
 
 class Controls(msgspec.Struct):
-    connected: bool = False
     generation: int = 0
+    generation_after: int = 0
+    """How many decisions there were when the generation began."""
     settings: dict[SettingName, Setting] = {}
     stop: Stop | None = None
     holds: dict[str, Hold] = {}
+    """By `Hold.name`."""
     modes: dict[str, SetMode] = {}
     tokens: dict[str, Grant] = {}
     first_token_revoked: bool = False
@@ -27,40 +39,41 @@ class Controls(msgspec.Struct):
         return self.settings[name].value if name in self.settings else None
 
     def mode(self, kind: str) -> Mode:
-        if not (self.connected or self.setting("actuator")):
+        if self.setting("actuator") is None:
             return "shadow"
         return self.modes[kind].mode if kind in self.modes else "live"
 
-    def objection(self, of: Target, target: str) -> tuple[str, str] | None:
-        """The rule that keeps every action off a target, and why."""
-        if self.stop:
-            return "stop", f"{self.stop.author} stopped all actions"
-        if self.holds and (hold := self.holds.get(target_key(of, target))):
-            return "hold", f"{hold.author} put a hold on {target}"
-        return None
+    def hold_on(self, of: Target, target: str, kind: str | None = None) -> Hold | None:
+        """The hold on one kind of action or, with no kind, the one on all."""
+        return self.holds.get(hold_name(of, target, kind)) if self.holds else None
 
-    def admits(self, order: Stop | Hold | SetMode, position: int) -> bool:
-        """False for an order that was overtaken on its way. Otherwise it notes the order's position."""
-        match order:
-            case Stop():
-                key, stays, is_repeat = "stop", order.stopped, False
-            case Hold():
-                key, stays, is_repeat = target_key(order.of, order.target), order.held, False
-            case SetMode():
-                key, stays, is_repeat = f"mode {order.kind}", True, self.modes.get(order.kind) == order
-        if order.prefix is not None and order.prefix < self.set_at.get(key, 0) and not is_repeat:
-            return False
-        if stays:
-            self.set_at[key] = position
+    def set_stop(self, order: Stop, position: int) -> None:
+        self._admit("stop", order, order.stopped, position)
+        self.stop = order if order.stopped else None
+
+    def hold(self, order: Hold, position: int) -> None:
+        if not order.held and order.name not in self.holds:
+            what = f"{order.kind} for " if order.kind else ""
+            raise InvalidInput(f"there is no hold on {what}{order.of} {order.target!r}")
+        self._admit(order.name, order, order.held, position)
+        if order.held:
+            self.holds[order.name] = order
         else:
-            self.set_at.pop(key, None)
-        return True
+            del self.holds[order.name]
 
-    def hold(self, hold: Hold) -> None:
-        if hold.held:
-            self.holds[target_key(hold.of, hold.target)] = hold
-        elif self.holds.pop(target_key(hold.of, hold.target), None) is None:
-            raise InvalidInput(f"there is no hold on {hold.of} {hold.target!r}")
+    def set_mode(self, order: SetMode, position: int) -> None:
+        if self.modes.get(order.kind) != order:
+            self._admit(f"mode {order.kind}", order, True, position)
+            self.modes[order.kind] = order
+
+    def _admit(self, name: str, order: Switch, stays: bool, position: int) -> None:
+        """Refuses an order that was overtaken on its way."""
+        if order.prefix is not None and order.prefix < self.set_at.get(name, 0):
+            raise Refusal("stale", f"someone set this after position {order.prefix}: look, and order again")
+        if stays:
+            self.set_at[name] = position
+        else:
+            self.set_at.pop(name, None)
 
     def grant(self, grant: Grant) -> None:
         if grant.name in self.tokens or grant.name in (FIRST_TOKEN, "agent"):

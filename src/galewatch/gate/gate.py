@@ -1,56 +1,53 @@
 """The gate: committed entries in, decisions out. It does no IO and reads no clock.
 
-Invariant: its state after an entry depends only on the log up to that entry. So members agree without
-talking, a checkpoint from any member serves any other, and a failover loses nothing.
+Invariant: its state after an entry depends only on the log up to that entry, down to the bytes of its
+checkpoint. So members agree without talking, and a failover loses nothing.
 
-Events only mark needs as due. Slots open and close at control records and ticks, which makes the result
-independent of how many entries arrive together.
+Each control record is one *step*. The partition says which levels the events and votes since the last step
+have changed, and the arbiter hears that, then the record, and then decides whatever has fallen due.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from typing import Literal
 
 import msgspec
 import xxhash
+from msgspec.structs import replace
 
 from galewatch.capture import Captures, Parts
-from galewatch.errors import InvalidInput, Malformed
-from galewatch.evidence.observations import OBSERVED_BULK, Cell, Deploy, Observations, Observed, State
-from galewatch.evidence.premises import doubt_new_premises
+from galewatch.errors import InvalidInput, Refusal
+from galewatch.evidence.observations import OBSERVED_BULK
+from galewatch.evidence.retraction import retract
 from galewatch.evidence.samples import Samples
 from galewatch.gate import records
-from galewatch.gate.actions import Act, Actions
-from galewatch.gate.cases import Case
-from galewatch.gate.decisions import Decision, Outlet
-from galewatch.gate.desk import Desk, Refusal
-from galewatch.gate.edits import check_edit
-from galewatch.gate.memory import Answer, Memory
-from galewatch.gate.orders import obey
-from galewatch.gate.rules import Rules, wakes
-from galewatch.gate.slots import Slots
-from galewatch.gate.vetoes import Vetoes
+from galewatch.gate.actions import Act
+from galewatch.gate.arbiter import edits
+from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
+from galewatch.gate.decisions import Decision
+from galewatch.gate.memory import ANSWERS_MAX, KEYS_MAX, REFUSED_EDITS_MAX, Answer, Memory, remember
+from galewatch.gate.pages import Cause
+from galewatch.gate.partition.partition import Partition, PartitionState
 from galewatch.log.entries import Entry, Kind
-from galewatch.policy.world import Need, World, split_key
+from galewatch.policy.world import Need, World
 
-REVIEW_EVERY_S = 1.0
+PAGES_EVERY_S = 1.0
 PLACE_EVERY_S = 5.0
-SWEEP_EVERY_S = 60.0
-BLIND_SHARE = 0.1
-"""A person is paged when more than this share of the series that ever reported have gone silent."""
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
-    format: Literal[1]
+    format: Literal[2]
     world: bytes
     memory: Memory
-    observed: Observed
-    cases: list[Case]
-    due: list[Need]
+    partition: PartitionState
+    arbiter: ArbiterState
 
 
-_BULK = "world", "cases", "memory.dossiers", *(f"observed.{name}" for name in OBSERVED_BULK)
-"""What a capture encodes later. Cases, dossiers and cells are spared before they change in place."""
+_BULK = (
+    *("world", "memory.requests", "memory.orders", "arbiter.targets", "arbiter.cases", "partition.polls"),
+    *(f"partition.observed.{name}" for name in OBSERVED_BULK),
+)
+"""What a capture encodes later. The fold replaces their items, and never changes one."""
 
 
 @dataclass
@@ -66,61 +63,37 @@ class Output:
     """For each entry that decided something or changed an action: its index, and the digest after it."""
     paged: bool = False
     ordered: bool = False
-    """Whether an operator's record was among them."""
+    """Whether the controls, the machines or the world may have changed."""
 
 
 class Gate:
-    def __init__(self, checkpoint: bytes | None = None) -> None:
+    def __init__(self, checkpoint: bytes | None = None, *, world: World | None = None) -> None:
+        """With no checkpoint it stands before the first entry, and may already know a `world`."""
         self._output, self._captures = Output(), Captures()
-        self._acted: list[tuple[str, str, str | None]] = []
-        if checkpoint is None:
-            self.memory = Memory()
-            self._assemble(World.empty(), [])
-        else:
-            saved = msgspec.msgpack.decode(checkpoint, type=Checkpoint)
-            self.memory = saved.memory
-            self._assemble(World.unpack(saved.world), saved.cases)
-            self.seen.restore(saved.observed)
-            self.slots.due.update(saved.due)
-
-    def _state(self) -> Checkpoint:
-        cases, due = list(self.slots.cases.values()), sorted(self.slots.due)
-        return Checkpoint(1, self.world.packed, self.memory, self.seen.save(), cases, due)
+        saved = msgspec.msgpack.decode(checkpoint, type=Checkpoint) if checkpoint else None
+        self.memory = saved.memory if saved else Memory()
+        self.world, self.clock = (
+            World.unpack(saved.world) if saved else world or World.empty(),
+            self.memory.clock,
+        )
+        self.partition = Partition(
+            self.world, self.clock, self.memory.roster, saved.partition if saved else None
+        )
+        self.arbiter = Arbiter(self.world, self.memory, saved.arbiter if saved else ArbiterState())
 
     @property
     def digest(self) -> str:
         return self.memory.digest
 
-    def set_aside(self, entry: Entry) -> Output:
-        """Passes an entry that cannot be folded, and fails safe."""
-        self._advance(entry)
-        self.memory.controls.stop = records.Stop(True, author="agent", reason="an entry was set aside")
-        self._outlet.page(f"set aside {entry.first}", f"The entry at position {entry.first} was set aside")
-        return Output(paged=True, ordered=True)
+    def _state(self) -> Checkpoint:
+        return Checkpoint(2, self.world.packed, self.memory, self.partition.save(), self.arbiter.state)
 
     def checkpoint(self) -> bytes:
-        return msgspec.msgpack.encode(self._state())
+        return b"".join(self.capture())
 
     def capture(self) -> Parts:
-        """The same checkpoint, to be read on another thread while the gate goes on."""
-        parts = self._captures.take(self._state(), _BULK)
-        for act in self.actions.live.values():  # These change in many places, and are few.
-            self._captures.spare(self.memory.dossiers[act.key])
-        return parts
-
-    def _assemble(self, world: World, cases: list[Case]) -> None:
-        memory = self.memory
-        self.world, self.clock, first_rules = world, memory.clock, memory.rules == 1
-        self.seen = Observations(world, self, self._captures, first_rules)
-        self.actions = Actions(memory.dossiers, self.clock, world, first_rules, self._captures.spare)
-        self._outlet = Outlet(memory.totals, self.clock)
-        self.rules = Rules(world, self.actions, memory.controls, self.clock)
-        self._vetoes = Vetoes(memory.rules, self.clock, self.seen, self.actions)
-        parts = self.clock, self.seen, self.actions, self.rules, self._vetoes
-        self._desk = Desk(memory.cluster, memory.requests, *parts, memory.controls, self._outlet)
-        self.slots = Slots(
-            cases, *parts, memory.roster, self._outlet, self._desk.commit, self._captures.spare
-        )
+        """The checkpoint, to be read on another thread while the gate goes on."""
+        return self._captures.take(self._state(), _BULK)
 
     def apply(self, entries: Iterable[Entry], samples: Samples | None = None) -> Output:
         """The caller may have read their `samples` already, if it did so under the present world."""
@@ -130,15 +103,35 @@ class Gate:
         output, self._output = self._output, Output()
         return output
 
+    def set_aside(self, entry: Entry) -> Output:
+        """Passes an entry that gates have failed to fold, and assumes the worst of it.
+
+        A report may have withdrawn a vote, so its session ends. Anything else stops all actions, since nobody
+        knows what was missed. Nothing is decided at this entry, because deciding may be what failed.
+        """
+        self._advance(entry)
+        cause = f"the entry at position {entry.first} could not be handled, and was set aside"
+        if worker := self.memory.roster.workers.get(records.reporter(entry) or ""):
+            worker.session = None
+            self.arbiter.pages.notify(Cause(f"set aside {entry.first}", f"A report was lost: {cause}", {}))
+        else:
+            self.arbiter.orders.stop_unasked(f"set aside {entry.first}", cause)
+            self.arbiter.postpone()
+        self._output.ordered = True
+        self._collect(entry)
+        output, self._output = self._output, Output()
+        return output
+
     def _apply_in_one_world(self, entries: list[Entry], samples: Samples) -> list[Entry]:
         """Returns the entries after a new policy or inventory, whose events must be read again."""
-        world, fold_before = self.world, self.seen.folding(samples)
+        world, fold_before = self.world, self.partition.seen.folding(samples)
         for number, entry in enumerate(entries):
             if entry.kind is Kind.EVENTS or not entry.count:
                 self._advance(entry)
                 continue
             fold_before(entry.first)
-            self._control(entry)
+            self._advance(entry)
+            self._step(entry)
             if self.world is not world:
                 self._output.samples.append(samples.select(samples.positions < entry.first))
                 return entries[number + 1 :]
@@ -151,183 +144,150 @@ class Gate:
             raise AssertionError(f"entry {entry.index} at {entry.first} does not follow {self.clock.index}")
         self.clock.advance(entry)
 
-    # Events
+    # One step
 
-    def condition_moved(self, cell: Cell, was: State, position: int, interval_s: float) -> None:
-        if cell.state is not was:
-            self._stir(cell.series, cell)
-
-    def fact_seen(self, series: int, position: int, value: float) -> None:
-        """What a fact means is the replicas' business."""
-
-    def deploy_seen(self, series: int, deploy: Deploy, time: float) -> None:
-        self._stir(series, None)
-
-    def _stir(self, series: int, moved: Cell | None) -> None:
-        for need in self.world.needs_reading(series):
-            self.slots.due.add(need)
-            self._vetoes.notice(need, moved)
-
-    # Control records
-
-    def _control(self, entry: Entry) -> None:
-        self._advance(entry)
-        if entry.holds_record:
-            record = records.unpack_record(entry.payload)
-            if isinstance(record, records.Order):
-                self._answer(record)
-            else:
-                self._note(record)
+    def _step(self, entry: Entry) -> None:
+        record = records.unpack_record(entry.payload) if entry.holds_record else None
+        if entry.kind is Kind.TICK and entry.payload:
+            self.memory.totals.era = entry.payload.hex()
         self._do_chores()
-        while due := self._due():
-            for need in due:
-                self.slots.consider(need)
-        output = self._output
-        if self._outlet.decided or self._acted:
-            self.memory.digest = xxhash.xxh3_64_hexdigest(
-                repr((self.digest, self.memory.totals.digest, self._acted)).encode()
-            )
-            output.digests.append((entry.index, self.digest))
-            self._acted = []
-        output.decisions += self._outlet.decided
-        output.needs |= self.slots.changed
-        output.paged |= self._outlet.paged
-        self._outlet.decided, self._outlet.paged = [], False
-        self.slots.changed.clear()
+        self._tell_partition(record)
+        self.arbiter.hear(self.partition.step())
+        self._tell_arbiter(record)
+        self.arbiter.settle()
+        self._collect(entry)
 
-    def _due(self) -> list[Need]:
-        actions, targets = self.actions, self.actions.retitled
-        for act in actions.changed:
-            self._output.acts[act.id] = act
-            self._acted.append((act.id, act.state, act.claimant))
-            if act.finished is not None or act.position == self.clock.position:
-                targets.add(act.key)
-            if act.finished is not None:
-                for cause in wakes(act, self.world):
-                    self.slots.wake(cause)
-        for key in targets:
-            self.slots.due.update(self.world.needs_on(*split_key(key)))
-        self._output.targets |= targets
-        actions.changed, actions.retitled = [], set()
-        return self.slots.take_due()
-
-    def _note(self, record: records.Record) -> None:
+    def _tell_partition(self, record: records.Record | None) -> None:
+        roster = self.memory.roster
         match record:
             case records.Report():
-                self._hear(record)
+                if worker := roster.hear(record, self.clock):
+                    self.partition.hear(record, worker)
             case records.Join():
-                self.memory.roster.join(record, self.clock)
-            case records.Claim():
-                self._desk.claim(record)
-            case records.Result():
-                self._desk.result(record)
+                roster.join(record, self.clock)
+            case records.Request():
+                self.partition.examine(Need(record.kind, record.target))
+            case records.Configure():
+                self._answer(record, lambda: self._configure(record))
+            case records.Enlist():
+                self._answer(record, lambda: self._enlist(record))
+            case records.Retract():
+                # Replicas that read the log again know of no keys, so a repeat is applied here too.
+                self._answer(replace(record, key=""), lambda: self._retract(record))
+
+    def _tell_arbiter(self, record: records.Record | None) -> None:
+        arbiter = self.arbiter
+        match record:
+            case records.Claim() | records.Result():
+                arbiter.hear_executor(record)
             case records.Steps():
                 for step in record.steps:
-                    self._note(step)
+                    arbiter.hear_executor(step)
             case records.Paged():
-                self._outlet.delivered(
-                    record.keys
-                    + [p.key for p in self.memory.totals.pages.values() if p.number in record.numbers]
-                )
-            case records.Connect():
-                self.memory.controls.connected = True
-                self._controls_changed()
+                arbiter.pages.delivered(record.numbers)
+            case records.Warn():
+                arbiter.pages.warn(Cause(record.key, record.summary, {}))
+            case records.Request():
+                self._answer(replace(record, key=""), lambda: self._request(record))
+            case _ if isinstance(record, records.Control):
+                self._answer(record, lambda: arbiter.orders.obey(record))
 
-    def _hear(self, report: records.Report) -> None:
-        worker = self.memory.roster.in_session(report.worker, report.session)
-        was_voting = worker is not None and worker.is_voting(self.clock)
-        if worker := self.memory.roster.hear(report, self.clock):
-            self.slots.hear(report, worker)
-            if not was_voting and worker.is_voting(self.clock):
-                self.slots.recount([report.worker])
+    def _collect(self, entry: Entry) -> None:
+        output, arbiter, memory = self._output, self.arbiter, self.memory
+        decided, acts = arbiter.sequence.decided, arbiter.targets.acts
+        if decided or acts:
+            memory.digest = xxhash.xxh3_64_hexdigest(
+                msgspec.msgpack.encode((memory.digest, memory.totals, acts))
+            )
+            output.digests.append((entry.index, memory.digest))
+            output.decisions += decided
+            output.acts.update((act.id, act) for act in acts)
+        output.targets |= arbiter.retitled
+        output.needs.update(arbiter.cases.asked, self.partition.asked)
+        output.paged |= arbiter.pages.changed
+        output.ordered |= arbiter.vetoes.changed
+        for taken in decided, acts, arbiter.retitled, arbiter.cases.asked, self.partition.asked:
+            taken.clear()
+        arbiter.pages.changed = arbiter.vetoes.changed = False
 
-    def _answer(self, order: records.Request | records.Configure | records.Control) -> None:
-        try:
-            answer = Answer(self._obey(order), position=self.clock.position)
-        except InvalidInput as error:
-            answer = Answer(None, error.code if isinstance(error, Refusal) else "invalid", str(error))
-        self.memory.note_answer(answer)
+    def _do_chores(self) -> None:
+        before, now = self.memory.chores_steady, self.clock.steady
+        self.memory.chores_steady = now
+        if before // PLACE_EVERY_S != now // PLACE_EVERY_S:
+            self.memory.roster.place(self.world.groups, self.clock)
+        if before // PAGES_EVERY_S != now // PAGES_EVERY_S:
+            self.arbiter.pages.review()
 
-    def _obey(self, order: records.Request | records.Configure | records.Control) -> int | None:
-        if isinstance(order, records.Request):
-            return self._desk.request(order)
-        if isinstance(order, records.Configure):
-            self._configure(order)
-        else:
-            obey(order, self.memory, self.seen, self._desk)
-        self._controls_changed()
-        return None
+    # Orders
 
-    def _controls_changed(self) -> None:
+    def _answer(self, order: records.Order, obey: Callable[[], int | None]) -> None:
+        """An order that has a key takes effect once. Its repeats get the first answer, even a refusal."""
+        memory, position = self.memory, self.clock.position
+        identity = (
+            _hash(replace(order, prefix=None) if isinstance(order, records.Switch) else order)
+            if order.key
+            else 0
+        )
+        if (answer := memory.orders.get(identity)) is None:
+            try:
+                answer = Answer(obey(), position=position)
+            except InvalidInput as error:
+                answer = Answer(None, error.code if isinstance(error, Refusal) else "invalid", str(error))
+            if order.key:
+                remember(memory.orders, identity, answer, KEYS_MAX)
+        remember(memory.answers, position, answer, ANSWERS_MAX)
         self._output.ordered = True
-        for kind in self.world.policy.actions:
-            if self.memory.controls.mode(kind) != "shadow":
-                self.actions.forget_shadows(kind)
-        self._desk.review_pending()
-        self.slots.due.update(self.slots.cases)
+
+    def _request(self, request: records.Request) -> int:
+        """Its key is used up only by a decision, so one that was stale can be sent again."""
+        content = _hash((request.kind, request.target, request.params, request.override_hold_down))
+        earlier, number = self.memory.requests.get(request.key, (content, 0))
+        if earlier != content:
+            raise Refusal(
+                "conflict", f"the key {request.key!r} was used for another action: decision {number}"
+            )
+        if not number:
+            number = self.arbiter.requests.decide(request)
+            remember(self.memory.requests, request.key, (content, number), KEYS_MAX)
+        return number
+
+    def _enlist(self, enlist: records.Enlist) -> None:
+        self.memory.roster.enlist(enlist, self.clock)
+        self.memory.roster.place(self.world.groups, self.clock)
+
+    def _retract(self, order: records.Retract) -> None:
+        retract(self.partition.seen, order.retraction, self.clock.position)
+        self.memory.note_retraction(order.retraction)
+        # No vote counts again until its worker has read this record from the log, and rechecked.
+        self.memory.roster.end_sessions()
 
     def _configure(self, configure: records.Configure) -> None:
-        old, memory = self.world, self.memory
-        if configure.rules > records.RULES:
-            raise Malformed(f"the log switches to rules {configure.rules}, which need a newer Galewatch")
+        old, memory, state = self.world, self.memory, self.arbiter.state
         if configure.replaces != old.catalog.version:
             cause = f"the configuration is now at version {old.catalog.version}"
             raise Refusal(
                 "conflict", f"{cause}, so nothing was applied: compare with that one, and try again"
             )
         policy, inventory = configure.applied_to(old)
-        rules = max(memory.rules, configure.rules)
         try:
-            check_edit(old.policy, policy, rules, self.actions, memory.controls, self._vetoes)
+            edits.check(old.policy, policy, state.targets, memory.controls)
+            self.world = old.edited(policy, inventory)
         except InvalidInput:
-            memory.note_refused_edit(configure.replaces)
+            remember(memory.refused_edits, configure.replaces, self.clock.position, REFUSED_EDITS_MAX)
             raise
         memory.cluster, memory.policy_text = configure.cluster, configure.policy_text or memory.policy_text
-        memory.rules = rules
         for name, value in configure.settings.items():
             memory.controls.settings[name] = records.Setting(name, value, author=configure.author)
-        seen, vetoes, cases = self.seen, self._vetoes, list(self.slots.cases.values())
-        self._assemble(World(policy, inventory, old.catalog.extended(policy, inventory)), cases)
-        self.seen.restore(seen.save())
-        self.seen.follow_edit(seen, inherit=rules >= records.RENAMES)
-        self._doubt_recoveries(old)
-        self._vetoes.follow_edit(vetoes)
-        for series, _ in self.seen.cells:
-            self.slots.due.update(self.world.needs_reading(series))
-        self.actions.retitled.update(memory.dossiers)
-        memory.roster.enlist(records.Enlist(configure.founders), self.clock)
-        # Votes were cast under the old policy. Each worker starts over, and asks itself again.
+        if not configure.founders:
+            edits.follow(old, self.world, state.targets, memory.controls, self.clock.position)
+        self.partition.edit(self.world)
+        self._output.paged |= self.arbiter.pages.changed
+        self.arbiter = Arbiter(self.world, memory, state)
+        self.arbiter.review_all()
+        # Each worker starts over, and asks itself again.
         memory.roster.end_sessions()
-        self._place()
+        self._enlist(records.Enlist(configure.founders))
 
-    def _doubt_recoveries(self, old: World) -> None:
-        for kind, action in self.world.policy.actions.items():
-            if action.undoes and not self.actions.first_rules:
-                for target in sorted(self.actions.holdings.targets[action.undoes]):
-                    doubt_new_premises(Need(kind, target), self.seen, old, self.clock.position)
 
-    def _place(self) -> None:
-        self.memory.roster.place(self.world.groups, self.clock)
-
-    def _do_chores(self) -> None:
-        before, now = self.memory.chores_steady, self.clock.steady
-        self.memory.chores_steady = now
-        if before // REVIEW_EVERY_S != now // REVIEW_EVERY_S:
-            self._desk.review_pending()
-            voting = [
-                name for name, worker in self.memory.roster.workers.items() if worker.is_voting(self.clock)
-            ]
-            if voting != self.memory.voting:
-                self.slots.recount(set(voting) ^ set(self.memory.voting))
-                self.memory.voting = voting
-        if before // PLACE_EVERY_S != now // PLACE_EVERY_S:
-            self._place()
-        if before // SWEEP_EVERY_S != now // SWEEP_EVERY_S:
-            self.slots.sweep()
-            self.actions.sweep()
-            self._outlet.sweep()
-            silent, known = self.seen.silent_series(self.clock.time)
-            self.memory.silent_series = silent
-            if silent > BLIND_SHARE * known:
-                summary = f"{silent} of {known} series have stopped reporting, and support no action"
-                self._outlet.page("blind", summary)
+def _hash(content: object) -> int:
+    return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(content, order="sorted"))

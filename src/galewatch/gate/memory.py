@@ -1,20 +1,26 @@
-"""What the gate remembers from one entry to the next, in the shape in which a checkpoint stores it."""
+"""What the whole gate remembers, beside its partition's and its arbiter's own state."""
+
+from typing import TypeVar
 
 import msgspec
 
 from galewatch.evidence.retraction import Retraction
-from galewatch.gate.actions import Dossier
+from galewatch.gate.arbiter.sequence import Totals
 from galewatch.gate.clock import Clock
 from galewatch.gate.controls import Controls
-from galewatch.gate.decisions import Totals
+from galewatch.gate.pages import PageState
 from galewatch.gate.roster import Roster
 
 ANSWERS_MAX = 1024
+KEYS_MAX = 20_000
 RETRACTIONS_MAX = 256
 REFUSED_EDITS_MAX = 1024
 
+K = TypeVar("K")
+V = TypeVar("V")
 
-class Answer(msgspec.Struct, frozen=True):
+
+class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     """What became of an operator's record."""
 
     decision: int | None = None
@@ -29,38 +35,35 @@ class Retracted(msgspec.Struct, frozen=True):
 
 
 class Memory(msgspec.Struct):
-    """All of the gate's state, but for the world, the observations and the cases."""
-
     cluster: str = ""
     digest: str = ""
-    rules: int = 1
+    """A rolling hash of all decisions and all changes to actions. Gates compare it in their marks."""
     policy_text: str = ""
     clock: Clock = msgspec.field(default_factory=Clock)
     roster: Roster = msgspec.field(default_factory=Roster)
     controls: Controls = msgspec.field(default_factory=Controls)
     totals: Totals = msgspec.field(default_factory=Totals)
-    dossiers: dict[str, Dossier] = {}
+    pages: PageState = msgspec.field(default_factory=PageState)
     requests: dict[str, tuple[int, int]] = {}
+    """By the key of an operator's own action: a hash of what it asked for, and its decision."""
+    orders: dict[int, Answer] = {}
+    """By a hash of any other order and its key."""
     answers: dict[int, Answer] = {}
+    """By position."""
     retractions: list[Retracted] = []
     refused_edits: dict[int, int] = {}
     """By version: where an edit of it was last refused for what was in force, which replicas cannot tell."""
     chores_steady: float = 0
-    silent_series: int = 0
-    voting: list[str] = []
-
-    def note_answer(self, answer: Answer) -> None:
-        self.answers[self.clock.position] = answer
-        if len(self.answers) > ANSWERS_MAX:
-            del self.answers[next(iter(self.answers))]
-
-    def note_refused_edit(self, version: int) -> None:
-        self.refused_edits[version] = self.clock.position
-        if len(self.refused_edits) > REFUSED_EDITS_MAX:
-            del self.refused_edits[next(iter(self.refused_edits))]
 
     def note_retraction(self, retraction: Retraction) -> None:
         self.retractions.append(
             Retracted(self.clock.position, msgspec.structs.replace(retraction, sequels={}))
         )
         del self.retractions[:-RETRACTIONS_MAX]
+
+
+def remember(table: dict[K, V], key: K, value: V, limit: int) -> None:
+    """Forgets the oldest to make room."""
+    table[key] = value
+    if len(table) > limit:
+        del table[next(iter(table))]

@@ -2,19 +2,11 @@
 
 from galewatch.gate.api import BudgetUse, InForce, Overview, WorkerView
 from galewatch.gate.gate import Gate
-from galewatch.policy.schema import Budget
-from galewatch.policy.world import Need, split_key
+from galewatch.policy.world import split_key
 
 
 def overview(gate: Gate) -> Overview:
-    memory, cases = gate.memory, gate.slots.cases.values()
-    budgets = {
-        BudgetUse(name, *gate.rules.budget_use(rule, target)): None
-        for name, rule in gate.world.policy.rules.items()
-        if isinstance(rule, Budget)
-        for target in sorted(gate.actions.holdings.targets[rule.action])
-        if gate.world.knows(Need(rule.action, target))
-    }
+    memory, arbiter = gate.memory, gate.arbiter
     return Overview(
         workers=[
             WorkerView(
@@ -22,15 +14,16 @@ def overview(gate: Gate) -> Overview:
             )
             for name, worker in memory.roster.workers.items()
         ],
-        open_slots=sum(case.slot is not None for case in cases),
-        blocked=sum(case.rests == "blocked" for case in cases),
-        silent_series=memory.silent_series,
-        unfinished=list(gate.actions.live.values()),
+        open_slots=len(arbiter.cases.open),
+        blocked=sum(case.rests == "blocked" for case in arbiter.state.cases.values()),
+        silent_series=arbiter.state.silent_series,
+        unfinished=list(arbiter.targets.live.values()),
         in_force=[
-            InForce(kind, split_key(key)[1], force.by, force.action, force.shadow)
-            for key, dossier in memory.dossiers.items()
-            for kind, force in dossier.in_force.items()
+            InForce(kind, split_key(key)[1], force.by, force.action, force.shadow, force.half_done)
+            for key, state in arbiter.state.targets.items()
+            for kind, force in state.in_force.items()
+            if kind in gate.world.undos or arbiter.holdings.is_counted(kind)
         ],
-        budgets=list(budgets),
-        pages=list(memory.totals.pages.values()),
+        budgets=[BudgetUse(*use) for use in arbiter.holdings.budgets_in_use()],
+        pages=list(memory.pages.listed.values()),
     )

@@ -8,21 +8,14 @@ import zstandard
 from galewatch.cluster.config import Machine
 from galewatch.errors import Malformed
 from galewatch.evidence.retraction import Retraction
+from galewatch.log.entries import Entry
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.schema import Params, Policy, Target
-from galewatch.policy.world import Need, World
+from galewatch.policy.world import Need, World, target_key
 
 FORMAT = b"\x01"
-RULES = 4
-"""The version of the gate's rules. A `Configure` switches it, so an upgrade never rewrites history.
-
-Version 2 counts a second group's votes, for the actions whose policy says `second_group`, and refuses a
-`Switch` that was overtaken. `first_rules` marks each other difference, and a name below marks each later
-version's. tests/gate/test_rules_versions.py shows them all."""
-RENAMES = 3
-"""A condition keeps its state across a rename, and a kind of action that still matters cannot be dropped."""
-LASTING_VETOES = 4
-"""A veto ends only with its deploy, or once its symptom has wholly gone. See `vetoes.py`."""
+RULES = 5
+"""The version of the gate's rules. Seals name it, and a gate folds only what follows a seal of its own."""
 
 Mode = Literal["live", "approve", "shadow"]
 Learnt = Literal["running", "started", "done", "failed", "overruled", "refused", "void", "unsent", "unknown"]
@@ -64,14 +57,14 @@ class Proposal(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     call: str
     act: bool
     params: Params
-    basis: int
-    """The position of the newest belief that shaped the question. Answers to one question add up."""
     reasoned_at: int
     round: int
-    watches: list[str]
-    """Premises beyond the policy's: signals of the target that must not have changed since the prefix."""
     summary: str
     trace: list[str]
+    began: float = 0
+    """The log time at `reasoned_at`."""
+    after: int = 0
+    """Where the target's last action ended, as the replica had heard."""
     lineage: list[Reason] = []
     second: str = ""
     """The replica's group, if it is not the need's owner."""
@@ -79,7 +72,6 @@ class Proposal(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
 
 class Withdrawal(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     need: Need
-    basis: int
     second: str = ""
 
 
@@ -127,12 +119,14 @@ class Steps(Tagged, frozen=True):
 
 
 class Paged(Tagged, frozen=True):
-    keys: list[str] = []
     numbers: list[int] = []
 
 
-class Connect(Tagged, frozen=True):
-    """An actuator exists. Until this record, every action is a shadow."""
+class Warn(Tagged, frozen=True):
+    """From a gateway: something that a person should hear of. One key pages once an hour at most."""
+
+    key: str
+    summary: str
 
 
 # From operators
@@ -149,7 +143,6 @@ class Configure(Order, frozen=True):
     replaces: int
     """The version that this was made against. If another came first, this one is refused."""
     cluster: str
-    rules: int
     policy: Policy | None = None
     policy_text: str = ""
     inventory: bytes = b""
@@ -195,6 +188,18 @@ class Hold(Switch, frozen=True):
     held: bool
     kind: str | None = None
     """The one kind of action that it keeps off the target, if not all."""
+    until: Literal["release", "recovery", "deploy"] = "release"
+    """A veto also ends by itself."""
+    deploy: int = 0
+    """The position of the deploy whose rollback it vetoes."""
+
+    @property
+    def name(self) -> str:
+        return hold_name(self.of, self.target, self.kind)
+
+
+def hold_name(of: Target, target: str, kind: str | None) -> str:
+    return target_key(of, target) if kind is None else repr((kind, of, target))
 
 
 class SetMode(Switch, frozen=True, tag="mode"):
@@ -235,6 +240,7 @@ class NewGeneration(Order, frozen=True, tag="generation"):
     cause: str
     machines: list[Machine] = []
     """If given, these replace all that the cluster had."""
+    revoke_tokens: bool = False
 
 
 class Grant(Order, frozen=True):
@@ -247,10 +253,10 @@ class Revoke(Order, frozen=True):
     name: str
 
 
-Control = (
-    Retract | Enlist | Stop | Hold | SetMode | Approve | Resolve | Setting | NewGeneration | Grant | Revoke
+Control = Stop | Hold | SetMode | Approve | Resolve | Setting | NewGeneration | Grant | Revoke
+Record = (
+    Join | Report | Claim | Result | Steps | Paged | Warn | Configure | Enlist | Retract | Request | Control
 )
-Record = Join | Report | Claim | Result | Steps | Paged | Connect | Configure | Request | Control
 
 
 _decoder: msgspec.msgpack.Decoder[Record] = msgspec.msgpack.Decoder(Record)
@@ -264,3 +270,17 @@ def unpack_record(payload: bytes) -> Record:
     if payload[:1] != FORMAT:
         raise Malformed(f"a record has format {payload[:1]!r}, which needs a newer Galewatch")
     return _decoder.decode(memoryview(payload)[1:])
+
+
+class _Heading(msgspec.Struct):
+    type: str
+    worker: str = ""
+
+
+def reporter(entry: Entry) -> str | None:
+    """The worker whose report an entry holds, even if the rest of it cannot be read."""
+    try:
+        heading = msgspec.msgpack.decode(entry.payload[1:], type=_Heading)
+    except msgspec.DecodeError:
+        return None
+    return heading.worker if entry.holds_record and heading.type == "report" else None

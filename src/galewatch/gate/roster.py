@@ -25,6 +25,10 @@ IMBALANCE_MAX = 1.5
 """Groups move for balance only when a worker carries this many times its fair share."""
 
 
+def replica_name(group: str, zone: int) -> str:
+    return f"{group}/r{zone + 1}"
+
+
 class Worker(msgspec.Struct):
     machine: Machine
     session: str | None = None
@@ -62,6 +66,10 @@ class Roster(msgspec.Struct):
             if machine.name not in self.workers or self.workers[machine.name].machine != machine:
                 self.workers[machine.name] = Worker(machine, heard_steady=heard_steady)
 
+    def replace_all(self, machines: list[Machine], clock: Clock) -> None:
+        self.workers.clear()
+        self.enlist(Enlist(machines), clock)
+
     def join(self, join: Join, clock: Clock) -> None:
         worker = self.workers.get(join.worker)
         if worker and worker.session != join.session:
@@ -84,8 +92,9 @@ class Roster(msgspec.Struct):
         worker = self.workers.get(name)
         return worker if worker and worker.session == session else None
 
-    def replicas_voting(self, group: str, clock: Clock) -> int:
-        return sum(group in worker.groups and worker.is_voting(clock) for worker in self.workers.values())
+    def sessions(self, clock: Clock) -> dict[str, str]:
+        """Of the workers that are voting."""
+        return {name: w.session for name, w in self.workers.items() if w.session and w.is_voting(clock)}
 
     def place(self, groups: list[str], clock: Clock) -> None:
         """Gives each group a replica in each zone, and moves as few as it can."""

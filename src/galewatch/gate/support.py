@@ -1,79 +1,61 @@
-"""When the replicas' votes are enough.
+"""When the replicas' votes are enough. `journal/honest-votes.md` has the rules that were compared.
 
-Every answer that a replica has given to a question is counted, across rounds and slots. So asking again
-makes the tally more certain, and is never a fresh throw of the dice. `journal/support-rule.md` has the
-rules that were compared.
+A replica has one vote on a need, and its newest answer replaces its last. A vote is about one episode, and
+lasts a minute from when its call began.
 """
 
+import math
+from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
 
-from galewatch.gate.records import Proposal
+from galewatch.policy.schema import Params
 
-LEAD_TO_ACT = 2
-PATIENCE_S = 3.3
-"""A slot that has been open this long takes any majority of two or more. By then a look-alike has nearly
-always collected its objections, so this costs few wrong actions, and it cuts off the slowest calls."""
-LEAD_TO_DISMISS = 4
+VOTE_LASTS_S = 60.0
+NOES_TO_DISMISS = 4
 """More than to act: a dismissal waits a minute for its review, so a wrong one costs a missed action."""
 
-Mood = Literal["waiting", "split", "settled"]
-"""What replicas are told of the votes so far: whether more are needed, never which way they lean."""
+Mood = Literal["waiting", "split", "settled", "dismissed"]
+"""What replicas are told of the votes so far. While more are needed, they never hear which way those lean."""
 
 
-class Ballot(msgspec.Struct, gc=False):
-    """One replica's answers to one question."""
+class Vote(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One replica's newest answer: its proposal, less the trace."""
 
+    replica: str
     worker: str
     session: str
-    basis: int
-    ayes: int = 0
-    noes: int = 0
-    call: str = ""
-    latest: Proposal | None = None
-    """None once withdrawn."""
-    position: int = 0
-    second: str = ""
-    """The replica's group, if it is not the need's owner."""
+    position: int
+    """Of the report that holds the proposal."""
+    act: bool
+    params: Params
+    call: str
+    reasoned_at: int
+    began: float
+    after: int
+    round: int
+    summary: str
 
 
-class Tally(msgspec.Struct, frozen=True, gc=False):
-    backers: list[Ballot]
-    votes_for: int
-    votes_against: int
+class Tally(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The votes that are about a need's present episode."""
 
-    @classmethod
-    def of(cls, act: bool, backers: list[Ballot], ballots: list[Ballot]) -> "Tally":
-        """Only backers count in favour. Dissent counts even from a replica that has since fallen silent."""
-        if not backers:
-            return cls(backers, 0, 0)
-        basis, votes_for, against = backers[0].basis, 0, 0
-        for ballot in backers:
-            basis, votes_for = min(basis, ballot.basis), votes_for + (ballot.ayes if act else ballot.noes)
-        for ballot in ballots:
-            if ballot.basis >= basis:
-                against += ballot.noes if act else ballot.ayes
-        return cls(backers, votes_for, against)
+    ayes: tuple[Vote, ...]
+    noes: tuple[Vote, ...]
+    ayes_needed: int
+    is_dismissed: bool
 
-    @property
-    def lead(self) -> int:
-        return self.votes_for - self.votes_against
-
-    @property
-    def is_seconded(self) -> bool:
-        """Two groups' replicas on one worker share their perception, and so cannot second each other."""
-        return len({ballot.worker for ballot in self.backers}) >= 2
-
-    def carries_action(self, open_s: float) -> bool:
-        enough = self.lead >= LEAD_TO_ACT or self.votes_for >= 3 or open_s >= PATIENCE_S
-        return self.lead > 0 and enough and self.is_seconded
-
-    def carries_dismissal(self) -> bool:
-        return self.lead >= LEAD_TO_DISMISS and self.is_seconded
+    def carries(self, backers: Sequence[Vote]) -> bool:
+        """Only some ayes may be fresh enough to count. Every no does, even from a replica that has died."""
+        return len(backers) >= self.ayes_needed and len(backers) > len(self.noes) and is_seconded(backers)
 
 
-def still_dismissed(ballots: list[Ballot]) -> bool:
-    """False once a late vote has narrowed the lead, or new evidence has changed the question."""
-    basis = max((ballot.basis for ballot in ballots), default=0)
-    return sum(b.noes - b.ayes for b in ballots if b.basis == basis) >= LEAD_TO_DISMISS
+def is_seconded(votes: Sequence[Vote]) -> bool:
+    """Two groups' replicas on one worker share their perception, and so cannot second each other."""
+    return len({vote.worker for vote in votes}) >= 2
+
+
+def ayes_to_overturn(seats: int, alive: int) -> int:
+    """After a dismissal, so that asking again cannot win by luck: four fifths, or all that are alive."""
+    return min(math.ceil(4 * seats / 5), alive)

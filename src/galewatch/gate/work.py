@@ -3,7 +3,7 @@
 import msgspec
 
 from galewatch.gate.actions import Act
-from galewatch.gate.decisions import Page
+from galewatch.gate.pages import Page
 from galewatch.gate.records import SettingName
 from galewatch.wire.rpc import Method
 

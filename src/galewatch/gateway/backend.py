@@ -10,11 +10,10 @@ import zstandard
 
 from galewatch.bell import Bell
 from galewatch.cluster.config import ZONES, Port, Site
-from galewatch.errors import InvalidInput, Unavailable
+from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.evidence.index import SeriesIndex
 from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
-from galewatch.gate.desk import Refusal
 from galewatch.gate.memory import Answer
 from galewatch.gateway.polls import DecisionPolls
 from galewatch.gateway.settings import founding
@@ -107,7 +106,6 @@ class Backend:
         return records.Configure(
             replaces,
             self.site.cluster.id[:8],
-            records.RULES,
             parse_policy(policy) if policy is not None else None,
             policy.decode("utf-8-sig", "replace") if policy else "",
             packed,

@@ -10,17 +10,17 @@ import logging
 import msgspec
 import zstandard
 from aiohttp import web
-from msgspec import UNSET
 
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate import api, records
-from galewatch.gate.desk import Refusal
+from galewatch.gate.trial import try_out
 from galewatch.gateway.backend import SLOW_S, Backend
 from galewatch.gateway.controls import settings_at_head
 from galewatch.gateway.http import BACKEND, authorize, json_response, query_number, read_body
 from galewatch.gateway.settings import check_kinds
 from galewatch.policy.inventory import INVENTORY_BYTES_MAX, Inventory
 from galewatch.policy.parse import POLICY_BYTES_MAX
+from galewatch.policy.world import World
 
 log = logging.getLogger(__name__)
 
@@ -50,7 +50,7 @@ class Applied(msgspec.Struct):
 async def get_policy(request: web.Request) -> web.Response:
     authorize(request, "read")
     settings = await settings_at_head(request.app[BACKEND])
-    return json_response(PolicyText(settings.version, settings.policy_text, settings.rules))
+    return json_response(PolicyText(settings.version, settings.policy_text, records.RULES))
 
 
 @routes.put("/v1/policy")
@@ -59,14 +59,11 @@ async def put_policy(request: web.Request) -> web.Response:
     text = await read_body(request, POLICY_BYTES_MAX)
     configure = await asyncio.to_thread(backend.configure, replaces, text, None, author)
     settings = await settings_at_head(backend)
-    rules = await _rules(backend, settings)
-    if (configure.policy_text, rules) == (settings.policy_text, settings.rules):
+    if configure.policy_text == settings.policy_text:
         return json_response(Applied(settings.version, changed=False))
     assert configure.policy
     check_kinds(settings.controls.setting("actuator"), configure.policy)
-    if rules < 2 and any(action.second_group is not UNSET for action in configure.policy.actions.values()):
-        raise Refusal("conflict", "second_group needs every log member to be upgraded, and running")
-    return await _apply(backend, configure, rules, "policy")
+    return await _apply(backend, configure, "policy")
 
 
 @routes.get("/v1/inventory")
@@ -88,7 +85,7 @@ async def put_inventory(request: web.Request) -> web.Response:
         version, current = await _inventory(backend)
         if zstandard.decompress(configure.inventory) == bytes(current):
             return json_response(Applied(version, changed=False))
-        return await _apply(backend, configure, await _rules(backend, backend.settings), "inventory")
+        return await _apply(backend, configure, "inventory")
 
 
 def _replaces(request: web.Request) -> int:
@@ -97,15 +94,10 @@ def _replaces(request: web.Request) -> int:
     return version
 
 
-async def _rules(backend: Backend, settings: api.Settings) -> int:
-    """A change switches to this release's rules, but never while a gate could not follow."""
-    if settings.rules >= records.RULES:
-        return settings.rules
-    return max(settings.rules, min(records.RULES, await backend.gates.rules_known_to_all()))
-
-
-async def _apply(backend: Backend, configure: records.Configure, rules: int, what: str) -> web.Response:
-    await backend.order(msgspec.structs.replace(configure, rules=rules), patience_s=SLOW_S)
+async def _apply(backend: Backend, configure: records.Configure, what: str) -> web.Response:
+    packed = await _packed_world(backend)
+    await asyncio.to_thread(lambda: try_out(configure, World.unpack(packed)))
+    await backend.order(configure, patience_s=SLOW_S)
     version = configure.replaces + 1
     log.info("%s replaced the %s", configure.author, what, extra={"version": version})
     return json_response(Applied(version, changed=True))

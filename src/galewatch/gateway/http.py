@@ -11,9 +11,8 @@ import msgspec
 from aiohttp import web
 
 from galewatch.client.client import GENERATION_HEADER
-from galewatch.errors import InvalidInput, Unavailable
+from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate.controls import FIRST_TOKEN
-from galewatch.gate.desk import Refusal
 from galewatch.gate.records import Role
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.bodies import read_body as read_body

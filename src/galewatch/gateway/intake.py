@@ -16,9 +16,8 @@ from typing import NoReturn
 import msgspec
 
 from galewatch.bell import Bell
-from galewatch.errors import Unavailable
+from galewatch.errors import Refusal, Unavailable
 from galewatch.evidence.frame import Rows, pack_frame
-from galewatch.gate.desk import Refusal
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.pace import Pace
 from galewatch.gateway.shares import Shares

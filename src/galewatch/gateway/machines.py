@@ -10,9 +10,8 @@ from aiohttp import web
 
 from galewatch.cluster.config import STARTED_WITH, ZONES, Machine
 from galewatch.cluster.folder import check_machines, parse_machine, write_json
-from galewatch.errors import InvalidInput, Unavailable
+from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
-from galewatch.gate.desk import Refusal
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.controls import settings_at_head
 from galewatch.gateway.http import BACKEND, authorize, json_response, read_json

@@ -48,5 +48,7 @@ rules:
   rollback_or_drain: {type: exclusive, actions: [rollback_deploy, drain_host]}
   rack_budget: {type: budget, action: drain_host, per: rack, share: 0.2, at_least: 1}
   fleet_budget: {type: budget, action: drain_host, per: fleet, share: 0.15, page: true}
+  rollback_budget: {type: budget, action: rollback_deploy, per: fleet, share: 0.1, at_least: 4, within_s: 900, page: true}
+  throttle_budget: {type: budget, action: throttle_tenant, per: fleet, share: 0.25, at_least: 2, page: true}
   last_host: {type: keep, action: drain_host, hosts: 1}
   attempts: {type: rate, times: 3, per_s: 3600}

@@ -29,7 +29,7 @@ class Service(msgspec.Struct, frozen=True, gc=False):
     group: Id
     tenant: Id
     hosts: tuple[Id, ...]
-    version: str
+    version: Annotated[str, msgspec.Meta(max_length=1024)]
 
 
 class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -1,6 +1,5 @@
 """Reads a policy, and refuses a wrong one with the place and the cause."""
 
-import math
 from collections.abc import Iterator
 from importlib import resources
 
@@ -48,8 +47,10 @@ def parse_policy(text: bytes) -> Policy:
 
 def _convert(part: object, shape: object, place: str) -> object:
     try:
-        return msgspec.convert(part, shape)
-    except msgspec.ValidationError as error:
+        converted = msgspec.convert(part, shape)
+        msgspec.msgpack.encode(converted)  # YAML can spell text that is not Unicode.
+        return converted
+    except (msgspec.ValidationError, OverflowError, UnicodeError) as error:
         raise InvalidInput(f"{place}: {error}") from None
 
 
@@ -80,8 +81,8 @@ def _condition_problems(policy: Policy, condition: Condition) -> Problems:
     fires, clears = condition.fires, condition.clears
     for place, threshold in ("fires", fires), ("clears", clears):
         bounds = [bound for bound in (threshold.above, threshold.below) if bound is not None]
-        if len(bounds) != 1 or not math.isfinite(bounds[0]):
-            yield place, "give exactly one of above and below, as a finite number"
+        if len(bounds) != 1:
+            yield place, "give exactly one of above and below"
     rising = fires.above is not None and clears.below is not None and clears.below <= fires.above
     falling = fires.below is not None and clears.above is not None and clears.above >= fires.below
     if not (rising or falling):
@@ -106,8 +107,14 @@ def _action_problems(policy: Policy, name: str, action: Action, has_deploys: boo
             yield place, "failing_before_deploy is only for an action that reverts a deploy"
         elif caution.failing_before_deploy not in [premise.condition for premise in action.when]:
             yield place, f"{caution.failing_before_deploy!r} is not one of this action's conditions"
-    if action.second_group is True and action.target == "service":
+    if action.second_group and action.target == "service":
         yield "second_group", "only its own group reasons about a service"
+    if action.stays_in_service and action.target != "host":
+        yield "stays_in_service", "only a host can be in or out of service"
+    if action.reverts_deploy_within_s is not None and (
+        taken := sorted(action.params.keys() & {"from", "to"})
+    ):
+        yield f"params.{taken[0]}", "a rollback gets this from the service's deploys"
     if action.undoes is not None:
         undone = policy.actions.get(action.undoes)
         if undone is None or undone.target != action.target or undone.undoes is not None:
@@ -132,3 +139,5 @@ def _rule_problems(policy: Policy, rule: Rule) -> Problems:
         on_hosts = isinstance(rule, Keep) or rule.per == "rack"
         if on_hosts and policy.actions[rule.action].target != "host":
             yield "action", f"this rule counts hosts, and {rule.action} does not target one"
+        if isinstance(rule, Keep) and policy.actions[rule.action].stays_in_service:
+            yield "action", f"{rule.action} stays_in_service, so it costs no service a host"

@@ -6,15 +6,22 @@ from functools import cache
 from typing import Annotated, Literal
 
 import msgspec
-from msgspec import UNSET, Meta, UnsetType, field
+from msgspec import Meta, field
 
 Subject = Literal["host", "tenant", "service", "instance"]
 Target = Literal["host", "tenant", "service"]
 Params = dict[str, str | float]
 
-Positive = Annotated[float, Meta(gt=0)]
+SECONDS_MAX = 10 * 366 * 86_400
+COUNT_MAX = 1000
+
+# Every text, number and list has a bound, which also keeps out infinity and NaN.
+Name = Annotated[str, Meta(min_length=1, max_length=256)]
+Text = Annotated[str, Meta(max_length=1024)]
+Number = Annotated[float, Meta(ge=-1e300, le=1e300)]
+Seconds = Annotated[float, Meta(gt=0, le=SECONDS_MAX)]
 Share = Annotated[float, Meta(ge=0, le=1)]
-Count = Annotated[int, Meta(ge=1, le=1000)]
+Count = Annotated[int, Meta(ge=1, le=COUNT_MAX)]
 
 
 @cache
@@ -33,8 +40,8 @@ class Signal(Declared, frozen=True):
 
 
 class Threshold(Declared, frozen=True):
-    above: float | None = None
-    below: float | None = None
+    above: Number | None = None
+    below: Number | None = None
 
     def met_by(self, value: float) -> bool:
         if self.above is not None:
@@ -58,32 +65,45 @@ class Premise(Declared, frozen=True):
 
 
 class Caution(Declared, frozen=True):
-    """A look-alike: a reason for replicas to hold back an admissible action. The gate ignores these."""
+    """A declared look-alike: the gate holds the action back, whatever the votes."""
 
-    because: str
+    because: Text
     fact: str | None = None
-    equals: float = 1
+    equals: Number = 1
     failing_before_deploy: str | None = None
 
 
 class Param(Declared, frozen=True):
-    value: str | float
-    tolerance: Annotated[float, Meta(ge=0)] = 0
+    value: Text | Number
+    tolerance: Annotated[float, Meta(ge=0, le=1e300)] = 0
 
 
 class Action(Declared, frozen=True):
     target: Target
-    when: Annotated[list[Premise], Meta(min_length=1)]
-    unless: list[Caution] = []
+    when: Annotated[list[Premise], Meta(min_length=1, max_length=32)]
+    unless: Annotated[list[Caution], Meta(max_length=32)] = []
     undoes: str | None = None
-    reverts_deploy_within_s: Positive | None = None
-    params: dict[str, Param] = {}
-    second_group: bool | UnsetType = UNSET
-    """Unset is false, and is not encoded: a policy without it stays readable under rules version 1."""
+    reverts_deploy_within_s: Seconds | None = None
+    params: Annotated[dict[Name, Param], Meta(max_length=32)] = {}
+    second_group: bool = False
+    timeout_s: Seconds = 600
+    stays_in_service: bool = False
+    """For a host: it goes on serving under this action, so `keep` rules still count on it."""
+
+    def is_alike(self, ours: Params, theirs: Params) -> bool:
+        """Whether two sets of parameters mean the same action."""
+
+        def is_close(name: str) -> bool:
+            one, other = ours[name], theirs[name]
+            if isinstance(one, str) or isinstance(other, str) or name not in self.params:
+                return one == other
+            return abs(one - other) <= self.params[name].tolerance
+
+        return ours == theirs or (ours.keys() == theirs.keys() and all(map(is_close, ours)))
 
 
 class HoldDown(Declared, frozen=True, tag="hold_down"):
-    seconds: Annotated[float, Meta(ge=0)]
+    seconds: Annotated[float, Meta(ge=0, le=SECONDS_MAX)]
 
 
 class Exclusive(Declared, frozen=True, tag="exclusive"):
@@ -94,7 +114,9 @@ class Budget(Declared, frozen=True, tag="budget"):
     action: str
     per: Literal["rack", "fleet"]
     share: Share
-    at_least: Annotated[int, Meta(ge=0)] = 0
+    at_least: Annotated[int, Meta(ge=0, le=10**9)] = 0
+    within_s: Seconds | None = None
+    """Counts the targets that got the action in this long, instead of those that are under it."""
     page: bool = False
 
 
@@ -105,7 +127,7 @@ class Keep(Declared, frozen=True, tag="keep"):
 
 class Rate(Declared, frozen=True, tag="rate"):
     times: Count
-    per_s: Positive
+    per_s: Seconds
     same_params: bool = False
 
 
@@ -130,11 +152,11 @@ def bears_on(rule: Rule, kind: str) -> bool:
 
 class Policy(Declared, frozen=True):
     format: Literal[1]
-    signals: dict[str, Signal]
-    conditions: dict[str, Condition]
-    actions: dict[str, Action]
-    rules: dict[str, Rule] = {}
-    unknown_after_s: Positive = 120
+    signals: Annotated[dict[Name, Signal], Meta(max_length=COUNT_MAX)]
+    conditions: Annotated[dict[Name, Condition], Meta(max_length=COUNT_MAX)]
+    actions: Annotated[dict[Name, Action], Meta(max_length=COUNT_MAX)]
+    rules: Annotated[dict[Name, Rule], Meta(max_length=COUNT_MAX)] = {}
+    unknown_after_s: Seconds = 120
     labels: Labels = Labels()
     scrape_interval_s: Annotated[float, Meta(gt=0, le=3600)] | None = None
     """Of Prometheus and OTLP input. Unset, it is read off the samples, and is 15 s under a recording rule."""

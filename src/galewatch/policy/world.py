@@ -9,11 +9,13 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
+from galewatch.errors import InvalidInput
 from galewatch.policy.catalog import STRAY, Catalog, Numbers
 from galewatch.policy.inventory import Inventory, PackedInventory
 from galewatch.policy.layout import Layout
-from galewatch.policy.schema import Policy, Premise, Target, share_of
+from galewatch.policy.schema import HoldDown, Policy, Premise, Target, share_of
 
+SERIES_MAX = 30_000_000
 BRIEFS_PER_GROUP = 4
 """How many are kept for reuse: enough for a storm."""
 
@@ -61,12 +63,17 @@ class World:
         self.deploys_matter_s = max(
             (action.reverts_deploy_within_s or 0 for action in policy.actions.values()), default=0
         )
+        self.hold_down_s = max(
+            (r.seconds for r in policy.rules.values() if isinstance(r, HoldDown)), default=0
+        )
+        self.undos = {action.undoes: kind for kind, action in policy.actions.items() if action.undoes}
+        """For each kind that stays in force until it is undone: its undo."""
         self._index_series()
         self._owners = {kind: self._choose_owners(kind, turn) for turn, kind in enumerate(policy.actions)}
         self._seconds = {
             kind: self._choose_seconds(kind, turn)
             for turn, (kind, action) in enumerate(policy.actions.items())
-            if action.second_group is True and len(self.groups) > 1
+            if action.second_group and len(self.groups) > 1
         }
         self._kinds_reading = {
             signal: [kind for kind in policy.actions if signal in self.signals_of(kind)]
@@ -85,6 +92,14 @@ class World:
             zstandard.decompress(packed), type=tuple[Policy, PackedInventory, Catalog]
         )
         return cls(*parts, packed)
+
+    def edited(self, policy: Policy, inventory: Inventory) -> "World":
+        """The next version. It is refused if its tables would not fit a machine."""
+        catalog = self.catalog.extended(policy, inventory)
+        if catalog.size > SERIES_MAX:
+            cause = f"its signals and subjects would make {catalog.size:,} series"
+            raise InvalidInput(f"policy: {cause}, and the limit is {SERIES_MAX:,}")
+        return World(policy, inventory, catalog)
 
     @property
     def inventory(self) -> Inventory:
@@ -232,13 +247,13 @@ class World:
             return []
         return [Need(kind, target) for kind, action in self.policy.actions.items() if action.target == of]
 
-    def related(self, of: Target, target: str, to: Target) -> Numbers:
-        """The catalog numbers of the targets of type `to` that share a service with this one. They repeat if
-        they share several instances."""
+    def services_of(self, of: Target, target: str) -> Numbers:
+        """The catalog numbers of the services that an action on a target touches, each once."""
         subject = self.targets[of].get(target)
-        if of == to or subject is None:
+        if of == "service" or subject is None:
             return np.array([] if subject is None else [subject], np.int64)
-        return self._instance_subjects[to].take(self._instances[of].of(subject))
+        services = self._instance_subjects["service"].take(self._instances[of].of(subject))
+        return services if of == "host" else np.unique(services)
 
     def named(self, of: Target, numbers: Numbers) -> Iterator[str]:
         return map(self.catalog.names(of).__getitem__, numbers.tolist())

@@ -5,12 +5,18 @@ import math
 import random
 from dataclasses import dataclass
 from statistics import NormalDist
-from typing import NamedTuple, Protocol
+from typing import Annotated, NamedTuple, Protocol
+
+import msgspec
 
 from galewatch.cluster.config import ReasonerSettings
-from galewatch.policy.schema import Action, Caution, Params
+from galewatch.policy.schema import Action, Name, Number, Params, Text
 from galewatch.policy.world import Need
 from galewatch.replica.lineage import Belief
+
+TRACE_LINES_MAX, LINE_CHARACTERS_MAX = 50, 500
+SHARED_ERROR_S = 60
+"""Calls about one need in the same minute can share an error."""
 
 
 class Seat(NamedTuple):
@@ -30,9 +36,11 @@ class Question:
     action: Action
     params: Params
     beliefs: list[Belief]
-    basis: int
     reasoned_at: int
-    asked_before: int
+    began: float
+    """The log time at `reasoned_at`."""
+    number: int
+    """Counts the worker's calls."""
 
     @property
     def need(self) -> Need:
@@ -46,10 +54,25 @@ class Conclusion:
     summary: str
     trace: list[str]
 
+    def bounded(self) -> "Conclusion":
+        """As it may enter the log. Raises if it is not what it claims to be."""
+        trace = [line[:LINE_CHARACTERS_MAX] for line in self.trace[:TRACE_LINES_MAX]]
+        fields = self.act, self.params, self.summary[:LINE_CHARACTERS_MAX], trace
+        return Conclusion(*_bounded_fields.decode(msgspec.msgpack.encode(fields)))
+
+
+_bounded_fields = msgspec.msgpack.Decoder(
+    tuple[bool, Annotated[dict[Name, Text | Number], msgspec.Meta(max_length=64)], str, list[str]]
+)
+
 
 class Reasoner(Protocol):
     async def reason(self, question: Question) -> Conclusion:
         """May be cancelled, when the beliefs behind the question change or its slot closes."""
+
+
+def open_reasoner(setting: str | None) -> Reasoner:
+    return SeededReasoner(msgspec.json.decode(setting or "{}", type=ReasonerSettings))
 
 
 class SeededReasoner:
@@ -71,30 +94,21 @@ class SeededReasoner:
     def think(self, question: Question) -> tuple[float, Conclusion]:
         """How long the call takes, and what it concludes."""
         settings, q = self._settings, question
-        own = random.Random(f"{settings.seed} {q.replica} {q.need} {q.reasoned_at} {q.asked_before}")
+        own = random.Random(f"{settings.seed} {q.replica} {q.need} {q.reasoned_at} {q.number}")
         delay_s = own.lognormvariate(math.log(settings.median_s), self._sigma)
         errs = own.random() < settings.error
         if settings.correlation:
-            shared = random.Random(f"{settings.seed} {q.need} {q.basis}")
+            shared = random.Random(f"{settings.seed} {q.need} {q.began // SHARED_ERROR_S}")
             if shared.random() < settings.correlation:
                 errs = shared.random() < settings.error
-        caution = next((c for c in q.action.unless if any(_bears_out(b, c) for b in q.beliefs)), None)
-        act = (caution is None) != errs
+        act = not errs  # It is never asked about a declared look-alike, and knows of no others.
         params: Params = {
             name: value
             if isinstance(value, str)
             else value + own.uniform(-1, 1) * q.action.params[name].tolerance
             for name, value in q.params.items()
         }
-        return delay_s, Conclusion(act, params, *_narrate(q, caution, act, own))
-
-
-def _bears_out(belief: Belief, caution: Caution) -> bool:
-    if (belief.about, belief.signal) == ("doubt", caution.fact):
-        return True
-    if caution.fact is not None:
-        return (belief.about, belief.name, belief.value) == ("fact", caution.fact, caution.equals)
-    return (belief.about, belief.name) == ("failing_before_deploy", caution.failing_before_deploy)
+        return delay_s, Conclusion(act, params, *_narrate(q, act, own))
 
 
 _OPENINGS = ("Asking whether {target} needs {kind}", "{kind} for {target}?", "Weighing {kind} on {target}")
@@ -107,7 +121,6 @@ _NOTING = (
     "I believe that",
 )
 _ALL_CLEAR = ("nothing explains it away", "I know of no planned cause", "no look-alike fits")
-_OVERLOOKED = ("that looks out of date", "the symptom outweighs that", "I doubt that it applies here")
 _DOUBTS = ("this could be a sensor fault", "it may pass by itself", "the pattern is too thin to trust")
 _FOR = (
     "Go ahead with {kind} on {target}: {why}",
@@ -117,9 +130,7 @@ _FOR = (
 _AGAINST = ("Leave {target} alone: {why}", "No {kind} for {target}, since {why}", "Hold off, because {why}")
 
 
-def _narrate(
-    question: Question, caution: Caution | None, act: bool, rng: random.Random
-) -> tuple[str, list[str]]:
+def _narrate(question: Question, act: bool, rng: random.Random) -> tuple[str, list[str]]:
     """A summary and a trace. Each call walks its own sample of the beliefs, in its own order and words."""
     names = {"kind": question.need.kind, "target": question.need.target}
     known = list(dict.fromkeys(b for belief in question.beliefs for b in (belief, *belief.rests_on)))
@@ -128,10 +139,6 @@ def _narrate(
     trace += [
         f"{rng.choice(_NOTING)} {belief.claim} (confidence {belief.confidence:.2f})" for belief in walked
     ]
-    if caution is None:
-        why = rng.choice(_ALL_CLEAR if act else _DOUBTS)
-    else:
-        trace.append(f"It may be that {caution.because}")
-        why = rng.choice(_OVERLOOKED) if act else caution.because
+    why = rng.choice(_ALL_CLEAR if act else _DOUBTS)
     trace.append(f"So {why}")
     return rng.choice(_FOR if act else _AGAINST).format(why=why, **names), trace

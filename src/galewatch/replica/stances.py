@@ -2,26 +2,26 @@
 
 Invariants:
 - A replica has at most one call in flight for a need, and every proposal is one finished call.
-- A report's prefix is never ahead of the recheck: before it names a position, every proposal whose beliefs
+- A report's prefix is never ahead of the recheck: before it names a position, every proposal whose grounds
   changed up to that position has been withdrawn, in that report or an earlier one.
 
 Replicas reason ahead of the slot when they can (`foresight.py`), and only as many as it takes (`turns.py`).
 """
 
 import math
-from dataclasses import dataclass, replace
-from typing import TypeVar
+from dataclasses import dataclass
 
-from galewatch.evidence.premises import Standing, possible_params, symptoms_since
+from galewatch.evidence import premises
+from galewatch.evidence.premises import Plan, Standing
 from galewatch.evidence.samples import Samples
 from galewatch.gate import api
 from galewatch.gate.records import Proposal, Report, Withdrawal
-from galewatch.policy.schema import Params
+from galewatch.gate.roster import replica_name
+from galewatch.gate.support import VOTE_LASTS_S
 from galewatch.policy.world import Need, split_key
 from galewatch.replica import turns
 from galewatch.replica.beliefs import Beliefs
-from galewatch.replica.foresight import due_in
-from galewatch.replica.lineage import Belief
+from galewatch.replica.foresight import forecast
 from galewatch.replica.load import LoadMeter
 from galewatch.replica.reasoner import Conclusion, Question, Seat
 
@@ -29,34 +29,24 @@ REPORT_BUSY_S = 0.1
 """Between reports while one of this worker's slots is open."""
 REPORT_IDLE_S = 0.5
 PROPOSALS_PER_REPORT_MAX = 2000
-FORGET_AFTER_S = 900.0
-"""A conclusion is kept this long after its symptom, so a flapping series is not reasoned about anew."""
-SUPPOSING = "Supposing that the look-alike has ended, as it since has"
+RENEW_AFTER_S = VOTE_LASTS_S - 15
+"""Leaves time for the next call before a vote lapses."""
 ALARM_GRAIN_S = 0.25
+LOOK_AGAIN_S = 0.5
+"""For a need that waits only for more samples of the same, of which the fold says nothing."""
 
 _UNTOUCHED = Standing()
-K = TypeVar("K")
-V = TypeVar("V")
 
 
 @dataclass
 class Stance:
-    """One replica's position on one need, for as long as the beliefs behind it stay the same."""
+    """One replica's position on one need, for as long as the action and its episode stay the same."""
 
     seat: Seat
-    basis: int
-    params: Params
-    settled_at: int
-    wanted_at: float
+    plan: Plan
+    after: int
     asking: Question | None = None
     proposal: Proposal | None = None
-    asked: int = 0
-    recalled_at: float | None = None
-    """When it heard that the gate wants another answer."""
-    supposed: Question | None = None
-    """While a look-alike holds it back: the same question, supposing that the look-alike has ended."""
-    plan: Conclusion | None = None
-    """The answer to that, which becomes a proposal only if the supposition comes true."""
 
 
 class Stances:
@@ -65,12 +55,13 @@ class Stances:
         self._load = LoadMeter(self._world, groups)
         self._stances: dict[Seat, Stance] = {}
         self._standings: dict[str, Standing] = {}
-        self._asked_by_gate: dict[Need, api.Question] = {}
+        self._asked: dict[Need, tuple[api.Question, float]] = {}
+        """What the gate last said of a need, and when."""
         self._open: set[Need] = set()
         self._alarms: dict[Need, float] = {}
         self._proposals: dict[Seat, Proposal] = {}
         self._withdrawals: dict[Seat, Withdrawal] = {}
-        self.prefix, self._time, self._swept_time, self._next_alarm = 0, 0.0, 0.0, 0.0
+        self.prefix, self._time, self._next_alarm, self._calls_made = 0, 0.0, 0.0, 0
         self.urgent = False
         """Whether the gate is waiting for something that the next report will say."""
         self.calls: dict[Seat, Question | None] = {}
@@ -88,7 +79,7 @@ class Stances:
     def resume(self, opening: api.Update) -> None:
         """Starts a session. The beliefs must have been brought up to the opening's position."""
         self._beliefs.stirred.update(seat.need for seat in self._stances)
-        self._standings, self._asked_by_gate, self._open = {}, {}, set()
+        self._standings, self._asked, self._open = {}, {}, set()
         self._proposals = {seat: stance.proposal for seat, stance in self._stances.items() if stance.proposal}
         self.absorb(opening)
         self.urgent = True
@@ -99,21 +90,23 @@ class Stances:
         for samples in map(Samples.unpack, update.samples) if events is None else events:
             self._beliefs.seen.fold(samples)
             self._load.count(samples)
+        self.prefix, self._time = update.position, update.time
         for key, standing in update.standings.items():
-            _assign(self._standings, key, standing, _UNTOUCHED)
+            self._standings[key] = standing
+            if standing == _UNTOUCHED:
+                del self._standings[key]
             stirred.update(self._world.needs_on(*split_key(key)))
         for question in update.questions:
-            _assign(self._asked_by_gate, question.need, question, api.Question(question.need))
+            self._asked[question.need] = question, self._time
+            if question == api.Question(question.need):
+                del self._asked[question.need]
             (self._open.add if question.open else self._open.discard)(question.need)
             stirred.add(question.need)
-        self.prefix, self._time = update.position, update.time
-        if self._time - self._swept_time > FORGET_AFTER_S / 10:
-            self._swept_time = self._time
-            stirred.update(seat.need for seat in self._stances)
         if self._time >= self._next_alarm:
             self._next_alarm = self._time + ALARM_GRAIN_S
             stirred.update(need for need, time in self._alarms.items() if time <= self._time)
         for need in sorted(stirred):
+            self._alarms.pop(need, None)
             if seats := self._seats(need):
                 self._recheck(need, seats)
         stirred.clear()
@@ -124,155 +117,118 @@ class Stances:
         return seats + [Seat(need, group) for group in seconds if group in self._groups]
 
     def _recheck(self, need: Need, seats: list[Seat]) -> None:
-        seen, time = self._beliefs.seen, self._time
         standing = self._standings.get(self._world.key_of(need), _UNTOUCHED)
-        params = possible_params(need, seen, standing, time)
-        due_s = None
-        if params is not None and standing.unfinished is None:
-            due_s = 0.0 if need in self._open else due_in(need, seen, time)
-        self._alarms.pop(need, None)
-        if due_s is None and not any(seat in self._stances for seat in seats):
+        found = self._prospect(need, standing)
+        if found is None:
+            for seat in seats:
+                self._withdraw(seat)
             return
-        basis = max(self._beliefs.basis(need), standing.settled_at)
+        plan, began, outlook = found
         for seat in seats:
-            self._revise(seat, basis, params, standing, wanted=due_s is not None)
-        if params is None or due_s is None:
-            return
-        since = symptoms_since(need, seen, time) if due_s == 0 else None
-        if idle := [seat for seat in seats if seat not in self._stances]:
-            outlook = turns.Outlook(
-                due_s,
-                held_s=standing.free_at - time,
-                has_fired=since is not None and max(since) > basis,
-                is_explained=bool(self._look_alikes(need)),
-                asked=self._from_gate(need),
-            )
-            for seat in idle:
-                if self._is_called_on(seat, outlook):
-                    self._stances[seat] = Stance(seat, basis, params, standing.settled_at, time)
-        for stance in filter(None, map(self._stances.get, seats)):
-            self._pursue(stance, admissible=need in self._open or since is not None)
+            if (stance := self._stances.get(seat)) and self._is_outdated(
+                stance, plan, standing, began, outlook
+            ):
+                self._withdraw(seat)
+            stance = self._stances.get(seat) or Stance(seat, plan, standing.settled_at)
+            self.urgent |= outlook.holds and stance.proposal is not None and not outlook.asked.parked
+            if stance.asking is None and self._is_time(need, self._asks_in(stance, outlook)):
+                self._ask(stance)
 
-    def _pursue(self, stance: Stance, admissible: bool) -> None:
-        """Starts whichever call is owed. The second group answers a question once, and makes no plans."""
+    def _prospect(self, need: Need, standing: Standing) -> tuple[Plan, int, turns.Outlook] | None:
+        """The action, where its episode began, and how pressing it is. None if it is not worth a call."""
+        seen, time, action = self._beliefs.seen, self._time, self._world.policy.actions[need.kind]
+        if standing.unfinished is not None:
+            return None
+        plan = premises.plan(need.kind, action, standing, premises.notices_for(need, seen), time)
+        if plan is None or plan.look_alike or premises.explaining_fact(need, seen)[0] is not None:
+            return None
+        if symptoms := premises.symptoms(need, seen, time):
+            if not plan.is_shown_by(symptoms):
+                self._is_time(need, LOOK_AGAIN_S)
+                return None
+            due_s, began = 0.0, symptoms.began
+        elif premises.awaits_proof(need, seen, time):
+            self._is_time(need, LOOK_AGAIN_S)
+            return None
+        elif expected := forecast(need, seen, time):
+            due_s, began = expected
+        else:
+            return None
+        asked, asked_at = self._asked.get(need) or (api.Question(need), time)
+        outlook = turns.Outlook(due_s, standing.free_at - time, symptoms is not None, asked, time - asked_at)
+        return plan, max(began, plan.deploy), outlook
+
+    def _is_outdated(
+        self, stance: Stance, plan: Plan, standing: Standing, began: int, outlook: turns.Outlook
+    ) -> bool:
+        """The forecast moves with each series that turns, so a call runs on until it is surely void."""
+        if (plan, standing.settled_at) != (stance.plan, stance.after):
+            return True
+        if stance.proposal:
+            return stance.proposal.reasoned_at < began
+        return stance.asking is not None and outlook.holds and stance.asking.reasoned_at < began
+
+    def _asks_in(self, stance: Stance, outlook: turns.Outlook) -> float | None:
         need, second = stance.seat
-        self.urgent |= admissible and stance.proposal is not None
-        if stance.proposal and second:
-            return
-        if stance.proposal is None or self._is_recalled(stance, stance.proposal):
-            if stance.asking is None or (stance.proposal and stance.asking is stance.supposed):
-                stance.supposed = stance.supposed if stance.plan else None
-                self._ask(stance, self._beliefs.about(need), stance.basis)
-        elif admissible and not (need in self._open or stance.asking or stance.supposed):
-            self._suppose(stance)
-
-    def _from_gate(self, need: Need) -> api.Question:
-        return self._asked_by_gate.get(need) or api.Question(need)
-
-    def _is_called_on(self, seat: Seat, outlook: turns.Outlook) -> bool:
-        if seat.second:
-            return turns.second_joins(outlook)
-        return self._is_time(seat.need, self._turn(seat.need).starts_in(outlook))
-
-    def _is_recalled(self, stance: Stance, proposal: Proposal) -> bool:
-        need = proposal.need
-        asked = self._from_gate(need)
-        if proposal.round >= asked.round:
-            stance.recalled_at = None
-            return False
-        stance.recalled_at = stance.recalled_at or self._time
-        return self._is_time(need, self._turn(need).answers_again_in(asked, self._time - stance.recalled_at))
-
-    def _turn(self, need: Need) -> turns.Turn:
-        return turns.Turn.of(need, self._world.policy.actions[need.kind], self._zone)
+        wait_s, asked = turns.starts_in(need, self._zone, bool(second), outlook), outlook.asked
+        if stance.proposal is None:
+            return wait_s
+        if asked.mood == "dismissed" or asked.parked:
+            return None
+        if stance.proposal.round < asked.round and asked.mood != "settled":
+            return 0.0
+        return max(
+            stance.proposal.began + RENEW_AFTER_S - self._time, outlook.held_s - turns.HOLD_DOWN_LEADS_S[0]
+        )
 
     def _is_time(self, need: Need, wait_s: float | None) -> bool:
         """If that time is still to come, sets an alarm."""
         if wait_s is not None and wait_s > 0:
-            self._alarms[need] = self._time + wait_s
+            self._alarms[need] = min(self._time + wait_s, self._alarms.get(need, math.inf))
         return wait_s is not None and wait_s <= 0
 
-    def _revise(
-        self, seat: Seat, basis: int, params: Params | None, standing: Standing, wanted: bool
-    ) -> None:
-        """Withdraws whatever rested on beliefs that have changed."""
-        old = self._stances.get(seat)
-        if old is None:
+    def _withdraw(self, seat: Seat) -> None:
+        if (old := self._stances.pop(seat, None)) is None:
             return
-        if wanted:
-            old.wanted_at = self._time
-        if (basis, params) == (old.basis, old.params) and self._time - old.wanted_at <= FORGET_AFTER_S:
-            return
-        del self._stances[seat]
         if old.proposal:
             self._proposals.pop(seat, None)
-            self._withdrawals[seat] = Withdrawal(seat.need, basis, seat.second)
-        comes_true = (params, standing.settled_at) == (old.params, old.settled_at) and basis != old.basis
-        if old.supposed and comes_true and self._has_come_true(old.supposed):
-            new = self._stances[seat] = Stance(
-                seat, basis, old.params, old.settled_at, old.wanted_at, asked=old.asked
-            )
-            if old.plan is None:
-                new.asking = old.supposed
-                return
-            self._propose(new, old.supposed, old.plan)
+            self._withdrawals[seat] = Withdrawal(*seat)
         if old.asking:
             self.calls[seat] = None
 
-    def _look_alikes(self, need: Need) -> list[Belief]:
-        """The beliefs that hold an action back, and that a later event may end."""
-        cautions = {(c.fact, c.equals) for c in self._world.policy.actions[need.kind].unless if c.fact}
-        lasting = self._beliefs.lasting(need) if cautions else ()
-        return [b for b in lasting if b.about == "fact" and (b.name, b.value) in cautions]
-
-    def _has_come_true(self, supposed: Question) -> bool:
-        """No look-alike is left, and nothing else but symptoms has changed since the question was asked."""
-        facts = {caution.fact for caution in supposed.action.unless}
-
-        def others(beliefs: list[Belief]) -> list[str]:
-            return [b.claim for b in beliefs if b.about != "condition" and b.name not in facts]
-
-        now = self._beliefs.about(supposed.need)
-        return not self._look_alikes(supposed.need) and others(now) == others(supposed.beliefs)
-
-    def _suppose(self, stance: Stance) -> None:
-        need = stance.seat.need
-        if self._turn(need).in_first_line and (look_alikes := self._look_alikes(need)):
-            beliefs = [belief for belief in self._beliefs.about(need) if belief not in look_alikes]
-            stance.supposed = self._ask(stance, beliefs, stance.basis + 1)
-
-    def _ask(self, stance: Stance, beliefs: list[Belief], basis: int) -> Question:
+    def _ask(self, stance: Stance) -> None:
         need, second = seat = stance.seat
-        replica = f"{second or self._world.owner(need)}/r{self._zone + 1}"
-        action = self._world.policy.actions[need.kind]
-        question = Question(replica, seat, action, stance.params, beliefs, basis, self.prefix, stance.asked)
-        stance.asking = self.calls[seat] = question
-        stance.asked += 1
-        return question
+        self._stances[seat] = stance
+        self._calls_made += 1
+        stance.asking = self.calls[seat] = Question(
+            replica_name(second or self._world.owner(need), self._zone),
+            seat,
+            self._world.policy.actions[need.kind],
+            stance.plan.params,
+            self._beliefs.about(need),
+            self.prefix,
+            self._time,
+            self._calls_made,
+        )
 
-    def conclude(self, question: Question, conclusion: Conclusion) -> None:
-        """A call has finished. It counts only if every recheck since it began has left it standing."""
-        stance = self._stances.get(question.seat)
+    def conclude(self, question: Question, conclusion: Conclusion | None) -> None:
+        """A call has ended. It counts only if it has a conclusion, and every recheck has left it standing."""
+        stance, need = self._stances.get(question.seat), question.need
         if stance is None or stance.asking is not question:
             return
         stance.asking = None
-        if question is stance.supposed:
-            stance.plan = replace(conclusion, trace=[SUPPOSING, *conclusion.trace])
-        else:
-            self._propose(stance, question, conclusion)
-        self._beliefs.stirred.add(question.need)
-
-    def _propose(self, stance: Stance, question: Question, conclusion: Conclusion) -> None:
-        need = question.need
+        self._beliefs.stirred.add(need)
+        if conclusion is None:
+            return
         stance.proposal = self._proposals[stance.seat] = Proposal(
             need=need,
-            call=f"{question.reasoned_at}.{question.asked_before}",
+            call=f"{question.reasoned_at}.{question.number}",
             act=conclusion.act,
             params=conclusion.params,
-            basis=stance.basis,
             reasoned_at=question.reasoned_at,
-            round=self._from_gate(need).round,
-            watches=[caution.fact for caution in question.action.unless if caution.fact],
+            began=question.began,
+            after=stance.after,
+            round=self._asked[need][0].round if need in self._asked else 0,
             summary=conclusion.summary,
             trace=conclusion.trace,
             lineage=self._beliefs.weigher.reasons(question.beliefs),
@@ -286,10 +242,3 @@ class Stances:
         proposals = [self._proposals.pop(seat) for seat in list(self._proposals)[:PROPOSALS_PER_REPORT_MAX]]
         self.urgent = bool(self._proposals)
         return Report(worker, session, seq, self.prefix, withdrawals, proposals, self._load.take(self._time))
-
-
-def _assign(table: dict[K, V], key: K, value: V, default: V) -> None:
-    if value == default:
-        table.pop(key, None)
-    else:
-        table[key] = value

@@ -9,6 +9,7 @@ import asyncio
 import itertools
 import logging
 import secrets
+from collections.abc import Callable
 from typing import NoReturn
 
 import msgspec
@@ -21,6 +22,7 @@ from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate.client import GateClient
 from galewatch.gate.records import Join, Report
+from galewatch.gate.support import VOTE_LASTS_S
 from galewatch.log.client import LogClient
 from galewatch.policy.world import World
 from galewatch.replica import api
@@ -29,7 +31,7 @@ from galewatch.replica.divergence import Comparison, View
 from galewatch.replica.feeder import Feeder
 from galewatch.replica.memory import Checkpoint, Memory
 from galewatch.replica.peers import TRANSFER_S, Peers, covers_any, open_checkpoint
-from galewatch.replica.reasoner import Question, Reasoner, Seat, SeededReasoner
+from galewatch.replica.reasoner import Question, Reasoner, Seat, open_reasoner
 from galewatch.replica.stances import REPORT_IDLE_S, Stances
 from galewatch.replica.subscriber import Subscriber
 from galewatch.wire.rpc import Server
@@ -39,17 +41,21 @@ log = logging.getLogger(__name__)
 COMPARE_EVERY_S = 5.0
 REPLAY_BYTES_MAX = 1 << 20
 RESEND_GAP_S = 0.01
+AFTER_FAILURE_S = 2.0
+"""Before a replica asks a failing reasoner the same question again."""
 REPORT_GAP_S = 0.002
 """For each machine, so that all workers together append at most 500 reports a second."""
 
 
 async def serve(site: Site) -> None:
-    await Worker(site, SeededReasoner(site.cluster.reasoner)).run()
+    await Worker(site, open_reasoner).run()
 
 
 class Worker:
-    def __init__(self, site: Site, reasoner: Reasoner) -> None:
-        self._site, self._reasoner, self._name = site, reasoner, site.machine.name
+    def __init__(self, site: Site, open_reasoner: Callable[[str | None], Reasoner]) -> None:
+        self._site, self._name = site, site.machine.name
+        self._open_reasoner, self._reasoner = open_reasoner, open_reasoner(None)
+        self._reasoner_failure: str | None = None
         self._log = LogClient(site)
         self._gates = GateClient(site, self._log)
         self._peers = Peers(site, self._log, self._gates)
@@ -150,12 +156,15 @@ class Worker:
         asking = msgspec.structs.replace(session, version=old.world.catalog.version if old else -1)
         assignment = await self._gates.ask(gate_api.ASSIGNMENT, asking, TRANSFER_S)
         self._peers.meet(assignment.machines)
+        self._reasoner = self._open_reasoner(assignment.reasoner)
         self._report_gap_s = REPORT_GAP_S * len(assignment.machines)
         if old and not assignment.world and assignment.groups == old.groups:
+            old.set_aside = assignment.set_aside
             return old
         self._waiting_for = "its replicas to load their beliefs"
         world = old.world if old and not assignment.world else World.unpack(assignment.world)
         memory = Memory(world, zone, assignment.groups, assignment.refused_edits)
+        memory.set_aside = assignment.set_aside
         if old and old.index >= old.whole_from:
             memory.adopt(msgspec.msgpack.decode(old.checkpoint(), type=Checkpoint), old.beliefs.world)
         if memory.missing.any():
@@ -167,6 +176,7 @@ class Worker:
     async def _look_ahead(self, memory: Memory) -> Memory:
         """A peer that was down when this worker began to read the log may have a checkpoint by now."""
         ahead = Memory(memory.world, self._site.machine.zone, memory.groups, memory.refused_edits)
+        ahead.set_aside = memory.set_aside
         await self._peers.gather(ahead, None)
         if not checkpoints.is_far_behind(memory.position, ahead.position):
             return memory
@@ -211,7 +221,17 @@ class Worker:
                 self._calls[seat] = self._tasks.create_task(self._reason(stances, question))
 
     async def _reason(self, stances: Stances, question: Question) -> None:
-        conclusion = await self._reasoner.reason(question)
+        """A call that fails, or outlasts any vote that it could give, is an abstention."""
+        conclusion = None
+        try:
+            async with asyncio.timeout(VOTE_LASTS_S):
+                conclusion = (await self._reasoner.reason(question)).bounded()
+            self._reasoner_failure = None
+        except Exception as error:
+            if self._reasoner_failure is None:
+                log.exception("the reasoner failed")
+            self._reasoner_failure = repr(error)[:200]
+            await asyncio.sleep(AFTER_FAILURE_S)
         del self._calls[question.seat]
         stances.conclude(question, conclusion)
         self._bell.ring()

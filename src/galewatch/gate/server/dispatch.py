@@ -44,7 +44,9 @@ class Dispatcher:
         acts, whole = {}, not after or after < self._changes_from
         if whole:
             acts = {
-                a.id: a for a in gate.actions.live.values() if a.id in held or self._group_of(a.id) in groups
+                a.id: a
+                for a in gate.arbiter.targets.live.values()
+                if a.id in held or self._group_of(a.id) in groups
             }
         for index, group, act in () if whole else reversed(self._changes):
             if index <= after:
@@ -64,7 +66,7 @@ class Dispatcher:
 
     def pages(self, wanted: PagesWanted) -> Pages:
         pages, groups = Pages(self._gate.clock.index, [], []), self._groups_of(wanted.machine)
-        for page in self._gate.memory.totals.pages.values():
+        for page in self._gate.memory.pages.listed.values():
             if groups and self._group_of(page.key) in groups:
                 pages.own.append(page)
             elif not page.resolved:

@@ -130,7 +130,7 @@ class Feeds:
     def open(self, worker: str, session: str, remote: bool = False) -> Feed:
         gate, feed = self._gate, Feed(self, self._gate, worker, session, remote)
         self._seat({**self._feeds, worker: feed})
-        everything = (gate.memory.dossiers, gate.slots.cases) if feed.groups else ((), ())
+        everything = (gate.arbiter.state.targets, gate.partition.polls) if feed.groups else ((), ())
         feed.add(self._updates([feed], _Audience([feed], gate.world), *everything)[feed])
         return feed
 
@@ -177,11 +177,12 @@ class Feeds:
         gate, clock = self._gate, self._gate.clock
         updates = {feed: Update(clock.index, clock.position, clock.time, [], {}, []) for feed in feeds}
         for key in sorted(targets):
-            standing = gate.actions.standing(key)
+            standing = gate.arbiter.targets.standing(key)
             for feed in audience.hearers(key):
                 updates[feed].standings[key] = standing
         for need in sorted(needs):
-            question = Question.about(need, gate.slots.cases.get(need))
+            case, poll = gate.arbiter.cases[need], gate.partition.poll(need)
+            question = Question(need, case.slot is not None, poll.round, poll.mood, case.parked)
             for feed in audience.hearers(need):
                 updates[feed].questions.append(question)
         return updates

@@ -70,8 +70,9 @@ class Queries:
         packed = world.packed if session.version != world.catalog.version else b""
         machines = [worker.machine for worker in workers.values()]
         groups, set_aside = list(workers[session.worker].groups), self._fold.attested.set_aside
+        reasoner = memory.controls.setting("reasoner")
         return api.Assignment(
-            world.catalog.version, packed, groups, machines, memory.refused_edits, set_aside
+            world.catalog.version, packed, groups, machines, memory.refused_edits, set_aside, reasoner
         )
 
     async def _open_feed(self, session: api.Session) -> api.Update:
@@ -118,7 +119,6 @@ class Queries:
             world.policy,
             memory.policy_text,
             world.catalog if world.catalog.version != known.version else None,
-            memory.rules,
         )
 
     async def _decisions(self, read: api.Read) -> api.Decisions:
@@ -132,7 +132,7 @@ class Queries:
 
     async def _action(self, lookup: api.ActionLookup) -> bytes | None:
         await self._reach(lookup.index)
-        if act := self._gate.actions.live.get(lookup.id):
+        if act := self._gate.arbiter.targets.live.get(lookup.id):
             return msgspec.json.encode(act)
         return await self._reader.finished_action(lookup.number)
 

@@ -21,9 +21,10 @@ from galewatch.evidence.frame import pack_frame
 from galewatch.evidence.index import SeriesIndex
 from galewatch.gate import records
 from galewatch.gate.actions import Act
-from galewatch.gate.decisions import Decision, Page
-from galewatch.gate.gate import Checkpoint, Gate
-from galewatch.gate.memory import Answer, Memory
+from galewatch.gate.decisions import Decision
+from galewatch.gate.gate import Gate
+from galewatch.gate.memory import Answer
+from galewatch.gate.pages import Page
 from galewatch.gate.server.feed import Feed, Feeds
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.catalog import Catalog
@@ -54,7 +55,7 @@ class Rehearsal:
         self.actions: dict[str, Act] = {}
         self.pages: list[Page] = []
         self._reasoner = SeededReasoner(reasoner)
-        self._gate = _gate_with(World(policy, inventory, catalog or Catalog().extended(policy, inventory)))
+        self._gate = Gate(world=World(policy, inventory, catalog or Catalog().extended(policy, inventory)))
         self._feeds = Feeds(self._gate)
         self._replicas: dict[str, tuple[Feed, Stances]] = {}
         self._unapplied: list[Entry] = []
@@ -69,9 +70,10 @@ class Rehearsal:
         gate, machines = self._gate, [Machine(f"n{zone + 1}", NAME, 0, zone, True) for zone in range(ZONES)]
         packed = zstandard.compress(msgspec.msgpack.encode(inventory))
         self.order(
-            records.Configure(gate.world.catalog.version, NAME, records.RULES, policy, "", packed, machines)
+            records.Configure(
+                gate.world.catalog.version, NAME, policy, "", packed, machines, {"actuator": NAME}
+            )
         )
-        self._record(records.Connect())
         for machine in machines:
             self._record(records.Join(machine.name, NAME))
         self._apply()
@@ -130,13 +132,13 @@ class Rehearsal:
         self._feeds.publish(output)
         self.decisions += [decision for decision, _, _ in output.decisions]
         self.actions.update(output.acts)
-        kept = self._gate.memory.totals.pages.values() if output.paged else ()
+        kept = self._gate.memory.pages.listed.values() if output.paged else ()
         if pages := [page for page in kept if not page.delivered]:
             self.pages += pages
-            self._record(records.Paged([page.key for page in pages]))
+            self._record(records.Paged([page.number for page in pages]))
         for act in output.acts.values():
             if act.state == "pending" and act.approve_by is None:
-                self._record(records.Claim(act.id, act.attempt, NAME, act.releases))
+                self._record(records.Claim(act.id, act.attempt, NAME, act.releases, actuator=NAME))
             elif act.state == "claimed":
                 self._after(
                     ACTION_S, partial(self._record, records.Result(act.id, act.attempt, NAME, "done"))
@@ -166,17 +168,12 @@ class Rehearsal:
         self._step_at = max(self.time + REPORT_BUSY_S, self._next_due(len(self.decisions) > decided))
 
     def _next_due(self, decided: bool) -> float:
-        cases = self._gate.slots.cases.values()
-        if decided or self._unapplied or any(case.slot for case in cases):
+        gate = self._gate
+        if decided or self._unapplied or gate.arbiter.cases.open:
             return self.time
-        times = [case.wake_at for case in cases] + [
-            act.approve_by for act in self._gate.actions.live.values()
+        times = [
+            timers.next_at
+            for timers in (gate.partition.timers, gate.arbiter.cases.timers, gate.arbiter.targets.timers)
         ]
         times += [stances.wakes_at for _, stances in self._replicas.values()]
-        return min([*filter(None, times), self._timers[0][0] if self._timers else math.inf])
-
-
-def _gate_with(world: World) -> Gate:
-    """A gate at the start of a log, which already knows this world's series numbers."""
-    nothing_seen = Beliefs(world, 0).seen.save()
-    return Gate(msgspec.msgpack.encode(Checkpoint(1, world.packed, Memory(), nothing_seen, [], [])))
+        return min(*times, self._timers[0][0] if self._timers else math.inf)

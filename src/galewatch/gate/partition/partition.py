@@ -1,0 +1,224 @@
+"""Folds events and votes, and at each step says which needs' levels have changed.
+
+Events only mark needs as due. Levels are worked out at steps, one for each control record, so the result does
+not depend on how many entries arrive together.
+"""
+
+from collections.abc import Iterable
+
+import msgspec
+from msgspec.structs import replace
+
+from galewatch.cluster.config import ZONES
+from galewatch.evidence import premises
+from galewatch.evidence.observations import Observations, Observed
+from galewatch.gate.clock import Clock
+from galewatch.gate.levels import QUIET, Batch, Level, Silence
+from galewatch.gate.partition.polls import Electorate, Poll, count
+from galewatch.gate.records import Proposal, Report, Withdrawal
+from galewatch.gate.roster import Roster, Worker, replica_name
+from galewatch.gate.support import VOTE_LASTS_S, Vote
+from galewatch.gate.timers import Timers, soonest
+from galewatch.policy.world import Need, World
+
+HOSTS_EVERY_S = 1.0
+SILENCE_EVERY_S = 10.0
+PROOF_EVERY_S = 60.0
+SUMMARY_CHARACTERS_MAX = 500
+
+_NO_POLL = Poll()
+
+
+class PartitionState(msgspec.Struct):
+    observed: Observed
+    polls: dict[Need, Poll] = {}
+    due: list[Need] = []
+    silent_hosts: list[str] = []
+    sessions: dict[str, str] = {}
+    time: float = 0
+
+
+class Partition:
+    """It reads the clock and the roster, which follow from the log alone, and changes neither."""
+
+    def __init__(self, world: World, clock: Clock, roster: Roster, saved: PartitionState | None) -> None:
+        self._clock, self._roster = clock, roster
+        self.polls = saved.polls if saved else {}
+        self._due = set(saved.due if saved else ())
+        self._silent_hosts = set(saved.silent_hosts if saved else ())
+        self._sessions = saved.sessions if saved else {}
+        self._time = saved.time if saved else 0.0
+        """Of the last step. The clock may be further on than the events that are being folded."""
+        self.timers = Timers(self.polls)
+        self.asked: set[Need] = set()
+        """Needs whose round or mood the replicas have yet to hear of."""
+        self.seen = Observations(world, self)
+        if saved:
+            self.seen.restore(saved.observed)
+
+    def save(self) -> PartitionState:
+        due, silent_hosts = sorted(self._due), sorted(self._silent_hosts)
+        return PartitionState(self.seen.save(), self.polls, due, silent_hosts, self._sessions, self._time)
+
+    def poll(self, need: Need) -> Poll:
+        return self.polls.get(need, _NO_POLL)
+
+    # Inputs
+
+    def moved(self, series: int, position: int) -> None:
+        if self.seen.changed_at(series) != position:
+            return  # A run has begun or broken, which matters only to the replicas.
+        for need in self.seen.world.needs_reading(series):
+            self.examine(need)
+            poll = self.polls.get(need)
+            if poll and not poll.told.has_gone and premises.has_gone(need, self.seen, self._time):
+                self.polls[need] = replace(poll, went_at=position)
+
+    def examine(self, need: Need) -> None:
+        """Puts a need's level into the next batch, unless the arbiter has it."""
+        self._due.add(need)
+
+    def hear(self, report: Report, worker: Worker) -> None:
+        for withdrawal in report.withdrawals:
+            if withdrawal.need in self.polls and (replica := self._replica(withdrawal, worker)):
+                self._vote(withdrawal.need, replica, None)
+        for said in report.proposals:
+            if replica := self._replica(said, worker):
+                vote = Vote(
+                    replica,
+                    report.worker,
+                    report.session,
+                    self._clock.position,
+                    said.act,
+                    said.params,
+                    said.call,
+                    said.reasoned_at,
+                    min(said.began, self._clock.time),
+                    said.after,
+                    said.round,
+                    said.summary[:SUMMARY_CHARACTERS_MAX],
+                )
+                self._vote(said.need, replica, vote)
+
+    def _replica(self, said: Proposal | Withdrawal, worker: Worker) -> str | None:
+        """None unless this worker runs a replica that has a seat on the need."""
+        brief = self.seen.world.brief(said.need)
+        if brief is None or (said.second and said.second not in brief.deciders[1:]):
+            return None
+        group = said.second or brief.deciders[0]
+        return replica_name(group, worker.machine.zone) if group in worker.groups else None
+
+    def _vote(self, need: Need, replica: str, vote: Vote | None) -> None:
+        poll = self.poll(need)
+        votes = {name: other for name, other in poll.votes.items() if name != replica}
+        self.polls[need] = replace(poll, votes=votes | {replica: vote} if vote else votes)
+        self._due.add(need)
+
+    def edit(self, world: World) -> None:
+        """No vote survives a new policy or inventory, and every level is worked out again."""
+        self.seen = self.seen.after_edit(world, self._clock.position, self._clock.time)
+        for need, poll in self.polls.items():
+            self.polls[need] = replace(poll, votes={})
+        self._due.update(self.polls)
+        for series in self.seen.notable():
+            self._due.update(world.needs_reading(series))
+        self._time = 0
+
+    # The step
+
+    def step(self) -> Batch:
+        batch, before, time = Batch(), self._time, self._clock.time
+        self._time = time
+        if (sessions := self._roster.sessions(self._clock)) != self._sessions:
+            self._sessions = sessions
+            self._due.update(need for need, poll in self.polls.items() if poll.votes)
+        self._due.update(self.timers.due(time))
+        due, self._due = self._with_undos(self._due), set()
+        for need in sorted(due):
+            if level := self._recount(need):
+                batch.levels[need] = level
+        if before // HOSTS_EVERY_S != time // HOSTS_EVERY_S:
+            batch.silent_hosts = self._hosts_gone_or_back()
+        if before // SILENCE_EVERY_S != time // SILENCE_EVERY_S:
+            batch.silence = self._silence()
+        return batch
+
+    def _with_undos(self, needs: Iterable[Need]) -> set[Need]:
+        """An undo's premises may hold from the start, with no sample of its own to say so."""
+        undos = self.seen.world.undos
+        pairs = (Need(undos[kind], target) for kind, target in needs if kind in undos)
+        return {*needs, *(need for need in pairs if need not in self.polls)}
+
+    def _recount(self, need: Need) -> Level | None:
+        """The need's level, if the arbiter should hear of it."""
+        old, time = self.poll(need), self._time
+        brief = self.seen.world.brief(need)
+        if brief is None:
+            self.polls.pop(need, None)
+            return QUIET
+        level = self._read(need, old.went_at)
+        lasting = {name: vote for name, vote in old.votes.items() if time - vote.began < VOTE_LASTS_S}
+        poll = replace(old, votes=lasting)
+        if level.went_at != old.told.went_at:
+            poll, _ = count(poll, None, self._electorate(brief.deciders), time)  # That episode is over.
+        if lasting or poll.mood != "waiting":
+            began = level.symptoms.began if level.symptoms else None
+            poll, tally = count(poll, began, self._electorate(brief.deciders), time)
+            level = replace(level, tally=tally if level.symptoms else None)
+        if (poll.round, poll.mood) != (old.round, old.mood):
+            self.asked.add(need)
+        is_news = _differs(level, old.told)
+        if level.is_quiet and not lasting:
+            self.polls.pop(need, None)
+            if poll.round:
+                self.asked.add(need)
+            return level if is_news else None
+        changes = [poll.review_at, *(vote.began + VOTE_LASTS_S for vote in lasting.values())]
+        if not level.is_quiet:
+            changes += (
+                self.seen.next_silence(one, time) for _, series, _ in brief.premises for one in series
+            )
+            if not level.symptoms and premises.awaits_proof(need, self.seen, time):
+                changes.append(time + PROOF_EVERY_S)
+        wake_at = soonest(time, *changes)
+        # A timer that is still to come is early enough. Moving it at each recount would only fill the heap.
+        wake_at = min(wake_at, old.wake_at) if old.wake_at > time else wake_at
+        told = QUIET if level.is_quiet else level if is_news else old.told
+        self.polls[need] = replace(poll, told=told, wake_at=wake_at)
+        self.timers.changed(need, old.wake_at)
+        return level if is_news else None
+
+    def _read(self, need: Need, went_at: int) -> Level:
+        seen, time = self.seen, self._time
+        notices = premises.notices_for(need, seen)
+        if symptoms := premises.symptoms(need, seen, time):
+            return Level(symptoms, False, went_at, False, *premises.explaining_fact(need, seen), notices)
+        if premises.has_gone(need, seen, time):
+            return Level(went_at=went_at, notices=notices)
+        return Level(None, False, went_at, premises.is_blind(need, seen, time), notices=notices)
+
+    def _electorate(self, deciders: list[str]) -> Electorate:
+        workers = [self._roster.workers[name] for name in self._sessions]
+        alive = [sum(group in worker.groups for worker in workers) for group in deciders]
+        return Electorate(ZONES * len(deciders), sum(alive), alive[0], self._sessions)
+
+    def _hosts_gone_or_back(self) -> dict[str, bool]:
+        """A host that will have fallen silent by the next look counts as silent now."""
+        ahead_s = min(HOSTS_EVERY_S, self.seen.world.policy.unknown_after_s / 10)
+        before, self._silent_hosts = self._silent_hosts, self.seen.silent_hosts(self._time + ahead_s)
+        return {host: host in self._silent_hosts for host in sorted(before ^ self._silent_hosts)}
+
+    def _silence(self) -> Silence:
+        seen, lost = self.seen, []
+        for series in sorted(seen.lost_firing(self._time)):
+            signal = seen.world.signal_of(series) or ""
+            of = seen.world.policy.signals[signal].of
+            lost.append((signal, seen.world.subject_name(series, "service" if of == "instance" else of)))
+        return Silence(seen.silence(self._time), lost)
+
+
+def _differs(level: Level, told: Level) -> bool:
+    """Every sample of a firing series moves `dated`. That alone is no news."""
+    if level.symptoms and told.symptoms:
+        level = replace(level, symptoms=replace(level.symptoms, dated=told.symptoms.dated))
+    return level != told

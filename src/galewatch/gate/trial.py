@@ -1,0 +1,27 @@
+"""Tries a policy or an inventory on a scratch gate before it is logged. Every gate will have to build it."""
+
+import logging
+
+from msgspec.structs import replace
+
+from galewatch.errors import InvalidInput
+from galewatch.gate import records
+from galewatch.gate.gate import Gate
+from galewatch.log.entries import Entry, Kind
+from galewatch.policy.world import World
+
+log = logging.getLogger(__name__)
+
+
+def try_out(configure: records.Configure, world: World) -> None:
+    """`world` is the one that it would replace. Raises `InvalidInput` if a gate could not follow."""
+    gate = Gate(world=world)
+    payload = records.pack_record(replace(configure, replaces=world.catalog.version))
+    try:
+        gate.apply([Entry(1, 1, 1, 1, 0.0, 0.0, Kind.RECORD, [], [], payload)])
+        gate.checkpoint()
+    except Exception as error:
+        log.exception("a gate could not build this configuration")
+        raise InvalidInput(f"a gate could not build this, so nothing was applied: {error!r}") from None
+    if (answer := gate.memory.answers[1]).error:
+        raise InvalidInput(answer.message)
