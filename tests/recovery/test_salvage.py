@@ -123,9 +123,10 @@ def test_a_disk_from_before_an_earlier_recovery_is_not_mixed_in(tmp_path):
     assert (found.last.index, [one.data for one in found.outdated]) == (15, [old])
 
 
-def test_a_folder_with_no_log_is_refused(tmp_path):
-    with pytest.raises(InvalidInput, match="has no log/"):
-        salvaged(tmp_path)
-    (tmp_path / "log").mkdir()
+def test_a_wiped_folder_adds_nothing_and_a_wrong_path_is_refused(tmp_path):
+    (wiped := tmp_path / "wiped").mkdir()
+    assert salvaged(wiped, folder(tmp_path / "sound", LOG)).last.index == 45
     with pytest.raises(InvalidInput, match="hold no entry"):
+        salvaged(wiped)
+    with pytest.raises(InvalidInput, match="has no log/"):
         salvaged(tmp_path)

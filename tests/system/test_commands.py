@@ -10,6 +10,7 @@ import sys
 import psutil
 import pytest
 
+from galewatch.cluster.folder import write_file
 from tests.cluster import QUICK, Cluster, samples, small_inventory
 from tests.programs import eventually
 
@@ -76,3 +77,16 @@ def alive(process):
         return process.status() != psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return False
+
+
+def test_init_makes_a_reasoner_that_does_not_err_and_keeps_passwords_out_of_cluster_json(tmp_path):
+    assert init(tmp_path, "--nodes", "5", "--actuator", "http://ops:hunter2@127.0.0.1:9").returncode == 0
+    written = (tmp_path / "cluster" / "cluster.json").read_text()
+    assert json.loads(written)["reasoner"]["error"] == 0 and "hunter2" not in written
+
+
+def test_a_replaced_file_is_synced_before_its_folder_is(tmp_path, monkeypatch):
+    synced = []
+    monkeypatch.setattr(os, "fsync", lambda file: synced.append(os.readlink(f"/proc/self/fd/{file}")))
+    write_file(tmp_path / "cluster.json", b"{}")
+    assert synced == [str(tmp_path / "cluster.json.draft"), str(tmp_path)]

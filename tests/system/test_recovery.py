@@ -70,7 +70,7 @@ def test_a_backup_is_recovered_over_newer_disks_and_the_operator_keeps_a_later_t
         succeeds("recover", cluster.folder, "--data", tmp_path / "backup", "--yes")
         asyncio.run(cluster.start_all())
         assert is_stopped(cluster) and [one["subject"] for one in cluster.decisions()] == ["h1"]
-        assert cluster.ask("GET", "/v1/head", token=first_token)[0] == 401
+        assert cluster.ask("GET", "/v1/head", token=first_token)[0] == 200
         assert list((cluster.folder / "data" / "n1").glob("before-*/log/promises"))
         succeeds("resume", "-c", cluster.folder)
         assert drain(cluster, "h21")["action"]["id"] != forgotten["action"]["id"]

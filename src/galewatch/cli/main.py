@@ -14,7 +14,7 @@ from galewatch.errors import InvalidInput, Unavailable
 
 COMMANDS = {
     "Run": {
-        "init": ("machines:init", "Write a new cluster's configuration and secrets."),
+        "init": ("init:init", "Write a new cluster's configuration and secrets."),
         "up": ("machines:up", "Run every machine of a cluster on this one."),
         "node": ("machines:node", "Run one machine's processes."),
         "demo": ("demo:demo", "Watch five machines handle a fleet, and lose their leader."),

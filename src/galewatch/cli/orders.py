@@ -11,10 +11,11 @@ import typer
 from typer import Argument, Option
 
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
+from galewatch.cli.local import stop_locally
 from galewatch.cli.output import say, say_json, say_table
 from galewatch.cli.watch import describe_state, say_decision
 from galewatch.client import Client
-from galewatch.errors import InvalidInput
+from galewatch.errors import InvalidInput, Unavailable
 from galewatch.policy.parse import parse_policy
 from galewatch.policy.schema import Params
 
@@ -49,9 +50,24 @@ def _loosen(cluster: Path, token: str | None, path: str, order: dict[str, object
     return ask(cluster, token, "POST", path, order | {"prefix": head})
 
 
-def stop(reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
+def stop(
+    reason: Reason = "",
+    local: Annotated[
+        bool, Option("--local", help="Through the machine that runs here. Needs no token or certificate.")
+    ] = False,
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+) -> None:
     """Stop all actions, fleet-wide. Those not yet sent are cancelled, and running ones aborted."""
-    ask(cluster, token, "POST", "/v1/stop", {"reason": reason})
+    is_bundle = (cluster / "cluster.json").exists() and not (cluster / "client.json").exists()
+    if local or is_bundle:
+        stop_locally(cluster, reason)
+    else:
+        try:
+            ask(cluster, token, "POST", "/v1/stop", {"reason": reason})
+        except (InvalidInput, Unavailable):
+            typer.echo("On any of the machines, `galewatch stop --local` is another way.", err=True)
+            raise
     say("Stopped. Running actions are aborted if their target allows; `galewatch status` lists them.")
 
 

@@ -103,7 +103,7 @@ def _machines(old: Cluster, addresses: list[str] | None, found: Salvage) -> list
 
 def _report(found: Salvage, machines: list[Machine]) -> str:
     when = datetime.fromtimestamp(found.last.time, UTC)
-    lines = [f"Using {one.data}." for one in found.sources]
+    lines = [f"Using {one.data}, which reaches position {one.latest().last.last}." for one in found.sources]
     lines += [
         f"Ignoring {one.data}, which is from before a later recovery or restore." for one in found.outdated
     ]

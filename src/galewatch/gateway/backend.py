@@ -22,6 +22,7 @@ from galewatch.log.entries import Stored
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import parse_policy
+from galewatch.wire.machine import MachineClient
 from galewatch.wire.rpc import Link
 
 log = logging.getLogger(__name__)
@@ -39,6 +40,7 @@ class Backend:
         self.gates = GateClient(site, self.log)
         self.decisions = DecisionPolls(self.gates)
         self.replicas = Link(site, site.machine, Port.REPLICAS)
+        self.supervisor = MachineClient(site)
         self.log_readers = asyncio.Semaphore(LOG_PAGES_AT_ONCE)
         self._settings: api.Settings | None = None
         self._index = SeriesIndex(Catalog(), {})

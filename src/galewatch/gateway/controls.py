@@ -21,7 +21,7 @@ from msgspec import Meta
 
 from galewatch.actuators.api import KEEP_CREDENTIALS, Credentials
 from galewatch.actuators.peers import Executors
-from galewatch.cluster.config import ZONES, Machine
+from galewatch.cluster.config import ZONES, Machine, token_digest
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.controls import FIRST_TOKEN
@@ -29,7 +29,7 @@ from galewatch.gate.memory import Answer
 from galewatch.gateway import settings
 from galewatch.gateway.backend import SLOW_S, Backend
 from galewatch.gateway.decisions import read_action
-from galewatch.gateway.http import BACKEND, authorize, json_response, read_json, token_digest
+from galewatch.gateway.http import BACKEND, authorize, json_response, read_json
 from galewatch.log.entries import Kind
 from galewatch.policy.inventory import Id
 from galewatch.policy.schema import Target

@@ -44,7 +44,8 @@ class Status(msgspec.Struct):
 async def read_status(backend: Backend) -> Status:
     log = await _or_none(backend.log.status())
     head = log.committed.position if log else 0
-    gate, replicas = await asyncio.gather(
+    machine, gate, replicas = await asyncio.gather(
+        backend.supervisor.status(),
         _or_none(backend.gates.ask(gate_api.STATUS, None, PATIENCE_S)),
         _or_none(backend.replicas.call(replica_api.STATUS, head, PATIENCE_S)),
     )
@@ -73,7 +74,7 @@ async def read_status(backend: Backend) -> Status:
         fewest_copies=log.fewest_copies if log else None,
         free_bytes=log.free_bytes if log else None,
         archive_moving=log is not None and not log.archives.gathered,
-        troubles=[trouble for part in (log, gate) if part for trouble in part.troubles],
+        troubles=[trouble for part in (machine, log, gate) if part for trouble in part.troubles],
         gate=gate,
         replicas=replicas,
     )

@@ -24,7 +24,7 @@ from galewatch.log.survey import PROMISES, Promises
 log = logging.getLogger(__name__)
 
 _BEFORE = "before-"
-_PARTS = ("roster.json", "replicas", "gate", "seals", "log")
+PARTS = ("roster.json", "replicas", "gate", "seals", "log")
 
 
 def origin(data: Path) -> tuple[str, int] | None:
@@ -41,7 +41,7 @@ def origin(data: Path) -> tuple[str, int] | None:
 
 def parts(data: Path) -> list[Path]:
     """What a machine keeps in its data folder, with the log last."""
-    return [data / name for name in _PARTS if (data / name).exists()]
+    return [data / name for name in PARTS if (data / name).exists()]
 
 
 def prepare(site: Site) -> None:

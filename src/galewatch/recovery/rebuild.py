@@ -18,7 +18,7 @@ from galewatch.cluster.folder import copy_tree, sync, write_cluster, write_file
 from galewatch.errors import Malformed
 from galewatch.gate.controls import FIRST_TOKEN
 from galewatch.gate.history import files
-from galewatch.gate.records import Grant, NewGeneration, Record, Revoke, Role, pack_record
+from galewatch.gate.records import Grant, NewGeneration, Record, Role, pack_record
 from galewatch.log import records
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.generation import next_generation
@@ -59,7 +59,7 @@ def _orders(cluster: Cluster, found: Salvage, token: str, revoke_tokens: bool) -
     ]
     if token_digest(token) != cluster.first_token_digest:
         name, roles = f"{FIRST_TOKEN}-{secrets.token_hex(4)}", list(get_args(Role))
-        orders += [Grant(name, token_digest(token), roles, author=AUTHOR), Revoke(FIRST_TOKEN, author=AUTHOR)]
+        orders.append(Grant(name, token_digest(token), roles, author=AUTHOR))
     return orders
 
 

@@ -11,7 +11,7 @@ from galewatch.log.ledger import Ledger, members_in
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
 from galewatch.log.survey import SNAPSHOT
-from galewatch.recovery.install import origin
+from galewatch.recovery.install import PARTS, origin
 
 
 @dataclass
@@ -26,15 +26,18 @@ class Remains:
 
     @classmethod
     def read(cls, data: Path) -> "Remains":
+        """A wiped folder has empty remains. One that holds other things is more likely a wrong path."""
         folder = data / "log"
-        if not folder.is_dir():
+        if not folder.is_dir() and any(
+            path.name not in (*PARTS, "lock", "lost+found") for path in data.iterdir()
+        ):
             raise InvalidInput(f"{data} is no log member's data folder: it has no log/")
         found = origin(data)
         remains = cls(data, found[0] if found else None, None, {}, {})
         with contextlib.suppress(OSError, Malformed):
             Ledger.restore(snapshot := (folder / SNAPSHOT).read_bytes(), Settings().producers_max)
             remains.snapshot = snapshot
-        for path in sorted(folder.iterdir()):
+        for path in sorted(folder.glob("*")):
             if sealed := Segment.named(path.name):
                 remains.sealed[sealed] = path
             elif path.suffix == ".open":

@@ -1,0 +1,85 @@
+"""`galewatch init`."""
+
+import secrets
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from typer import Option
+
+from galewatch.cli.machines import Folder
+from galewatch.cluster.config import (
+    PORTS_PER_MACHINE,
+    Cluster,
+    ReasonerSettings,
+)
+from galewatch.cluster.folder import check_machines, parse_machines, write_cluster, write_file
+from galewatch.errors import InvalidInput
+from galewatch.gateway import settings
+from galewatch.policy.inventory import parse_inventory
+from galewatch.policy.parse import default_policy_text, parse_policy
+
+_USUAL = ReasonerSettings()
+
+
+def init(
+    folder: Folder,
+    inventory: Annotated[
+        Path, Option(exists=True, dir_okay=False, help="Hosts, tenants and services, as JSON.")
+    ],
+    policy: Annotated[Path | None, Option(exists=True, dir_okay=False, help="YAML or JSON.")] = None,
+    actuator: Annotated[str | None, Option(metavar="URL", help="Without one, nothing is executed.")] = None,
+    pager: Annotated[
+        str | None, Option(metavar="URL", help="A webhook, or Alertmanager's /api/v2/alerts.")
+    ] = None,
+    archive: Annotated[str | None, Option(help="A folder or S3 URL for sealed segments.")] = None,
+    nodes: Annotated[int | None, Option(help="This many machines on loopback.")] = None,
+    base_port: Annotated[int, Option(help="The first of their ports.")] = 7100,
+    node: Annotated[
+        list[str] | None, Option(metavar="NAME=HOST:PORT", help="The first five hold the log.")
+    ] = None,
+    reasoner_median: Annotated[float, Option(help="Seconds.")] = _USUAL.median_s,
+    reasoner_p99: Annotated[float | None, Option(help="Seconds. By default, four times the median.")] = None,
+    reasoner_error: Annotated[float, Option(min=0, max=1, help="How often it errs on purpose.")] = 0,
+    reasoner_correlation: Annotated[float, Option(min=0, max=1, help="Share of errors in common.")] = 0,
+    seed: int = 0,
+) -> None:
+    """Write a new cluster's configuration and secrets, and DIR/client.json."""
+    if (folder / "cluster.json").exists():
+        raise InvalidInput(f"{folder} already holds a cluster: choose another folder")
+    if (nodes is None) == (not node):
+        raise InvalidInput("give either --nodes N, or --node NAME=HOST:PORT once for each machine")
+    p99_s = reasoner_median * _USUAL.p99_s / _USUAL.median_s if reasoner_p99 is None else reasoner_p99
+    if not 0 < reasoner_median <= p99_s <= 3600:
+        raise InvalidInput(
+            f"the reasoner's median ({reasoner_median:g} s) must be above 0, and at most its p99"
+        )
+    if archive is not None:
+        archive = archive if "://" in archive else str(Path(archive).resolve())
+    policy_text, inventory_text = (
+        policy.read_bytes() if policy else default_policy_text(),
+        inventory.read_bytes(),
+    )
+    parsed = parse_policy(policy_text)
+    parse_inventory(inventory_text)
+    addresses = node or [f"n{n + 1}=127.0.0.1:{base_port + n * PORTS_PER_MACHINE}" for n in range(nodes or 0)]
+    machines = parse_machines(addresses)
+    check_machines(machines)
+    cluster = Cluster(
+        format=1,
+        id=secrets.token_hex(8),
+        machines=machines,
+        token=secrets.token_urlsafe(32),
+        secret=secrets.token_urlsafe(32),
+        tls=not all(machine.on_loopback for machine in machines),
+        reasoner=ReasonerSettings(reasoner_median, p99_s, reasoner_error, reasoner_correlation, seed),
+        actuator=settings.prepare(folder, "actuator", actuator, parsed),
+        pager=settings.prepare(folder, "pager", pager, parsed),
+        archive=settings.prepare(folder, "archive", archive, parsed),
+    )
+    folder.mkdir(parents=True, exist_ok=True)
+    write_file(folder / "policy.yaml", policy_text, mode=0o644)
+    write_file(folder / "inventory.json", inventory_text, mode=0o644)
+    write_cluster(folder, cluster)
+    mode = "" if actuator else " It has no actuator, so it will decide and not act."
+    typer.echo(f"Wrote a cluster of {len(machines)} machines to {folder}.{mode}")

@@ -1,0 +1,122 @@
+"""Who is let in: one instance of each name, of one generation."""
+
+import asyncio
+import contextlib
+import dataclasses
+
+import msgspec
+import pytest
+
+from galewatch.cluster.config import PORTS_PER_MACHINE, Cluster, Machine, Port, Site
+from galewatch.errors import Unavailable
+from galewatch.lab.bench.ports import free_ports
+from galewatch.wire import instances
+from galewatch.wire.rpc import Link, Method, Server
+
+PING = Method("ping", None, None)
+PATIENCE_S = 30
+
+
+@pytest.fixture
+def sites(tmp_path, monkeypatch):
+    """A server's, a caller's, and one for the caller's name at another port."""
+    monkeypatch.setattr(instances, "_live", {})
+    first = free_ports(3 * PORTS_PER_MACHINE)
+    n1, n2, copy = (
+        Machine(name, "127.0.0.1", first + number * PORTS_PER_MACHINE, 0, True)
+        for number, name in enumerate(["n1", "n2", "n2"])
+    )
+    cluster = Cluster(1, "test", [n1, n2], "token", "secret", False)
+    return [Site(tmp_path, cluster, one, tmp_path, f"at {one.port}") for one in (n1, n2, copy)]
+
+
+@contextlib.asynccontextmanager
+async def serving(site):
+    server = Server(site)
+    server.on(PING, lambda _: asyncio.sleep(0))
+    task = asyncio.create_task(server.serve(Port.SUPERVISOR))
+    # Under another name, or this one process would take the probe's answer for that of a dial back.
+    nameless = msgspec.structs.replace(site.machine, name="")
+    with contextlib.closing(Link(dataclasses.replace(site, instance=""), nameless, Port.SUPERVISOR)) as probe:
+        while await probe.greet() is None and not task.done():
+            await asyncio.sleep(0.01)
+    try:
+        yield
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
+
+
+def link(caller, callee):
+    return Link(caller, callee.machine, Port.SUPERVISOR)
+
+
+async def ping(caller, callee):
+    with contextlib.closing(link(caller, callee)) as one:
+        await one.call(PING, None, PATIENCE_S)
+
+
+def test_only_the_instance_at_the_known_address_is_let_in(sites):
+    server, real, copy = sites
+
+    async def run():
+        async with serving(server), serving(copy):
+            with pytest.raises(Unavailable, match="cannot reach n2's supervisor"):
+                await ping(copy, server)
+            async with serving(real):
+                await ping(real, server)
+                for twin in copy, dataclasses.replace(real, instance="claims the same address"):
+                    with pytest.raises(Unavailable, match="reaches another n2"):
+                        await ping(twin, server)
+                await ping(real, server)
+
+    asyncio.run(run())
+
+
+def test_a_successor_at_the_same_address_ends_its_predecessors_connections(sites):
+    server, old, _ = sites
+    new = dataclasses.replace(old, instance="successor")
+
+    async def run():
+        async with serving(server):
+            with contextlib.closing(link(old, server)) as established:
+                async with serving(old):
+                    await established.call(PING, None, PATIENCE_S)
+                await established.call(PING, None, PATIENCE_S)
+                async with serving(new):
+                    await ping(new, server)
+                    with pytest.raises(Unavailable):
+                        await established.call(PING, None, PATIENCE_S)
+
+    asyncio.run(run())
+
+
+def test_a_machine_that_was_added_later_is_looked_for_where_the_log_has_it(sites):
+    server, real, copy = sites
+    server = dataclasses.replace(
+        server, cluster=msgspec.structs.replace(server.cluster, machines=[server.machine])
+    )
+    server.roster.write_bytes(msgspec.json.encode([real.machine]))
+
+    async def run():
+        async with serving(server), serving(real), serving(copy):
+            with pytest.raises(Unavailable, match="reaches another n2"):
+                await ping(copy, server)
+            await ping(real, server)
+
+    asyncio.run(run())
+
+
+def test_another_generation_is_refused_and_told_which_it_met(sites):
+    server, old, _ = sites
+    server = dataclasses.replace(server, cluster=msgspec.structs.replace(server.cluster, generation=7))
+
+    async def run():
+        async with serving(server), serving(old):
+            with contextlib.closing(link(old, server)) as one:
+                welcome = await one.greet()
+            assert (welcome.generation, welcome.refusal) == (7, "it is in generation 7, not 0")
+            with pytest.raises(Unavailable, match="generation 0, not 7"):
+                await ping(server, old)
+
+    asyncio.run(run())
