@@ -114,6 +114,14 @@ def test_a_source_whose_copy_is_rotten_learns_so_from_the_member_that_copied_it(
     )
 
 
+def test_segments_deleted_under_a_running_member_are_copied_again():
+    stage = stage_with_history(scrub_s=1e6)
+    names = stage.disks["a"].ending(".segment")
+    for name in names:
+        stage.disks["a"].remove(name)
+    stage.until(lambda: set(names) <= set(stage.disks["a"].names()))
+
+
 def test_ranges_agree_with_sets():
     def as_ranges(indexes):
         return ranges.union((index, index) for index in indexes)

@@ -24,6 +24,13 @@ def test_each_term_opens_with_random_bytes():
     assert len(set(eras.values())) == len(eras) == 4
 
 
+def test_a_mark_keeps_its_payload_and_takes_no_position():
+    stage = Stage.running()
+    index = stage.write(b"mark", kind=Kind.MARK).index
+    mark, following = stage.converge()[index - 1 : index + 1]
+    assert (mark.payload, mark.count, mark.first) == (b"mark", 0, following.first)
+
+
 def test_the_newest_stop_outlives_snapshots_and_restarts():
     stage = Stage.running()
     assert head(stage).stop_index == 0

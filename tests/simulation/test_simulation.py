@@ -16,6 +16,8 @@ RARE_IN_THE_LOG = [
     "disk: an unsynced write was torn",
     "disk: crashed between two steps",
     "end: only a majority was healed",
+    "fault: every disk full",
+    "fault: every disk wiped in turn",
     "fault: whole machine rolled back",
     "log: a peer exposed a rollback",
     "log: a rejoin started over",

@@ -67,6 +67,8 @@ class Settings:
     """How long a stalled disk, too few copies or a failing archive may last before it is a trouble."""
     piece_bytes: int = 4 << 20
     copy_timeout_s: float = 2.0
+    listing_s: float = 5.0
+    """The folder is listed this often, to notice a segment that somebody has deleted."""
     scrub_s: float = 30.0
     """One sealed segment is read back and checked this often."""
     segments_kept: int = 4

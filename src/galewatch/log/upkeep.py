@@ -51,6 +51,7 @@ class Upkeep:
         """When to ask, and then another peer: the last request has had its time, or there is none."""
         self._storing: list[tuple[int, int]] = []
         self._scrub_at = state.now + state.settings.scrub_s
+        self._list_at = state.now + state.settings.listing_s
         self._scrubbed_index = state.rng.randint(0, state.store.shelf.last_index)
         """The scrub walks backwards from here, so that new segments cannot keep it from the old ones."""
 
@@ -74,6 +75,9 @@ class Upkeep:
         state, local = self._state, self._state.store.shelf.local
         if state.now >= self._ask_at:
             self._ask(another=True)
+        if state.now >= self._list_at and not self._chores:
+            self._list_at = state.now + state.settings.listing_s
+            self._chores.append(partial(self._list, list(local)))
         if state.now >= self._scrub_at and local and not self._chores:
             self._scrub_at = state.now + state.settings.scrub_s
             at = bisect.bisect_left(local, self._scrubbed_index, key=lambda held: held.first_index)
@@ -202,6 +206,16 @@ class Upkeep:
     def _remove_if_there(self, name: str) -> None:
         with contextlib.suppress(FileNotFoundError):
             self._disk.remove(name)
+
+    def _list(self, expected: list[Segment]) -> Outcome:
+        names = set(self._disk.names())
+        gone = [held for held in expected if held.name not in names]
+
+        def discard_all() -> None:
+            for held in gone:
+                self.discard(held, "its file is gone")
+
+        return discard_all
 
     def _scrub(self, held: Segment) -> Outcome:
         try:
