@@ -1,72 +1,136 @@
-"""The fold, against a plain statement of what a condition is."""
+"""Which samples count towards a condition, and in what order."""
 
-from hypothesis import given, settings
-from hypothesis import strategies as st
+import math
 
-from tests.gate.rig import Rig
+import numpy as np
+import pytest
 
-
-def state(rig, host="h1"):
-    (series,) = rig.gate.world.series_about("hw_errors", "host", host)
-    return rig.gate.seen.state(series, "host_faulty", rig.time)[0]
-
-
-@settings(max_examples=60, deadline=None)
-@given(
-    st.lists(
-        st.tuples(st.sampled_from([0, 1, 121]), st.lists(st.sampled_from([0, 1, 10, 11, None]), min_size=1))
-    )
-)
-def test_three_in_a_row_strictly_and_afresh_after_silence(batches):
-    rig, expected, run = Rig(), "clear", []
-    for number, (pause_s, values) in enumerate(batches):
-        rig.wait(pause_s)
-        if number and pause_s > 120:
-            assert state(rig) == "unknown"
-            expected, run = "unknown", []
-        rig.send("hw_errors", *values, host="h1")
-        for value in values:
-            run.append({0: "clear", 11: "firing"}.get(value))
-            if run[-1] and run[-3:] == [run[-1]] * 3:
-                expected = run[-1]
-        assert state(rig) == expected
+from galewatch.errors import Malformed
+from galewatch.evidence.event import Event
+from galewatch.evidence.observations import Observations
+from galewatch.evidence.samples import Samples
+from tests.evidence.stage import START, Stage, edited, fleet
 
 
-def test_old_samples_and_samples_from_the_far_future_keep_nothing_firing():
-    rig = Rig()
-    rig.send("hw_errors", 50, 50, 50, host="h1", age_s=121)
-    rig.send("hw_errors", 50, 50, 50, host="h2", age_s=-1e12)
-    assert (state(rig, "h1"), state(rig, "h2")) == ("unknown", "firing")
-    rig.wait(121)
-    assert state(rig, "h2") == "unknown"
+def test_a_reading_names_the_run_in_progress_and_then_the_run_that_fired():
+    stage = Stage()
+    _, first, _ = stage.hardware(0, 50, 50, gap_s=2)
+    reading = stage.reading()
+    assert (reading.state, reading.toward, reading.run, reading.run_began) == ("clear", "firing", 2, first)
+    assert reading.interval_s == stage.seen.interval_s(stage.series()) == 2
+    third, *_ = stage.hardware(50, 5, 5, 5, 5, 5)
+    reading = stage.reading()
+    assert (reading.state, reading.began, reading.since, reading.toward) == ("firing", first, third, None)
 
 
-def test_retries_and_twins_are_not_further_samples():
-    rig = Rig()
-    for _ in range(2):
-        for source in "a", "b":
-            rig.wait(1)
-            rig.send("hw_errors", 50, 50, host="h1", source=source)
-    assert state(rig) == "clear"
-    rig.wait(1)
-    rig.send("hw_errors", 50, host="h1", source="a")
-    assert state(rig) == "firing"
+def test_a_repeated_row_is_one_sample():
+    stage = Stage()
+    stage.hardware(50, 50, 50, gap_s=0)
+    assert (stage.state(), stage.reading().run) == ("clear", 1)
 
 
-def test_a_deploy_resets_errors():
-    rig = Rig()
-    rig.send("error_rate", 1, 1, 1, service="s1", host="h1", tenant="t1")
-    series = rig.gate.world.series_named("error_rate", "s1", "h1", None)
-    assert rig.gate.seen.state(series, "service_errors", rig.time)[0] == "firing"
-    rig.send("deploy", None, service="s1", text="v2")
-    rig.send("error_rate", 1, 1, service="s1", host="h1")
-    assert rig.gate.seen.state(series, "service_errors", rig.time)[0] == "clear"
+def test_a_repeat_is_known_even_if_its_clock_is_ahead():
+    stage = Stage()
+    for _ in range(3):
+        stage.time += 1
+        stage.append([Event(START + 3600, "hw_errors", host="h0", value=50)])
+    assert (stage.state(), stage.reading().run) == ("clear", 1)
+
+
+def test_one_sample_from_a_wrong_clock_hides_no_later_ones():
+    stage = Stage()
+    stage.hardware(0, ago_s=-500)
+    stage.hardware(50, 50, 50)
+    assert stage.state() == "firing"
+    stage.hardware(50, ago_s=-1e9)
+    stage.time += 121
+    assert stage.state() == "unknown"
+
+
+def test_samples_out_of_order_make_no_run_that_never_happened():
+    stage = Stage()
+    for ago_s, value in (2, 0), (4, 0), (5, 50), (3, 50), (1, 50):
+        stage.hardware(value, ago_s=ago_s, gap_s=0)
+        assert stage.state() == "clear"
+
+
+def test_a_late_sample_can_complete_a_run_or_break_one():
+    stage = Stage()
+    stage.hardware(50, 50, gap_s=2)
+    (completed,) = stage.hardware(50, ago_s=1, gap_s=0)
+    assert (stage.state(), stage.reading().since) == ("firing", completed)
+    (broke,) = stage.hardware(0, ago_s=0.5, gap_s=0)
+    assert (stage.state(), stage.reading().since) == ("clear", broke)
+
+
+def test_samples_with_no_value_keep_nothing_firing():
+    stage = Stage()
+    stage.hardware(50, 50, 50)
+    stage.hardware(*[None] * 13, gap_s=10)
+    assert stage.state() == "unknown"
+    assert stage.seen.lost_firing(stage.time) == [stage.series()]
+
+
+def test_after_silence_a_series_is_unknown_until_a_whole_run():
+    stage = Stage()
+    stage.hardware(50, 50)
+    assert stage.seen.silent_at(stage.series()) == stage.time + 120
+    (woke,) = stage.hardware(50, gap_s=121)
+    assert (stage.state(), stage.seen.changed_at(stage.series())) == ("unknown", woke)
+    stage.hardware(50, 50)
+    assert stage.state() == "firing"
 
 
 def test_backfill_neither_fires_nor_clears():
-    rig = Rig()
-    rig.send("hw_errors", 0, host="h1")
-    rig.fail("h2")
-    rig.send("hw_errors", 50, 50, 50, host="h1", age_s=3600)
-    rig.send("hw_errors", 0, 0, 0, host="h2", age_s=3600)
-    assert (state(rig, "h1"), state(rig, "h2")) == ("unknown", "unknown")
+    stage = Stage()
+    stage.hardware(0)
+    stage.hardware(50, 50, 50, host="h1")
+    for host, value in ("h0", 50), ("h1", 0), ("h2", 50):
+        stage.hardware(value, value, value, host=host, ago_s=3600)
+    assert [stage.state(host) for host in ("h0", "h1", "h2")] == ["clear", "firing", "unknown"]
+
+
+@pytest.mark.parametrize("length", [1, 3, 4, 7])
+def test_the_newest_whole_run_advances_with_samples_that_agree_and_with_no_others(length):
+    stage = Stage(edited(("clears: {below: 1}}", f"clears: {{below: 1}}, samples: {length}}}")))
+    assert stage.seen.run_dated(stage.series(), "host_faulty") == -math.inf
+    stage.hardware(*[50] * 30)
+    dated = stage.time - length + 1
+    assert stage.seen.run_dated(stage.series(), "host_faulty") == dated
+    stage.hardware(*[5] * 30)
+    assert (stage.state(), stage.seen.run_dated(stage.series(), "host_faulty")) == ("firing", dated)
+    stage.hardware(*[0] * 30)
+    assert stage.seen.run_dated(stage.series(), "host_faulty") == stage.time - min(length, 4) + 1
+
+
+@pytest.mark.parametrize("values", [[0], [0, 5, None], [50], [5]])
+def test_steady_samples_never_reach_python(values, monkeypatch):
+    stage = Stage()
+    stage.hardware(50, 50, 50, *([0] * 3 if 0 in values else []), *values * 8)
+    monkeypatch.delattr(Observations, "_attend")
+    stage.hardware(*values * 20)
+    stage.hardware(0, 0, 0, host="h1")
+    stage.send("undeclared", 1, host="h0")
+    assert stage.seen.newest(stage.series(host="h1")) == stage.time - 1
+
+
+def test_silence_is_counted_by_signal_and_only_in_the_inventory():
+    stage = Stage()
+    for host in "h0", "h1", "h3":
+        stage.hardware(0, host=host)
+    stage.errors(0, 0, gap_s=100, hosts=["h0"])
+    silence = stage.seen.silence(stage.time)
+    assert (silence["hw_errors"], silence["error_rate"], silence["quota_used"]) == ((3, 3), (0, 1), (0, 0))
+    assert stage.seen.silent_hosts(stage.time) == {"h1", "h3"}
+    stage.edit(inventory=fleet(hosts=3))
+    assert (stage.seen.silence(stage.time)["hw_errors"], stage.seen.silent_hosts(stage.time)) == (
+        (2, 2),
+        {"h1"},
+    )
+
+
+@pytest.mark.parametrize("series", [-1, 10**6])
+def test_a_series_beyond_the_catalog_is_refused(series):
+    zeros = np.zeros(50)
+    with pytest.raises(Malformed, match="beyond the catalog"):
+        Stage().seen.fold(Samples(np.arange(50), np.array([0] * 49 + [series]), zeros, zeros, [(0, 0.0)], {}))

@@ -3,24 +3,26 @@
 from importlib.resources import files
 
 import msgspec
-import numpy as np
 import zstandard
 
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import pack_frame
 from galewatch.evidence.index import SeriesIndex
-from galewatch.evidence.retraction import Retraction
+from galewatch.evidence.observations import Observations
+from galewatch.evidence.retraction import Retraction, retract
+from galewatch.evidence.samples import Samples
 from galewatch.gate.records import Configure, Retract, pack_record
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import parse_inventory
-from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch.policy.parse import parse_policy
 from galewatch.policy.world import Need, World
 from galewatch.replica.beliefs import Beliefs
 from galewatch.replica.deltas import Delta, Excerpt
 from galewatch.replica.divergence import settle
 from galewatch.replica.memory import Checkpoint, Memory
 from tests.cluster import small_inventory
+from tests.evidence.stage import Notes
 
 
 class Scribe:
@@ -29,7 +31,9 @@ class Scribe:
         inventory = parse_inventory(msgspec.json.encode(small_inventory(hosts)))
         self.world = World(policy, inventory, Catalog().extended(policy, inventory))
         self._index = SeriesIndex(self.world.catalog, policy.signals)
-        self.entries, self.retractions, self.readings, self.time = [], [], [], 1e9
+        self.entries, self.retractions, self.time = [], [], 1e9
+        self.seen = Observations(self.world, Notes())
+        """What a gate would make of the log."""
         self._worlds = {0: self.world}
 
     @property
@@ -51,18 +55,16 @@ class Scribe:
         for value in values or [None]:
             rows = self._index.rows([Event(self.time, signal, value=value, text=text, **subject)])
             positions.append(self._append(Kind.EVENTS, pack_frame([rows])))
-            self.readings.append((self.series(signal, **subject), positions[-1], value))
+            self.seen.fold(Samples.read(self.entries[-1:], self.world))
         return positions
 
     def retract(self, signal, first, last, **subject):
-        series = self.series(signal, **subject)
-        sequel = [
-            (at, value)
-            for one, at, value in self.readings
-            if one == series and at > last and not any(r.takes(one, at) for r in self.retractions)
-        ]
-        self.retractions.append(Retraction([series], first, last, {series: sequel[:12]}))
-        return self._append(Kind.RECORD, pack_record(Retract(signal, subject, self.retractions[-1])))
+        self.retractions.append(
+            Retraction([self.series(signal, **subject)], first, last, self.entries[last - 1].time)
+        )
+        at = self._append(Kind.RECORD, pack_record(Retract(signal, subject, self.retractions[-1])))
+        retract(self.seen, self.retractions[-1], at)
+        return at
 
     def edit(self, policy=None, inventory=None):
         """Replicas must be `restarted` to take it."""
@@ -70,25 +72,22 @@ class Scribe:
         policy, inventory = parse_policy(policy) if policy else old.policy, inventory or old.inventory
         self.world = World(policy, inventory, old.catalog.extended(policy, inventory))
         self._index = SeriesIndex(self.world.catalog, policy.signals)
+        at = self.configure(policy, inventory, old.catalog.version)
+        self._worlds[at], self.seen = self.world, self.seen.after_edit(self.world, at, self.time)
+
+    def configure(self, policy, inventory, replaces):
         packed = zstandard.compress(msgspec.msgpack.encode(inventory))
-        edit = Configure(old.catalog.version, "c", 2, policy, "", packed)
-        self._worlds[self._append(Kind.RECORD, pack_record(edit))] = self.world
-
-    def run_s0_on(self, hosts):
-        first, *rest = self.world.inventory.services
-        services = [msgspec.structs.replace(first, hosts=tuple(hosts)), *rest]
-        self.edit(inventory=msgspec.structs.replace(self.world.inventory, services=services))
-
-    def fire_errors_above(self, threshold):
-        self.edit(default_policy_text().replace(b"above: 0.05", b"above: %g" % threshold))
+        return self._append(
+            Kind.RECORD, pack_record(Configure(replaces, "c", policy=policy, inventory=packed))
+        )
 
     def replica(self, zone=0, *, after=0):
         """One that has read the log, but for the first `after` entries."""
         then = self._worlds[max(at for at in self._worlds if at <= after)]
         size, version = then.catalog.size, then.catalog.version
-        nothing = Beliefs(then, zone).save(np.ones(size, np.bool_))
+        nothing = Beliefs(then, zone).seen.save()
         memory = Memory(self.world, zone, self.world.groups)
-        memory.adopt(Checkpoint(1, after, after, 0, size, nothing, version, then.packed))
+        memory.adopt(Checkpoint(2, after, after, 0, size, nothing, version, then.packed))
         return self.catch_up(memory)
 
     def catch_up(self, memory):

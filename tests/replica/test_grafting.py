@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from galewatch.evidence.facts import Fact
 from galewatch.policy.world import Need
 from galewatch.replica.deltas import Delta, Outcome, graft
 from galewatch.replica.divergence import DELTAS_MAX
@@ -32,17 +33,19 @@ def test_replicas_weigh_and_cite_differently_at_no_distance():
     assert all(at < index for one in lineages for index, reason in enumerate(one) for at in reason.rests_on)
 
 
-def test_a_grafted_fact_changes_where_the_peers_does_after_a_retraction():
+def test_a_grafted_fact_changed_where_the_peers_did():
     log = Scribe()
     _, mistake = log.say("burn_in", 1, 0, host="h0")
-    log.retract("burn_in", mistake, mistake, host="h0")
+    at = log.retract("burn_in", mistake, mistake, host="h0")
     log.say("hw_errors", 0, host="h5")
     whole, forgetful = log.replica(), amnesiac(log)
     assert log.round(forgetful, whole).repaired == 1
-    (again,) = log.say("burn_in", 1, host="h0")
-    assert [log.catch_up(one).beliefs.basis(Need("drain_host", "h0")) for one in (whole, forgetful)] == [
-        again
-    ] * 2
+    assert held(forgetful, "fact") == [1]
+    assert (
+        forgetful.beliefs.basis(Need("drain_host", "h0"))
+        == whole.beliefs.basis(Need("drain_host", "h0"))
+        == at
+    )
 
 
 def test_distance_is_taken_at_the_askers_prefix():
@@ -60,26 +63,29 @@ def test_a_graft_repairs_forgetting_in_the_receivers_own_weights_and_only_once()
     deltas = whole.compare(forgetful.view()).deltas
     assert log.round(forgetful, whole).repaired == 3
     assert distance(forgetful, whole) == 0
-    assert forgetful.beliefs.kept == log.replica(1).beliefs.kept != whole.beliefs.kept
-    assert forgetful.beliefs.seen.deploys == whole.beliefs.seen.deploys
+    need = Need("drain_host", "h0")
+    assert (
+        forgetful.beliefs.lasting(need) == log.replica(1).beliefs.lasting(need) != whole.beliefs.lasting(need)
+    )
+    assert forgetful.beliefs.seen.notices("s0") == whole.beliefs.seen.notices("s0")
     assert {graft(forgetful.beliefs, delta, log.excerpt(delta), log.head) for delta in deltas} == {
         Outcome.KEPT
     }
 
 
 @pytest.mark.parametrize(
-    "hosts", [None, ("h1", "h2", "h3"), ("h0", "h1", "h2", "h3", "h4")], ids=["retired", "moved", "grown"]
+    "hosts", [("h1", "h2", "h3"), ("h0", "h1", "h2", "h3", "h4")], ids=["moved", "grown"]
 )
 def test_beliefs_about_a_service_are_still_repaired_after_the_inventory_changes_it(hosts):
     log = eventful()
     before, old = log.replica(), log.world
     changed, *others = old.inventory.services
-    inventory = replace(old.inventory, services=[replace(changed, hosts=hosts), *others] if hosts else others)
+    inventory = replace(old.inventory, services=[replace(changed, hosts=hosts), *others])
     log.edit(inventory=inventory)
     whole, forgetful = log.catch_up(log.restarted(before)), amnesiac(log)
     assert log.round(forgetful, whole).outcomes == {Outcome.GRAFTED: 3}
     assert distance(forgetful, whole) == 0
-    assert forgetful.beliefs.seen.deploys == before.beliefs.seen.deploys
+    assert forgetful.beliefs.seen.notices("s0") == before.beliefs.seen.notices("s0")
 
 
 def test_four_that_forgot_do_not_outvote_one_that_remembers():
@@ -94,26 +100,26 @@ def test_four_that_forgot_do_not_outvote_one_that_remembers():
 
 
 @pytest.mark.parametrize(
-    "forged", [{"value": 0.0}, {"cited": ()}, {"cited": (3,)}, {"cited": (2, 10**9)}, {"about": "doubt"}]
+    "forged", [{"value": 0.0}, {"position": 0}, {"position": 3}, {"position": 10**9}, {"ts": 2e9}]
 )
 def test_a_fact_with_false_or_missing_evidence_is_rejected(forged):
     log = eventful()
     delta, receiver = Delta.of(log.replica().beliefs, log.series("burn_in", host="h0")), amnesiac(log)
-    delta = replace(delta, beliefs=[replace(delta.beliefs[-1], **forged)])
+    delta = replace(delta, fact=Fact((replace(delta.fact.statements[-1], **forged),)))
     assert graft(receiver.beliefs, delta, log.excerpt(delta), log.head) is Outcome.REJECTED
-    assert not receiver.beliefs.kept
+    assert not receiver.beliefs.seen.facts
 
 
-def test_a_deploy_or_a_failure_that_the_log_does_not_show_is_rejected():
+def test_a_deploy_that_the_log_does_not_show_is_rejected():
     log = eventful()
     true, receiver = Delta.of(log.replica().beliefs, log.series("deploy", service="s0")), amnesiac(log)
-    (failing,), (latest, before) = true.beliefs, true.deploys
-    deploy, one, two = failing.rests_on
+    first, latest = true.notices
     for delta in (
-        replace(true, deploys=(replace(latest, version="v9"), before)),
-        replace(true, beliefs=[replace(failing, rests_on=(deploy, one))]),
-        replace(true, beliefs=[replace(failing, rests_on=(deploy, one, one))]),
-        replace(true, beliefs=[replace(failing, rests_on=(deploy, one, replace(two, cited=one.cited)))]),
+        replace(true, notices=(first, replace(latest, version="v9"))),
+        replace(true, notices=(first, replace(latest, ts=latest.ts + 1))),
+        replace(true, notices=(first, replace(latest, position=1))),
+        replace(true, notices=(latest, first)),
+        replace(true, series=log.series("deploy", service="s1")),
     ):
         assert graft(receiver.beliefs, delta, log.excerpt(delta), log.head) is Outcome.REJECTED
     assert graft(receiver.beliefs, true, log.excerpt(true), log.head) is Outcome.GRAFTED
@@ -134,9 +140,9 @@ def test_a_belief_that_changed_by_itself_is_found_and_replaced():
     log = eventful()
     whole, damaged = log.replica(), log.replica(1)
     assert distance(damaged, whole) == 0
-    eras = damaged.beliefs.kept[log.series("burn_in", host="h0")]
-    eras[-1] = replace(eras[-1], value=0.0)
-    damaged.beliefs.kept[log.series("burn_in", host="h7")] = list(eras)
+    facts, series = damaged.beliefs.seen.facts, log.series("burn_in", host="h0")
+    facts[series] = Fact((replace(facts[series].statements[-1], value=0.0),))
+    facts[log.series("burn_in", host="h7")] = facts[series]
     assert log.round(damaged, whole).outcomes == {Outcome.GRAFTED: 1, Outcome.DROPPED: 1}
     assert (held(damaged, "fact"), held(damaged, "fact", target="h7")) == ([1], [])
 

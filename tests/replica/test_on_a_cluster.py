@@ -8,6 +8,7 @@ import msgspec
 import pytest
 
 from galewatch import checkpoints
+from galewatch.evidence.facts import Fact
 from galewatch.replica.memory import Checkpoint
 from tests.cluster import running_cluster, samples, webhook
 from tests.programs import eventually
@@ -109,7 +110,7 @@ def test_a_bad_retraction_is_refused_with_its_cause(cluster, body, cause):
 
 
 def restart_damaged(cluster, name, after, damage):
-    """Restarts a machine from a checkpoint past position `after`, with `damage` done to its kept beliefs."""
+    """Restarts a machine from a checkpoint past position `after`, with `damage` done to its facts."""
     path = cluster.folder / "data" / name / "replicas" / "checkpoint"
 
     def saved():
@@ -120,7 +121,7 @@ def restart_damaged(cluster, name, after, damage):
     eventually(saved, "a checkpoint")
     cluster.kill(name)
     checkpoint = saved()
-    damage(checkpoint.remembered.kept)
+    damage(checkpoint.observed.facts)
     checkpoints.save(path, msgspec.msgpack.encode(checkpoint))
     cluster.start(name)
     eventually(lambda: cluster.status(name)["ready"], f"{name} to be ready")
@@ -133,9 +134,9 @@ def stated(cluster):
 
 
 def test_a_checkpoint_that_the_log_refutes_is_not_loaded(cluster, stated):
-    def falsify(kept):
-        for eras in kept.values():
-            eras[-1] = msgspec.structs.replace(eras[-1], value=7.0)
+    def falsify(facts):
+        for series, fact in facts.items():
+            facts[series] = Fact(tuple(msgspec.structs.replace(one, value=7.0) for one in fact.statements))
 
     assert restart_damaged(cluster, "n2", stated, falsify)["grafts"] == 0
     assert "the log does not bear it out" in cluster.folder.with_name("n2.log").read_text()

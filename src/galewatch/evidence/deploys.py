@@ -5,11 +5,22 @@ from collections.abc import Callable, Iterator, Sequence
 
 from msgspec.structs import replace
 
-from galewatch.evidence.conditions import Moment
+from galewatch.evidence.conditions import FIRING, Moment
 from galewatch.evidence.releases import Notice, Proof, bounded, resets, with_notice
 from galewatch.evidence.tracks import Change, Tracks
-from galewatch.policy.schema import share_of
+from galewatch.evidence.variants import Origin, origin_of
+from galewatch.policy.schema import Policy, share_of
 from galewatch.policy.world import World
+
+
+def rollback_symptoms(policy: Policy) -> dict[str, float]:
+    """For each condition that a rollback rests on: the share of a service's series that make it fail."""
+    return {
+        premise.condition: premise.on_more_than
+        for action in policy.actions.values()
+        for premise in action.when
+        if action.reverts_deploy_within_s is not None and premise.state == "firing"
+    }
 
 
 class Histories:
@@ -32,13 +43,7 @@ class Histories:
 class Deploys:
     def __init__(self, histories: Histories, tracks: Tracks) -> None:
         self._histories, self._tracks, self._world = histories, tracks, histories.world
-        self._shares = {
-            premise.condition: premise.on_more_than
-            for action in self._world.policy.actions.values()
-            for premise in action.when
-            if action.reverts_deploy_within_s is not None and premise.state == "firing"
-        }
-        """For each symptom that a rollback rests on: the share of a service's series that make it fail."""
+        self._shares = rollback_symptoms(self._world.policy)
         conditions = self._world.policy.conditions
         self._symptoms = {conditions[name].signal for name in self._shares}
         self._reset_signals = list(
@@ -68,19 +73,27 @@ class Deploys:
                 moved[one] = max(changes, default=Change.NONE)
         return moved
 
-    def late_sample(self, series: int, ts: float) -> int | None:
+    def late_sample(self, series: int, row: int, ts: float, sent_ts: float) -> int | None:
         """A sample may be dated before notices that came first. Returns the deploy series if it changed."""
         if not self._histories.by_series or self._world.signal_of(series) not in self._symptoms:
             return None
         deploys = self._world.deploy_series_of(series)
         history = self._histories.by_series.get(deploys)
-        if history is None or history[-1].ts <= ts:
+        if history is None or history[-1].ts <= sent_ts:
             return None
+        # An alert counts from its arrival, but it was sent with the time at which it began.
+        is_alert = origin_of(self._tracks.table.variant(row)) == Origin.ALERT
+        cells = self._tracks.track(series, row).cells if is_alert else {}
+        begun = [
+            Proof(name, series, cell.now.proof, sent_ts)
+            for name, cell in cells.items()
+            if name in self._shares and cell.now.state is FIRING
+        ]
 
         def proofs(notice: Notice) -> Sequence[Proof]:
-            if notice.ts <= ts:
+            if notice.ts <= (sent_ts if begun else ts):
                 return notice.proofs
-            its = [proof for name in self._shares for proof in self._proofs(series, name, notice)]
+            its = begun or [proof for name in self._shares for proof in self._proofs(series, name, notice)]
             return [proof for proof in notice.proofs if proof.series != series] + its
 
         return deploys if self.revise(deploys, proofs) else None

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from galewatch.evidence.conditions import LONG_AGO, UNKNOWN, Machine
-from galewatch.evidence.deploys import Histories
+from galewatch.evidence.deploys import Histories, rollback_symptoms
 from galewatch.evidence.releases import Notice, bounded, with_notice
 from galewatch.evidence.tracks import Cell, Track, Tracks
 from galewatch.policy.schema import Condition, Policy
@@ -94,20 +94,15 @@ def carry_notices(old: Histories, new: Histories, position: int, time: float) ->
 
 
 def _renamed(notice: Notice, old: Policy, new: Policy) -> Notice:
-    """What was failing before a deploy is no better under a new name, whatever its thresholds are now."""
-    if not notice.proofs or old.conditions.keys() == new.conditions.keys():
+    """A version that was failing is no better because rollbacks now rest on another condition."""
+    if not notice.proofs:
         return notice
+    before, now = rollback_symptoms(old), rollback_symptoms(new)
 
     def names(was: str) -> list[str]:
-        signal = old.conditions[was].signal
-        added = [
-            name
-            for name, one in new.conditions.items()
-            if one.signal == signal and name not in old.conditions
-        ]
-        return [was, *added] if was in new.conditions else added
+        return [was] if was in now else [name for name in now if name not in before]
 
-    failing = tuple(name for was in notice.failing for name in names(was))
+    failing = tuple(dict.fromkeys(name for was in notice.failing for name in names(was)))
     proofs = tuple(
         replace(proof, condition=name) for proof in notice.proofs for name in names(proof.condition)
     )

@@ -190,7 +190,7 @@ class Observations:
         if why == Stop.LOUD:
             evicted = cursor.evicted_ts, cursor.evicted_value
             self.note(series, position, tracks.take(series, cursor.row, cursor.place, evicted, position))
-            if deploys := self.deploys.late_sample(series, ts):
+            if deploys := self.deploys.late_sample(series, cursor.row, ts, samples.ts.item(at)):
                 self.note(deploys, position)
             return True
         value = samples.value.item(at)

@@ -59,7 +59,7 @@ class Release(msgspec.Struct, frozen=True, gc=False):
     failing_before: tuple[str, ...] = ()
     """The conditions that already fired when the last good version was replaced."""
     skipped: tuple[str, ...] = ()
-    """The versions between the last good one and this, each of which was failing."""
+    """The versions that ran since the last good one, and were seen failing or were rolled back."""
 
 
 def current_release(notices: Sequence[Notice], rollbacks: Sequence[Rollback], within_s: float) -> Release:
@@ -71,7 +71,9 @@ def current_release(notices: Sequence[Notice], rollbacks: Sequence[Rollback], wi
         if isinstance(event, Rollback):
             # If another version was deployed while the rollback was under way, that one is what runs.
             if versions.get(event.position, release.version) == release.version:
-                release = Release(event.to, position=release.position)
+                release = Release(
+                    event.to, position=release.position, skipped=(*release.skipped, release.version)
+                )
         elif event.version != release.version:
             release = _replaced(release, event, within_s)
     if release.last_good and (is_too_long(release.version) or is_too_long(release.last_good)):
@@ -82,12 +84,14 @@ def current_release(notices: Sequence[Notice], rollbacks: Sequence[Rollback], wi
 def _replaced(old: Release, notice: Notice, within_s: float) -> Release:
     if notice.sent_ts is None:
         return Release(notice.version, position=notice.position)
+    new, skipped = Release(notice.version, notice.ts, notice.position), (*old.skipped, old.version)
     if notice.version == old.last_good:  # A person's rollback.
-        return Release(notice.version, notice.ts, notice.position)
+        return replace(new, skipped=skipped)
     if old.last_good is not None and notice.failing and notice.ts - old.ts <= within_s:
-        skipped = *old.skipped, old.version
-        return Release(notice.version, notice.ts, notice.position, old.last_good, old.failing_before, skipped)
-    return Release(notice.version, notice.ts, notice.position, old.version, notice.failing)
+        return replace(new, last_good=old.last_good, failing_before=old.failing_before, skipped=skipped)
+    # What a rollback undid came after the version that it restored was first deployed.
+    undone = old.skipped if old.last_good is None else ()
+    return replace(new, last_good=old.version, failing_before=notice.failing, skipped=undone)
 
 
 def with_notice(notices: tuple[Notice, ...], new: Notice) -> tuple[Notice, ...]:

@@ -1,0 +1,210 @@
+"""Several series of one subject, senders that repeat readings, and alerts."""
+
+import msgspec
+import pytest
+
+from galewatch.evidence.event import Event
+from galewatch.evidence.frame import Frame
+from galewatch.evidence.tracks import VARIANTS_MAX
+from galewatch.evidence.variants import UNLABELLED, Origin, variant
+from tests.evidence.stage import Stage, edited
+
+SDA, SDB = (variant(Origin.SCRAPE, {"disk": disk}) for disk in ("sda", "sdb"))
+LEFT, RIGHT = (variant(Origin.SCRAPE, {}, replica) for replica in ("left", "right"))
+RULE = variant(Origin.RULE, {})
+FAN, DISK = (variant(Origin.ALERT, {"part": part}) for part in ("fan", "disk"))
+
+
+def scrape(stage, times, values, gap_s=1):
+    for _ in range(times):
+        stage.time += gap_s
+        for one, value in values.items():
+            stage.hardware(value, variant=one, gap_s=0)
+
+
+def test_a_healthy_disk_neither_hides_nor_clears_a_failing_one():
+    stage = Stage()
+    scrape(stage, 3, {SDA: 0, SDB: 50})
+    assert stage.state() == "firing"
+    scrape(stage, 5, {SDA: 50, SDB: 0})
+    assert stage.state() == "firing"
+    scrape(stage, 3, {SDA: 0, SDB: 0})
+    assert stage.state() == "clear"
+
+
+def test_bad_samples_of_different_disks_are_no_run():
+    stage = Stage()
+    scrape(stage, 2, {SDA: 50, SDB: 50})
+    assert (stage.state(), stage.reading().run) == ("clear", 2)
+
+
+def test_a_silent_variant_is_forgotten_if_it_was_clear():
+    stage = Stage()
+    scrape(stage, 3, {SDA: 0, SDB: 0})
+    scrape(stage, 20, {SDA: 0}, gap_s=10)
+    assert stage.state() == "clear"
+    scrape(stage, 1, {SDB: 0})
+    assert (stage.state(), stage.reading().since) == ("clear", 0)
+
+
+def test_a_variant_that_falls_silent_while_firing_leaves_its_subject_unknown():
+    stage = Stage()
+    scrape(stage, 3, {SDA: 0, SDB: 50})
+    lost_at = stage.time + 120
+    scrape(stage, 11, {SDA: 0}, gap_s=10)
+    assert (
+        stage.seen.next_silence(stage.series(), stage.time) == stage.seen.silent_at(stage.series()) == lost_at
+    )
+    scrape(stage, 9, {SDA: 0}, gap_s=10)
+    assert (stage.state(), stage.seen.lost_firing(stage.time)) == ("unknown", [stage.series()])
+    scrape(stage, 2, {SDA: 0, SDB: 0})
+    assert stage.state() == "unknown"
+    scrape(stage, 1, {SDA: 0, SDB: 0})
+    assert (stage.state(), stage.seen.lost_firing(stage.time)) == ("clear", [])
+
+
+def test_a_new_variant_of_a_silent_subject_starts_unknown():
+    stage = Stage()
+    scrape(stage, 3, {SDA: 0})
+    scrape(stage, 1, {SDB: 0}, gap_s=200)
+    assert stage.state() == "unknown"
+
+
+def test_variants_are_bounded_and_a_failing_one_still_finds_room():
+    stage = Stage()
+    scrape(stage, 2, {variant(Origin.SCRAPE, {"cpu": str(n)}): 0 for n in range(3 * VARIANTS_MAX)})
+    scrape(stage, 3, {SDA: 50})
+    assert (stage.state(), len(stage.seen.tracks.rows_of(stage.series()))) == ("firing", VARIANTS_MAX)
+
+
+def test_variants_that_come_and_go_reuse_their_rows():
+    stage = Stage()
+    for number in range(50):
+        scrape(stage, 1, {variant(Origin.SCRAPE, {"pod": str(number)}): 0}, gap_s=50)
+    assert (stage.state(), len(stage.seen.tracks.rows_of(stage.series()))) == ("clear", 3)
+
+
+def test_labelled_twins_keep_their_own_runs_and_a_dead_one_is_forgotten():
+    stage = Stage()
+    scrape(stage, 2, {LEFT: 50, RIGHT: 50})
+    assert stage.state() == "clear"
+    scrape(stage, 1, {LEFT: 50, RIGHT: 50})
+    assert stage.state() == "firing"
+    scrape(stage, 13, {LEFT: 0}, gap_s=10)
+    assert (stage.state(), stage.seen.lost_firing(stage.time)) == ("clear", [])
+
+
+@pytest.mark.parametrize("offsets", [[0.01], [2], [0.1, 0.1]])
+def test_servers_with_no_replica_label_need_three_scrapes_between_them(offsets):
+    stage, states = Stage(), []
+    for value in 0, 50, 50, 50:
+        for gap_s in 15 - sum(offsets), *offsets:
+            stage.hardware(value, variant=SDA, gap_s=gap_s)
+        states.append(stage.state())
+    assert states == ["clear", "clear", "clear", "firing"]
+
+
+def test_a_lone_server_with_jitter_needs_no_fourth_scrape():
+    stage = Stage()
+    for value, gap_s in (0, 5), (50, 5.5), (50, 4), (50, 6):
+        stage.hardware(value, variant=SDA, gap_s=gap_s)
+    assert stage.state() == "firing"
+
+
+@pytest.mark.parametrize(("one", "declared", "scrape_s"), [(RULE, "", 15), (RULE, 5, 5), (SDA, 5, 5)])
+def test_a_rule_that_runs_each_second_needs_three_scrapes(one, declared, scrape_s):
+    stage = Stage(edited(("format: 1", f"format: 1\nscrape_interval_s: {declared or 'null'}")))
+    stage.hardware(0, *[50] * 2 * scrape_s, variant=one)
+    assert (stage.state(), stage.reading().run) == ("clear", 2)
+    stage.hardware(50, variant=one)
+    assert stage.state() == "firing"
+
+
+def alerting():
+    return Stage(
+        edited(
+            (
+                "fires: {above: 10}, clears: {below: 1}",
+                "fires: {above: 0.5}, clears: {below: 0.5}, samples: 1",
+            )
+        )
+    )
+
+
+def test_an_alert_fires_again_with_its_first_start_time():
+    stage = alerting()
+    firing = Event(stage.time - 3600, "hw_errors", host="h0", value=1)
+    for event, state in (
+        (firing, "firing"),
+        (Event(stage.time, "hw_errors", host="h0", value=0), "clear"),
+        (firing, "firing"),
+    ):
+        stage.append([event], [FAN])
+        assert stage.state() == state
+
+
+@pytest.mark.parametrize(("began_s_ago", "failing"), [(30, ("service_errors",)), (5, ())])
+def test_an_alert_that_began_before_a_deploy_is_not_blamed_on_it(began_s_ago, failing):
+    stage = Stage(edited(("reset_by_deploy: true", "reset_by_deploy: true, samples: 1")))
+    stage.deploy("v2")
+    stage.errors(1, gap_s=10, ago_s=began_s_ago, variant=FAN)
+    assert (stage.state(condition="service_errors"), stage.release().failing_before) == ("firing", failing)
+
+
+def test_one_alerts_resolution_does_not_clear_another():
+    stage = alerting()
+    scrape(stage, 1, {FAN: 1, DISK: 1})
+    scrape(stage, 1, {FAN: 0})
+    assert stage.state() == "firing"
+
+
+def test_a_resolved_alert_proves_recovery_only_once_it_has_lasted_and_the_host_is_alive():
+    stage = alerting()
+    stage.hardware(1, 0, variant=FAN)
+    stage.hardware(1, 0, variant=FAN, host="h1")
+
+    def unproven():
+        return [stage.seen.recovery_is_unproven(stage.series(host=h), stage.time) for h in ("h0", "h1")]
+
+    stage.errors(0, hosts=["h0", "h1"])
+    stage.errors(0, gap_s=290, hosts=["h0"])
+    assert unproven() == [True, True]
+    stage.errors(0, gap_s=20, hosts=["h0"])
+    assert unproven() == [False, True]
+
+
+def test_a_resolved_alert_never_falls_silent_and_a_firing_one_does():
+    stage = alerting()
+    stage.hardware(1, 0, variant=FAN)
+    stage.hardware(1, variant=FAN, host="h1")
+    stage.time += 3600
+    assert (stage.state("h0"), stage.state("h1")) == ("clear", "unknown")
+    assert (stage.seen.silence(stage.time)["hw_errors"], stage.seen.silent_hosts(stage.time)) == (
+        (0, 0),
+        set(),
+    )
+    assert stage.seen.lost_firing(stage.time) == [stage.series(host="h1")]
+    stage.hardware(1, variant=FAN)
+    assert stage.state("h0") == "firing"
+
+
+def test_the_first_labelled_variant_takes_over_from_one_that_was_stored_without_labels():
+    stage = Stage()
+    scrape(stage, 3, {UNLABELLED | Origin.SCRAPE: 50})
+    scrape(stage, 1, {SDA: 0})
+    assert stage.state() == "firing"
+    scrape(stage, 2, {SDA: 0})
+    assert stage.state() == "clear"
+
+
+@pytest.mark.parametrize(
+    ("source", "origin"), [("prometheus/a", Origin.SCRAPE), ("alertmanager", Origin.ALERT)]
+)
+def test_a_frame_of_the_first_format_has_its_sources_origin(source, origin):
+    stage = Stage()
+    stage.hardware(50)
+    _, version, _, columns, details, _ = msgspec.msgpack.decode(stage.entries[0].payload)
+    old = msgspec.structs.replace(
+        stage.entries[0], payload=msgspec.msgpack.encode([1, version, [source], columns, details])
+    )
+    assert Frame(old).variants().tolist() == [UNLABELLED | origin]
