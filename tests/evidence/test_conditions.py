@@ -81,6 +81,15 @@ def test_after_silence_a_series_is_unknown_until_a_whole_run():
     assert stage.state() == "firing"
 
 
+def test_a_healthy_series_that_comes_back_from_silence_leaves_nothing_behind():
+    stage = Stage()
+    stage.hardware(0)
+    (woke,) = stage.hardware(0, gap_s=121)
+    _, cleared, _ = stage.hardware(0, 0, 0)
+    assert {position for _, position in stage.notes.moves} == {woke, cleared}
+    assert (stage.state(), stage.reading().since, stage.seen.tracks.by_series) == ("clear", cleared, {})
+
+
 def test_backfill_neither_fires_nor_clears():
     stage = Stage()
     stage.hardware(0)

@@ -34,7 +34,7 @@ def test_further_notices_of_the_current_version_change_nothing(gap_s):
     assert stage.state(condition="service_errors") == "firing"
 
 
-@pytest.mark.parametrize("order", itertools.permutations(range(3)))
+@pytest.mark.parametrize("order", list(itertools.permutations(range(3))))
 def test_notices_take_their_order_from_their_ts(order):
     stage = Stage()
     for number in order:

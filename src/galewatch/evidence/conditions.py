@@ -2,7 +2,7 @@
 
 import enum
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -170,4 +170,15 @@ def quiet_range(states: Iterable[tuple[Condition, State]], newest: float) -> Ran
                 high = min(high, threshold.above)
             elif threshold.below is not None:
                 low = max(low, threshold.below)
-    return low, high, admits_no_value
+    return Range(low, high, admits_no_value)
+
+
+def recovering_range(conditions: Collection[Condition]) -> Range:
+    """The samples that begin to clear all of these in an empty buffer, and are too few to finish."""
+    low, high = -math.inf, math.inf
+    for clears in (condition.clears for condition in conditions):
+        if clears.above is not None:
+            low = max(low, math.nextafter(clears.above, math.inf))
+        elif clears.below is not None:
+            high = min(high, math.nextafter(clears.below, -math.inf))
+    return Range(low, high, False, min([DEPTH, *(condition.samples for condition in conditions)]) - 1)

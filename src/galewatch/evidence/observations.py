@@ -43,10 +43,11 @@ class Observed(msgspec.Struct, frozen=True):
     facts: dict[int, Fact]
     notices: dict[int, tuple[Notice, ...]]
     awaited: list[Awaited]
-    changed: dict[int, int]
+    marks: memoryview
+    """Each series that has changed, where it last did, and where it recovered."""
 
 
-OBSERVED_BULK = "owners", "rows", "tracks", "facts", "notices", "awaited", "changed"
+OBSERVED_BULK = "owners", "rows", "tracks", "facts", "notices", "awaited", "marks"
 """The fields that a capture may encode later."""
 
 
@@ -63,7 +64,7 @@ class Observations:
         self.tracks = Tracks(world, self.histories.resets)
         self.deploys = Deploys(self.histories, self.tracks)
         self.facts: dict[int, Fact] = {}
-        self._changed: dict[int, int] = {}
+        self._changed = np.zeros(world.catalog.size, np.int64)
         self._waiting = WaitingRoom()
 
     # Conditions
@@ -160,7 +161,7 @@ class Observations:
 
     def changed_at(self, series: int) -> int:
         """The position at which a condition's state, a fact's value or a service's notices last changed."""
-        return self._changed.get(series, 0)
+        return self._changed.item(series)
 
     # The fold
 
@@ -253,7 +254,7 @@ class Observations:
             if self.world.policy.signals.get(signal) != declared:
                 stays[world.series[signal]] = False
         new.facts = {series: fact for series, fact in self.facts.items() if stays[series]}
-        new._changed = {series: at for series, at in self._changed.items() if stays[series]}
+        new._take_marks(self._marks(stays))
         edited = edits.carry_notices(self.histories, new.histories, position, time)
         edited += edits.carry_tracks(self.tracks, new.tracks, stays, position)
         for awaited in self._waiting.awaited.values():
@@ -264,7 +265,7 @@ class Observations:
                 else:
                     new._state(series, event, position)
                     edited.append(series)
-        new._changed.update(dict.fromkeys(edited, position))
+        new._changed[edited] = position
         return new
 
     def save(self, only: NDArray[np.bool_] | None = None) -> Observed:
@@ -279,8 +280,16 @@ class Observations:
             self.facts,
             self.histories.by_series,
             list(self._waiting.awaited.values()),
-            self._changed,
+            self._marks(only).reshape(-1).view(np.uint8).data,
         )
+
+    def _marks(self, only: NDArray[np.bool_]) -> NDArray[np.int64]:
+        series = np.flatnonzero(only[: len(self._changed)] & (self._changed | self.tracks.recovered != 0))
+        return np.stack([series, self._changed[series], self.tracks.recovered[series]], axis=1)
+
+    def _take_marks(self, marks: NDArray[np.int64]) -> None:
+        series, changed, recovered = marks.T
+        self._changed[series], self.tracks.recovered[series] = changed, recovered
 
     def restore(self, saved: Observed, only: NDArray[np.bool_] | None = None) -> None:
         """Takes over the saved series, or `only` some. Nothing of them may have been folded yet."""
@@ -292,5 +301,6 @@ class Observations:
         self.histories.by_series.update(
             {series: its for series, its in saved.notices.items() if only[series]}
         )
-        self._changed.update({series: at for series, at in saved.changed.items() if only[series]})
+        marks = np.frombuffer(saved.marks, "<i8").reshape(-1, 3)
+        self._take_marks(marks[only[marks[:, 0]]])
         self._waiting.awaited.update({awaited.key: awaited for awaited in saved.awaited})

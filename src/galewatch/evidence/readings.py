@@ -32,13 +32,12 @@ class Reading(msgspec.Struct, frozen=True, gc=False):
     """Between its newest sample and the one before, or 0 if there was none."""
 
 
-_ALWAYS_CLEAR, _SILENT = Reading(CLEAR), Reading(UNKNOWN)
-
-
 def reading(tracks: Tracks, series: int, condition: str, time: float) -> Reading:
     rows = tracks.rows_of(series)
+    recovered = tracks.recovered.item(series)
     if series not in tracks.by_series:
-        return _ALWAYS_CLEAR if not rows or any(tracks.silent_at(row) >= time for row in rows) else _SILENT
+        live_or_new = not rows or any(tracks.silent_at(row) >= time for row in rows)
+        return Reading(CLEAR, recovered, recovered) if live_or_new else Reading(UNKNOWN)
     cells = {row: tracks.track(series, row).cells.get(condition, ALWAYS_CLEAR) for row in rows}
     live = {row: cell for row, cell in cells.items() if tracks.silent_at(row) >= time}
     if firing := [cell for cell in live.values() if cell.now.state is FIRING]:
@@ -49,6 +48,8 @@ def reading(tracks: Tracks, series: int, condition: str, time: float) -> Reading
         )
         settled = live and not lost and all(cell.now.state is CLEAR for cell in live.values())
         state, witness = CLEAR if settled else UNKNOWN, max(cells.values(), key=_since)
+        if witness.since < recovered:
+            witness = Cell(since=recovered, began=recovered)
     row = _turning(live, state)
     if row is None:
         return Reading(state, witness.since, witness.began)

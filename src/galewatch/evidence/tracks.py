@@ -6,7 +6,7 @@ sample takes its place in the buffer, and `now` is worked out again.
 
 Nearly every sample changes nothing. So each row has a *quiet range* of values, and `native/skim.c` files
 samples by itself until one is outside its range. A row is quiet only while its whole buffer is, so `base` can
-do without the samples that C drops. A variant that has always been clear has no `Track` at all.
+do without the samples that C drops. A variant that is clear, and has not fired, has no `Track` at all.
 """
 
 import enum
@@ -27,10 +27,11 @@ from galewatch.evidence.conditions import (
     Rules,
     Sample,
     quiet_range,
+    recovering_range,
     scrape_s_of,
 )
 from galewatch.evidence.variants import Origin, are_twins, is_unlabelled, origin_of
-from galewatch.native.skim import DEPTH, EMPTY, NEVER_QUIET, ROW, STATED, UNCLAIMED, Range, Table
+from galewatch.native.skim import DEPTH, NEVER_QUIET, ROW, STATED, UNCLAIMED, Range, Table
 from galewatch.policy.schema import Condition
 from galewatch.policy.world import World
 
@@ -71,6 +72,13 @@ class Track(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return any(cell.now.state is FIRING for cell in self.cells.values())
 
 
+def _is_all_it_knows(base: Machine, buffer: list[Sample], condition: Condition) -> bool:
+    """Whether the buffer holds every sample since the state was lost, and all of them clear the condition."""
+    return base.last_ts == -math.inf and all(
+        condition.clears.met_by(v) for ts, _, v in buffer if ts > -math.inf
+    )
+
+
 class Tracks:
     def __init__(self, world: World, resets: Callable[[int], Sequence[Moment]]) -> None:
         """`resets` gives the deploys of a series' service."""
@@ -79,6 +87,8 @@ class Tracks:
         self.by_series: dict[int, tuple[Track, ...]] = {}
         self.firing: set[int] = set()
         """The series with a variant that was firing when it was last heard."""
+        self.recovered = np.zeros(world.catalog.size, np.int64)
+        """For each series: where it last became clear without having fired. That takes no track."""
         policy = world.policy
         self._conditions = {
             signal: {name: one for name, one in policy.conditions.items() if one.signal == signal}
@@ -87,6 +97,9 @@ class Tracks:
         self._usual = {
             signal: quiet_range([(one, CLEAR) for one in conditions.values()], math.nan)
             for signal, conditions in self._conditions.items()
+        }
+        self._recovering = {
+            signal: recovering_range(its.values()) for signal, its in self._conditions.items()
         }
         for signal, series in world.series.items():
             if policy.signals[signal].role == "sample":
@@ -166,20 +179,26 @@ class Tracks:
             now.take_deploys(rules.resets)
             was, since, began = cell.now, cell.since, cell.began
             if now.state is not was.state:
-                since, began = position, now.proof[0] if now.proof[0] and now.proof[1] > since else position
+                # A late sample may bring back an old state, and `recovered` keeps only one position.
+                by_new_run = now.proof[0] and now.proof[1] > since and now.fired[0] < math.inf
+                since, began = position, now.proof[0] if by_new_run else position
                 change = Change.STATE
             elif now.toward or was.toward:
                 change = max(change, Change.RUN)
+            if base.state is UNKNOWN and now.state is CLEAR and _is_all_it_knows(base, buffer, condition):
+                base = Machine(reset=base.reset)  # The run that settled it need not leave the buffer first.
             settled = settled and base.state is now.state and not base.toward
             settled = settled and (now.state is CLEAR or base.reset == now.reset)
             cells[name] = Cell(base, now, since, began)
             states.append((condition, now.state))
-        low, high, admits_no_value = quiet = quiet_range(states, values[-1]) if settled else NEVER_QUIET
-        if not all(low <= value <= high or (admits_no_value and math.isnan(value)) for value in values):
+        quiet = quiet_range(states, values[-1]) if settled else NEVER_QUIET
+        if not all(map(quiet.admits, values)):
             self._keep(series, row, Track(old.variant, cells, positions))
-        else:
-            cells = {name: cell for name, cell in cells.items() if cell.since or cell.now.state is not CLEAR}
-            self._keep(series, row, Track(old.variant, cells, _UNKEPT, quiet))
+            return change
+        for name, cell in list(cells.items()):
+            if cell.now.state is CLEAR and cell.now.fired[0] == math.inf:
+                self.recovered[series] = max(self.recovered.item(series), cells.pop(name).since)
+        self._keep(series, row, Track(old.variant, cells, _UNKEPT, quiet))
         return change
 
     def _keep(self, series: int, row: int, track: Track) -> None:
@@ -220,10 +239,10 @@ class Tracks:
                 return row
         if len(rows) < VARIANTS_MAX and len(self.table.owners) < FURTHER_ROWS_MAX:
             return self.table.add_row(series)
-        low, high, _ = self._usual[self.world.signal_of(series) or ""]
+        usual = self._usual[self.world.signal_of(series) or ""]
         return (
             None
-            if low <= value <= high
+            if usual.admits(value)
             else min(self._healthy(series, rows), key=self.table.heard, default=None)
         )
 
@@ -249,14 +268,18 @@ class Tracks:
         watched = any(self.silent_at(other) >= time for other in rows if other != row)
         bases = {}
         for name, condition in self.conditions_of(series).items():
-            lost = track.cells.get(name, ALWAYS_CLEAR).now.state is FIRING and not self.has_later_twin(
-                row, rows
-            )
-            reset = max(self.rules(series, row, condition).resets, default=LONG_AGO)
+            was = track.cells.get(name, ALWAYS_CLEAR).now.state
+            lost = was is FIRING and not self.has_later_twin(row, rows)
+            reset = max(self._resets(series), default=LONG_AGO) if condition.reset_by_deploy else LONG_AGO
             bases[name] = Machine(CLEAR if watched and not lost else UNKNOWN, reset=reset)
-        self.table.rows[row] = EMPTY
-        self.table.rows["variant"][row], self.table.rows["heard"][row] = track.variant, ts
-        self.work_out(series, row, track, position, bases, _UNKEPT)
+        self.table.empty(row, ts)
+        if watched or track.cells:
+            self.work_out(series, row, track, position, bases, _UNKEPT)
+        elif bases:
+            # After an outage this is every series at once, so C files all but the last of the run.
+            cells = {name: Cell(base, base, position, position) for name, base in bases.items()}
+            quiet = self._recovering[self.world.signal_of(series) or ""]
+            self._keep(series, row, Track(track.variant, cells, _UNKEPT, quiet))
 
     # Checkpoints
 

@@ -1,6 +1,7 @@
 // Files each sample in its variant's reorder buffer, and stops at any that may change a condition.
 // It is the fast half of evidence/tracks.py, which keeps each row's quiet range.
 
+#include <float.h>
 #include <stdbool.h>
 #include <stdint.h>
 #include <string.h>
@@ -19,6 +20,7 @@ struct row {
 
 struct range {
     double low, high, admits_no_value;
+    double filled_max;  // A sample that fills more places than this is loud, whatever its value.
 };
 
 // The first variant of series N is in row N. The rest are beyond all of those, in a chain.
@@ -148,8 +150,9 @@ static int64_t skim_span(struct skim *state, int64_t end) {
         const double evicted_ts = row->ts[0], evicted_value = row->value[0];
         const int place = file(row, ts, value, stamp);
         const struct range *range = &table.ranges[table.quiet[number]];
-        if (value >= range->low && value <= range->high) continue;
-        if (value != value && range->admits_no_value) continue;
+        const bool within = value == value ? value >= range->low && value <= range->high : range->admits_no_value;
+        if (within && (range->filled_max >= DEPTH || row->ts[DEPTH - 1 - (int)range->filled_max] < -DBL_MAX))
+            continue;
         state->row = number, state->place = place, why = LOUD;
         state->evicted_ts = evicted_ts, state->evicted_value = evicted_value;
         break;

@@ -6,7 +6,7 @@ import math
 import struct
 from collections.abc import Sequence
 from ctypes import c_double, c_int64, c_void_p
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,15 +28,28 @@ ROW = np.dtype(
 )
 EMPTY = np.array((-math.inf, UNCLAIMED, [-math.inf] * DEPTH, [math.nan] * DEPTH, [0] * DEPTH), ROW)
 
-Range = tuple[float, float, bool]
-"""The lowest and highest quiet value, and whether a sample with no value is quiet."""
-NEVER_QUIET: Range = math.inf, -math.inf, False
+
+class Range(NamedTuple):
+    """Which samples are quiet."""
+
+    low: float
+    high: float
+    admits_no_value: bool = False
+    filled_max: int = DEPTH
+    """A sample that fills more of the buffer's places than this is loud, whatever its value."""
+
+    def admits(self, value: float) -> bool:
+        return self.low <= value <= self.high or (self.admits_no_value and math.isnan(value))
+
+
+NEVER_QUIET = Range(math.inf, -math.inf)
 IGNORED, STATED, _NEVER_QUIET = range(3)
 """In place of a range's number: the series' events count for nothing, or are facts or deploys."""
 
 _RANGES_MAX = 1 << 16
 _WORDS = ROW.itemsize // 8
-_SAMPLES = struct.Struct(f"<16x{2 * DEPTH}d")
+_SAMPLES_AT = 16
+_SAMPLES, _NO_SAMPLES = struct.Struct(f"<{_SAMPLES_AT}x{2 * DEPTH}d"), EMPTY.tobytes()[_SAMPLES_AT:]
 _SPAN = np.dtype([("position", np.int64), ("time", np.float64)])
 _skim = kernel("skim", c_void_p, brief=True)
 
@@ -53,7 +66,7 @@ class Table:
 
     def __init__(self, series_count: int) -> None:
         self.series_count = self.size = series_count
-        self._ranges, self._numbers = np.zeros((_RANGES_MAX, 3)), {NEVER_QUIET: _NEVER_QUIET}
+        self._ranges, self._numbers = np.zeros((_RANGES_MAX, len(NEVER_QUIET))), {NEVER_QUIET: _NEVER_QUIET}
         self._ranges[_NEVER_QUIET] = NEVER_QUIET
         self.native = _Table(ranges=self._ranges.ctypes.data, series_count=series_count)
         self.rows: NDArray[Any] = np.empty(0, ROW)
@@ -100,6 +113,12 @@ class Table:
         """Times and values, oldest first."""
         both = _SAMPLES.unpack_from(self._bytes, row * ROW.itemsize)
         return both[:DEPTH], both[DEPTH:]
+
+    def empty(self, row: int, heard: float) -> None:
+        """It keeps its variant."""
+        start = row * ROW.itemsize
+        self._bytes[start + _SAMPLES_AT : start + ROW.itemsize] = _NO_SAMPLES
+        self._doubles[row * _WORDS] = heard
 
     def number_of(self, quiet: Range) -> int:
         if quiet not in self._numbers and (number := len(self._numbers) + _NEVER_QUIET) < _RANGES_MAX:
