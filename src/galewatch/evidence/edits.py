@@ -95,7 +95,7 @@ def carry_notices(old: Histories, new: Histories, position: int, time: float) ->
 
 def _renamed(notice: Notice, old: Policy, new: Policy) -> Notice:
     """A version that was failing is no better because rollbacks now rest on another condition."""
-    if not notice.proofs:
+    if not (notice.failing or notice.proofs):
         return notice
     before, now = rollback_symptoms(old), rollback_symptoms(new)
 

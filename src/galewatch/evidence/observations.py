@@ -199,19 +199,20 @@ class Observations:
             event = Early(position, time, samples.ts.item(at), value, samples.versions.get(position))
             self._hear(series, samples.strays.get(position), event)
             return True
-        ready = True
         if why == Stop.UNSEEN:
             variant = 0 if samples.variants is None else samples.variants.item(at)
-            was_heard = bool(tracks.rows_of(series))
-            ready = tracks.admit(series, variant, ts, value, time, position)
-            if was_heard and not ready:
+            if tracks.take_over(series, variant):
+                return False
+            if not tracks.rows_of(series):  # Its first sample is so old that it has fallen silent already.
+                tracks.table.rows["variant"][series], tracks.table.rows["heard"][series] = variant, ts
+            elif not tracks.admit(series, variant, ts, value, time, position):
                 return True
         elif tracks.is_resolved(cursor.row):
             tracks.table.rows["heard"][cursor.row] = ts
         else:
             tracks.restart(series, cursor.row, ts, time, position)
         self.note(series, position)
-        return not ready
+        return False
 
     def note(self, series: int, position: int, change: Change = Change.STATE) -> None:
         """Records a change that has been made, and tells the watcher."""

@@ -216,17 +216,17 @@ class Tracks:
         else:
             self.firing.discard(series)
 
-    def admit(self, series: int, variant: int, ts: float, value: float, time: float, position: int) -> bool:
-        """Finds a row for a variant that has none. False if its sample is not to be filed."""
-        table, rows = self.table, self.rows_of(series)
-        if not rows:  # Its first sample is so old that it has fallen silent already.
-            table.rows["variant"][series], table.rows["heard"][series] = variant, ts
-            return False
-        for row in rows:
-            if is_unlabelled(table.variant(row)):
+    def take_over(self, series: int, variant: int) -> bool:
+        """Gives a variant the row of one that was stored without its labels, if there is one."""
+        for row in self.rows_of(series):
+            if is_unlabelled(self.table.variant(row)):
                 self._rename(series, row, variant)
                 return True
-        spare = self._spare_row(series, rows, value, time)
+        return False
+
+    def admit(self, series: int, variant: int, ts: float, value: float, time: float, position: int) -> bool:
+        """Finds a row for a further variant. False if there is no room."""
+        spare = self._spare_row(series, self.rows_of(series), value, time)
         if spare is None:
             return False
         self._rename(series, spare, variant)

@@ -58,13 +58,13 @@ class Delta(msgspec.Struct, frozen=True):
 
 class Logged(NamedTuple):
     key: Key | None
-    ts: float
-    """No later than the log time at which it came."""
+    dates: tuple[float, ...]
+    """The `ts` that a belief may give it: as capped at log time or, if it was converted, as sent or none."""
     value: float
     version: str | None
 
 
-_NO_EVENT = Logged(None, math.nan, math.nan, None)
+_NO_EVENT = Logged(None, (), math.nan, None)
 
 
 @dataclass
@@ -91,7 +91,9 @@ class Excerpt:
             series, ts, value = (column.item(row) for column in samples.columns[1:])
             detail = details.get(row) or Detail(row)
             key = detail.key or self.world.catalog.keys_of(np.array([series]))[0]
-            self.events[at] = Logged(key, min(ts, entry.time), value, version_of(detail, value))
+            self.events[at] = Logged(
+                key, (min(ts, entry.time), ts, -math.inf), value, version_of(detail, value)
+            )
 
     def event(self, series: int, position: int) -> Logged:
         """One that matches nothing, unless the position holds an event of this series that still stands.
@@ -114,11 +116,11 @@ def is_borne_out(delta: Delta, excerpt: Excerpt) -> bool:
     statements = delta.fact.statements
     for one in statements:
         event = excerpt.event(delta.series, one.position)
-        if (event.ts, event.value) != (one.ts, one.value):
+        if one.ts not in event.dates or one.value != event.value:
             return False
     for notice in delta.sent:
         event = excerpt.event(delta.series, notice.position)
-        if (event.ts, event.version) != (notice.ts, notice.version):
+        if notice.ts not in event.dates or notice.version != event.version:
             return False
     is_deploy = bool(excerpt.world.is_deploy[delta.series])
     times = [notice.ts for notice in delta.notices] if is_deploy else [one.ts for one in statements]

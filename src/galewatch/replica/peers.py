@@ -51,11 +51,17 @@ class Peers:
     # Checkpoints
 
     async def gather(self, memory: Memory, own: Checkpoint | None) -> None:
-        """Pieces the beliefs together from this machine's checkpoint and its peers'."""
+        """Pieces the beliefs together from this machine's checkpoint and its peers'.
+
+        Peers' are borrowed if the log since its own is long, or cannot be read, as when the archive is down.
+        """
         head = await self._gates.ask(gate_api.STATUS, None)
-        if own and not checkpoints.is_far_behind(own.position, head.position):
+        index, position = (own.index, own.position) if own else (0, 0)
+        borrow = await self._should_borrow(index, position, head.position)
+        if own and not borrow:
             await self._adopt(memory, own, self._site.machine.name)
-        for machine, link in self._links.items() if checkpoints.is_far_behind(0, head.position) else ():
+            borrow = bool(memory.missing.any()) and await self._should_borrow(0, 0, head.position)
+        for machine, link in self._links.items() if borrow else ():
             if memory.missing.any():
                 with contextlib.suppress(Unavailable):
                     await link.call(api.STATUS, 0, ANSWER_S)
@@ -66,6 +72,16 @@ class Peers:
                         await self._adopt(memory, theirs, machine.name)
         if own and memory.missing.any():
             await self._adopt(memory, own, self._site.machine.name)
+
+    async def _should_borrow(self, index: int, position: int, head: int) -> bool:
+        return checkpoints.is_far_behind(position, head) or not await self.can_read_after(index)
+
+    async def can_read_after(self, index: int) -> bool:
+        try:
+            await self._log.entries(index + 1, 0, 1)
+        except Unavailable:
+            return False
+        return True
 
     async def _adopt(self, memory: Memory, checkpoint: Checkpoint, whose: str) -> None:
         """Spot checks find what is false. What is missing shows in the comparison that precedes voting."""

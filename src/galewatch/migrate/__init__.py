@@ -1,0 +1,1 @@
+"""Whatever is needed only to open the data of 0.4.0."""

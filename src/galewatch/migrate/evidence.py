@@ -1,0 +1,109 @@
+"""From what 0.4.0's checkpoints kept of the evidence to today's fold.
+
+They kept no samples, so a run that was under way starts afresh, and no action is repeated until the next one.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+
+import msgspec
+import numpy as np
+
+from galewatch.evidence.conditions import CLEAR, FIRING, LONG_AGO, Machine, State
+from galewatch.evidence.facts import Fact, Statement
+from galewatch.evidence.observations import Observations, Observed
+from galewatch.evidence.releases import Notice, bounded
+from galewatch.evidence.tracks import Cell, Track
+from galewatch.evidence.variants import UNLABELLED, Origin
+from galewatch.native.library import Floats, Integers
+from galewatch.policy.world import World
+
+
+class OldCell(msgspec.Struct, array_like=True):
+    series: int
+    condition: str
+    state: State = CLEAR
+    since: int = 0
+    proof: list[int] = []
+
+
+class OldDeploy(msgspec.Struct, array_like=True):
+    position: int
+    ts: float
+    version: str
+
+
+class OldObserved(msgspec.Struct):
+    """The field `observed` of a gate's checkpoint."""
+
+    columns: bytes
+    """For each series: its newest `ts` or NaN, and the position at which it last changed."""
+    cells: list[OldCell]
+    facts: dict[int, float]
+    deploys: dict[int, tuple[OldDeploy, OldDeploy]]
+
+
+class _Unwatched:
+    def moved(self, series: int, position: int) -> None:
+        pass
+
+
+def convert(world: World, old: OldObserved, position: int, failing: Mapping[int, Sequence[str]]) -> Observed:
+    """`position` is the checkpoint's. `failing` is by deploy series, and only replicas kept it."""
+    seen = Observations(world, _Unwatched())
+    newest, changed = np.frombuffer(old.columns).reshape(-1, 2).T
+    for series, (latest, before) in old.deploys.items():
+        if world.present[series] and world.is_deploy[series]:
+            seen.histories.by_series[series] = (
+                Notice(bounded(before.version), -math.inf, before.position),
+                Notice(
+                    bounded(latest.version),
+                    latest.ts,
+                    latest.position,
+                    latest.ts,
+                    tuple(failing.get(series, ())),
+                ),
+            )
+    for signal, declared in world.policy.signals.items():
+        present = world.series[signal][world.present[world.series[signal]]]
+        if declared.role == "sample":
+            _add_rows(seen, signal, present[~np.isnan(newest[present])], newest)
+        for series in present[changed[present] > 0].tolist():
+            seen.note(series, at := int(changed[series]))
+            if declared.role == "sample":
+                seen.tracks.recovered[series] = at
+            elif series in old.facts:
+                stated = Statement(-math.inf, at, -math.inf, old.facts[series], (at, position))
+                seen.facts[series] = Fact((stated,))
+            elif declared.role == "fact":  # It was retracted, and the gate did not keep what that left.
+                seen.facts[series] = Fact((), (1, at))
+    for cell in old.cells:
+        if cell.state is not CLEAR and seen.tracks.rows_of(cell.series):
+            _add_cell(seen, cell)
+    return seen.save()
+
+
+def _add_rows(seen: Observations, signal: str, series: Integers, newest: Floats) -> None:
+    """0.4.0 kept no origins, but its manual asked for `samples: 1` on alerts. Those start out resolved."""
+    lengths = {one.samples for one in seen.world.policy.conditions.values() if one.signal == signal}
+    rows = seen.tracks.table.rows
+    rows["heard"][series], rows["variant"][series] = newest[series], UNLABELLED
+    if lengths == {1}:
+        rows["variant"][series], rows["value"][series, -1] = UNLABELLED | Origin.ALERT, 0
+
+
+def _add_cell(seen: Observations, old: OldCell) -> None:
+    tracks, series = seen.tracks, old.series
+    condition = tracks.conditions_of(series).get(old.condition)
+    if condition is None:
+        return
+    began = min(old.proof, default=old.since)
+    reset = max(tracks.rules(series, series, condition).resets, default=LONG_AGO)
+    machine = Machine(old.state, (began, old.since), reset=reset)
+    if old.state is FIRING:
+        machine.fired = -math.inf, math.inf
+        tracks.table.rows["value"][series, -1] = math.nan
+    track = tracks.track(series, series)
+    cells = track.cells | {old.condition: Cell(machine, machine, old.since, began)}
+    tracks.recovered[series] = 0
+    tracks.work_out(series, series, Track(track.variant, cells), old.since, {})
