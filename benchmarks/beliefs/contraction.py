@@ -2,6 +2,7 @@
 
 from benchmarks.beliefs.stage import Stage
 from galewatch.cluster.config import ReasonerSettings
+from galewatch.evidence.facts import Statement
 from galewatch.lab.fleet.workload import Workload
 from galewatch.replica.memory import Memory
 from galewatch.replica.worker import COMPARE_EVERY_S
@@ -26,8 +27,9 @@ def main() -> None:
         memory = stage.damaged(1)
         while stage.round(memory, [whole]).repaired:
             pass
-        series = next(one for one in memory.beliefs.kept if not stage.world.is_deploy[one])
-        memory.beliefs.fact_seen(series, memory.position - 1, 7.0)
+        series, fact = next(iter(memory.beliefs.seen.facts.items()))
+        memory.beliefs.seen.facts[series] = fact.stated(Statement(memory.time, memory.position - 1, 0.0, 7.0))
+        memory.beliefs.revised.add(series)
         return memory
 
     damages = {"partition": partitioned, "one false fact": corrupted, "amnesia": lambda: stage.damaged(1)}
@@ -41,7 +43,9 @@ def main() -> None:
         stage.run_until(stage.now + COMPARE_EVERY_S)
         for memory in cases.values():
             memory.replay(stage.log[memory.index : whole.index])
-    print(f"{len(whole.beliefs.kept.keys() | whole.beliefs.seen.deploys.keys())} series have lasting beliefs")
+    print(
+        f"{len(whole.beliefs.seen.facts) + len(whole.beliefs.seen.histories.by_series)} series have lasting beliefs"
+    )
     for (name, grafting), row in distances.items():
         print(f"{name}, grafting {'on' if grafting else 'off'}: {row}")
 

@@ -134,7 +134,6 @@ class Stage:
 
     def _compare(self, grafting: bool) -> None:
         for replica in self.replicas:
-            replica.memory.beliefs.compact(START + self.now)
             peers = [peer.memory for peer in self.replicas if peer is not replica]
             if grafting and peers and self.round(replica.memory, [peers[self._rounds % len(peers)]]).repaired:
                 self.restart(replica.zone, replica.memory)
@@ -150,9 +149,9 @@ class Stage:
         return settle(memory.beliefs, comparisons, excerpt, memory.position)
 
     def damaged(self, zone: int) -> Memory:
-        """The replica's memory, through a checkpoint that has lost every fact and every earlier failure."""
+        """The replica's memory, through a checkpoint that has lost every fact."""
         checkpoint = msgspec.msgpack.decode(self.replicas[zone].memory.checkpoint(), type=Checkpoint)
-        checkpoint.remembered.kept.clear()
+        checkpoint.observed.facts.clear()
         memory = Memory(self.world, zone, self.world.groups)
         memory.adopt(checkpoint)
         return memory
