@@ -197,7 +197,7 @@ def test_a_collectors_default_batch_is_stored_but_for_its_one_wrong_record(clust
     [
         ("/v1/events", lambda: b"", {"Content-Encoding": "br"}, 415, "zstd"),
         ("/api/v1/write", lambda: snappy(b""), VERSION_2 | SNAPPY, 415, "remote write 1.0"),
-        ("/api/v1/write", lambda: snappy(bytes(REMOTE_WRITE_BYTES_MAX + 1)), PROTOBUF | SNAPPY, 413, "8 MiB"),
+        ("/api/v1/write", lambda: snappy(bytes(REMOTE_WRITE_BYTES_MAX + 1)), PROTOBUF | SNAPPY, 413, "limit"),
         ("/v1/metrics", lambda: gzip.compress(bytes(OTLP_BYTES_MAX + 1)), PROTOBUF | GZIP, 413, "limit"),
         ("/v1/metrics", lambda: b"\xff", PROTOBUF, 400, "not OTLP"),
         ("/v1/metrics", lambda: b"{}", {"Content-Type": "text/plain"}, 415, "application/json"),

@@ -22,7 +22,15 @@ DOWNLOAD_PATIENCE_S = 30.0
 """For each step of an answer."""
 INFLATE_IN_LINE_BYTES_MAX = 256 << 10
 
-_CODECS = {"gzip": cramjam.gzip, "x-gzip": cramjam.gzip, "deflate": cramjam.zlib, "zstd": cramjam.zstd}
+_CODECS = {
+    "gzip": cramjam.gzip.decompress_into,
+    "x-gzip": cramjam.gzip.decompress_into,
+    "deflate": cramjam.zlib.decompress_into,
+    "zstd": cramjam.zstd.decompress_into,
+    "snappy": cramjam.snappy.decompress_raw_into,
+}
+_OUT_OF_ROOM = "failed to write whole buffer", "is smaller than required"
+"""cramjam has one exception for everything, so only its words tell a body that is too large."""
 _threads = asyncio.Semaphore(2)
 
 
@@ -30,11 +38,13 @@ def encoding_of(request: web.Request) -> str:
     return request.headers.get("Content-Encoding", "").strip().lower() or "identity"
 
 
-async def read_body(request: web.Request, limit: int, leave: str = "identity") -> bytes:
-    """The whole body, decompressed unless its encoding is `leave`. The limit holds before and after."""
+async def read_body(request: web.Request, limit: int) -> bytes:
+    """The whole body, decompressed. The limit holds both before and after."""
     encoding = encoding_of(request)
-    if encoding not in (*_CODECS, "identity", leave):
-        raise web.HTTPUnsupportedMediaType(text=f"Content-Encoding {encoding!r}: send gzip, deflate or zstd")
+    if encoding != "identity" and encoding not in _CODECS:
+        raise web.HTTPUnsupportedMediaType(
+            text=f"Content-Encoding {encoding!r}: send gzip, deflate, zstd or snappy"
+        )
     if (request.content_length or 0) > limit:
         raise _too_large(limit)
     try:
@@ -43,7 +53,7 @@ async def read_body(request: web.Request, limit: int, leave: str = "identity") -
         raise web.HTTPRequestTimeout(text=f"the body did not arrive within {UPLOAD_PATIENCE_S:g} s") from None
     except (HttpProcessingError, web.RequestPayloadError, ConnectionError) as error:
         raise InvalidInput(f"the body cannot be read: {error}") from None
-    if encoding not in _CODECS:
+    if encoding == "identity":
         return body
     if len(body) <= INFLATE_IN_LINE_BYTES_MAX:
         return inflate(body, encoding, limit)
@@ -78,9 +88,9 @@ def inflate(body: bytes, encoding: str, limit: int) -> bytes:
     """Every member or frame of the body. One that lacks its end is an error, and yields nothing."""
     with mmap.mmap(-1, limit) as plain:  # Only the pages that are written take memory.
         try:
-            return plain[: _CODECS[encoding].decompress_into(body, plain)]
+            return plain[: _CODECS[encoding](body, plain)]
         except cramjam.DecompressionError as error:
-            if "whole buffer" in str(error):
+            if any(words in str(error) for words in _OUT_OF_ROOM):
                 raise _too_large(limit) from None
             raise InvalidInput(f"the body is not whole, valid {encoding}: {error}") from None
 

@@ -46,8 +46,8 @@ async def post_remote_write(request: web.Request) -> web.StreamResponse:
     # Version 2 would parse as an empty request of version 1, and its samples would vanish.
     if "io.prometheus.write.v2" in request.headers.get("Content-Type", ""):
         raise web.HTTPUnsupportedMediaType(text="send remote write 1.0: prometheus.WriteRequest")
-    decode = partial(decode_remote_write, snappy=encoding_of(request) != "zstd")
-    collected = await _take(request, sender, REMOTE_WRITE_BYTES_MAX, decode, leave="snappy")
+    decode = partial(decode_remote_write, snappy=encoding_of(request) not in ("snappy", "zstd"))
+    collected = await _take(request, sender, REMOTE_WRITE_BYTES_MAX, decode)
     if collected.rejected:
         raise InvalidInput(collected.complaint)
     return web.Response(status=204)
@@ -103,12 +103,11 @@ async def _take(
     sender: int,
     limit: int,
     decode: Callable[[bytes, Policy], Collected],
-    leave: str = "identity",
 ) -> Collected:
     """Stores those of a request's records that are sound, as one batch."""
     backend, intake = request.app[BACKEND], request.app[INTAKE]
     intake.admit(sender)
-    body = await read_body(request, limit, leave)
+    body = await read_body(request, limit)
     with intake.room_for(sender, len(body)):
         try:
             if len(body) <= DECODE_IN_LINE_BYTES_MAX:

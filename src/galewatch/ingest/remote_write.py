@@ -56,7 +56,7 @@ def _label_pairs(body: bytes, all_series: list[Any], count: int) -> Iterator[tup
 
 
 def decode_remote_write(body: bytes, policy: Policy, *, snappy: bool = True) -> Collected:
-    """vmagent may use zstd in place of snappy. Then the body comes here already decompressed."""
+    """`snappy` is false once the body has been decompressed as its Content-Encoding says."""
     try:
         if snappy:
             check_size(cramjam.snappy.decompress_raw_len(body), REMOTE_WRITE_BYTES_MAX)
