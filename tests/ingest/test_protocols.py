@@ -316,6 +316,12 @@ def test_no_condition_reads_a_running_total(monotonic, temporality, is_level):
     assert bool(collected.notices) != is_level
 
 
+@pytest.mark.parametrize(("as_json", "empty"), [(False, b"\x0a\x00"), (True, b"{},")])
+def test_millions_of_empty_records_are_refused_before_they_are_parsed(as_json, empty):
+    with pytest.raises(TooLarge, match="millions of fields"):
+        decode_logs(empty * (3 << 20), POLICY, as_json=as_json, now=1)
+
+
 def logs(*records):
     resource = {"attributes": attributes(service="s")}
     return {"resourceLogs": [{"resource": resource, "scopeLogs": [{"logRecords": list(records)}]}]}

@@ -18,6 +18,7 @@ from opentelemetry.proto.collector.logs.v1.logs_service_pb2 import ExportLogsSer
 from opentelemetry.proto.collector.metrics.v1.metrics_service_pb2 import ExportMetricsServiceResponse
 
 from galewatch.errors import InvalidInput
+from galewatch.gate.records import Warn
 from galewatch.gateway.bodies import encoding_of, read_body
 from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors, authorize_sender
 from galewatch.ingest.alertmanager import decode_alerts
@@ -122,4 +123,9 @@ async def _take(
         with intake.room_for(sender, collected.size):
             rows = backend.series.rows(collected.events, collected.source, collected.variants)
             await intake.store_rows(sender, rows, Batch(len(collected.events)), collected.size)
+    noticed = request.app[NOTICED]
+    for key, summary in collected.notices.items():
+        if key not in noticed or time.monotonic() - noticed[key] > NOTICE_EVERY_S:
+            await backend.gates.append(Warn(key, summary))
+            noticed[key] = time.monotonic()
     return collected

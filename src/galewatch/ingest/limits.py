@@ -7,7 +7,7 @@ from galewatch.errors import InvalidInput
 # These three hold after decompression too.
 REMOTE_WRITE_BYTES_MAX = 8 << 20
 OTLP_BYTES_MAX = 32 << 20
-ALERTS_BYTES_MAX = 16 << 20
+ALERTS_BYTES_MAX = 8 << 20
 
 EVENTS_MAX = 250_000
 LABELS_MAX = 256  # For one series.
@@ -18,6 +18,16 @@ RESERVED_BYTES = 8 << 20  # More, for declared signals only, so that log lines c
 
 class TooLarge(InvalidInput):
     """The request is past a limit. Smaller requests with the same content would be taken."""
+
+
+def check_structure(body: bytes, as_json: bool) -> None:
+    """A parser spends about 150 bytes on an empty record of 2, so a body of those would take gigabytes.
+
+    In JSON each record has a brace. In protobuf each short one has a length below 32, as text seldom has.
+    """
+    marks, most = (b"{", 2 << 20) if as_json else (bytes(range(32)), 4 << 20)
+    if len(body) > most and len(body) - len(body.translate(None, marks)) > most:
+        raise TooLarge("the body holds millions of fields: send smaller batches")
 
 
 def check_size(size: int, limit: int) -> None:

@@ -19,7 +19,7 @@ from galewatch.errors import InvalidInput
 from galewatch.evidence.variants import Origin
 from galewatch.ingest import mirror
 from galewatch.ingest.collector import Collected, Collector
-from galewatch.ingest.limits import LABELS_MAX, OTLP_BYTES_MAX, check_size
+from galewatch.ingest.limits import LABELS_MAX, OTLP_BYTES_MAX, check_size, check_structure
 from galewatch.ingest.unicode import parse_json, parse_protobuf
 from galewatch.policy.schema import Policy
 
@@ -106,6 +106,7 @@ def decode_logs(body: bytes, policy: Policy, *, as_json: bool, now: float) -> Co
 
 def _parse(shape: type[Data], body: bytes, as_json: bool) -> Data:
     check_size(len(body), OTLP_BYTES_MAX)
+    check_structure(body, as_json)
     try:
         return cast(Data, parse_json(_JSON[shape], body)) if as_json else parse_protobuf(shape, body)
     except (message.DecodeError, ValueError, RecursionError) as error:
