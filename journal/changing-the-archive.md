@@ -30,8 +30,9 @@ Five members on one machine that never had the mount still pass. I found no way 
 ## Names that clash
 
 A restored or copied cluster can seal other bytes under a name that the archive has. 0.4.0 then stopped archiving for good. Such a
-segment now gets its hash in its name. Hashing every name would be simpler, but it would make 0.4.0's objects the special case, and
-a person could no longer match a file to its object. Two clusters that upload the same name within the same moment can still overwrite each other.
+segment now gets its hash in its name, as does every segment after a restore or in a copy. Hashing every name would be simpler, but it would make 0.4.0's objects the special case, and
+a person could no longer match a file to its object. Only two copies of one generation, such as snapshots of whole machines, can still
+overwrite each other, by uploading one name at the same moment.
 
 ## Not tried for real
 

@@ -163,6 +163,12 @@ def test_a_damaged_object_is_replaced_but_another_historys_is_left_alone(tmp_pat
     assert shelf.read(other_marker, Span(3, None, 1000))[0].payload == b"else"
 
 
+def test_a_copy_of_the_cluster_leaves_the_plain_names_to_the_original(tmp_path):
+    disk, local = sealed_by_a_log_of(b"copy")
+    marker = archive_at(tmp_path).take(disk, local, generation=1)
+    assert [file.name for file in (tmp_path / "test").iterdir()] == [marker.object_name] != [local.name]
+
+
 def test_no_marker_is_left_unless_good_bytes_came_back(tmp_path, monkeypatch):
     disk, local = sealed_by_a_log_of(b"ours")
     write = Folder.write

@@ -84,6 +84,8 @@ def _say_machines(machines: list[Json], has_quorum: bool) -> None:
     for machine in machines:
         for trouble in machine.get("troubles", ()):
             say(f"{machine['node']}: {trouble['summary']}", style="bold red")
+        for warning in machine.get("warnings", ()):
+            say(f"{machine['node']}: {warning['summary']}", style="yellow")
 
 
 def _say_overview(overview: Json) -> None:
@@ -101,9 +103,14 @@ def _say_overview(overview: Json) -> None:
     )
     say_table(
         "Holds",
-        ["target", "by", "reason"],
+        ["target", "actions", "by", "reason"],
         (
-            [f"{hold['of']} {hold['target']}", hold["author"], hold.get("reason", "")]
+            [
+                f"{hold['of']} {hold['target']}",
+                hold.get("kind") or "all",
+                hold["author"],
+                hold.get("reason", ""),
+            ]
             for hold in controls["holds"]
         ),
     )

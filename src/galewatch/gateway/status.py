@@ -7,10 +7,12 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
+from galewatch.actuators import api as executor_api
 from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.http import BACKEND, json_response
+from galewatch.gateway.settings import differences
 from galewatch.replica import api as replica_api
 from galewatch.trouble import Trouble
 
@@ -37,6 +39,8 @@ class Status(msgspec.Struct):
     archive_moving: bool
     """Some segments are still only in a former archive."""
     troubles: list[Trouble]
+    warnings: list[Trouble]
+    """These do not page."""
     gate: gate_api.GateStatus | None
     replicas: replica_api.WorkerStatus | None
 
@@ -44,8 +48,9 @@ class Status(msgspec.Struct):
 async def read_status(backend: Backend) -> Status:
     log = await _or_none(backend.log.status())
     head = log.committed.position if log else 0
-    machine, gate, replicas = await asyncio.gather(
+    machine, executor, gate, replicas = await asyncio.gather(
         backend.supervisor.status(),
+        _or_none(backend.executor.call(executor_api.TROUBLES, None, PATIENCE_S)),
         _or_none(backend.gates.ask(gate_api.STATUS, None, PATIENCE_S)),
         _or_none(backend.replicas.call(replica_api.STATUS, head, PATIENCE_S)),
     )
@@ -61,6 +66,10 @@ async def read_status(backend: Backend) -> Status:
         waiting_for = replicas.waiting_for or (
             "its replicas to reach the head" if replicas.prefix < head else None
         )
+    # The executor lists the others' troubles too, but a little late, and it may be down.
+    troubles = {trouble.key: trouble for trouble in (executor.present if executor else ())}
+    troubles |= {trouble.key: trouble for part in (machine, log, gate) if part for trouble in part.troubles}
+    controls = backend.settings.controls if backend.configured else None
     return Status(
         node=backend.site.machine.name,
         ready=waiting_for is None,
@@ -69,12 +78,13 @@ async def read_status(backend: Backend) -> Status:
         decisions=gate.decisions if gate else 0,
         reasoner_calls=replicas.reasoner_calls if replicas else 0,
         term=log.term if log else 0,
-        generation=backend.settings.controls.generation if backend.configured else 0,
+        generation=controls.generation if controls else 0,
         waiting_for=waiting_for,
         fewest_copies=log.fewest_copies if log else None,
         free_bytes=log.free_bytes if log else None,
         archive_moving=log is not None and not log.archives.gathered,
-        troubles=[trouble for part in (machine, log, gate) if part for trouble in part.troubles],
+        troubles=list(troubles.values()),
+        warnings=differences(backend.site.cluster, controls) if controls else [],
         gate=gate,
         replicas=replicas,
     )

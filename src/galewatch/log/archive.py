@@ -62,7 +62,7 @@ class Archive:
         if self._current().size(name) is None:
             self.keep(name, self.fetch(name))
 
-    def take(self, disk: Disk, local: Segment) -> Segment:
+    def take(self, disk: Disk, local: Segment, generation: int = 0) -> Segment:
         """Returns the marker that may now stand for `local`.
 
         Raises `Malformed` if the local copy is damaged.
@@ -75,8 +75,8 @@ class Archive:
         marker = local._replace(archived=True)
         held = _whole(self._current(), marker.object_name)
         if held != data:
-            if held is not None and _is_sound(held):
-                # It is of another history: a copy of this cluster, or this one before it was restored.
+            # A copy of this cluster, or this one before it was restored, may have other bytes of that name.
+            if generation or (held is not None and _is_sound(held)):
                 marker = marker._replace(digest=xxhash.xxh3_64_hexdigest(data))
             self.keep(marker.object_name, data)
         replace_file(disk, marker.name, b"")

@@ -109,12 +109,12 @@ class Archiver:
         if not old and not self._failure and now - self._checked_at < idle_s:
             return
         await self._in_thread(archive.check, [voter.name for voter in self._member.members.voters])
-        self._checked_at = now
+        self._checked_at, generation = now, self._member.members.generation
         for local in old:
             if archive is not self.archive:
                 return
             try:
-                shelf.add(await self._in_thread(archive.take, self._disk, local))
+                shelf.add(await self._in_thread(archive.take, self._disk, local, generation))
             except Malformed as error:
                 self._member.found_damage(local, str(error))
             else:
