@@ -138,7 +138,9 @@ def _say_overview(overview: Json) -> None:
 def describe_state(action: Json) -> str:
     if action["approve_by"] is not None:
         return f"awaits approval until {clock(action['approve_by'])}"
-    return f"{action['state']} ({action['note']})" if action["note"] else str(action["state"])
+    ending = action["state"] == "claimed" and action["abort"] and f"to be aborted: {action['abort']}"
+    notes = "; ".join(filter(None, (ending, action["note"])))
+    return f"{action['state']} ({notes})" if notes else str(action["state"])
 
 
 def decisions(

@@ -40,6 +40,7 @@ class Backend:
         self.gates = GateClient(site, self.log)
         self.decisions = DecisionPolls(self.gates)
         self.replicas = Link(site, site.machine, Port.REPLICAS)
+        self.executor = Link(site, site.machine, Port.EXECUTOR)
         self.supervisor = MachineClient(site)
         self.log_readers = asyncio.Semaphore(LOG_PAGES_AT_ONCE)
         self._settings: api.Settings | None = None

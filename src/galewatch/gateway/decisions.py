@@ -126,6 +126,7 @@ class ActionState(msgspec.Struct):
     note: str
     finished: float | None
     finished_position: int | None
+    abort: str = ""
 
 
 async def read_action(backend: Backend, action: str) -> ActionState:
