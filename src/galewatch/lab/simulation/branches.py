@@ -14,7 +14,6 @@ from galewatch.log.store import Store
 from galewatch.log.survey import Findings
 from galewatch.log.upkeep import Upkeep
 from galewatch.replica import deltas
-from galewatch.replica.beliefs import Beliefs
 from galewatch.replica.memory import Memory
 from galewatch.replica.peers import Peers
 from galewatch.replica.shares import Share
@@ -49,7 +48,7 @@ _BRANCHES: list[tuple[object, str, str, Condition | None]] = [
     ),
     (Share, "take", "replicas: events came from a feeder", None),
     (deltas, "_install", "replicas: a belief was grafted or dropped", None),
-    (Beliefs, "retract", "replicas: a retraction was applied", None),
+    (Memory, "_retract", "replicas: a retraction was applied", None),
 ]
 
 
