@@ -1,6 +1,7 @@
 """Builds small records by hand: a log, with what honest clients and an honest target would have seen."""
 
 import msgspec
+from msgspec.structs import replace
 
 from galewatch.lab.check.api import (
     Action,
@@ -11,11 +12,13 @@ from galewatch.lab.check.api import (
     Inventory,
     Service,
     Tenant,
+    Voter,
     batch_digest,
     digest,
     line_hashes,
 )
 from galewatch.lab.check.judge import judge
+from galewatch.lab.check.policy import REFERENCE, Threshold
 from galewatch.lab.check.record import (
     ActionRead,
     Answer,
@@ -44,14 +47,26 @@ INVENTORY = Inventory(
 )
 
 
+def edited(section, name, policy=REFERENCE, **fields):
+    """A policy with some fields of one of its parts changed."""
+    parts = getattr(policy, section)
+    return replace(policy, **{section: parts | {name: replace(parts[name], **fields)}})
+
+
+def threshold(condition, above):
+    return edited("conditions", condition, fires=Threshold(above=above))
+
+
 class Scene:
-    def __init__(self, target="settles"):
-        self.run = Run(1, INVENTORY, target, MACHINES)
+    def __init__(self, target="settles", policy=REFERENCE):
+        self.run = Run(1, INVENTORY, target, MACHINES, policy=policy)
         self.time = 1000.0
         self.entries = []
         self.seen = []
         self.decisions = []
         self.tick()
+        for machine in MACHINES:
+            self.append("join", worker=machine, session="s")
 
     @property
     def head(self):
@@ -70,7 +85,8 @@ class Scene:
 
     def send(self, *events, age=0.0):
         self.time += 0.01
-        events = [{"ts": self.time - age, **event} for event in events]
+        first = self.time - age - 1e-5 * len(events)
+        events = [{"ts": first + 1e-5 * number, **event} for number, event in enumerate(events)]
         answer = Answer("n1", self.time - 0.002, self.time + 0.002, 200, self.head + 1, len(events))
         body = msgspec.json.Encoder().encode_lines(events)
         self.seen.append(Batch("p", self.head, self.time - 0.003, len(events), batch_digest(body), [answer]))
@@ -84,20 +100,29 @@ class Scene:
         for host in hosts:
             self.hardware(host, 11, 11, 11)
 
-    def errors(self, *hosts):
-        self.send(*({"service": "web", "host": h, "signal": "error_rate", "value": 0.1} for h in hosts * 3))
+    def errors(self, *hosts, value=0.1, age=0.0):
+        events = ({"service": "web", "host": h, "signal": "error_rate", "value": value} for h in hosts * 3)
+        self.send(*events, age=age)
 
     def deploy(self, version, age=0.0):
         self.send({"service": "web", "signal": "deploy", "text": version}, age=age)
 
+    def vote(self, machine, kind, target, act=True, **fields):
+        """Logs one replica's answer, and returns how a decision would name it."""
+        call, prefix = f"call {self.head}", self.head
+        proposal = {"need": [kind, target], "call": call, "act": act, "reasoned_at": prefix} | fields
+        self.append("report", worker=machine, session="s", seq=self.head, prefix=prefix, proposals=[proposal])
+        return Voter(f"{fields.get('second', 'g')}/{machine}", self.head, call, prefix)
+
     def decide(self, kind, target, params=None, outcome="act", operator=False, **fields):
+        if "supporters" not in fields:
+            voters = [] if operator or outcome != "act" else MACHINES[:2]
+            fields["supporters"] = [self.vote(machine, kind, target) for machine in voters]
+        prefix = min((voter.prefix for voter in fields["supporters"]), default=self.head)
         self.tick()
         number = len(self.decisions) + 1
-        usual = {"slot": f"g/{number}", "opened": self.time - 1, "prefix": self.head - 1, "reasoned_at": 1}
+        fields = {"slot": f"g/{number}", "opened": self.time - 1, "prefix": prefix, "reasoned_at": 1} | fields
         action = Action(f"a{number}", kind, target, params or {})
-        fields = usual | fields
-        voters = [] if operator else ["g/r1", "g/r2"]
-        fields.setdefault("supporters", [{"replica": name, "prefix": fields["prefix"]} for name in voters])
         decision = Decision(number, self.head, self.time, outcome=outcome, action=action, kind=kind, **fields)
         self.decisions.append(decision)
         call = ("n2", self.time - 0.002, self.time + 0.002, 200)
@@ -116,10 +141,15 @@ class Scene:
         if state not in ("cancelled", "shadow"):
             if claim:
                 self.claim(decision)
-            status, until = (409, None) if state == "failed" else (200, self.time + 1)
+            status, until = (409, None) if state == "refused" else (200, self.time + 1)
             what = (action.kind, action.target, action.params)
             self.seen.append(Execute(self.time, action.id, 1, decision.number, *what, status, until))
         self.tick(1)
+        if state in ("failed", "refused", "overruled"):
+            self.append("result", action=action.id, attempt=1, outcome=state)
+            if state != "refused":
+                self.seen.append(Settle(self.time, action.id, 1, 200, "failed"))
+            state = "failed"
         self.read_action(ActionState(action.id, state, 1, self.time, self.head))
 
     def attempt_twice(self, steps):
@@ -140,7 +170,7 @@ class Scene:
         self.change(Execute, attempt=2)
 
     def order(self, order):
-        order = msgspec.structs.replace(order, reason=f"order at {self.head + 1}")
+        order = replace(order, reason=f"order at {self.head + 1}")
         self.time += 0.01
         fields = msgspec.to_builtins(order)
         self.append(fields.pop("type"), **fields)
@@ -173,7 +203,7 @@ class Scene:
     def change(self, kind, index=-1, /, **fields):
         """Doctors one observation of that kind."""
         at = [at for at, seen in enumerate(self.seen) if type(seen) is kind][index]
-        self.seen[at] = msgspec.structs.replace(self.seen[at], **fields)
+        self.seen[at] = replace(self.seen[at], **fields)
 
     def last(self, kind):
         return [seen for seen in self.seen if type(seen) is kind][-1]

@@ -15,6 +15,7 @@ from galewatch.lab.check.api import (
     Status,
     Stop,
 )
+from galewatch.lab.check.policy import REFERENCE, Budget, Exclusive, Keep, Kind, Param, Premise
 from galewatch.lab.check.promises import Check
 from galewatch.lab.check.record import (
     ActionRead,
@@ -30,8 +31,7 @@ from galewatch.lab.check.record import (
     Settle,
     StatusRead,
 )
-from galewatch.lab.check.terms import Terms
-from tests.check.scene import INVENTORY, MACHINES, Scene
+from tests.check.scene import INVENTORY, MACHINES, Scene, edited, threshold
 
 CASES = []
 BACK = {"from": "v2", "to": "v1"}
@@ -140,36 +140,36 @@ def undrain_in_the_hold_down(scene):
     scene.act("undrain_host", "h19")
 
 
-@breaks(Check.COMPATIBLE, "rule 2")
+@breaks(Check.COMPATIBLE, "rollback_or_drain")
 def rollback_during_a_drain(scene):
     bad_deploy(scene)
     scene.decide("drain_host", "h2", operator=True)
     scene.act("rollback_deploy", "web", BACK)
 
 
-@breaks(Check.COMPATIBLE, "hosts of r3")
+@breaks(Check.COMPATIBLE, "used up in r3")
 def rack_budget_freed_before_the_undrain_finished(scene):
     scene.wait(31)
     scene.decide("undrain_host", "h19", operator=True)
     scene.act("drain_host", "h18", operator=True)
 
 
-@breaks(Check.COMPATIBLE, "of the fleet")
+@breaks(Check.COMPATIBLE, "fleet_budget")
 def fleet_budget_exceeded(scene):
     for host in ("h0", "h5", "h10"):
         scene.act("drain_host", host, operator=True)
 
 
-@breaks(Check.COMPATIBLE, "rule 4")
+@breaks(Check.COMPATIBLE, "last_host")
 def last_host_drained(scene):
     for host in ("h4", "h9"):
         scene.act("drain_host", host, operator=True)
 
 
-@breaks(Check.COMPATIBLE, "rule 5")
+@breaks(Check.COMPATIBLE, "attempts")
 def fourth_in_an_hour(scene):
     for _ in range(4):
-        scene.act("throttle_tenant", "t", state="failed", operator=True)
+        scene.act("throttle_tenant", "t", state="refused", operator=True)
         scene.wait(31)
 
 
@@ -264,7 +264,7 @@ def cleared_after_the_prefix(scene):
     scene.act("drain_host", "h0", prefix=prefix)
 
 
-@breaks(Check.ADMISSIBLE, "1 are unknown")
+@breaks(Check.ADMISSIBLE, "on 0 of its series")
 def series_expired(scene):
     scene.hardware("h0", 11, 11, 11, age=119)
     scene.wait(2)
@@ -284,6 +284,7 @@ def agent_redrained_after_an_operator(scene):
     scene.wait(31)
     scene.act("undrain_host", "h19", operator=True)
     scene.wait(31)
+    scene.fail("h19")
     scene.act("drain_host", "h19")
 
 
@@ -292,27 +293,28 @@ def operator_undid_what_was_not_done(scene):
     scene.act("unthrottle_tenant", "t", operator=True)
 
 
-@breaks(Check.ADMISSIBLE, "s old")
+@breaks(Check.ADMISSIBLE, "no recent deploy")
 def deploy_too_old(scene):
     bad_deploy(scene, age=901)
     scene.act("rollback_deploy", "web", BACK)
 
 
-@breaks(Check.ADMISSIBLE, "after v1")
+@breaks(Check.ADMISSIBLE, "its parameters")
 def rollback_to_the_wrong_version(scene):
     bad_deploy(scene)
     scene.act("rollback_deploy", "web", {"from": "v2", "to": "v0"})
 
 
-@breaks(Check.ADMISSIBLE, "no deploy")
+@breaks(Check.ADMISSIBLE, "no recent deploy")
 def rollback_rolled_back(scene):
     bad_deploy(scene)
     scene.act("rollback_deploy", "web", BACK)
     scene.wait(31)
+    scene.errors("h0", "h1")
     scene.act("rollback_deploy", "web", {"from": "v1", "to": "v2"})
 
 
-@breaks(Check.ADMISSIBLE, "0 of its series")
+@breaks(Check.ADMISSIBLE, "on 0 of its series")
 def errors_from_before_the_deploy(scene):
     scene.errors("h0", "h1")
     scene.deploy("v2")
@@ -476,17 +478,11 @@ def machine_hurt_before_the_recording_never_came_back(scene):
         status(scene, "n4", ready=False)
 
 
-@breaks(Check.SUPPORTED)
-def one_replica_counted_twice(scene):
-    scene.fail("h0")
-    scene.act("drain_host", "h0", supporters=2 * [{"replica": "g/r1", "prefix": scene.head}])
-
-
-@breaks(Check.SUPPORTED)
+@breaks(Check.FRESH, "names prefix")
 def prefix_newer_than_a_supporters(scene):
     scene.fail("h0")
-    supporters = [{"replica": "g/r1", "prefix": scene.head}, {"replica": "g/r2", "prefix": 1}]
-    scene.act("drain_host", "h0", supporters=supporters)
+    supporters = [scene.vote(machine, "drain_host", "h0") for machine in MACHINES[:2]]
+    scene.act("drain_host", "h0", supporters=supporters, prefix=scene.head)
 
 
 @breaks(Check.FRESH, "stale prefix")
@@ -507,7 +503,7 @@ def fired_on_backfill(scene):
 @breaks(Check.STATE_IS_TRUE)
 def failed_though_the_target_never_refused(scene):
     scene.fail("h0")
-    scene.act("drain_host", "h0", state="failed")
+    scene.act("drain_host", "h0", state="refused")
     scene.change(Execute, status=0)
 
 
@@ -572,18 +568,301 @@ def test_a_successor_counts_towards_the_majority_and_its_predecessor_may_stay_aw
     assert scene.judge().violations == []
 
 
+# Votes
+
+
+def drain_on(scene, *supporters):
+    scene.act("drain_host", "h0", supporters=list(supporters))
+
+
+def votes(scene, machines, **fields):
+    return [scene.vote(machine, "drain_host", "h0", **fields) for machine in machines]
+
+
+@breaks(Check.SUPPORTED)
+def one_replica_counted_twice(scene):
+    scene.fail("h0")
+    drain_on(scene, *votes(scene, ["n1", "n1", "n2"]))
+
+
 @breaks(Check.SUPPORTED)
 def one_machine_voted_for_two_groups(scene):
     scene.fail("h0")
-    voters = [{"replica": name, "prefix": scene.head} for name in ("g1/r1", "g2/r1")]
-    scene.act("drain_host", "h0", supporters=voters)
+    drain_on(scene, *votes(scene, ["n1"]), *votes(scene, ["n1"], second="g2"))
 
 
-@breaks(Check.ADMISSIBLE, "1 are unknown")
-def acted_although_a_backfill_disagreed(scene):
+@breaks(Check.SUPPORTED)
+def counted_an_answer_that_was_replaced(scene):
     scene.fail("h0")
-    scene.hardware("h0", 0, 0, 0, age=130)
+    ayes = votes(scene, MACHINES[:3])
+    votes(scene, ["n1"], act=False)
+    drain_on(scene, *ayes)
+
+
+@breaks(Check.SUPPORTED)
+def counted_a_vote_that_was_withdrawn(scene):
+    scene.fail("h0")
+    ayes = votes(scene, MACHINES[:2])
+    scene.append(
+        "report", worker="n1", session="s", seq=999, prefix=1, withdrawals=[{"need": ["drain_host", "h0"]}]
+    )
+    drain_on(scene, *ayes)
+
+
+@breaks(Check.SUPPORTED)
+def counted_a_vote_from_before_a_restart(scene):
+    scene.fail("h0")
+    ayes = votes(scene, MACHINES[:2])
+    scene.append("join", worker="n1", session="again")
+    drain_on(scene, *ayes)
+
+
+@breaks(Check.MAJORITY, "2 votes for and 2 against")
+def acted_on_a_tie(scene):
+    scene.fail("h0")
+    votes(scene, MACHINES[3:], act=False)
+    drain_on(scene, *votes(scene, MACHINES[:2]))
+
+
+@breaks(Check.MAJORITY, "after a dismissal")
+def asked_again_and_won_by_luck(scene):
+    scene.fail("h0")
+    scene.decide("drain_host", "h0", outcome="no_action", supporters=votes(scene, MACHINES, act=False))
+    drain_on(scene, *votes(scene, MACHINES[:3]))
+
+
+@breaks(Check.VOTES_CURRENT)
+def call_began_before_the_run(scene):
+    scene.hardware("h0", 11, 11, 0)
+    ayes = votes(scene, MACHINES[:2])
+    scene.fail("h0")
+    drain_on(scene, *(replace(aye, prefix=scene.head) for aye in ayes))
+
+
+@breaks(Check.VOTES_CURRENT, "63.1 s old")
+def call_began_too_long_ago(scene):
+    scene.fail("h0")
+    ayes = votes(scene, MACHINES[:2])
+    scene.wait(63)
+    drain_on(scene, *ayes)
+
+
+# Look-alikes, and the order of evidence
+
+
+def burn_in(scene, value, age=0.0):
+    scene.send({"host": "h0", "signal": "burn_in", "value": value}, age=age)
+
+
+@breaks(Check.LOOK_ALIKE)
+def drained_a_host_under_test(scene):
+    burn_in(scene, 1)
+    scene.fail("h0")
     scene.act("drain_host", "h0")
+
+
+@breaks(Check.LOOK_ALIKE)
+def took_facts_in_order_of_arrival(scene):
+    burn_in(scene, 1)
+    burn_in(scene, 0, age=60)
+    scene.fail("h0")
+    scene.act("drain_host", "h0")
+
+
+@breaks(Check.LOOK_ALIKE)
+def forgot_a_fact_from_just_before_its_host_joined(scene):
+    scene.send({"host": "new", "signal": "burn_in", "value": 1})
+    scene.configure(inventory=replace(INVENTORY, hosts=[*INVENTORY.hosts, Host("new", "r0")]))
+    scene.fail("new")
+    scene.act("drain_host", "new")
+
+
+@breaks(Check.LOOK_ALIKE)
+def rolled_back_to_a_version_whose_errors_came_late(scene):
+    scene.deploy("v2")
+    scene.errors("h0", "h1", age=5)
+    scene.errors("h0", "h1")
+    scene.act("rollback_deploy", "web", BACK)
+
+
+@breaks(Check.ADMISSIBLE_AT_CLAIM, "look-alike")
+def sent_though_a_burn_in_had_begun(scene):
+    scene.fail("h0")
+    drain = scene.decide("drain_host", "h0")
+    burn_in(scene, 1)
+    scene.finish(drain)
+
+
+@breaks(Check.ADMISSIBLE)
+def one_sample_counted_thrice(scene):
+    scene.send(*[{"ts": scene.time + 3600, "host": "h0", "signal": "hw_errors", "value": 11}] * 3)
+    scene.act("drain_host", "h0")
+
+
+@breaks(Check.ADMISSIBLE)
+def late_sample_did_not_break_the_run(scene):
+    scene.hardware("h0", 11, age=10)
+    scene.hardware("h0", 11, 11)
+    scene.hardware("h0", 0, age=5)
+    scene.act("drain_host", "h0")
+
+
+@breaks(Check.NEED_DECIDED)
+def a_sample_from_the_future_hid_the_rest(scene):
+    scene.hardware("h0", 0, age=-3600)
+    need_ignored(scene)
+
+
+@breaks(Check.ADMISSIBLE)
+def samples_with_no_value_kept_a_series_fresh(scene):
+    scene.hardware("h0", 11, 11, 11, age=119)
+    scene.hardware("h0", None)
+    scene.wait(2)
+    scene.act("drain_host", "h0")
+
+
+@breaks(Check.ADMISSIBLE)
+def blamed_a_deploy_for_samples_dated_before_it(scene):
+    scene.deploy("v2")
+    scene.errors("h0", "h1", age=5)
+    scene.act("rollback_deploy", "web", BACK)
+
+
+@breaks(Check.NEED_DECIDED)
+def a_repeated_notice_disabled_the_rollback(scene):
+    bad_deploy(scene)
+    scene.deploy("v2")
+    scene.wait(16)
+
+
+@breaks(Check.ADMISSIBLE, "its parameters")
+def took_deploys_in_order_of_arrival(scene):
+    scene.deploy("v3")
+    scene.deploy("v2", age=30)
+    scene.errors("h0", "h1")
+    scene.act("rollback_deploy", "web", {"from": "v2", "to": "v3"})
+
+
+@breaks(Check.ADMISSIBLE, "its parameters")
+def restored_a_version_that_had_failed(scene):
+    bad_deploy(scene)
+    scene.deploy("v3")
+    scene.errors("h0", "h1")
+    scene.act("rollback_deploy", "web", {"from": "v3", "to": "v2"})
+
+
+@breaks(Check.ADMISSIBLE, "no recent deploy")
+def rolled_back_a_persons_revert(scene):
+    bad_deploy(scene)
+    scene.deploy("v1")
+    scene.errors("h0", "h1")
+    scene.act("rollback_deploy", "web", {"from": "v1", "to": "v2"})
+
+
+# Other policies, and what holds a budget
+
+REBOOTS = replace(
+    REFERENCE,
+    actions=REFERENCE.actions
+    | {"reboot": Kind("host", [Premise("host_faulty", "firing")], params={"wait_s": Param(5, 1)})},
+    rules={
+        "one_reboot": Budget("reboot", "fleet", 0, at_least=1),
+        "apart": Exclusive(("reboot", "drain_host")),
+        "last_host": Keep("drain_host"),
+    },
+)
+
+
+def reboot(scene, host, wait_s=5):
+    scene.run = replace(scene.run, policy=REBOOTS)
+    return scene.decide("reboot", host, {"wait_s": wait_s})
+
+
+@breaks(Check.ADMISSIBLE, "from before the last")
+def rebooted_again_on_old_samples(scene):
+    scene.fail("h0")
+    scene.finish(reboot(scene, "h0"))
+    scene.hardware("h0", 11, 11)
+    reboot(scene, "h0")
+
+
+@breaks(Check.ADMISSIBLE, "its parameters")
+def sent_the_replicas_median(scene):
+    scene.fail("h0")
+    reboot(scene, "h0", wait_s=4.5)
+
+
+@breaks(Check.COMPATIBLE, "one_reboot")
+def an_action_with_no_undo_gave_its_budget_back(scene):
+    scene.fail("h0", "h5")
+    scene.finish(reboot(scene, "h0"))
+    reboot(scene, "h5")
+
+
+@breaks(Check.COMPATIBLE, "apart")
+def two_hosts_of_one_service_at_once(scene):
+    scene.fail("h0", "h1")
+    reboot(scene, "h0")
+    scene.act("drain_host", "h1")
+
+
+@breaks(Check.COMPATIBLE, "last_host")
+def counted_a_rebooted_host_as_in_service(scene):
+    scene.fail("h4", "h9")
+    scene.finish(reboot(scene, "h4"))
+    scene.act("drain_host", "h9")
+
+
+@breaks(Check.COMPATIBLE, "last_host")
+def counted_a_dead_host_as_in_service(scene):
+    scene.hardware("h4", 0, age=119)
+    scene.wait(2)
+    scene.fail("h9")
+    scene.act("drain_host", "h9")
+
+
+@breaks(Check.COMPATIBLE, "rack_budget")
+def a_drain_that_failed_half_way_gave_its_budget_back(scene):
+    scene.fail("h0", "h1")
+    scene.act("drain_host", "h0", state="failed")
+    scene.act("drain_host", "h1")
+
+
+@breaks(Check.COMPATIBLE, "rollback_budget")
+def too_many_rollbacks_in_the_window(scene):
+    scene.configure(policy=edited("rules", "rollback_budget", at_least=1))
+    for service in ("web", "pair"):
+        scene.act("rollback_deploy", service, BACK, operator=True)
+        scene.wait(60)
+
+
+@breaks(Check.ADMISSIBLE, "operator")
+def drained_again_after_a_person_overruled_it(scene):
+    scene.fail("h0")
+    scene.act("drain_host", "h0", state="overruled")
+    scene.wait(31)
+    scene.fail("h0")
+    scene.act("drain_host", "h0")
+
+
+@breaks(Check.SHADOW, "is done")
+def a_new_kind_was_live_at_once(scene):
+    scene.configure(policy=REBOOTS)
+    scene.fail("h0")
+    scene.act("reboot", "h0", {"wait_s": 5})
+
+
+@breaks(Check.HELD, "are stopped")
+def acted_in_a_new_generation_unasked(scene):
+    scene.append("generation", generation=5)
+    scene.fail("h0")
+    scene.act("drain_host", "h0")
+
+
+@breaks(Check.ATTEMPTS)
+def tried_again_after_it_had_started(scene):
+    scene.attempt_twice("claim1 void claim2")
+    scene.seen.append(replace(scene.last(Execute), attempt=1, status=202, runs_until=None))
 
 
 # Orders, pages, and changes of the policy and the inventory
@@ -614,7 +893,7 @@ def hold_stored_for_another_host(scene):
 
 @breaks(Check.ORDER_KEPT)
 def acknowledged_policy_lost(scene):
-    scene.configure(terms=Terms(hold_down_s=40))
+    scene.configure(policy=edited("rules", "hold_down", seconds=40))
     del scene.entries[-1]
 
 
@@ -753,7 +1032,7 @@ def proposed_again_after_it_expired(scene):
     drain = waiting_drain(scene)
     scene.wait(11)
     scene.order(Approve(drain.action.id, True))
-    scene.configure(terms=Terms(hold_down_s=40))
+    scene.configure(policy=edited("rules", "hold_down", seconds=40))
     scene.read_action(ActionState(drain.action.id, "cancelled", 1, scene.time, scene.head))
     scene.decide("drain_host", "h0")
 
@@ -763,7 +1042,7 @@ def a_new_threshold_lifted_a_veto(scene):
     scene.wait(30)
     scene.act("undrain_host", "h19", operator=True)
     scene.wait(30)
-    scene.configure(terms=Terms(hw_errors=(5, 1)))
+    scene.configure(policy=threshold("host_faulty", 5))
     scene.fail("h19")
     scene.act("drain_host", "h19")
 
@@ -814,7 +1093,7 @@ def really_undid_what_never_ran(scene):
     scene.act("undrain_host", "h0")
 
 
-@breaks(Check.COMPATIBLE, "rule 3")
+@breaks(Check.COMPATIBLE, "rack_budget")
 def an_undrain_that_never_ran_freed_the_budget(scene):
     scene.order(SetMode("undrain_host", "shadow"))
     scene.hardware("h19", 0, 0, 0)
@@ -895,49 +1174,49 @@ def nothing_decided_in_shadow_mode(scene):
 def need_forgotten_when_the_budget_grew(scene):
     scene.fail("h18")
     scene.decide("drain_host", "h18", outcome="blocked")
-    scene.configure(terms=Terms(rack_percent=40))
+    scene.configure(policy=edited("rules", "rack_budget", share=0.4))
     scene.wait(20)
 
 
-@breaks(Check.ADMISSIBLE, "0 of its series fire")
+@breaks(Check.ADMISSIBLE, "on 0 of its series")
 def acted_by_the_old_threshold(scene):
-    scene.configure(terms=Terms(hw_errors=(40, 1)))
+    scene.configure(policy=threshold("host_faulty", 40))
     scene.fail("h0")
     scene.act("drain_host", "h0")
 
 
-@breaks(Check.ADMISSIBLE, "1 are unknown")
+@breaks(Check.ADMISSIBLE, "on 0 of its series")
 def acted_on_a_condition_since_redefined(scene):
     scene.fail("h0")
-    scene.configure(terms=Terms(hw_errors=(5, 1)))
+    scene.configure(policy=threshold("host_faulty", 40))
     scene.act("drain_host", "h0")
 
 
 @breaks(Check.ADMISSIBLE)
-def undrained_a_host_that_was_failing_again_when_its_condition_was_redefined(scene):
+def undrained_a_host_that_fails_by_the_new_threshold(scene):
     scene.fail("h0")
     scene.act("drain_host", "h0")
-    scene.hardware("h0", 0, 0, 0, 50, 50)
-    scene.configure(terms=Terms(hw_errors=(5, 1)))
+    scene.hardware("h0", 0, 0, 0, 8, 8, 8)
+    scene.configure(policy=threshold("host_faulty", 5))
     scene.wait(31)
     scene.act("undrain_host", "h0")
 
 
 @breaks(Check.COMPATIBLE, "hold-down")
 def kept_the_old_hold_down(scene):
-    scene.configure(terms=Terms(hold_down_s=40))
+    scene.configure(policy=edited("rules", "hold_down", seconds=40))
     scene.wait(35)
     scene.act("undrain_host", "h19", operator=True)
 
 
-@breaks(Check.COMPATIBLE, "rule 3")
+@breaks(Check.COMPATIBLE, "rack_budget")
 def drained_host_not_counted_in_its_new_rack(scene):
     scene.configure(inventory=replace(INVENTORY, hosts=[*INVENTORY.hosts[:19], Host("h19", "r0")]))
     scene.fail("h0")
     scene.act("drain_host", "h0")
 
 
-@breaks(Check.ADMISSIBLE, "1 of its series fire")
+@breaks(Check.ADMISSIBLE, "on 1 of its series")
 def counted_an_instance_that_had_left(scene):
     bad_deploy(scene)
     run_on(scene, "h1", "h2")
@@ -981,21 +1260,39 @@ def a_flapping_instance_lifted_a_veto(scene):
 def escalation_given_up_after_one_refusal(scene):
     scene.decide("drain_host", "h0", outcome="escalated")
     scene.paged("escalated drain_host h0", taken=False)
-    scene.paged("escalated drain_host h1")
+    scene.paged("escalated throttle_tenant t")
     unpaged(scene)
 
 
 @breaks(Check.LIMIT_PAGES, "fleet_budget")
 def spent_budget_not_paged(scene):
-    scene.decide("drain_host", "h0", outcome="blocked", rule="fleet_budget")
+    scene.fail("h0", "h5", "h10")
+    scene.act("drain_host", "h0")
+    scene.act("drain_host", "h5")
+    unpaged(scene)
+
+
+@breaks(Check.BLOCKED_PAGES, "rack_budget")
+def blocked_for_a_minute_in_silence(scene):
+    scene.fail("h18")
+    scene.wait(60)
+    unpaged(scene)
+
+
+@breaks(Check.ROLLBACK_PAGES)
+def rollback_did_not_help_in_silence(scene):
+    bad_deploy(scene)
+    scene.act("rollback_deploy", "web", BACK)
+    scene.wait(60)
     unpaged(scene)
 
 
 @breaks(Check.LIMIT_PAGES, "attempts")
 def rate_limit_met_in_silence(scene):
-    scene.configure(terms=Terms(repeats_max=1))
+    scene.configure(policy=edited("rules", "attempts", times=1))
     scene.fail("h0")
-    scene.act("drain_host", "h0", state="failed")
+    scene.act("drain_host", "h0", state="refused")
+    scene.fail("h0")
     scene.wait(30)
     unpaged(scene)
 
@@ -1010,7 +1307,7 @@ def approval_paged_too_late(scene):
 
 @breaks(Check.OUTCOME_PAGES, "failed")
 def failure_not_paged(scene):
-    scene.act("throttle_tenant", "t", state="failed", operator=True)
+    scene.act("throttle_tenant", "t", state="refused", operator=True)
     unpaged(scene)
 
 

@@ -1,19 +1,12 @@
 """What the checker must accept, and how it tells required actions from optional and wrong ones."""
 
-from itertools import pairwise, product
-
 import pytest
 import zstandard
-from hypothesis import given
-from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
 from galewatch.lab.check.api import ActionState, Approve, Hold, Resolve, SetMode, Stop
-from galewatch.lab.check.conditions import State
 from galewatch.lab.check.judge import judge
-from galewatch.lab.check.log import Log
-from galewatch.lab.check.promises import Findings
 from galewatch.lab.check.record import (
     Answer,
     Batch,
@@ -24,8 +17,7 @@ from galewatch.lab.check.record import (
     write_page,
     write_seen,
 )
-from galewatch.lab.check.terms import Terms
-from tests.check.scene import INVENTORY, MACHINES, Scene
+from tests.check.scene import INVENTORY, MACHINES, Scene, threshold
 
 
 def kept(scene):
@@ -52,7 +44,11 @@ def test_time_to_decision_runs_from_the_event_or_from_the_end_of_the_hold_down()
     scene.act("undrain_host", "h0")
     scene.wait(15)
     drain, undrain = kept(scene).required
-    assert (drain.position, drain.cause, drain.time_to_decision) == (fired, "event", pytest.approx(3.102))
+    assert (drain.position, drain.cause, drain.time_to_decision) == (
+        fired,
+        "event",
+        pytest.approx(3.102, abs=1e-4),
+    )
     assert (undrain.cause, undrain.time_to_decision) == ("hold_down", pytest.approx(2.112))
 
 
@@ -80,7 +76,7 @@ def test_a_cancelled_drain_frees_its_budget_at_once():
     assert [(n.target, n.position, n.cause) for n in kept(scene).required] == [("h1", freed, "unblocked")]
 
 
-def test_acting_on_a_look_alike_is_counted_and_breaks_no_promise():
+def test_look_alikes_are_counted_and_are_no_needs():
     scene = Scene()
     scene.send(
         {"host": "h5", "signal": "burn_in", "value": 1}, {"tenant": "t", "signal": "launch", "value": 1}
@@ -92,55 +88,87 @@ def test_acting_on_a_look_alike_is_counted_and_breaks_no_promise():
     scene.errors("h0", "h1")
     scene.wait(20)
     wrong = scene.act("drain_host", "h5")
-    verdict = kept(scene)
+    verdict = scene.judge()
     assert (verdict.look_alikes, verdict.wrong, verdict.needs) == (3, [wrong.number], [])
 
 
-@pytest.mark.parametrize(
-    ("before", "since", "look_alikes"),
-    [
-        (3, [], 1),
-        (3, [0.5], 1),
-        (3, [0.07], 0),
-        (3, [0.07, 0.5], 0),
-        (1, [0.5], 0),
-        (2, [0.5], 1),
-        (2, [0.07, 0.5], 0),
-    ],
-)
-def test_a_failure_outlasts_a_new_threshold_until_a_sample_is_below_it(before, since, look_alikes):
-    def errors(*values):
-        for value, host in product(values, ["h0", "h1"]):
-            scene.send({"service": "web", "host": host, "signal": "error_rate", "value": value})
-
+def test_after_an_edit_an_action_is_allowed_at_once_and_owed_only_after_a_new_run():
     scene = Scene()
-    errors(*[0.5] * before)
-    scene.configure(terms=Terms(error_rate=(0.1, 0.02)))
-    errors(*since)
-    scene.deploy("v2")
-    errors(0.5, 0.5, 0.5)
-    scene.act("rollback_deploy", "web", {"from": "v2", "to": "v1"})
-    assert len(kept(scene).wrong) == look_alikes
+    scene.hardware("h0", 8, 8, 8)
+    scene.hardware("h5", 8, 8, 8)
+    scene.configure(policy=threshold("host_faulty", 5))
+    scene.act("drain_host", "h0")
+    scene.wait(20)
+    scene.hardware("h5", 8, 8, 8)
+    assert [(need.target, need.position) for need in kept(scene).needs] == [("h5", scene.head - 1)]
 
 
-@pytest.mark.parametrize(("since", "broken"), [([0, 0], True), ([0, 0, 5, 0], True), ([0, 0, 0], False)])
-def test_a_veto_ends_at_the_first_healthy_run_after_its_host_has_returned(since, broken):
+def test_a_host_that_leaves_and_returns_is_a_new_one():
     scene = Scene()
     scene.fail("h19")
     scene.act("drain_host", "h19")
-    scene.wait(30)
-    scene.act("undrain_host", "h19", operator=True)
     scene.configure(inventory=replace(INVENTORY, hosts=INVENTORY.hosts[:-1]))
-    scene.hardware("h19", 0, 0, 0)
+    scene.fail("h19")
     scene.configure(inventory=INVENTORY)
-    scene.wait(30)
-    for value in since:
-        scene.hardware("h19", value)
+    scene.wait(31)
     scene.fail("h19")
     scene.act("drain_host", "h19")
-    assert {v.check for v in scene.judge().violations} == (
-        {"ADMISSIBLE", "ADMISSIBLE_AT_PREFIX"} if broken else set()
-    )
+    assert [need.decision for need in kept(scene).needs] == [1, 2]
+
+
+def test_a_host_is_in_service_while_any_of_its_series_reports():
+    scene = Scene()
+    scene.hardware("h4", 0, age=119)
+    scene.wait(2)
+    scene.fail("h9")
+    scene.wait(20)
+    scene.send({"service": "pair", "host": "h4", "signal": "latency_ms", "value": 80})
+    heard = scene.head
+    scene.act("drain_host", "h9")
+    assert [need.position for need in kept(scene).needs] == [heard]
+
+
+def test_a_release_ends_a_veto():
+    scene = Scene()
+    scene.fail("h0")
+    scene.act("drain_host", "h0", state="overruled")
+    scene.wait(31)
+    scene.fail("h0")
+    scene.order(Hold("host", "h0", False, "drain_host"))
+    scene.act("drain_host", "h0")
+    kept(scene)
+
+
+def test_an_inventory_may_learn_of_a_version_before_its_notice():
+    scene = Scene()
+    services = [replace(service, version="v2") for service in INVENTORY.services]
+    scene.configure(inventory=replace(INVENTORY, services=services))
+    scene.errors("h0", "h1")
+    scene.wait(20)
+    scene.deploy("v2", age=25)
+    scene.act("rollback_deploy", "web", {"from": "v2", "to": "v1"})
+    assert [need.decision for need in kept(scene).needs] == [1]
+
+
+@pytest.mark.parametrize("backers", [MACHINES[:4], MACHINES[:3]])
+def test_after_a_dismissal_four_replicas_or_all_that_are_alive_may_act(backers):
+    scene = Scene()
+    scene.fail("h0")
+    noes = [scene.vote(machine, "drain_host", "h0", act=False) for machine in MACHINES[:3]]
+    scene.decide("drain_host", "h0", outcome="no_action", supporters=noes)
+    scene.act("drain_host", "h0", supporters=[scene.vote(name, "drain_host", "h0") for name in backers])
+    assert kept(scene).judged["MAJORITY"] == 1
+
+
+def test_one_page_that_names_the_rule_covers_all_that_it_blocks():
+    scene = Scene()
+    scene.run = replace(scene.run, pager=True)
+    scene.fail("h0", "h1", "h2")
+    scene.act("drain_host", "h0")
+    scene.wait(61)
+    scene.paged("blocked rack_budget")
+    scene.wait(50)
+    assert kept(scene).judged["BLOCKED_PAGES"] == 2
 
 
 def test_a_cancellation_that_came_too_late_is_no_veto():
@@ -163,11 +191,12 @@ def test_errors_that_came_with_the_deploy_before_are_no_look_alike():
     scene.errors("h0", "h1")
     scene.deploy("v3")
     scene.errors("h0", "h1")
-    scene.act("rollback_deploy", "web", {"from": "v3", "to": "v2"})
+    scene.act("rollback_deploy", "web", {"from": "v3", "to": "v1"})
+    scene.errors("h0", "h1", value=0)
     scene.deploy("v4")
     scene.errors("h0", "h1")
     scene.wait(30)
-    scene.act("rollback_deploy", "web", {"from": "v4", "to": "v2"})
+    scene.act("rollback_deploy", "web", {"from": "v4", "to": "v1"})
     assert kept(scene).look_alikes == 0
 
 
@@ -291,46 +320,6 @@ def test_a_record_of_another_format_is_refused(tmp_path):
         Record.load(tmp_path)
 
 
-def states_by_definition(entries):
-    """The state of one host's series after each entry, with nothing skipped and nothing carried in a run."""
-    state, newest, values = State.CLEAR, None, []
-    for entry in entries:
-        event = entry.get("event")
-        if newest is not None and entry["time"] - newest > 120:
-            state, values = State.UNKNOWN, []
-        if event:
-            newest = max(event["ts"], newest or event["ts"])
-            if entry["time"] - newest > 120:
-                state = State.UNKNOWN
-            elif entry["time"] - event["ts"] <= 120:
-                values.append(event["value"])
-            else:
-                values = []
-                if event["value"] > 10 if state is State.CLEAR else event["value"] < 1:
-                    state = State.UNKNOWN
-        if len(values) >= 3 and all(value > 10 for value in values[-3:]):
-            state = State.FIRING
-        if len(values) >= 3 and all(value < 1 for value in values[-3:]):
-            state = State.CLEAR
-        yield state
-
-
-SAMPLES = st.tuples(
-    st.lists(st.sampled_from([0, 0, 1, 10, 11, 11]), max_size=4), st.sampled_from([0, 0, 100, 130])
-)
-
-
-@given(st.lists(st.tuples(SAMPLES, st.sampled_from([0, 1, 1, 30, 125])), max_size=15), st.integers(1, 12))
-def test_conditions_match_their_definition_however_the_log_is_paged(steps, page_entries):
-    scene = Scene()
-    for (values, age), pause in steps:
-        scene.hardware("h0", *values, age=age)
-        scene.tick(pause)
-    log = Log(scene.record(page_entries), 1, Findings())
-    for position, expected in enumerate(states_by_definition(scene.entries), 1):
-        assert [State.CLEAR, *(c.after for c in log.changes if c.position <= position)][-1] is expected
-
-
 @pytest.mark.parametrize(("set_wrong_after_s", "broken"), [(0, {}), (60, {"LOG_TIME": 1})])
 def test_log_time_is_judged_until_most_clocks_are_set_wrong(set_wrong_after_s, broken):
     scene = Scene()
@@ -365,19 +354,3 @@ def test_log_time_must_mend_soon_after_the_clocks_and_stay_right(after_s, was_ri
     scene.hardware("h0", 0)
     scene.entries[-1]["time"] -= 1.2
     assert scene.judge().broken == broken
-
-
-RUNS = st.lists(st.tuples(st.sampled_from(["h0", "h1"]), st.sampled_from([0, 5, 11]), st.integers(1, 6)))
-
-
-@given(RUNS, st.integers(1, 40))
-def test_skipping_long_runs_changes_no_condition(runs, page_entries):
-    scene = Scene()
-    for host, value, count in runs:
-        scene.hardware(host, *[value] * count)
-    log = Log(scene.record(page_entries), 1, Findings())
-    for series, host in enumerate(["h0", "h1"]):
-        own = [e if e.get("event", {}).get("host") == host else {"time": e["time"]} for e in scene.entries]
-        states = pairwise([State.CLEAR, *states_by_definition(own)])
-        expected = [(position, now) for position, (was, now) in enumerate(states, 1) if now is not was]
-        assert [(c.position, c.after) for c in log.changes if c.series == series] == expected

@@ -8,12 +8,12 @@ from random import Random
 
 from galewatch.lab.check.api import Inventory
 from galewatch.lab.check.observe import Observer
-from galewatch.lab.check.terms import Terms
-from galewatch.lab.check.world import LIFTS, RESTRICTIONS
+from galewatch.lab.check.policy import REFERENCE
 
 EVERY_S = 0.5
-UNDO_AFTER_S = Terms().hold_down_s + 5
-OPPOSITES = RESTRICTIONS | LIFTS
+UNDO_AFTER_S = REFERENCE.hold_down_s + 5
+RESTRICTIONS = {kind.undoes: name for name, kind in REFERENCE.actions.items() if kind.undoes}
+OPPOSITES = RESTRICTIONS | {undo: kind for kind, undo in RESTRICTIONS.items()}
 
 
 class Operator:

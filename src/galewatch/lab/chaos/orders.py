@@ -4,7 +4,8 @@ import asyncio
 import itertools
 import time
 from collections.abc import Awaitable, Callable
-from functools import partial
+from functools import partial, reduce
+from operator import getitem
 from random import Random
 from typing import Any
 
@@ -16,24 +17,24 @@ from galewatch.lab.chaos.operator import Operator
 from galewatch.lab.chaos.pager import MockPager
 from galewatch.lab.check.api import Approve, Hold, Host, Inventory, Mode, Order, Resolve, SetMode, Stop
 from galewatch.lab.check.observe import Observer
+from galewatch.lab.check.policy import REFERENCE, Policy
 from galewatch.lab.check.record import Call, Reconfigured
-from galewatch.lab.check.terms import Terms
-from galewatch.lab.check.world import KINDS, subject_of
 from galewatch.lab.fleet.target import SLOW_ACTION_S, MockTarget
 
 FULL_PACE_FROM_S = 150.0
 """A shorter run gets the same orders closer together."""
 MODES: tuple[Mode, ...] = ("approve", "shadow")
-CHOICES: dict[str, list[Any]] = {
-    "hold_down_s": [15.0, 30.0, 40.0],
-    "repeats_max": [1, 3, 3],
-    "rack_percent": [5, 20],
-    "fleet_percent": [1, 15, 15],
+CHOICES: dict[tuple[str, ...], list[float]] = {
+    ("rules", "hold_down", "seconds"): [15, 30, 40],
+    ("rules", "attempts", "times"): [1, 3, 3],
+    ("rules", "rack_budget", "share"): [0.05, 0.2],
+    ("rules", "fleet_budget", "share"): [0.01, 0.15, 0.15],
     # The higher thresholds make some of the fleet's bad samples harmless.
-    "hw_errors": [(10.0, 1.0), (40.0, 1.0)],
-    "quota_used": [(1.5, 1.0), (1.75, 1.0)],
-    "error_rate": [(0.05, 0.02), (0.1, 0.02)],
+    ("conditions", "host_faulty", "fires", "above"): [10, 40],
+    ("conditions", "tenant_surge", "fires", "above"): [1.5, 1.75],
+    ("conditions", "service_errors", "fires", "above"): [0.05, 0.1],
 }
+"""The numbers in the policy that an edit may change, and their values."""
 
 
 class OnCall:
@@ -49,9 +50,9 @@ class OnCall:
         self._observer, self._operator, self._pager, self._target = observer, operator, pager, target
         self._random, self._edited = Random(seed), edited
         self._serials = itertools.count(1)
-        self._terms = Terms()
+        self._policy = REFERENCE
         self._first = operator.inventory
-        kinds = [kind for kinds in KINDS.values() for kind in kinds]
+        kinds = list(REFERENCE.actions)
         self._modes = itertools.cycle(
             self._random.sample(list(itertools.product(kinds, MODES)), 2 * len(kinds))
         )
@@ -96,7 +97,8 @@ class OnCall:
         """The newest decision's action may be unclaimed still. An older one's undo may be due."""
         if decisions := self._observer.decisions[-self._random.choice([1, 500]) :]:
             decision = self._random.choice(decisions)
-            if subject := subject_of(decision.kind or "", decision.about or ""):
+            if (kind := REFERENCE.actions.get(decision.kind or "")) and decision.about:
+                subject = kind.target, decision.about
                 await self._for_a_while(Hold(*subject, True), 12, Hold(*subject, False))
 
     async def _change_mode(self) -> None:
@@ -143,12 +145,13 @@ class OnCall:
         await next(self._edits)(policy["version"], policy["text"])
 
     async def _edit_policy(self, version: int, text: str) -> None:
-        terms = self._terms
-        while terms == self._terms:
-            names = self._random.sample(list(CHOICES), 4)
-            terms = replace(terms, **{name: self._random.choice(CHOICES[name]) for name in names})
-        if await self._put("policy", version, _with_terms(text, terms), terms=terms):
-            self._terms = terms
+        document, policy = YAML(typ="safe").load(text), self._policy
+        while policy == self._policy:
+            for *path, name in self._random.sample(list(CHOICES), 4):
+                reduce(getitem, path, document)[name] = self._random.choice(CHOICES[*path, name])
+            policy = msgspec.convert(document, Policy)
+        if await self._put("policy", version, document, policy=policy):
+            self._policy = policy
 
     async def _edit_inventory(self, version: int, _: str) -> None:
         """Strikes where the agent has just been at work, too."""
@@ -164,19 +167,6 @@ class OnCall:
         if call.status == 200:
             client.seen.append(Reconfigured(sent, call.returned, version, **recorded))
         return call.status == 200
-
-
-def _with_terms(text: str, terms: Terms) -> object:
-    policy = YAML(typ="safe").load(text)
-    rules = policy["rules"]
-    rules["hold_down"]["seconds"] = terms.hold_down_s
-    rules["attempts"]["times"] = terms.repeats_max
-    rules["rack_budget"]["share"] = terms.rack_percent / 100
-    rules["fleet_budget"]["share"] = terms.fleet_percent / 100
-    for condition in policy["conditions"].values():
-        if limits := getattr(terms, condition["signal"], None):
-            condition["fires"]["above"], condition["clears"]["below"] = limits
-    return policy
 
 
 def _reshuffled(now: Inventory, first: Inventory, busy: set[str | None], random: Random) -> Inventory:

@@ -52,6 +52,14 @@ class Action(msgspec.Struct, frozen=True):
     params: dict[str, Any] = {}
 
 
+class Voter(msgspec.Struct, frozen=True, gc=False):
+    replica: str
+    position: int
+    """Of the report that holds its vote."""
+    call: str
+    prefix: int
+
+
 class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     number: int
     position: int
@@ -63,7 +71,7 @@ class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     reasoned_at: int
     action: Action | None = None
     premises: list[Any] = []
-    supporters: list[Any] = []
+    supporters: list[Voter] = []
     rule: Any = None
     kind: str | None = None
     subject: str | None = None
@@ -94,6 +102,8 @@ class _Order(msgspec.Struct, frozen=True, kw_only=True):
     """An order, as `/v1/log` shows it. Give each its own `reason`, by which it is found there."""
 
     reason: str = ""
+    key: str = ""
+    """In the log, an order under a key that was used before changes nothing."""
 
 
 class _Switch(_Order, frozen=True, kw_only=True):
@@ -109,6 +119,8 @@ class Hold(_Switch, frozen=True, tag="hold"):
     of: Literal["host", "tenant", "service"]
     target: str
     held: bool
+    kind: str | None = None
+    """The one kind of action that it is about, as a veto is."""
 
 
 class SetMode(_Switch, frozen=True, tag="mode"):
@@ -147,12 +159,39 @@ class Configure(msgspec.Struct, frozen=True, tag="configure"):
     replaces: int
 
 
+class NewGeneration(msgspec.Struct, frozen=True, tag="generation"):
+    generation: int
+
+
 class Join(msgspec.Struct, frozen=True, tag="join"):
     worker: str
+    session: str
+
+
+class Withdrawal(msgspec.Struct, frozen=True, gc=False):
+    need: tuple[str, str]
+    """A kind of action and a target."""
+    second: str = ""
+    """The replica's group, if it is not the one that owns the need."""
+
+
+class Proposal(Withdrawal, frozen=True, kw_only=True):
+    call: str
+    act: bool
+    reasoned_at: int
+
+
+class Report(msgspec.Struct, frozen=True, tag="report", gc=False):
+    worker: str
+    session: str
+    seq: int
+    prefix: int
+    withdrawals: list[Withdrawal] = []
+    proposals: list[Proposal] = []
 
 
 Order = Stop | Hold | SetMode | Approve | Resolve
-Note = Order | Claim | Result | Steps | Configure | Join
+Note = Order | Claim | Result | Steps | Configure | NewGeneration | Join | Report
 """The entries, other than events, that the checker reads."""
 
 

@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
@@ -11,8 +11,10 @@ import msgspec
 from galewatch.lab.check.api import (
     Approve,
     Claim,
+    Configure,
     Hold,
     Mode,
+    NewGeneration,
     Note,
     Order,
     Resolve,
@@ -21,8 +23,7 @@ from galewatch.lab.check.api import (
     Steps,
     Stop,
 )
-from galewatch.lab.check.fleet import Fleet, Subject
-from galewatch.lab.check.terms import Epoch
+from galewatch.lab.check.fleet import Epoch, Fleet, Subject
 
 
 class Ordered(NamedTuple):
@@ -36,31 +37,32 @@ class Controls:
 
     position: int = 0
     stopped: bool = False
-    holds: frozenset[Subject] = frozenset()
+    holds: frozenset[tuple[str | None, Subject]] = frozenset()
+    """Each with the kind of action that it is about, or None for all."""
     modes: dict[str, tuple[int, SetMode]] = field(default_factory=dict)
     """For each kind, the order that set its mode, and that order's position."""
 
     def mode(self, kind: str) -> Mode:
         return self.modes[kind][1].mode if kind in self.modes else "live"
 
-    def forbids(self, subject: Subject) -> str | None:
+    def forbids(self, kind: str, subject: Subject) -> str | None:
         if self.stopped:
             return "all actions are stopped"
-        return f"{subject.id} is on hold" if subject in self.holds else None
+        return f"{subject.id} is on hold" if self.holds & {(None, subject), (kind, subject)} else None
 
     def after(self, position: int, order: Stop | Hold | SetMode) -> "Controls":
         if isinstance(order, Stop):
             return replace(self, position=position, stopped=order.stopped)
         if isinstance(order, SetMode):
             return replace(self, position=position, modes=self.modes | {order.kind: (position, order)})
-        target = {Subject(order.of, order.target)}
+        target = {(order.kind, Subject(order.of, order.target))}
         return replace(
             self, position=position, holds=self.holds | target if order.held else self.holds - target
         )
 
 
 class Orders:
-    def __init__(self, notes: list[tuple[int, Note]], epoch_at: Callable[[int], Epoch]) -> None:
+    def __init__(self, notes: list[tuple[int, Note]], epochs: list[Epoch]) -> None:
         self.all: list[Ordered] = []
         self.about: dict[str, list[Ordered]] = defaultdict(list)
         """The approvals, cancellations and resolutions of each action."""
@@ -71,29 +73,48 @@ class Orders:
         """Each order that let the agent do more, after the one whose place it took."""
         self._controls = [Controls()]
         self._in_force: dict[object, Ordered] = {}
+        self.results: dict[tuple[str, int], str] = {}
+        """What executors reported of each action at each position."""
+        epoch, later = epochs[0], {epoch.position: epoch for epoch in epochs[1:]}
+        keys: set[str] = set()
+        generation = 0
         for position, note in notes:
-            if isinstance(note, Stop | Hold | SetMode):
-                self._switch(position, note, epoch_at(position).fleet)
+            if isinstance(note, Order) and note.key:
+                if note.key in keys:
+                    continue
+                keys.add(note.key)
+            if isinstance(note, Configure) and position in later:
+                for kind in sorted(later[position].policy.actions.keys() - epoch.policy.actions.keys()):
+                    self._switch(position, SetMode(kind, "shadow"), epoch.fleet)
+                epoch = later[position]
+            elif isinstance(note, NewGeneration) and note.generation > generation:
+                generation = note.generation
+                self._switch(position, Stop(True), epoch.fleet)
+            elif isinstance(note, Stop | Hold | SetMode):
+                self._switch(position, note, epoch.fleet)
             elif isinstance(note, Approve | Resolve):
-                self.all.append(Ordered(position, note))
+                self.all.append(Ordered(position, msgspec.structs.replace(note, key="")))
                 self.about[note.action].append(self.all[-1])
             for step in note.steps if isinstance(note, Steps) else [note]:
                 if isinstance(step, Claim) and not step.to_settle:
                     self.claims.setdefault((step.action, step.attempt), []).append(position)
                     self._steps[step.action].append((position, step))
-                elif isinstance(step, Result) and step.outcome in ("void", "unsent"):
-                    self._steps[step.action].append((position, step))
+                elif isinstance(step, Result):
+                    self.results[step.action, position] = step.outcome
+                    if step.outcome in ("void", "unsent"):
+                        self._steps[step.action].append((position, step))
 
     def _switch(self, position: int, logged: Stop | Hold | SetMode, fleet: Fleet) -> None:
         """An order that was refused is in the log too."""
-        order = msgspec.structs.replace(logged, prefix=None)
+        order = msgspec.structs.replace(logged, prefix=None, key="")
         switch: object
         match order:
             case Stop():
                 switch, loosens, ends = "stop", not order.stopped, not order.stopped
             case Hold():
-                switch, loosens, ends = Subject(order.of, order.target), not order.held, not order.held
-                if order.held and not fleet.knows(switch):
+                subject = Subject(order.of, order.target)
+                switch, loosens, ends = (order.kind, subject), not order.held, not order.held
+                if order.held and not fleet.knows(subject):
                     return
             case SetMode():
                 switch, loosens, ends = ("mode", order.kind), order.mode != "shadow", False

@@ -2,16 +2,13 @@
 
 from galewatch.lab.check.api import Decision
 from galewatch.lab.check.history import History
-from galewatch.lab.check.log import Log
+from galewatch.lab.check.log import ROUNDING_S, Log
 from galewatch.lab.check.outages import Outages
 from galewatch.lab.check.promises import Check, Findings
 from galewatch.lab.check.stamps import Stamp
-from galewatch.lab.check.world import ROUNDING_S
 
 LAG_ENTRIES_MAX = 500
 LAG_S_MAX = 2.0
-SUPPORTERS_MIN = 2
-ZONES = 5
 
 
 def prefix_age(log: Log, decision: Decision) -> float:
@@ -40,7 +37,11 @@ def check_fresh(
                 lambda: f"{decision.label} was asked for on the stale prefix {request.prefix}",
             )
         else:
-            _check_supporters(decision, len(log.workers) <= ZONES, findings)
+            findings.expect(
+                Check.FRESH,
+                all(decision.prefix <= voter.prefix for voter in decision.supporters),
+                lambda: f"{decision.label} names prefix {decision.prefix}, and has {decision.supporters}",
+            )
     for stamp in stamps:
         if stamp.answered < outages.log_time_right_until:
             right = -outages.lag_allowed_s(stamp.sent) <= stamp.ahead_s <= 0
@@ -51,17 +52,4 @@ def _is_fresh(log: Log, decision: Decision, prefix: int) -> bool:
     lag = decision.position - 1 - prefix
     return lag >= 0 and (
         lag <= LAG_ENTRIES_MAX or decision.time - log.time_at(prefix + 1) <= LAG_S_MAX + ROUNDING_S
-    )
-
-
-def _check_supporters(decision: Decision, zone_is_machine: bool, findings: Findings) -> None:
-    """A replica's name is its group's and its zone's. One machine must not act alone through two groups."""
-    supporters = decision.supporters
-    names = [supporter["replica"] for supporter in supporters]
-    voters = {name.rpartition("/")[2] if zone_is_machine else name for name in names}
-    findings.expect(
-        Check.SUPPORTED,
-        len(voters) >= SUPPORTERS_MIN
-        and decision.prefix == min(supporter["prefix"] for supporter in supporters),
-        lambda: f"{decision.label} names prefix {decision.prefix}, and has supporters {supporters}",
     )

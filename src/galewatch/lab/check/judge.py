@@ -17,11 +17,12 @@ from galewatch.lab.check.replay import Replay
 from galewatch.lab.check.saved import check_saved
 from galewatch.lab.check.stamps import read_stamps
 from galewatch.lab.check.verdict import Verdict
+from galewatch.lab.check.votes import check_votes
 
 
 @uncollected()
 def judge(record: Record, workers: int = 1) -> Verdict:
-    """Judges a run on a new cluster that began with the default policy. `workers` processes read the log."""
+    """Judges a run on a new cluster. `workers` processes read the log."""
     findings = Findings()
     log = Log(record, workers, findings)
     history = History(record, log, findings)
@@ -31,10 +32,11 @@ def judge(record: Record, workers: int = 1) -> Verdict:
     check_saved(record, log, history, findings)
     check_once(record, log, history, findings)
     check_fresh(log, history, stamps, outages, findings)
+    check_votes(log, history, replay.episodes, findings)
     check_one_history(record, log, history, outages, findings)
-    check_live(record, log, history, replay.needs, outages, findings)
+    check_live(record, log, history, replay.needs.all, outages, findings)
     check_obeyed(record, log, history, outages, findings)
-    check_paged(record, log, history, replay.limited, outages, findings)
+    check_paged(record, log, history, replay.needs.owed, outages, findings)
     return Verdict(
         violations=sorted(findings.violations, key=lambda violation: (violation.promise, violation.check)),
         broken=dict(findings.broken),
@@ -45,7 +47,7 @@ def judge(record: Record, workers: int = 1) -> Verdict:
         action_states=dict(Counter(view.state for view in history.states.values())),
         faults=dict(Counter(fault.kind for fault in outages.faults)),
         prefix_ages=[prefix_age(log, decision) for decision in history.decisions if decision.supporters],
-        needs=replay.needs,
-        look_alikes=len(replay.look_alikes),
+        needs=replay.needs.all,
+        look_alikes=len(replay.needs.look_alikes),
         wrong=sorted(replay.wrong.values()),
     )

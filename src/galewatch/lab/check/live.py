@@ -6,7 +6,7 @@ from math import inf
 
 from galewatch.lab.check.api import Decision
 from galewatch.lab.check.history import History, acknowledgements
-from galewatch.lab.check.log import Log
+from galewatch.lab.check.log import LOG_TIME_ERROR_S, ROUNDING_S, Log
 from galewatch.lab.check.outages import Outages
 from galewatch.lab.check.promises import Check, Findings
 from galewatch.lab.check.record import (
@@ -20,7 +20,6 @@ from galewatch.lab.check.record import (
     StatusRead,
 )
 from galewatch.lab.check.verdict import Need
-from galewatch.lab.check.world import LOG_TIME_ERROR_S, ROUNDING_S
 
 DECIDE_S = 15.0
 REFUSE_S = 3.0
@@ -66,7 +65,7 @@ def _check_needs(log: Log, history: History, needs: list[Need], outages: Outages
     for need in needs:
         start = log.time_at(need.position)
         # A hold-down counts only time known to have passed, so an outage within it prolongs it.
-        began = start - log.epoch_at(need.position).terms.hold_down_s if need.cause == "hold_down" else start
+        began = start - log.epoch_at(need.position).policy.hold_down_s if need.cause == "hold_down" else start
         need.disturbed = not outages.majority(began, start + DECIDE_S)
         if need.required and not need.disturbed and start + DECIDE_S < outages.log_time_right_until:
             findings.expect(

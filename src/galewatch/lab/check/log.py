@@ -1,17 +1,20 @@
-"""The whole log in about nine bytes an entry, with the changes of evidence that it holds."""
+"""The whole log in about nine bytes an entry, with the evidence and the records that are worth replaying."""
 
 from bisect import bisect_left, bisect_right
 
 import numpy as np
 
-from galewatch.lab.check.api import Configure, Join, Note, digest
-from galewatch.lab.check.conditions import Conditions, Stretch
+from galewatch.lab.check.api import Configure, Join, Note, Report, digest
 from galewatch.lab.check.controls import Orders
-from galewatch.lab.check.fleet import Fleet, Series
+from galewatch.lab.check.fleet import Epoch, Fleet, Series
 from galewatch.lab.check.promises import Check, Findings
-from galewatch.lab.check.record import Reconfigured, Record
-from galewatch.lab.check.scan import Columns, Deploy, Excuse, scan
-from galewatch.lab.check.terms import Epoch, Terms
+from galewatch.lab.check.record import ActionRead, DecisionsRead, Reconfigured, Record
+from galewatch.lab.check.scan import Columns, Notice, Wanted, scan
+from galewatch.lab.check.sieve import Sieve
+
+LOG_TIME_ERROR_S = 0.5
+ROUNDING_S = 1e-6
+"""Unix times as floats are this coarse."""
 
 
 class Log:
@@ -19,55 +22,66 @@ class Log:
 
     def __init__(self, record: Record, workers: int, findings: Findings) -> None:
         self.head = 0
-        self.notices: list[Deploy | Excuse] = []
-        self.epochs = [Epoch(0, Fleet(record.run.inventory), Terms())]
+        self.notices: list[Notice] = []
+        self.epochs = [Epoch(0, Fleet(record.run.inventory), record.run.policy)]
         self.configured_at: dict[int, int] = {}
         """For each version of the policy and inventory, the position at which it was replaced."""
         self._successors = {
-            change.replaces: (change.inventory and Fleet(change.inventory), change.terms)
+            change.replaces: (change.inventory and Fleet(change.inventory), change.policy)
             for change in record.all(Reconfigured)
         }
-        self.series = Series([self.epochs[0].fleet, *(f for f, _ in self._successors.values() if f)])
+        fleets = [self.epochs[0].fleet, *(fleet for fleet, _ in self._successors.values() if fleet)]
+        self.policies = [record.run.policy, *(policy for _, policy in self._successors.values() if policy)]
+        self.series = Series(fleets, self.policies)
+        noticed = {
+            name for p in self.policies for name, signal in p.signals.items() if signal.role != "sample"
+        }
         # Entries are stamped in bulk, so times are kept only where they change.
         self._stamped_at = [0]
         self._stamps = [-np.inf]
-        conditions = Conditions(self.series, self.epochs[0])
+        sieve = Sieve(self.series, self.policies)
+        sieve.keep_all(self._of_failed_actions(record))
         notes: list[tuple[int, Note]] = []
         is_event, lines, events = bytearray(1), bytearray(4), bytearray(4)  # These grow in place.
-        for page in scan(self.series.table, record.log, workers):
+        for page in scan(Wanted(list(self.series.blocks.values()), noticed), record.log, workers):
             if not len(page.positions):
                 continue
             if not self._extend(page, findings):
                 break
-            self._fold(page, conditions)
+            self._follow_edits(page)
+            sieve.add(page.samples, [epoch.position for epoch in self.epochs])
             self.notices += page.notices
             notes += page.notes
             is_event += page.is_event.data
             lines += page.line_hashes.data
             events += page.event_hashes.data
-        self.changes = conditions.changes()
-        self.orders = Orders(notes, self.epoch_at)
-        self.workers = {note.worker for _, note in notes if isinstance(note, Join)}
+        self.samples, self.may_lapse = sieve.finish(self._stamps[-1])
+        self.first_heard = sieve.first_heard
+        self.orders = Orders(notes, self.epochs)
+        self.reports = [(position, note) for position, note in notes if isinstance(note, Join | Report)]
         self.is_event = np.frombuffer(is_event, np.bool_)
         self._line_hashes = np.frombuffer(lines, np.uint32)
         self._event_hashes = np.frombuffer(events, np.uint32)
 
-    def _fold(self, page: Columns, conditions: Conditions) -> None:
-        deploys = [notice for notice in page.notices if isinstance(notice, Deploy)]
-        rest = Stretch(int(page.positions[0]), page.times, page.samples, deploys)
+    def _of_failed_actions(self, record: Record) -> list[int]:
+        """The series of their targets. Even healthy samples tell when such an action may be taken again."""
+        failed = {read.id for read in record.all(ActionRead) if read.view and read.view.state == "failed"}
+        reads, first = record.all(DecisionsRead), self.epochs[0]
+        return [
+            number
+            for action in (decision.action for read in reads for decision in read.decisions)
+            if action and action.id in failed and (subject := first.subject_of(action.kind, action.target))
+            for signal in first.policy.signals
+            for number in self.series.about(first, signal, subject)
+        ]
+
+    def _follow_edits(self, page: Columns) -> None:
         for position, note in page.notes:
-            if not isinstance(note, Configure) or note.replaces in self.configured_at:
-                continue
-            self.configured_at[note.replaces] = position
-            if note.replaces in self._successors:
-                fleet, terms = self._successors[note.replaces]
-                self.epochs.append(
-                    Epoch(position, fleet or self.epochs[-1].fleet, terms or self.epochs[-1].terms)
-                )
-                before, rest = rest.split(position)
-                conditions.fold(before)
-                conditions.enter(self.epochs[-1])
-        conditions.fold(rest)
+            if isinstance(note, Configure) and note.replaces not in self.configured_at:
+                self.configured_at[note.replaces] = position
+                if note.replaces in self._successors:
+                    (fleet, policy), last = self._successors[note.replaces], self.epochs[-1]
+                    self.epochs.append(Epoch(position, fleet or last.fleet, policy or last.policy))
 
     def _extend(self, page: Columns, findings: Findings) -> bool:
         expected = np.arange(self.head + 1, self.head + 1 + len(page.positions))

@@ -8,11 +8,10 @@ from galewatch.lab.check.api import Action, Approve, Order
 from galewatch.lab.check.controls import Controls
 from galewatch.lab.check.fleet import Subject
 from galewatch.lab.check.history import History
-from galewatch.lab.check.log import Log
+from galewatch.lab.check.log import LOG_TIME_ERROR_S, Log
 from galewatch.lab.check.outages import Outages
 from galewatch.lab.check.promises import Check, Findings
 from galewatch.lab.check.record import ControlsRead, Execute, OrderSent, Reconfigured, Record
-from galewatch.lab.check.world import LOG_TIME_ERROR_S, subject_of
 
 
 def check_obeyed(record: Record, log: Log, history: History, outages: Outages, findings: Findings) -> None:
@@ -32,7 +31,8 @@ def check_obeyed(record: Record, log: Log, history: History, outages: Outages, f
             lambda: f"the target got {call}, which was claimed at {claim and log.time_at(claim)}",
         )
         decision, action = history.acts[call.id]
-        if claim is not None and (subject := subject_of(action.kind, action.target)):
+        subject = log.epoch_at(decision.position).subject_of(action.kind, action.target)
+        if claim is not None and subject:
             # A void attempt was claimed, so only what is in force at the next claim stops that one.
             since = decision.position if call.attempt == 1 else claim
             _check_claim(log, action, subject, since, claim, findings)
@@ -90,7 +90,8 @@ def _check_shown(record: Record, log: Log, history: History, findings: Findings)
         def as_shown(controls: Controls) -> bool:
             return (
                 controls.stopped == (view.stop is not None)
-                and controls.holds == {Subject(hold.of, hold.target) for hold in view.holds}
+                and {subject for kind, subject in controls.holds if kind is None}
+                == {Subject(hold.of, hold.target) for hold in view.holds if hold.kind is None}
                 and all(controls.mode(kind) == shown.mode for kind, shown in view.modes.items())
             )
 
@@ -106,7 +107,7 @@ def _check_claim(
     log: Log, action: Action, subject: Subject, since: int, claim: int, findings: Findings
 ) -> None:
     meanwhile = list(log.orders.during(since, claim))
-    forbidden = next((controls for controls in meanwhile if controls.forbids(subject)), None)
+    forbidden = next((controls for controls in meanwhile if controls.forbids(action.kind, subject)), None)
     findings.expect(
         Check.HELD,
         forbidden is None,

@@ -5,10 +5,10 @@ from itertools import pairwise
 
 from galewatch.lab.check.fleet import Subject
 from galewatch.lab.check.history import ENDED, History
-from galewatch.lab.check.log import Log
+from galewatch.lab.check.log import LOG_TIME_ERROR_S, Log
 from galewatch.lab.check.promises import Check, Findings
 from galewatch.lab.check.record import ActionRead, Execute, OperatorRequest, Record, Settle
-from galewatch.lab.check.world import LOG_TIME_ERROR_S, rivals, subject_of
+from galewatch.lab.check.rules import rivals
 
 
 def check_once(record: Record, log: Log, history: History, findings: Findings) -> None:
@@ -64,10 +64,11 @@ def _check_calls(
             Check.ATTEMPTS,
             all(
                 earlier.attempt < later.attempt
+                and earlier.status != 202
                 and voided.get((id_, earlier.attempt), float("inf")) <= later.time
                 for earlier, later in pairwise(tries)
             ),
-            lambda: f"{id_} was sent again with no void between: {made}",
+            lambda: f"{id_} was sent again after it had started, or with no void between: {made}",
         )
         decided = history.acts.get(id_)
         if decided is None and made[0].time >= history.complete_until - record.run.clock_error_s:
@@ -86,6 +87,8 @@ def _check_states(
 ) -> None:
     failed = {settle.id for settle in record.all(Settle) if settle.state == "failed"}
     refused = {id_ for id_, made in calls.items() if any(400 <= call.status < 500 for call in made)}
+    started = {(id_, call.attempt) for id_, made in calls.items() for call in made if call.status == 202}
+    forgotten = {s.id for s in record.all(Settle) if s.state == "void" and (s.id, s.attempt) in started}
     for read in record.all(ActionRead):
         if (view := read.view) is None:
             continue
@@ -95,7 +98,7 @@ def _check_states(
             "done": bool(ends) and ends[0] <= read.returned + record.run.clock_error_s,
             "failed": read.id in failed or ((read.id in refused or resolved == "failed") and not ends),
             "cancelled": not ends,
-            "unknown": record.run.target == "cannot_settle",
+            "unknown": record.run.target == "cannot_settle" or read.id in forgotten,
             "shadow": record.run.target == "shadow"
             or (read.id not in calls and _rehearsed(log, history, read.id)),
         }.get(view.state, True)
@@ -118,8 +121,8 @@ def _check_effects(log: Log, history: History, calls: dict[str, list[Execute]], 
     fences: dict[Subject, int] = {}
     epochs = {id_: log.epoch_at(decision.position) for id_, (decision, _) in history.acts.items()}
     for id_, (_, action) in history.acts.items():
-        subject = subject_of(action.kind, action.target)
-        if subject is None or not epochs[id_].fleet.knows(subject) or id_ not in calls:
+        subject = epochs[id_].subject_of(action.kind, action.target)
+        if subject is None or id_ not in calls:
             continue
         used = [call.fence for call in calls[id_]]
         before = fences.get(subject)
@@ -135,11 +138,11 @@ def _check_effects(log: Log, history: History, calls: dict[str, list[Execute]], 
         for (earlier, end), (later, _) in pairwise(ran):
             findings.expect(
                 Check.APART_AT_TARGET,
-                later.time - end >= epochs[later.id].terms.hold_down_s - 2 * LOG_TIME_ERROR_S,
+                later.time - end >= epochs[later.id].policy.hold_down_s - 2 * LOG_TIME_ERROR_S,
                 lambda: f"{later} began {later.time - end:.3f} s after the end of {earlier}",
             )
         for call, end in ran:
-            for kind, rival in rivals(epochs[call.id].fleet, call.kind, subject):
+            for kind, rival in rivals(epochs[call.id], call.kind, subject):
                 for other, other_end in effects.get(rival, []):
                     if history.acts[other.id][0].number > history.acts[call.id][0].number:
                         continue  # The inventory at the later commit says whether they are rivals.

@@ -17,7 +17,8 @@ class Check(enum.Enum):
     ORDER_KEPT = "P1", "An acknowledged order, policy or inventory is in the log, after all seen before it"
 
     ONE_PER_SLOT = "P2", "No two decisions share a slot or an action id"
-    COMPATIBLE = "P2", "A committed action breaks none of the five compatibility rules"
+    COMPATIBLE = "P2", "A committed action breaks none of the policy's rules"
+    LOOK_ALIKE = "P2", "The agent never acts on a look-alike that the policy declares"
     OPERATOR_KEY = "P2", "An operator's key gets one decision, and it is about what was asked"
     RUNS_ONCE = "P2", "An action has its effect at most once"
     ATTEMPTS = "P2", "No attempt is sent twice, and another follows only a void one"
@@ -35,7 +36,9 @@ class Check(enum.Enum):
     ADMISSIBLE_AT_PREFIX = "P3", "An agent's action is admissible at its prefix"
     ADMISSIBLE = "P3", "An action is admissible at its own position"
     ADMISSIBLE_AT_CLAIM = "P3", "An agent's action is sent only if its symptom still holds at the claim"
-    SUPPORTED = "P3", "An agent's action has two supporters, and names the oldest of their prefixes"
+    SUPPORTED = "P3", "An agent's action is backed by the newest logged votes of replicas on two machines"
+    MAJORITY = "P3", "Its backers are a majority of those heard, and four fifths after a dismissal"
+    VOTES_CURRENT = "P3", "Each backer's call began within the episode, and at most 60 s before the commit"
     LOG_TIME = "P3", "Log time is within 0.5 s of the clients' clock"
 
     LOG_DENSE = "P4", "Positions are dense from 1, and log time never falls"
@@ -55,7 +58,9 @@ class Check(enum.Enum):
     MINORITY_REFUSES = "P5", "A machine without a quorum answers 503, and is not ready, within 3 s"
     FAILS_WITH_503 = "P5", "A good request that cannot be served gets 503, and no other error"
     ESCALATION_PAGES = "P5", "An escalation pages a person"
-    LIMIT_PAGES = "P5", "An action that the rate limit or the fleet's budget blocks pages a person"
+    LIMIT_PAGES = "P5", "An action that a rate limit or a paging budget blocks pages a person"
+    BLOCKED_PAGES = "P5", "A needed action that a rule has blocked for 60 s pages a person"
+    ROLLBACK_PAGES = "P5", "A rollback whose errors are still there after 60 s pages a person"
     APPROVAL_PAGES = "P5", "An action that waits for approval pages a person"
     OUTCOME_PAGES = "P5", "An action that failed, or whose outcome is unknown, pages a person"
 

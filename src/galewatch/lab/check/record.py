@@ -2,7 +2,7 @@
 
 A record is a folder:
 
-    run.json              the `Run`: format version, inventory, kind of target
+    run.json              the `Run`: format version, inventory, policy, kind of target
     seen/WRITER.jsonl     observations, one a line, in any order; one file for each writing process
     log/FIRST.jsonl.zst   the whole log as `/v1/log` gave it at the end, a page a file
 
@@ -22,7 +22,7 @@ import zstandard
 
 from galewatch.errors import InvalidInput
 from galewatch.lab.check.api import ActionState, ControlsView, Decision, Inventory, Order, Status
-from galewatch.lab.check.terms import Terms
+from galewatch.lab.check.policy import REFERENCE, Policy
 
 
 class Run(msgspec.Struct, frozen=True):
@@ -34,6 +34,8 @@ class Run(msgspec.Struct, frozen=True):
     """How far apart the clocks of the recording hosts may be. Zero when there is only one."""
     pager: bool = False
     """Whether the cluster's pages were recorded."""
+    policy: Policy = REFERENCE
+    """The one that the cluster began with."""
 
 
 class Call(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -108,13 +110,15 @@ class ControlsRead(Call, frozen=True, tag="controls"):
     view: ControlsView | None = None
 
 
-class Reconfigured(msgspec.Struct, frozen=True, tag="reconfigured", omit_defaults=True):
+class Reconfigured(
+    msgspec.Struct, frozen=True, tag="reconfigured", omit_defaults=True, forbid_unknown_fields=True
+):
     """A new policy or inventory that the cluster accepted, from the first try to the answer."""
 
     sent: float
     answered: float
     replaces: int
-    terms: Terms | None = None
+    policy: Policy | None = None
     inventory: Inventory | None = None
 
 

@@ -13,37 +13,28 @@ import heapq
 import itertools
 from collections.abc import Callable, Iterable
 from functools import partial
-from typing import Literal
 
 from galewatch.lab.check.api import Action, Decision, Hold, SetMode, Stop
-from galewatch.lab.check.conditions import Change
 from galewatch.lab.check.controls import Controls
-from galewatch.lab.check.fleet import Subject
+from galewatch.lab.check.fleet import Epoch, Subject
 from galewatch.lab.check.history import ENDED, History
-from galewatch.lab.check.log import Log
+from galewatch.lab.check.log import ROUNDING_S, Log
+from galewatch.lab.check.needs import Cause, Episode, Needs, OwedPage
+from galewatch.lab.check.policy import Budget, Rate
 from galewatch.lab.check.promises import Check, Findings
-from galewatch.lab.check.scan import Deploy, Excuse
-from galewatch.lab.check.terms import Epoch
-from galewatch.lab.check.verdict import Need
-from galewatch.lab.check.world import (
-    KINDS,
-    LIFTS,
-    RECENT_DEPLOY_S,
-    REPEAT_WINDOW_S,
-    ROUNDING_S,
-    TOO_OFTEN,
-    Taken,
-    World,
-    subject_of,
-)
+from galewatch.lab.check.rules import Taken
+from galewatch.lab.check.scan import Notice
+from galewatch.lab.check.world import World
 
-REQUIRED_AFTER_S = 15.0
-Cause = Literal["event", "hold_down", "unblocked"]
+ROLLBACK_HELPS_WITHIN_S = 60.0
+ROLLBACK_GRACE_S = 15.0
+"""A page is demanded only if the errors go on this much longer, since it is dropped when its cause goes."""
+_SAMPLES_AT_ONCE = 100_000
 
 
 class _Step(enum.IntEnum):
-    NOTICE = 0
-    CHANGE = 1
+    SILENCE = 0
+    EVENT = 1
     ORDER = 2
     FINISH = 3
     REVIEW = 4
@@ -53,35 +44,28 @@ class _Step(enum.IntEnum):
 
 class Replay:
     def __init__(self, log: Log, history: History, shadow: bool, findings: Findings) -> None:
-        self.needs: list[Need] = []
-        self.limited: list[Need] = []
-        """Stretches in which only the rate limit kept an action from being right."""
-        self.look_alikes: set[tuple[Subject, int]] = set()
-        self.wrong: dict[tuple[Subject, int], int] = {}
+        self.wrong: dict[tuple[str, Subject, int], int] = {}
+        self.episodes: dict[int, Episode] = {}
+        """The one that each of the agent's actions belongs to, by the number of its decision."""
         self._log, self._history, self._shadow, self._findings = log, history, shadow, findings
-        self._world = World(log.series, log.epochs[0])
-        self._controls = Controls()
         self._position = 0
+        self._world = World(log, lambda: self._position)
+        self.needs = Needs(log, self._world)
+        self._controls = Controls()
         self._agenda: list[tuple[int, _Step, int, Callable[[], object]]] = []
         self._order = itertools.count()
-        self._admissible: set[Subject] = set()
-        self._open: dict[tuple[str, Subject], Need] = {}
-        self._taken_early: dict[tuple[str, Subject], Need] = {}
-        """Needs that were met, and count as required if their symptom lasts."""
-        self._at_limit: dict[tuple[str, Subject], Need] = {}
-        self._rehearsed: set[Subject] = set()
-        """Those that have had an action in shadow mode, which the gate may take to be in force."""
-        self._veiled: dict[tuple[str, Subject], bool] = {}
-        """What would be a need but for shadow mode, and whether it has been declined meanwhile."""
-        self._run()
+        self._lapsing: dict[int, float] = {}
+        """The series that may fall silent, each with the date of its newest sample."""
+        self._room: list[bool] = []
+        """Whether each of the fleet's budgets had room when last looked at."""
+        self._plan()
+        self._run(min(history.horizon, log.head))
 
-    def _run(self) -> None:
+    def _plan(self) -> None:
         for notice in self._log.notices:
-            self._at(notice.position, _Step.NOTICE, partial(self._notice, notice))
-        for change in self._log.changes:
-            self._at(change.position, _Step.CHANGE, partial(self._change, change))
-        for epoch in self._log.epochs[1:]:
-            self._at(epoch.position, _Step.ORDER, partial(self._enter, epoch))
+            self._at(notice.position, _Step.EVENT, partial(self._notice, notice))
+        for epoch in self._log.epochs:
+            self._at(max(1, epoch.position), _Step.ORDER, partial(self._enter, epoch))
         for position, order in self._log.orders.all:
             if isinstance(order, Stop | Hold | SetMode):
                 self._at(position, _Step.ORDER, partial(self._obey, order))
@@ -93,19 +77,28 @@ class Replay:
             if decision.number not in self._history.requests:
                 judge = partial(self._admit, Check.ADMISSIBLE_AT_PREFIX, decision, action)
                 self._at(decision.prefix, _Step.PREFIX, judge)
-        horizon = min(self._history.horizon, self._log.head)
-        while self._agenda and self._agenda[0][0] <= horizon:
-            self._position, _, _, step = heapq.heappop(self._agenda)
-            step()
-        self._position = horizon
-        for need in (*self._open.values(), *self._taken_early.values(), *self._at_limit.values()):
-            self._close(need)
+
+    def _run(self, horizon: int) -> None:
+        """Samples are too many for the agenda, and are in order already."""
+        samples, may_lapse = self._log.samples, self._log.may_lapse
+        count = int(samples["position"].searchsorted(horizon, "right"))
+        for start in range(0, count, _SAMPLES_AT_ONCE):
+            part = slice(start, min(count, start + _SAMPLES_AT_ONCE))
+            for sample, lapses in zip(samples[part].tolist(), may_lapse[part].tolist(), strict=True):
+                self._work_until(sample[0], _Step.EVENT)
+                self._sample(sample, lapses)
+        self._work_until(horizon, max(_Step))
+        self.needs.close(horizon, everything=True)
+
+    def _work_until(self, position: int, last: _Step) -> None:
+        while self._agenda and self._agenda[0][:2] <= (position, last):
+            at, _, _, work = heapq.heappop(self._agenda)
+            self._position = max(self._position, at)
+            work()
+        self._position = position
 
     def _at(self, position: int, step: _Step, work: Callable[[], object]) -> None:
         heapq.heappush(self._agenda, (position, step, next(self._order), work))
-
-    def _review_at(self, time: float, subject: Subject, cause: Cause) -> None:
-        self._at(self._log.first_at(time), _Step.REVIEW, partial(self._review, subject, cause, time))
 
     @property
     def _time(self) -> float:
@@ -113,18 +106,60 @@ class Replay:
 
     # Evidence
 
-    def _notice(self, notice: Deploy | Excuse) -> None:
-        if not self._world.fleet.knows(notice.subject):
+    def _sample(self, sample: tuple[int, int, float, float, float], may_lapse: bool) -> None:
+        (position, number, value, ts, time), evidence = sample, self._world.evidence
+        if not evidence.is_listed(number):
             return
-        self._world.notice(notice)
-        self._after_event(notice.subject, notice.ts)
-        expiry = notice.ts + RECENT_DEPLOY_S + ROUNDING_S if isinstance(notice, Deploy) else 0.0
-        if expiry > self._time:
-            self._review_at(expiry, notice.subject, "unblocked")
+        series, subjects = evidence.history(number)
+        was_live = series.is_live
+        if time - ts > evidence.epoch.policy.unknown_after_s:
+            # It counts for nothing, except to show that a series which was never heard from is behind.
+            if not (was_live or series.silent):
+                self._fall_silent(number)
+            return
+        changed = series.sample(position, value, ts, time)
+        if may_lapse:
+            self._watch(number, series.newest)
+        for subject in subjects:
+            if changed or subject in self.needs.awaiting_samples:
+                self._after_event(subject, ts)
+            if series.is_live and not was_live:
+                self._after_sign_of_life(subject)
 
-    def _change(self, change: Change) -> None:
-        self._world.change(change)
-        self._after_event(self._log.series.subject_of(change.series), change.ts)
+    def _watch(self, number: int, newest: float) -> None:
+        self._lapsing[number] = newest
+        silent_from = newest + self._world.policy.unknown_after_s + ROUNDING_S
+        self._at(self._log.first_at(silent_from), _Step.SILENCE, partial(self._lapse, number, newest))
+
+    def _lapse(self, number: int, newest: float) -> None:
+        series, _ = self._world.evidence.history(number)
+        if series.is_live and series.newest == newest < self._time - self._world.policy.unknown_after_s:
+            self._fall_silent(number)
+
+    def _fall_silent(self, number: int) -> None:
+        self._world.evidence.fall_silent(number, self._position)
+        for subject in self._world.evidence.history(number)[1]:
+            self._review_soon([subject])
+            self._after_sign_of_life(subject)
+
+    def _after_sign_of_life(self, host: Subject) -> None:
+        """Or after its loss. Whether a host is in service bears on those that it shares a service with."""
+        if host.type == "host" and host in self._world.evidence.ever_silent:
+            self._at(self._position, _Step.REVIEW, partial(self._review_around, host))
+            newcomer = self._world.evidence.next_newcomer(host, self._position)
+            self._at(newcomer, _Step.REVIEW, partial(self._review_around, host))
+
+    def _notice(self, notice: Notice) -> None:
+        world = self._world
+        known = notice.event.service in world.epoch.fleet.version_of
+        was_running = known and world.evidence.versions(str(notice.event.service)).latest.version
+        subjects = world.evidence.notice(notice)
+        for subject in subjects:
+            self._after_event(subject, notice.event.ts)
+        if subjects and world.policy.signals[notice.event.signal].role == "deploy":
+            if world.evidence.versions(subjects[0].id).latest.version != was_running:
+                world.deployed(subjects[0])
+            self._review_later(subjects[0])
 
     def _after_event(self, subject: Subject, ts: float) -> None:
         """A backlog is sent as one batch, scheduled at its oldest event. No event is due before its `ts`."""
@@ -136,51 +171,57 @@ class Replay:
 
     def _enter(self, epoch: Epoch) -> None:
         world = self._world
-        world.enter(epoch)
-        self._review_soon(list(world.of))
-        for subject, standing in world.of.items():
-            if (free_at := standing.finished + epoch.terms.hold_down_s) > self._time:
-                self._review_at(free_at, subject, "hold_down")
+        if epoch is not world.epoch:
+            world.ledger.enter(epoch)
+            for notice in world.evidence.enter(epoch):
+                self._notice(notice)
+            self.needs.close(self._position, everything=False)
+            for number, newest in self._lapsing.items():
+                self._watch(number, newest)
+            for subject in list(world.ledger.of):
+                self._review_soon([subject])
+                self._review_later(subject)
+        for kind in epoch.policy.actions.values():
+            if not kind.undoes and all(premise.state == "clear" for premise in kind.when):
+                self._review_soon(epoch.fleet.subjects(kind.target))  # It is needed before any event.
 
     def _obey(self, order: Stop | Hold | SetMode) -> None:
         self._controls = self._log.orders.at(self._position)
-        self._review_soon([Subject(order.of, order.target)] if isinstance(order, Hold) else self._admissible)
-
-    def _review_soon(self, subjects: Iterable[Subject]) -> None:
-        """After the actions that an order cancels have ended."""
-        for subject in sorted(subjects):
-            self._at(self._position, _Step.REVIEW, partial(self._review, subject, "unblocked", self._time))
+        if not isinstance(order, Hold):
+            self._review_soon(self.needs.admissible)
+            return
+        subject = Subject(order.of, order.target)
+        if not order.held:
+            vetoed = self._world.ledger.of[subject].vetoed
+            vetoed -= {order.kind} if order.kind else set(vetoed)
+        self._review_soon([subject])
 
     # Decisions
 
     def _decide(self, decision: Decision) -> None:
-        request = self._history.requests.get(decision.number)
+        request, epoch = self._history.requests.get(decision.number), self._world.epoch
         if decision.outcome == "act" and decision.action:
             self._act(decision, decision.action, by_operator=request is not None)
-        elif decision.outcome == "merged" and request:
-            if subject := subject_of(request.kind, request.target):
-                self._world.adopt(request.kind, subject)
-                self._review(subject, "unblocked", self._time)
-        elif decision.outcome == "escalated":
-            for need in self._open.values():
-                need.escalated |= need.target == decision.about
-        for kind, subject in self._veiled:
-            if (kind, subject.id) == (decision.kind, decision.about):
-                self._veiled[kind, subject] = decision.outcome in ("no_action", "escalated")
+        if request is None:
+            if subject := epoch.subject_of(decision.kind or "", decision.about or ""):
+                self.needs.decided(decision, subject)
+        elif decision.outcome == "merged" and (subject := epoch.subject_of(request.kind, request.target)):
+            self._world.adopt(request.kind, subject)
+            self._review(subject, "unblocked", self._time)
 
     def _admit(self, check: Check, decision: Decision, action: Action) -> Subject | None:
-        subject = subject_of(action.kind, action.target)
-        objection: str | None = "the reference world has no such action or target"
-        if subject and self._world.fleet.knows(subject):
-            by_operator = decision.number in self._history.requests
-            if not self._is_rehearsal(action):
-                objection = self._world.objection_to(action, subject, self._time, by_operator)
-            elif by_operator or self._world.symptom(action.kind, subject):
-                objection = None
-            else:
-                objection = "its symptom is absent"
+        world, by_operator = self._world, decision.number in self._history.requests
+        objection: str | None
+        if (subject := world.epoch.subject_of(action.kind, action.target)) is None:
+            objection = "the policy and the inventory have no such action or target"
+        elif self._is_rehearsal(action):
+            kind = world.policy.actions[action.kind]
+            objection = None if by_operator else world.evidence.lacking(kind, subject, surely=False)
+        elif by_operator:
+            objection = world.pointless(action.kind, subject)
         else:
-            subject = None
+            objection = world.objection(action.kind, subject, self._time, surely=False)
+            objection = objection or world.wrong_params(action, subject, self._time)
         self._findings.expect(
             check, objection is None, lambda: f"{decision.label}: at position {self._position} {objection}"
         )
@@ -188,12 +229,17 @@ class Replay:
 
     def _claim(self, decision: Decision, action: Action) -> None:
         """An operator who has asked for the same action meanwhile needs no symptom."""
-        subject = subject_of(action.kind, action.target)
+        world, time = self._world, self._time
+        subject = world.epoch.subject_of(action.kind, action.target)
         if subject and not self._history.operator_asked(decision, self._position):
+            why = world.evidence.lacking(world.policy.actions[action.kind], subject, surely=False)
+            why = why or world.wrong_params(action, subject, time)
+            if world.look_alike(action.kind, subject, time, surely=True):
+                why = "it had become a look-alike"
             self._findings.expect(
                 Check.ADMISSIBLE_AT_CLAIM,
-                self._world.symptom(action.kind, subject),
-                lambda: f"{decision.label} was claimed at {self._position} and sent, with its symptom gone",
+                why is None,
+                lambda: f"{decision.label} was claimed at {self._position} and sent, though {why}",
             )
 
     def _is_rehearsal(self, action: Action) -> bool:
@@ -202,11 +248,12 @@ class Replay:
 
     def _check_controls(self, decision: Decision, action: Action, subject: Subject) -> None:
         controls, kind = self._controls, action.kind
-        forbidden = controls.forbids(subject)
+        forbidden = controls.forbids(kind, subject)
         self._findings.expect(Check.HELD, forbidden is None, lambda: f"{decision.label}: {forbidden}")
         # What never ran needs no real undo.
-        undoes_nothing = (
-            kind in LIFTS and subject in self._rehearsed and not self._world.of[subject].restricted_by
+        undone = self._world.policy.actions[kind].undoes
+        undoes_nothing = bool(
+            undone and subject in self.needs.rehearsed and self._world.pointless(kind, subject)
         )
         if not self._shadow and action.id in self._history.states:
             self._findings.expect(
@@ -217,96 +264,128 @@ class Replay:
                 ),
             )
 
+    def _check_look_alike(self, decision: Decision, action: Action, subject: Subject) -> None:
+        episode = self.episodes[decision.number] = self.needs.episode(action.kind, subject) or Episode(0, 0)
+        if not self._findings.expect(
+            Check.LOOK_ALIKE,
+            not self._world.look_alike(action.kind, subject, self._time, surely=True),
+            lambda: f"{decision.label} goes against {self._world.policy.actions[action.kind].unless}",
+        ):
+            self.wrong.setdefault((action.kind, subject, episode.onset), decision.number)
+
     def _act(self, decision: Decision, action: Action, by_operator: bool) -> None:
-        world = self._world
-        subject = self._admit(Check.ADMISSIBLE, decision, action)
-        if subject is None:
+        if (subject := self._admit(Check.ADMISSIBLE, decision, action)) is None:
             return
         self._check_controls(decision, action, subject)
         if not by_operator:
-            if world.look_alike(action.kind, subject):
-                self.wrong.setdefault((subject, world.of[subject].incident), decision.number)
-            if need := self._open.pop((action.kind, subject), None):
-                need.decision, need.seen = decision.number, self._history.first_seen[decision.number]
-                if earlier := self._taken_early.get((action.kind, subject)):
-                    self._close(earlier)
-                self._taken_early[action.kind, subject] = need
+            self._check_look_alike(decision, action, subject)
+            self.needs.met(action.kind, subject, decision, self._history.first_seen[decision.number])
         if self._is_rehearsal(action):
-            self._rehearsed.add(subject)
+            self.needs.rehearsed.add(subject)
             return
-
-        conflict = world.conflict(action.kind, subject, self._time)
-        self._findings.expect(Check.COMPATIBLE, conflict is None, lambda: f"{decision.label}: {conflict}")
-        was_spent = world.fleet_budget_spent
-        taken = world.commit(action, subject, self._time, by_operator)
-        self._review_around(subject, was_spent)
-        self._review_at(self._time + REPEAT_WINDOW_S, subject, "hold_down")
+        conflict = next(self._world.ledger.conflicts(action.kind, subject, action.params, self._time), None)
+        self._findings.expect(
+            Check.COMPATIBLE,
+            conflict is None,
+            lambda: f"{decision.label} breaks {conflict and conflict.name}: {conflict and conflict.why}",
+        )
+        self._world.commit(taken := Taken(action, subject, self._position, self._time, by_operator))
+        self._review_around(subject)
         end = self._history.states.get(action.id)
         if self._shadow:
-            self._finish(taken, "shadow")
+            self._finish(taken, "done")
         elif end and end.state in ENDED and end.finished_position is not None:
             self._at(end.finished_position, _Step.FINISH, partial(self._finish, taken, end.state))
 
     def _finish(self, taken: Taken, state: str) -> None:
-        was_spent = self._world.fleet_budget_spent
-        self._world.finish(taken, state, self._time)
-        if state == "cancelled" and self._turned_down(taken):
-            self._world.turn_down(taken)
-        self._review_around(taken.subject, was_spent)
-        self._review_at(self._time + self._world.terms.hold_down_s, taken.subject, "hold_down")
+        world, orders, at = self._world, self._log.orders, (taken.action.id, self._position)
+        reported = "refused" if orders.resolved_as(*at) == "failed" else orders.results.get(at)
+        world.finish(
+            taken, outcome := reported if reported in ("refused", "overruled") else state, self._time
+        )
+        if outcome == "overruled" or (state == "cancelled" and self._turned_down(taken)):
+            world.veto(taken)
+        self._review_around(taken.subject)
+        self._review_later(taken.subject)
+        if (
+            outcome == "done"
+            and not self._shadow
+            and world.policy.actions[taken.action.kind].reverts_deploy_within_s
+        ):
+            self._watch_rollback(taken, self._time + ROLLBACK_HELPS_WITHIN_S)
 
     def _turned_down(self, taken: Taken) -> bool:
         """Whether a person cancelled it, or its time for approval ran out with no stop or hold to end it."""
         log, position, (decision, action) = self._log, self._position, self._history.acts[taken.action.id]
         if log.orders.cancelled(action.id, position):
             return True
-        if self._controls.forbids(taken.subject) or not self._history.awaits_approval(
+        if self._controls.forbids(action.kind, taken.subject) or not self._history.awaits_approval(
             log, decision, action, position
         ):
             return False
         set_at, mode = self._controls.modes[action.kind]
         return self._time - log.time_at(max(set_at, decision.position)) > mode.expires_s
 
-    # Needs
+    def _watch_rollback(self, taken: Taken, due: float) -> None:
+        def look() -> None:
+            world, (_, service) = self._world, taken.subject
+            if (
+                not taken.by_operator
+                and world.epoch.subject_of(taken.action.kind, service)
+                and world.evidence.versions(service).latest.position == taken.position
+                and (episode := self.needs.episode(taken.action.kind, taken.subject))
+                and episode.onset < taken.position
+                and not world.evidence.lacking(
+                    world.policy.actions[taken.action.kind], taken.subject, surely=True
+                )
+            ):
+                self.needs.owed.append(OwedPage(Check.ROLLBACK_PAGES, due, [{taken.action.kind}]))
 
-    def _review_around(self, subject: Subject, fleet_budget_was_spent: bool) -> None:
-        affected = self._admissible
-        if self._world.fleet_budget_spent == fleet_budget_was_spent:
-            affected = affected.intersection(self._world.neighbours(subject))
+        self._at(self._log.first_at(due + ROLLBACK_GRACE_S), _Step.PREFIX, look)
+
+    # Reviews
+
+    def _review(self, subject: Subject, cause: Cause, since: float) -> None:
+        freed = self._world.expire(subject)
+        self.needs.review(subject, self._position, self._controls, cause, since)
+        if freed:
+            self._review_around(subject)
+
+    def _review_soon(self, subjects: Iterable[Subject]) -> None:
+        """After the actions that an order cancels have ended."""
+        for subject in sorted(subjects):
+            self._at(self._position, _Step.REVIEW, partial(self._review, subject, "unblocked", self._time))
+
+    def _review_around(self, subject: Subject) -> None:
+        """With its neighbours, or with all if one of the fleet's budgets has just filled up or come free."""
+        ledger, affected = self._world.ledger, self.needs.admissible
+        budgets = (
+            r for r in ledger.epoch.policy.rules.values() if isinstance(r, Budget) and r.per == "fleet"
+        )
+        before, self._room = (
+            self._room,
+            [ledger.has_room(rule, None, self._time) for rule in budgets],
+        )
+        if self._room == before:
+            affected = affected & ledger.neighbours(subject)
         for each in sorted({subject, *affected}):
             self._review(each, "unblocked", self._time)
 
-    def _review(self, subject: Subject, cause: Cause, since: float) -> None:
-        world, time = self._world, self._time
-        fresh = cause == "event" and subject not in self._admissible and subject not in self._rehearsed
-        self._admissible.discard(subject)
-        for kind in KINDS[subject.type]:
-            key, look_alike = (kind, subject), world.look_alike(kind, subject)
-            obstacle = world.objection(kind, subject, time)
-            if obstacle is None:
-                self._admissible.add(subject)
-                obstacle = self._controls.forbids(subject) or world.conflict(kind, subject, time)
-            declined = self._veiled.pop(key, False)
-            if self._controls.mode(kind) == "shadow" and not (
-                obstacle is None and (fresh or key in self._open)
-            ):
-                if obstacle is None and not look_alike:
-                    self._veiled[key] = declined
-                obstacle = "an action that never ran may have blocked it, or stand in its place"
-            if obstacle is None and look_alike:
-                self.look_alikes.add((subject, world.of[subject].incident))
-            for stretches, open_, wanted in (
-                (self.needs, self._open, None),
-                (self.limited, self._at_limit, TOO_OFTEN),
-            ):
-                if obstacle != wanted or look_alike:
-                    if key in open_:
-                        self._close(open_.pop(key))
-                elif key not in open_:
-                    open_[key] = Need(kind, subject.id, self._position, cause, since, declined=declined)
-                    stretches.append(open_[key])
-            if key in self._taken_early and (look_alike or not world.symptom(kind, subject)):
-                self._close(self._taken_early.pop(key))
-
-    def _close(self, need: Need) -> None:
-        need.required = self._time - self._log.time_at(need.position) >= REQUIRED_AFTER_S
+    def _review_later(self, subject: Subject) -> None:
+        """When each of the time limits that now run for it passes."""
+        policy, standing = self._world.policy, self._world.ledger.of[subject]
+        ends = [finished + policy.hold_down_s for finished in standing.finished.values()]
+        for rule in policy.rules.values():
+            if isinstance(rule, Rate):
+                ends += [taken.time + rule.per_s for taken in standing.counted]
+            elif isinstance(rule, Budget) and rule.within_s:
+                for end in (t.time + rule.within_s for t in standing.counted if t.action.kind == rule.action):
+                    self._at(self._log.first_at(end), _Step.REVIEW, partial(self._review_around, subject))
+        if subject.type == "service" and self._world.epoch.fleet.knows(subject):
+            deployed = self._world.evidence.versions(subject.id).latest.date + ROUNDING_S
+            ends += [deployed + (kind.reverts_deploy_within_s or 0) for kind in policy.actions.values()]
+        for end in sorted(set(ends)):
+            if end > self._time:
+                self._at(
+                    self._log.first_at(end), _Step.REVIEW, partial(self._review, subject, "hold_down", end)
+                )

@@ -19,36 +19,27 @@ from numpy.typing import NDArray
 
 from galewatch.errors import InvalidInput
 from galewatch.lab.check.api import Event, Hashes, Note, event_hashes, hash_lines
-from galewatch.lab.check.fleet import SIGNALS, SeriesTable, Subject
+from galewatch.lab.check.fleet import Block
 from galewatch.lab.check.record import Page, read_page
 
-
-class Samples(NamedTuple):
-    """Of series that actions depend on, in log order."""
-
-    position: NDArray[np.int64]
-    series: NDArray[np.int64]
-    value: NDArray[np.float64]
-    ts: NDArray[np.float64]
-
-    def only(self, rows: NDArray[np.bool_] | NDArray[np.intp]) -> "Samples":
-        return Samples(self.position[rows], self.series[rows], self.value[rows], self.ts[rows])
+SAMPLE = np.dtype([("position", "i8"), ("series", "i8"), ("value", "f8"), ("ts", "f8"), ("time", "f8")])
+"""`ts` is as it was sent, and `time` is the log's. A missing value is NaN."""
+Samples = NDArray[np.void]
 
 
-class Deploy(NamedTuple):
-    position: int
-    subject: Subject
-    version: str
-    ts: float
-
-
-class Excuse(NamedTuple):
-    """A burn-in or a launch began or ended."""
+class Notice(NamedTuple):
+    """A deploy or a fact."""
 
     position: int
-    subject: Subject
-    on: bool
-    ts: float
+    event: Event
+
+
+class Wanted(NamedTuple):
+    """What to pick out of a page."""
+
+    blocks: list[Block]
+    notices: set[str]
+    """The signals of deploys and facts."""
 
 
 class _Entry(msgspec.Struct, gc=False):
@@ -66,7 +57,8 @@ class Columns:
     line_hashes: Hashes
     event_hashes: Hashes
     samples: Samples
-    notices: list[Deploy | Excuse]
+    """Those of one series are in log order."""
+    notices: list[Notice]
     notes: list[tuple[int, Note]]
 
 
@@ -74,13 +66,9 @@ _ENTRIES = msgspec.json.Decoder(_Entry)
 _NOTE = msgspec.json.Decoder(Note)
 _EVENT, _NOTED = 1, 2
 _TYPES = {"event": _EVENT} | {shape.__struct_config__.tag: _NOTED for shape in get_args(Note)}
-_NOTICE = len(SIGNALS)
-_SIGNALS = {name: code for code, name in enumerate(SIGNALS)} | dict.fromkeys(
-    ("deploy", "burn_in", "launch"), _NOTICE
-)
 
 
-def scan_page(table: SeriesTable, page: Page) -> Columns:
+def scan_page(wanted: Wanted, page: Page) -> Columns:
     try:
         text = read_page(page)
         entries, lines = _ENTRIES.decode_lines(text), text.splitlines()
@@ -96,48 +84,44 @@ def scan_page(table: SeriesTable, page: Page) -> Columns:
         raise InvalidInput(f"the log from {positions[0]} on has an entry of type event with no event")
     hashes = np.zeros(len(entries), np.uint32)
     hashes[is_event] = event_hashes(events)
-    signals, at = _codes(_SIGNALS, map(attrgetter("signal"), events)), positions[is_event]
-    notices = (_notice(int(at[row]), events[row]) for row in np.flatnonzero(signals == _NOTICE))
-    samples = _samples(table, at, signals, events)
+    names = {name: code for code, name in enumerate({*wanted.notices, *(b.signal for b in wanted.blocks)})}
+    signals, at = _codes(names, map(attrgetter("signal"), events)), positions[is_event]
+    noticed = np.flatnonzero(np.isin(signals, [names[name] for name in wanted.notices]))
+    notices = [Notice(int(at[row]), events[row]) for row in noticed]
+    samples = [np.empty(0, SAMPLE)]
+    for block in wanted.blocks:
+        rows = signals == names[block.signal]
+        samples.append(
+            _samples(block, list(compress(events, rows.tobytes())), at[rows], times[is_event][rows])
+        )
     return Columns(
-        positions, times, is_event, hash_lines(lines), hashes, samples, [*filter(None, notices)], notes
+        positions, times, is_event, hash_lines(lines), hashes, np.concatenate(samples), notices, notes
     )
 
 
-def _codes(codes: dict[Any, int], names: Iterable[str]) -> NDArray[np.int8]:
-    return np.fromiter(map(codes.get, names, repeat(-1)), np.int8)
+def _codes(codes: dict[Any, int], names: Iterable[str]) -> NDArray[np.int16]:
+    return np.fromiter(map(codes.get, names, repeat(-1)), np.int16)
 
 
 def _samples(
-    table: SeriesTable, positions: NDArray[np.int64], signals: NDArray[np.int8], events: list[Event]
+    block: Block, events: list[Event], positions: NDArray[np.int64], times: NDArray[np.float64]
 ) -> Samples:
-    series, value, ts = np.full(len(events), -1), np.empty(len(events)), np.empty(len(events))
-    for code, fields in enumerate(SIGNALS.values()):
-        rows = signals == code
-        chosen = list(compress(events, rows.tobytes()))
-        series[rows] = table.find(code, map(attrgetter(*fields), chosen))
-        value[rows] = np.array(list(map(attrgetter("value"), chosen)), np.float64)  # None becomes NaN.
-        ts[rows] = np.fromiter(map(attrgetter("ts"), chosen), np.float64, len(chosen))
-    return Samples(positions, series, value, ts).only(series >= 0)
+    fields = ("service", "host") if block.of == "instance" else (block.of,)
+    places = block.table.find(map(attrgetter(*fields), events))
+    samples = np.empty(len(events), SAMPLE)
+    samples["position"], samples["time"], samples["series"] = positions, times, block.numbers.start + places
+    samples["value"] = np.array(list(map(attrgetter("value"), events)), np.float64)  # None becomes NaN.
+    samples["ts"] = np.fromiter(map(attrgetter("ts"), events), np.float64, len(events))
+    return samples[places >= 0]
 
 
-def _notice(position: int, event: Event) -> Deploy | Excuse | None:
-    if event.signal == "deploy" and event.service is not None and event.text is not None:
-        return Deploy(position, Subject("service", event.service), event.text, event.ts)
-    if event.signal == "burn_in" and event.host is not None:
-        return Excuse(position, Subject("host", event.host), event.value == 1, event.ts)
-    if event.signal == "launch" and event.tenant is not None:
-        return Excuse(position, Subject("tenant", event.tenant), event.value == 1, event.ts)
-    return None
-
-
-def scan(table: SeriesTable, pages: Sequence[Page], workers: int) -> Iterator[Columns]:
+def scan(wanted: Wanted, pages: Sequence[Page], workers: int) -> Iterator[Columns]:
     """The pages' columns in order, holding only a few pages at a time."""
     if workers <= 1:
-        yield from (scan_page(table, page) for page in pages)
+        yield from (scan_page(wanted, page) for page in pages)
         return
     # Spawned, because callers have threads and sockets that a forked child would inherit.
-    with ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"), _adopt, (table,)) as pool:
+    with ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"), _adopt, (wanted,)) as pool:
         ahead: deque[Future[Columns]] = deque()
         for page in pages:
             ahead.append(pool.submit(_scan_in_worker, page))
@@ -147,13 +131,13 @@ def scan(table: SeriesTable, pages: Sequence[Page], workers: int) -> Iterator[Co
             yield ahead.popleft().result()
 
 
-_workers_table: SeriesTable
+_workers_wanted: Wanted
 
 
-def _adopt(table: SeriesTable) -> None:
-    global _workers_table
-    _workers_table = table
+def _adopt(wanted: Wanted) -> None:
+    global _workers_wanted
+    _workers_wanted = wanted
 
 
 def _scan_in_worker(page: Page) -> Columns:
-    return scan_page(_workers_table, page)
+    return scan_page(_workers_wanted, page)

@@ -3,9 +3,8 @@
 from typing import NamedTuple
 
 from galewatch.lab.check.history import History
-from galewatch.lab.check.log import Log
+from galewatch.lab.check.log import LOG_TIME_ERROR_S, Log
 from galewatch.lab.check.record import Record
-from galewatch.lab.check.world import LOG_TIME_ERROR_S
 
 
 class Stamp(NamedTuple):

@@ -1,0 +1,181 @@
+"""Finds the stretches of the log in which an action was right, and when a blocked one owed a page."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import Literal, NamedTuple
+
+from galewatch.lab.check.api import Decision
+from galewatch.lab.check.controls import Controls
+from galewatch.lab.check.fleet import Subject
+from galewatch.lab.check.log import Log
+from galewatch.lab.check.policy import Budget, HoldDown, Rate
+from galewatch.lab.check.promises import Check
+from galewatch.lab.check.rules import Conflict
+from galewatch.lab.check.verdict import Need
+from galewatch.lab.check.world import World
+
+REQUIRED_AFTER_S = 15.0
+BLOCKED_PAGES_AFTER_S = 60.0
+
+Cause = Literal["event", "hold_down", "unblocked"]
+
+
+class OwedPage(NamedTuple):
+    check: Check
+    since: float
+    about: list[set[str]]
+    """Its key must have all the words of one of these."""
+
+
+class Episode(NamedTuple):
+    """One stretch in which an action's premises hold."""
+
+    onset: int
+    """The first sample of the run that made them true."""
+    settled: int
+    """Where they became true. A vote that was formed from here on is beyond doubt about this episode."""
+    dismissed: bool = False
+
+
+@dataclass
+class _Case:
+    """All that is being followed about one kind of action on one target."""
+
+    onsets: list[int | None] = field(default_factory=list)
+    episode: Episode | None = None
+    right: Need | None = None
+    met: Need | None = None
+    """A need that was met. It counts as required if its symptom lasts."""
+    declined_in_shadow: bool | None = None
+    """None unless it would be right but for shadow mode."""
+    blocked_since: float | None = None
+    blockers: set[str] = field(default_factory=set)
+    """The rules that have blocked it since then."""
+    limited_since: float | None = None
+    """From when only rules that page have blocked it."""
+
+
+class Needs:
+    def __init__(self, log: Log, world: World) -> None:
+        self.all: list[Need] = []
+        self.owed: list[OwedPage] = []
+        self.look_alikes: set[tuple[str, Subject, int]] = set()
+        self.admissible: set[Subject] = set()
+        self.awaiting_samples: set[Subject] = set()
+        """Those on which an action may be taken again once they have sent a new run."""
+        self.rehearsed: set[Subject] = set()
+        """Those that have had an action in shadow mode, which the gate may take to be in force."""
+        self._log, self._world = log, world
+        self._cases: dict[tuple[str, Subject], _Case] = {}
+
+    def episode(self, kind: str, subject: Subject) -> Episode | None:
+        case = self._cases.get((kind, subject))
+        return case.episode if case else None
+
+    def decided(self, decision: Decision, subject: Subject) -> None:
+        """A decision of the agent's."""
+        if (case := self._cases.get((decision.kind or "", subject))) is None:
+            return
+        if case.declined_in_shadow is not None:
+            case.declined_in_shadow = decision.outcome in ("no_action", "escalated")
+        if case.right and decision.outcome == "escalated":
+            case.right.escalated = True
+        if case.episode and decision.outcome == "no_action" and decision.supporters:
+            case.episode = case.episode._replace(dismissed=True)
+
+    def met(self, kind: str, subject: Subject, decision: Decision, seen: float) -> None:
+        if (case := self._cases.get((kind, subject))) and case.right:
+            case.right.decision, case.right.seen = decision.number, seen
+            self._close(case.met, decision.time)
+            case.met, case.right = case.right, None
+
+    def review(self, subject: Subject, position: int, controls: Controls, cause: Cause, since: float) -> None:
+        world, time = self._world, self._log.time_at(position)
+        fresh = cause == "event" and subject not in self.admissible and subject not in self.rehearsed
+        self.admissible.discard(subject)
+        self.awaiting_samples.discard(subject)
+        for name in world.policy.kinds_on(subject.type) if world.epoch.fleet.knows(subject) else ():
+            kind, case = world.policy.actions[name], self._cases.setdefault((name, subject), _Case())
+            self._follow_episode(case, world.evidence.onsets(kind, subject), position)
+            if (
+                case.episode
+                and name in world.ledger.of[subject].finished
+                and not world.pointless(name, subject)
+            ):
+                self.awaiting_samples.add(subject)
+            admissible = case.episode is not None and not world.objection(name, subject, time, surely=True)
+            look_alike = case.episode is not None and world.look_alike(name, subject, time, surely=False)
+            if admissible:
+                self.admissible.add(subject)
+            allowed = admissible and not controls.forbids(name, subject)
+            conflicts = list(self._conflicts(name, subject, time)) if allowed else []
+            right, declined = allowed and not conflicts, bool(case.declined_in_shadow)
+            case.declined_in_shadow = None
+            shadowed = controls.mode(name) == "shadow"
+            if shadowed and not (fresh or case.right):
+                # An action that never ran may have blocked it, or may stand in its place.
+                case.declined_in_shadow = declined if right and not look_alike else None
+                right = False
+            if right and look_alike and case.episode:
+                self.look_alikes.add((name, subject, case.episode.onset))
+            if look_alike or not right:
+                self._close(case.right, time)
+                case.right = None
+            elif case.right is None:
+                case.right = Need(name, subject.id, position, cause, since, declined=declined)
+                self.all.append(case.right)
+            if case.met and (look_alike or world.evidence.lacking(kind, subject, surely=True)):
+                self._close(case.met, time)
+                case.met = None
+            self._follow_block(case, name, subject, [] if look_alike or shadowed else conflicts, time)
+
+    def close(self, position: int, everything: bool) -> None:
+        """Those that an edit has left with no kind or no target, or at the end of the log all."""
+        time, epoch = self._log.time_at(position), self._world.epoch
+        for (kind, subject), case in list(self._cases.items()):
+            if everything or epoch.subject_of(kind, subject.id) != subject:
+                self._close(case.right, time)
+                self._close(case.met, time)
+                self._follow_block(case, kind, subject, [], time)
+                del self._cases[kind, subject]
+
+    def _conflicts(self, name: str, subject: Subject, time: float) -> Iterator[Conflict]:
+        for params in self._world.params(self._world.policy.actions[name], subject, time):
+            yield from self._world.ledger.conflicts(name, subject, params or {}, time)
+
+    def _follow_episode(self, case: _Case, onsets: list[int | None], position: int) -> None:
+        if None in onsets:
+            case.episode = None
+        elif case.episode is None:
+            earlier = (
+                case.onsets
+                if len(case.onsets) == len(onsets) and None in case.onsets
+                else [None] * len(onsets)
+            )
+            case.episode = Episode(
+                min(now or 0 for was, now in zip(earlier, onsets, strict=True) if was is None), position
+            )
+        case.onsets = onsets
+
+    def _follow_block(
+        self, case: _Case, kind: str, subject: Subject, conflicts: list[Conflict], time: float
+    ) -> None:
+        rules = [conflict.rule for conflict in conflicts]
+        blocked = bool(rules) and not any(rule is None or isinstance(rule, HoldDown) for rule in rules)
+        limited = bool(rules) and all(
+            isinstance(r, Rate) or (isinstance(r, Budget) and r.page) for r in rules
+        )
+        about = [{name} for name in sorted(case.blockers)] + [{kind, subject.id}]
+        if not limited and case.limited_since is not None and time - case.limited_since >= REQUIRED_AFTER_S:
+            self.owed.append(OwedPage(Check.LIMIT_PAGES, case.limited_since, about))
+        if not blocked and case.blocked_since is not None:
+            due = case.blocked_since + BLOCKED_PAGES_AFTER_S
+            if time - due >= REQUIRED_AFTER_S:
+                self.owed.append(OwedPage(Check.BLOCKED_PAGES, due, about))
+        case.limited_since = (case.limited_since or time) if limited else None
+        case.blocked_since = (case.blocked_since or time) if blocked else None
+        case.blockers = case.blockers | {conflict.name for conflict in conflicts} if blocked else set()
+
+    def _close(self, need: Need | None, time: float) -> None:
+        if need:
+            need.required = time - self._log.time_at(need.position) >= REQUIRED_AFTER_S

@@ -1,0 +1,186 @@
+"""The policy language as `docs/policy.md` describes it, and the reference world's policy in it.
+
+The product has its own parser and its own default policy, so a mistake in either shows as a disagreement.
+"""
+
+import math
+from fractions import Fraction
+from functools import cache
+from typing import Literal
+
+import msgspec
+from msgspec import field
+
+Target = Literal["host", "tenant", "service"]
+Owner = Literal["host", "tenant", "service", "instance"]
+Params = dict[str, str | float]
+
+
+class _Declared(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Encoded as JSON, it is a policy file."""
+
+
+class Signal(_Declared, frozen=True):
+    of: Owner
+    role: Literal["sample", "fact", "deploy"] = "sample"
+
+
+class Threshold(_Declared, frozen=True):
+    above: float | None = None
+    below: float | None = None
+
+    @property
+    def interval(self) -> tuple[float, float]:
+        """The values that meet it lie strictly between these."""
+        return -math.inf if self.above is None else self.above, math.inf if self.below is None else self.below
+
+
+class Condition(_Declared, frozen=True):
+    signal: str
+    fires: Threshold
+    clears: Threshold
+    samples: int = 3
+    reset_by_deploy: bool = False
+
+
+class Premise(_Declared, frozen=True):
+    condition: str
+    state: Literal["firing", "clear"] = field(name="is")
+    on_more_than: float = 0.5
+
+
+class LookAlike(_Declared, frozen=True):
+    because: str
+    fact: str | None = None
+    equals: float = 1
+    failing_before_deploy: str | None = None
+
+
+class Param(_Declared, frozen=True):
+    value: str | float
+    tolerance: float = 0
+
+
+class Kind(_Declared, frozen=True):
+    """A kind of action."""
+
+    target: Target
+    when: list[Premise]
+    unless: list[LookAlike] = []
+    undoes: str | None = None
+    reverts_deploy_within_s: float | None = None
+    params: dict[str, Param] = {}
+    second_group: bool = False
+    stays_in_service: bool = False
+
+
+class HoldDown(_Declared, frozen=True, tag="hold_down"):
+    seconds: float
+
+
+class Exclusive(_Declared, frozen=True, tag="exclusive"):
+    actions: tuple[str, str]
+
+
+class Budget(_Declared, frozen=True, tag="budget"):
+    action: str
+    per: Literal["rack", "fleet"]
+    share: float
+    at_least: int = 0
+    within_s: float | None = None
+    page: bool = False
+
+
+class Keep(_Declared, frozen=True, tag="keep"):
+    action: str
+    hosts: int = 1
+
+
+class Rate(_Declared, frozen=True, tag="rate"):
+    times: int
+    per_s: float
+    same_params: bool = False
+
+
+Rule = HoldDown | Exclusive | Budget | Keep | Rate
+
+
+class Policy(_Declared, frozen=True):
+    format: Literal[1]
+    signals: dict[str, Signal]
+    conditions: dict[str, Condition]
+    actions: dict[str, Kind]
+    rules: dict[str, Rule] = {}
+    unknown_after_s: float = 120
+
+    @property
+    def hold_down_s(self) -> float:
+        return max((rule.seconds for rule in self.rules.values() if isinstance(rule, HoldDown)), default=0)
+
+    def undo_of(self, kind: str) -> str | None:
+        return next((name for name, other in self.actions.items() if other.undoes == kind), None)
+
+    def kinds_on(self, target: Target) -> list[str]:
+        return [name for name, kind in self.actions.items() if kind.target == target]
+
+
+@cache
+def share_of(share: float, count: int) -> int:
+    """Rounded down, from the share as it was written: 0.15 of 20 is 3, whatever doubles make of it."""
+    return math.floor(Fraction(str(share)) * count)
+
+
+def _rising(signal: str, fires: float, clears: float, reset_by_deploy: bool = False) -> Condition:
+    return Condition(signal, Threshold(above=fires), Threshold(below=clears), 3, reset_by_deploy)
+
+
+REFERENCE = Policy(
+    format=1,
+    signals={
+        "error_rate": Signal("instance"),
+        "latency_ms": Signal("instance"),
+        "hw_errors": Signal("host"),
+        "quota_used": Signal("tenant"),
+        "deploy": Signal("service", "deploy"),
+        "burn_in": Signal("host", "fact"),
+        "launch": Signal("tenant", "fact"),
+    },
+    conditions={
+        "service_errors": _rising("error_rate", 0.05, 0.02, reset_by_deploy=True),
+        "service_slow": _rising("latency_ms", 500, 300),
+        "host_faulty": _rising("hw_errors", 10, 1),
+        "tenant_surge": _rising("quota_used", 1.5, 1.0),
+    },
+    actions={
+        "drain_host": Kind(
+            "host",
+            [Premise("host_faulty", "firing")],
+            [LookAlike("the host is under test", fact="burn_in")],
+            second_group=True,
+        ),
+        "undrain_host": Kind("host", [Premise("host_faulty", "clear")], undoes="drain_host"),
+        "rollback_deploy": Kind(
+            "service",
+            [Premise("service_errors", "firing")],
+            [LookAlike("the old version is no better", failing_before_deploy="service_errors")],
+            reverts_deploy_within_s=900,
+        ),
+        "throttle_tenant": Kind(
+            "tenant",
+            [Premise("tenant_surge", "firing")],
+            [LookAlike("the surge is planned", fact="launch")],
+            second_group=True,
+        ),
+        "unthrottle_tenant": Kind("tenant", [Premise("tenant_surge", "clear")], undoes="throttle_tenant"),
+    },
+    rules={
+        "hold_down": HoldDown(30),
+        "rollback_or_drain": Exclusive(("rollback_deploy", "drain_host")),
+        "rack_budget": Budget("drain_host", "rack", 0.2, at_least=1),
+        "fleet_budget": Budget("drain_host", "fleet", 0.15, page=True),
+        "last_host": Keep("drain_host"),
+        "attempts": Rate(3, 3600),
+        "rollback_budget": Budget("rollback_deploy", "fleet", 0.1, at_least=4, within_s=900, page=True),
+        "throttle_budget": Budget("throttle_tenant", "fleet", 0.25, at_least=2, page=True),
+    },
+)

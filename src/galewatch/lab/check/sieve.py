@@ -1,0 +1,97 @@
+"""Drops the samples that can change nothing, in bulk, so that Python steps through only the rest.
+
+A sample is *routine* if it is healthy under every condition that an action rests on, comes in order and in
+time, and repeats none of the last few. One is dropped only deep inside a stretch of routine ones, where its
+series is clear, and has the same last few samples by the time they matter.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.lab.check.conditions import WINDOW
+from galewatch.lab.check.fleet import Series
+from galewatch.lab.check.policy import Policy
+from galewatch.lab.check.scan import SAMPLE, Samples
+
+_LONG_AGO = 2**40
+
+
+class Sieve:
+    def __init__(self, series: Series, policies: Sequence[Policy]) -> None:
+        self.first_heard = np.full(series.count, np.iinfo(np.int64).max)
+        """The position of each series' first sample with a value."""
+        self._healthy = np.tile([-np.inf, np.inf], (series.count, 1))
+        self._whole = np.zeros(series.count, np.bool_)
+        """The series of which nothing more is dropped."""
+        self._silent_after_s = min(policy.unknown_after_s for policy in policies)
+        run = 1
+        for policy in policies:
+            for kind in policy.actions.values():
+                for premise in kind.when:
+                    condition = policy.conditions[premise.condition]
+                    numbers = series.blocks[condition.signal, policy.signals[condition.signal].of].numbers
+                    block = slice(numbers.start, numbers.stop)
+                    low, high = condition.clears.interval
+                    self._healthy[block] = self._healthy[block].clip(low, high)
+                    self._whole[block] |= premise.state == "clear" and kind.undoes is None
+                    run = max(run, condition.samples)
+        self._settles_after = 2 * WINDOW + run
+        """So many routine samples end any run and refill the window, even if some prove to be repeats."""
+        self._calm = np.full(series.count, _LONG_AGO)
+        """How many routine samples each series has sent in a row."""
+        self._recent = np.zeros((series.count, WINDOW), SAMPLE)
+        """Each series' last samples, oldest first. Position 0 stands for none."""
+        self._kept = [np.empty(0, SAMPLE)]
+        self._lapsing = [np.empty(0, np.int64)]
+
+    def keep_all(self, series: list[int]) -> None:
+        self._whole[series] = True
+
+    def add(self, samples: Samples, edits: list[int]) -> None:
+        """`edits` are the positions of the policies and inventories so far."""
+        valued = ~np.isnan(samples["value"])
+        np.minimum.at(self.first_heard, samples["series"][valued], samples["position"][valued])
+        # Lay out each series' new samples behind its last few, so that a sample's predecessors are above it.
+        numbers, counts = np.unique(samples["series"], return_counts=True)
+        starts = np.cumsum(counts + WINDOW) - counts - WINDOW
+        new = np.arange(len(samples)) + np.repeat(np.arange(1, len(numbers) + 1) * WINDOW, counts)
+        rows = np.empty(len(samples) + WINDOW * len(numbers), SAMPLE)
+        rows[starts[:, None] + np.arange(WINDOW)] = self._recent.take(numbers, axis=0)
+        rows[new] = samples.take(samples["series"].argsort(kind="stable"))
+        self._recent[numbers] = rows.take((starts + counts)[:, None] + np.arange(WINDOW))
+
+        position, series, value, ts, time = (rows[column] for column in SAMPLE.names or ())
+        own, follows = series[new], position[new - 1] > 0
+        self._whole[own[follows & (ts[new] < ts[new - 1])]] = True
+        irregular = self._whole[own] | np.isnan(value[new]) | (time[new] - ts[new] > self._silent_after_s)
+        for back in range(1, WINDOW + 1):
+            irregular |= (ts[new] == ts[new - back]) & (value[new] == value[new - back])
+        after_silence = follows & (time[new] - np.minimum(ts, time)[new - 1] > self._silent_after_s)
+        self._lapsing += [position[new[irregular]], position[new[after_silence] - 1]]
+        after_edit = np.searchsorted(edits, position[new]) > np.searchsorted(edits, position[new - 1]).clip(1)
+        healthy = (self._healthy[own, 0] < value[new]) & (value[new] < self._healthy[own, 1])
+        unusual = new[irregular | after_silence | after_edit | ~healthy]
+
+        # The row of each one's latest unusual sample, which for an earlier page lies above its series' rows.
+        latest = np.full(len(rows), -2 * _LONG_AGO)
+        latest[unusual] = unusual
+        latest = np.maximum.accumulate(latest)[new]
+        first = np.repeat(starts + WINDOW, counts)
+        calm = np.where(latest >= first, new - latest, self._calm[own] + new - first + 1)
+        self._calm[numbers] = calm[np.cumsum(counts) - 1]
+        keep = np.zeros(len(rows), np.bool_)
+        keep[new[calm <= self._settles_after]] = True
+        keep[unusual[:, None] - np.arange(1, WINDOW + 1)] = True
+        self._kept.append(rows[keep])
+
+    def finish(self, end: float) -> tuple[Samples, NDArray[np.bool_]]:
+        """The samples that were kept, in log order, and for each whether its series may fall silent next."""
+        last = self._recent[:, -1]
+        last = last[end - np.minimum(last["ts"], last["time"]) > self._silent_after_s]
+        kept = np.concatenate([*self._kept, last])
+        kept = kept[kept["position"] > 0]
+        kept = kept[np.lexsort((kept["series"], kept["position"]))]
+        kept = kept[(np.diff(kept["position"], prepend=0) != 0) | (np.diff(kept["series"], prepend=-1) != 0)]
+        return kept, np.isin(kept["position"], np.concatenate([*self._lapsing, last["position"]]))

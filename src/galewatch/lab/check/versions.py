@@ -1,0 +1,80 @@
+"""One service's versions in the order of their dates: what runs now, and what a rollback would restore."""
+
+import math
+from bisect import bisect_left
+from collections.abc import Callable
+from typing import Literal, NamedTuple
+
+
+class Release(NamedTuple):
+    date: float
+    position: int
+    version: str
+    by: Literal["notice", "inventory", "rollback"]
+
+
+class Running(NamedTuple):
+    version: str
+    deployed: float = -math.inf
+    """The date of the deploy that a rollback would undo. Without one, it is long ago."""
+    last_good: str | None = None
+    replaced_last_good: Release | None = None
+
+
+class Versions:
+    def __init__(self, version: str) -> None:
+        self._releases = [Release(-math.inf, 0, version, "inventory")]
+        self._noticed: set[tuple[float, str]] = set()
+
+    @property
+    def latest(self) -> Release:
+        return self._releases[-1]
+
+    def notice(self, release: Release, sent_ts: float) -> tuple[bool, Release | None]:
+        """Returns whether it tells anything new and, if that is only a known deploy's date, its old one."""
+        if (sent_ts, release.version) in self._noticed:
+            return False, None
+        self._noticed.add((sent_ts, release.version))
+        at = bisect_left(self._releases, release)
+        if self._releases[at - 1].version == release.version:
+            at -= 1
+            if at == 0 or self._releases[at].by != "inventory":
+                return False, None
+        elif at == len(self._releases) or self._releases[at].version != release.version:
+            self._releases.insert(at, release)
+            return True, None
+        known, self._releases[at] = self._releases[at], release
+        return True, known
+
+    def add(self, release: Release) -> None:
+        """A rollback, or a version that a new inventory gives."""
+        at = bisect_left(self._releases, release)
+        if self._releases[at - 1].version != release.version:
+            self._releases.insert(at, release)
+
+    def running(self, within_s: float, failing_at: Callable[[Release], set[bool]]) -> set[Running]:
+        """More than one if it is in doubt whether a version was failing when it was replaced."""
+        possible = {Running(self._releases[0].version)}
+        for release in self._releases[1:]:
+            possible = {now for before in possible for now in _after(before, release, within_s, failing_at)}
+        return possible
+
+
+def _after(
+    before: Running, release: Release, within_s: float, failing_at: Callable[[Release], set[bool]]
+) -> list[Running]:
+    if release.version == before.version:
+        return [before]
+    if release.by == "rollback":
+        return [Running(release.version)]
+    possible = []
+    for failed_young in failing_at(release) if release.date - before.deployed <= within_s else {False}:
+        last_good, replaced = (
+            (before.last_good, before.replaced_last_good) if failed_young else (before.version, release)
+        )
+        if release.version == before.last_good:  # A person's rollback.
+            possible.append(Running(release.version, last_good=last_good, replaced_last_good=replaced))
+        else:
+            deployed = release.date if release.by == "notice" else -math.inf
+            possible.append(Running(release.version, deployed, last_good, replaced))
+    return possible

@@ -1,0 +1,143 @@
+"""Seeded policies and small inventories, which between them use all of the policy language."""
+
+from random import Random
+
+from msgspec.structs import replace
+
+from galewatch.lab.check.api import Host, Inventory, Service, Tenant
+from galewatch.lab.check.policy import (
+    Budget,
+    Condition,
+    Exclusive,
+    HoldDown,
+    Keep,
+    Kind,
+    LookAlike,
+    Owner,
+    Param,
+    Policy,
+    Premise,
+    Rate,
+    Rule,
+    Signal,
+    Target,
+    Threshold,
+)
+
+TARGETS: tuple[Target, ...] = ("host", "tenant", "service")
+LEVELS = 10
+"""A signal's values are 0 to this. Whichever end is bad fires all of its conditions, and the other clears."""
+
+
+def random_inventory(random: Random) -> Inventory:
+    """A host, a tenant and a service share one id, which is not ASCII."""
+    racks = random.randint(1, 3)
+    hosts = [Host(id_, f"r{random.randrange(racks)}") for id_ in _ids("h", random.randint(3, 9))]
+    tenants = [Tenant(id_) for id_ in _ids("t", random.randint(1, 4))]
+    services = [
+        Service(
+            id_,
+            group=f"g{random.randrange(3)}",
+            tenant=random.choice(tenants).id,
+            hosts=[host.id for host in random.sample(hosts, random.randint(1, min(4, len(hosts))))],
+            version="v0",
+        )
+        for id_ in _ids("s", random.randint(2, 6))
+    ]
+    return Inventory(hosts, tenants, services)
+
+
+def _ids(letter: str, count: int) -> list[str]:
+    return ["même", *(f"{letter}{number}" for number in range(1, count))]
+
+
+def random_policy(random: Random) -> Policy:
+    owners: list[Owner] = ["host", "instance", *random.sample(["host", "instance", "service", "tenant"], 2)]
+    signals = {f"metric{number}": Signal(of) for number, of in enumerate(owners)}
+    conditions = {
+        f"{name}_{number}": _condition(random, name, signal, rising)
+        for name, signal in signals.items()
+        for rising in [random.random() < 0.7]
+        for number in range(random.choice([1, 1, 2]))
+    }
+    signals |= {f"{of}_flag": Signal(of, "fact") for of in TARGETS} | {"release": Signal("service", "deploy")}
+    policy = Policy(1, signals, conditions, {}, unknown_after_s=random.choice([25, 60, 120]))
+    targets: list[Target] = ["host", *random.choices(TARGETS, [3, 2, 3], k=random.randint(1, 4))]
+    for number, target in enumerate(targets):
+        policy.actions.update(_kinds(random, policy, f"fix{number}", target))
+    return replace(policy, rules={f"rule{n}": rule for n, rule in enumerate(_rules(random, policy))})
+
+
+def with_another_number(random: Random, policy: Policy) -> Policy:
+    """An edit, of one condition or of all the rules."""
+    if random.random() < 0.5:
+        return replace(policy, rules={f"rule{n}": rule for n, rule in enumerate(_rules(random, policy))})
+    name, old = random.choice(list(policy.conditions.items()))
+    new = _condition(random, old.signal, policy.signals[old.signal], rising=old.fires.above is not None)
+    return replace(policy, conditions=policy.conditions | {name: new})
+
+
+def _condition(random: Random, name: str, signal: Signal, rising: bool) -> Condition:
+    low = random.randint(1, LEVELS // 2)
+    high, low_end = Threshold(above=random.randint(low, LEVELS - 1)), Threshold(below=low)
+    fires, clears = (high, low_end) if rising else (low_end, high)
+    resets = signal.of in ("service", "instance") and random.random() < 0.7
+    return Condition(name, fires, clears, random.choice([1, 2, 3, 3, 3, 6]), resets)
+
+
+def _kinds(random: Random, policy: Policy, name: str, target: Target) -> dict[str, Kind]:
+    """One kind of action, perhaps with its undo. None if no condition is about such a target."""
+    owners = [target] if target == "tenant" else [target, "instance"]
+    fitting = [key for key, each in policy.conditions.items() if policy.signals[each.signal].of in owners]
+    if not fitting:
+        return {}
+    first, *others = random.sample(fitting, min(len(fitting), random.choice([1, 1, 1, 2])))
+    when = [Premise(first, "firing", random.choice([0, 0.3, 0.5, 0.5, 0.7]))]
+    when += [Premise(other, random.choice(["firing", "clear"])) for other in others]
+    unless = [LookAlike("it is planned", f"{target}_flag", random.choice([1, 2]))] * (random.random() < 0.5)
+    if target == "service" and random.random() < 0.7:
+        unless += [LookAlike("it was no better", failing_before_deploy=first)] * (random.random() < 0.7)
+        return {name: Kind(target, when, unless, reverts_deploy_within_s=random.choice([40, 120, 900]))}
+    params = {"size": Param(5, tolerance=1), "how": Param("gently")} if random.random() < 0.3 else {}
+    kind = Kind(
+        target,
+        when,
+        unless,
+        params=params,
+        second_group=target != "service" and random.random() < 0.3,
+        stays_in_service=target == "host" and random.random() < 0.15,
+    )
+    if random.random() < 0.4:
+        return {name: kind}
+    return {
+        name: kind,
+        f"un{name}": Kind(target, [Premise(first, "clear", random.choice([0.5, 0.9]))], undoes=name),
+    }
+
+
+def _rules(random: Random, policy: Policy) -> list[Rule]:
+    rules: list[Rule] = []
+    if random.random() < 0.8:
+        rules.append(HoldDown(random.choice([0, 5, 20, 45])))
+    if random.random() < 0.6:
+        rules.append(Rate(random.randint(1, 3), random.choice([60, 200, 3600]), random.random() < 0.3))
+    kinds = list(policy.actions)
+    rules += [Exclusive((random.choice(kinds), random.choice(kinds))) for _ in range(random.randint(0, 3))]
+    for name, kind in policy.actions.items():
+        if kind.undoes:
+            continue
+        on_hosts = kind.target == "host"
+        if on_hosts and not kind.stays_in_service and random.random() < 0.5:
+            rules.append(Keep(name, random.choice([1, 1, 2])))
+        for _ in range(random.choice([0, 1, 1, 2])):
+            rules.append(
+                Budget(
+                    name,
+                    "rack" if on_hosts and random.random() < 0.5 else "fleet",
+                    share=random.choice([0, 0.2, 0.35, 0.5]),
+                    at_least=random.choice([0, 1, 1, 1, 2]),
+                    within_s=random.choice([None, None, 90]),
+                    page=random.random() < 0.5,
+                )
+            )
+    return rules

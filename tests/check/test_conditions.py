@@ -1,0 +1,53 @@
+"""The checker's conditions, with the sieve before them, against a definition that skips and keeps nothing."""
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from galewatch.lab.check.judge import judge
+from tests.check.scene import Scene
+
+HOSTS = ["h0", "h5"]
+
+
+def firing_after_each(entries, host):
+    counted, state = [], "clear"
+    for entry in entries:
+        time, event = entry["time"], entry.get("event", {})
+        dates = [date for date, _, value, _ in counted if value is not None]
+        if dates and time - max(dates) > 120:
+            counted, state = [], "unknown"
+        if event.get("host") == host and time - event["ts"] <= 120:
+            sample, last_four = (min(event["ts"], time), entry["position"]), counted[-4:]
+            repeats = (event["value"], event["ts"]) in [each[2:] for each in last_four]
+            if not repeats and (len(last_four) < 4 or sample > last_four[0][:2]):
+                counted = sorted([*counted, (*sample, event["value"], event["ts"])])
+        now, values = state, [5 if value is None else value for _, _, value, _ in counted]
+        for run in zip(values, values[1:], values[2:], strict=False):
+            now = "firing" if min(run) > 10 else "clear" if max(run) < 1 else now
+        yield now == "firing"
+
+
+STEP = st.tuples(
+    st.sampled_from(HOSTS),
+    st.sampled_from([0, 0, 0, 5, 11, 11, 11, None]),
+    st.sampled_from([1, 1, 2, 3, 20]),
+    st.sampled_from([0] * 12 + [0.5, 40, 100, 130, -500, "again"]),
+    st.sampled_from([0, 0, 1, 1, 30, 125]),
+)
+
+
+@settings(max_examples=300, deadline=None)
+@given(st.lists(STEP, max_size=20), st.integers(1, 40))
+def test_needs_open_where_the_definition_fires_however_the_log_is_paged(steps, page_entries):
+    scene = Scene()
+    for host, value, count, age, pause in steps:
+        if age == "again":
+            scene.send(*[entry["event"] for entry in scene.entries if "event" in entry][-count:])
+        else:
+            scene.hardware(host, *[value] * count, age=age)
+        scene.tick(pause)
+    needs = judge(scene.record(page_entries)).needs
+    for host in HOSTS:
+        firing = [False, *firing_after_each(scene.entries, host)]
+        onsets = [position for position in range(1, len(firing)) if firing[position] > firing[position - 1]]
+        assert [need.position for need in needs if need.target == host] == onsets
