@@ -23,7 +23,7 @@ from galewatch.cluster.config import ReasonerSettings
 from galewatch.errors import InvalidInput
 from galewatch.lab.bench import figures, report
 from galewatch.lab.bench.run import TargetMode, Timing, run_local, run_remote
-from galewatch.lab.bench.scenarios import Scenario, make_plan
+from galewatch.lab.bench.scenarios import REASONER, Scenario, make_plan
 from galewatch.lab.bench.sender import Share
 from galewatch.lab.check.judge import judge
 from galewatch.lab.check.record import Record
@@ -35,8 +35,7 @@ Seed = Annotated[int, Option(min=0, help="Chooses the fleet, its incidents and t
 Scale = Annotated[float, Option(help="The fleet's size. 1 is 40,000 services and 60,000 events/s.")]
 Json = Annotated[Path | None, Option("--json", dir_okay=False, help="Also write the figures to this file.")]
 CORES = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
-_REASONER, _REMOTE = "The reasoner", "A cluster that is already running"
-_USUAL = ReasonerSettings()
+_REASONING, _REMOTE = "The reasoner", "A cluster that is already running"
 
 
 def bench(
@@ -56,10 +55,10 @@ def bench(
     accept_early: Annotated[bool, Option("--accept-early", help="The mock target answers 202.")] = False,
     keep: Annotated[Path | None, Option(help="Work in this new folder, and keep it.")] = None,
     json: Json = None,
-    reasoner_median: Annotated[float, Option(rich_help_panel=_REASONER)] = _USUAL.median_s,
-    reasoner_p99: Annotated[float, Option(rich_help_panel=_REASONER)] = _USUAL.p99_s,
-    reasoner_error: Annotated[float, Option(rich_help_panel=_REASONER)] = _USUAL.error,
-    reasoner_correlation: Annotated[float, Option(rich_help_panel=_REASONER)] = _USUAL.correlation,
+    reasoner_median: Annotated[float, Option(rich_help_panel=_REASONING)] = REASONER.median_s,
+    reasoner_p99: Annotated[float, Option(rich_help_panel=_REASONING)] = REASONER.p99_s,
+    reasoner_error: Annotated[float, Option(rich_help_panel=_REASONING)] = REASONER.error,
+    reasoner_correlation: Annotated[float, Option(rich_help_panel=_REASONING)] = REASONER.correlation,
     client: Annotated[Path | None, Option(help="Its client.json.", rich_help_panel=_REMOTE)] = None,
     target: Annotated[
         str | None,
@@ -87,7 +86,7 @@ def bench(
         raise InvalidInput("with --columns the Python client chooses the machines: leave out --avoid-members")
     if client is None and (share.count > 1 or start_at or target or avoid_members):
         raise InvalidInput("--target, --shard, --start-at and --avoid-members need --client")
-    if client is not None and reasoner != _USUAL:
+    if client is not None and reasoner != REASONER:
         raise InvalidInput("a running cluster's reasoner was set by `galewatch init`, and cannot be set here")
     if client is not None and scenario.has_faults:
         raise InvalidInput(f"{scenario} stops machines, which needs a local cluster: leave out --client")

@@ -10,11 +10,11 @@ from typing import Literal
 import msgspec
 
 from galewatch.client.access import Access
-from galewatch.cluster.config import ZONES, ReasonerSettings
+from galewatch.cluster.config import ZONES
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.lab.bench.load import Load
 from galewatch.lab.bench.local import LocalCluster, statuses
-from galewatch.lab.bench.scenarios import Plan, inject_faults
+from galewatch.lab.bench.scenarios import REASONER, Plan, inject_faults
 from galewatch.lab.bench.sender import Share
 from galewatch.lab.bench.usage import Usage, disk_bytes, measure
 from galewatch.lab.check.observe import Observer
@@ -71,7 +71,7 @@ async def run_local(plan: Plan, folder: Path, mode: TargetMode, processes: int, 
     start_record(record, Run(1, inventory, "settles" if mode.settles else "cannot_settle", cluster.names))
     async with MockTarget(record, **msgspec.structs.asdict(mode)) as target, cluster:
         say(f"Starting {ZONES} machines for {len(inventory.services):,} services.")
-        await cluster.init(inventory, target.url, plan.reasoner or ReasonerSettings())
+        await cluster.init(inventory, target.url, plan.reasoner or REASONER)
         await cluster.start_all()
         async with (
             Load(

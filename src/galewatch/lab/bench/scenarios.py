@@ -14,6 +14,8 @@ from galewatch.lab.bench.local import LocalCluster
 from galewatch.lab.check.record import Fault, write_seen
 from galewatch.lab.fleet.workload import Burst, Workload
 
+REASONER = ReasonerSettings(error=0.05)
+"""The one behind every reported figure."""
 FLOOD_PER_S = 6_000_000
 EVENTS_PER_PROCESS_S = 1_500_000
 PEAK_S = 4.0

@@ -6,11 +6,14 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from galewatch.client.access import Access
-from galewatch.cluster.config import ZONES, ReasonerSettings
+from galewatch.cluster.config import ZONES
 from galewatch.errors import Unavailable
 from galewatch.lab.bench.load import Load
 from galewatch.lab.bench.local import LocalCluster
+from galewatch.lab.bench.scenarios import REASONER
 from galewatch.lab.chaos.nemesis import Nemesis
 from galewatch.lab.chaos.network import Network
 from galewatch.lab.chaos.operator import Operator
@@ -86,7 +89,7 @@ async def run_local(plan: Plan, kinds: Sequence[str], announce: Callable[[Fault]
         cluster,
     ):
         stage = Stage(cluster, network, plan.record, announce)
-        await stage.found(inventory, target.url, pager.url, ReasonerSettings(seed=plan.seed))
+        await stage.found(inventory, target.url, pager.url, replace(REASONER, seed=plan.seed))
 
         async def hurt(observer: Observer, start: float) -> None:
             nonlocal stopped

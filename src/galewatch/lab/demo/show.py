@@ -7,16 +7,16 @@ from pathlib import Path
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 from rich.console import Console
 from rich.live import Live
 from rich.text import Text
 
 from galewatch.client.access import Access
-from galewatch.cluster.config import ReasonerSettings
 from galewatch.lab.bench.load import Load
 from galewatch.lab.bench.local import LocalCluster
 from galewatch.lab.bench.run import LEAD_IN_S, Timing
-from galewatch.lab.bench.scenarios import Plan, Scenario
+from galewatch.lab.bench.scenarios import REASONER, Plan, Scenario
 from galewatch.lab.check.observe import Observer
 from galewatch.lab.check.record import Fault, Run, start_record, write_seen
 from galewatch.lab.demo import view
@@ -40,7 +40,7 @@ def demo_workload(cores: int, seed: int, scale: float | None, duration_s: float)
 async def run_demo(workload: Workload, folder: Path, console: Console) -> None:
     """Leaves a benchmark's record in `folder/record`."""
     script, record, cluster = Script(workload), folder / "record", LocalCluster(folder / "cluster")
-    inventory, reasoner = script.fleet.inventory(), ReasonerSettings(seed=workload.seed)
+    inventory, reasoner = script.fleet.inventory(), replace(REASONER, seed=workload.seed)
     start_record(record, Run(1, inventory, "settles", cluster.names))
     async with MockTarget(record) as target, cluster:
         console.print(f"Starting five machines to watch {len(inventory.services):,} services.")

@@ -1,7 +1,7 @@
 """Seeded events for any policy and a small inventory, with the flaws of real telemetry.
 
-Series fail alone and together, flap, fall silent and come back. Samples come late, twice, from a wrong clock or
-with no value. Deploys are announced late and again, and people revert them.
+Series fail alone and together, flap, fall silent and come back. Samples come late, twice, from a wrong clock
+or with no value. Deploys are announced late and again, and people revert them.
 """
 
 from collections.abc import Iterator

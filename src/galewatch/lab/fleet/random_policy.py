@@ -25,6 +25,7 @@ from galewatch.lab.check.policy import (
 )
 
 TARGETS: tuple[Target, ...] = ("host", "tenant", "service")
+_OWNERS: list[Owner] = [*TARGETS, "instance"]
 LEVELS = 10
 """A signal's values are 0 to this. Whichever end is bad fires all of its conditions, and the other clears."""
 
@@ -52,7 +53,7 @@ def _ids(letter: str, count: int) -> list[str]:
 
 
 def random_policy(random: Random) -> Policy:
-    owners: list[Owner] = ["host", "instance", *random.sample(["host", "instance", "service", "tenant"], 2)]
+    owners: list[Owner] = ["host", "instance", *random.sample(_OWNERS, 2)]
     signals = {f"metric{number}": Signal(of) for number, of in enumerate(owners)}
     conditions = {
         f"{name}_{number}": _condition(random, name, signal, rising)
@@ -68,7 +69,7 @@ def random_policy(random: Random) -> Policy:
     return replace(policy, rules={f"rule{n}": rule for n, rule in enumerate(_rules(random, policy))})
 
 
-def with_another_number(random: Random, policy: Policy) -> Policy:
+def edited(random: Random, policy: Policy) -> Policy:
     """An edit, of one condition or of all the rules."""
     if random.random() < 0.5:
         return replace(policy, rules={f"rule{n}": rule for n, rule in enumerate(_rules(random, policy))})
