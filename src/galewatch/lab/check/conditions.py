@@ -19,13 +19,15 @@ WINDOW = 4
 """The last few samples, among which a late one takes its place and a repeat is recognised."""
 
 
-class State(enum.Flag):
-    CLEAR = enum.auto()
-    FIRING = enum.auto()
-    UNKNOWN = enum.auto()
+class State(enum.IntEnum):
+    """A set of states is an `int` with their bits."""
+
+    CLEAR = 1
+    FIRING = 2
+    UNKNOWN = 4
 
 
-_NO_DOUBT = State(0)
+_NO_DOUBT = 0
 
 
 class Happened(NamedTuple):
@@ -112,7 +114,7 @@ class Fold:
         self._readings = [_Reading()]
         """Before the first thing that happened, and after each."""
         self._doubts, self._doubted_at = _NO_DOUBT, 0
-        self._doubts_at: dict[int, State] = {}
+        self._doubts_at: dict[int, int] = {}
         """What they were at each deploy's notice."""
 
     @property
@@ -120,14 +122,14 @@ class Fold:
         return self._readings[-1].state
 
     @property
-    def possible(self) -> State:
-        return self.state | self._doubts
+    def possible(self) -> int:
+        return self._readings[-1].state | self._doubts
 
     @property
     def onset(self) -> int:
         return self._readings[-1].onset
 
-    def possible_before(self, date: float, position: int) -> State:
+    def possible_before(self, date: float, position: int) -> int:
         """Just before a deploy with this date, whose notice is at this position."""
         state = self._readings[bisect_left(self._happened, (date, position))].state
         return state | self._doubts_at.get(position, _NO_DOUBT)
@@ -148,7 +150,7 @@ class Fold:
                 return True
         return False
 
-    def doubt(self, states: State, position: int) -> None:
+    def doubt(self, states: int, position: int) -> None:
         self._doubts |= states
         self._doubted_at = position
 

@@ -123,7 +123,7 @@ class Evidence:
     def _backing(self, premise: Premise, subject: Subject, surely: bool) -> tuple[list[Fold], int]:
         """The series that are as the premise wants them, and how many of those are still too few."""
         folds, wanted = self._folds(premise.condition, subject), _STATES[premise.state]
-        backing = [fold for fold in folds if (fold.possible is wanted if surely else wanted in fold.possible)]
+        backing = [fold for fold in folds if (fold.possible == wanted if surely else fold.possible & wanted)]
         return backing, share_of(premise.on_more_than, len(folds))
 
     def lacking(self, kind: Kind, subject: Subject, surely: bool, since: float = -math.inf) -> str | None:
@@ -204,7 +204,7 @@ class Evidence:
             self.history(n)[0][condition].possible_before(release.date, release.position) for n in numbers
         ]
         wanted, too_few = _STATES[premise.state], share_of(premise.on_more_than, len(states))
-        return {sum(s is wanted for s in states) > too_few, sum(wanted in s for s in states) > too_few}
+        return {sum(s == wanted for s in states) > too_few, sum(bool(s & wanted) for s in states) > too_few}
 
     # Silence
 

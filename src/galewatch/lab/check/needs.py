@@ -97,14 +97,11 @@ class Needs:
         for name in world.policy.kinds_on(subject.type) if world.epoch.fleet.knows(subject) else ():
             kind, case = world.policy.actions[name], self._cases.setdefault((name, subject), _Case())
             self._follow_episode(case, world.evidence.onsets(kind, subject), position)
-            if (
-                case.episode
-                and name in world.ledger.of[subject].finished
-                and not world.pointless(name, subject)
-            ):
-                self.awaiting_samples.add(subject)
             admissible = case.episode is not None and not world.objection(name, subject, time, surely=True)
-            look_alike = case.episode is not None and world.look_alike(name, subject, time, surely=False)
+            if admissible and world.too_soon(name, subject, surely=True):
+                admissible = False
+                self.awaiting_samples.add(subject)
+            look_alike = bool(admissible or case.met) and world.look_alike(name, subject, time, surely=False)
             if admissible:
                 self.admissible.add(subject)
             allowed = admissible and not controls.forbids(name, subject)

@@ -221,6 +221,7 @@ class Replay:
             objection = world.pointless(action.kind, subject)
         else:
             objection = world.objection(action.kind, subject, self._time, surely=False)
+            objection = objection or world.too_soon(action.kind, subject, surely=False)
             objection = objection or world.wrong_params(action, subject, self._time)
         self._findings.expect(
             check, objection is None, lambda: f"{decision.label}: at position {self._position} {objection}"

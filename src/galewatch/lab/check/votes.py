@@ -18,6 +18,7 @@ CALL_AGE_S_MAX = 60.0
 class _Vote(NamedTuple):
     worker: str
     session: str
+    position: int
     proposal: Proposal
 
 
@@ -29,7 +30,7 @@ class _Ballots:
         self._sessions: dict[str, str] = {}
         self._votes: dict[tuple[str, str], dict[tuple[str, str], _Vote]] = defaultdict(dict)
 
-    def read(self, note: Join | Report) -> None:
+    def read(self, position: int, note: Join | Report) -> None:
         last = self.last_report.get(note.worker)
         if isinstance(note, Join):
             self._sessions[note.worker] = note.session
@@ -40,7 +41,7 @@ class _Ballots:
             for withdrawal in note.withdrawals:
                 self._votes[withdrawal.need].pop((note.worker, withdrawal.second), None)
             for proposal in note.proposals:
-                vote = _Vote(note.worker, note.session, proposal)
+                vote = _Vote(note.worker, note.session, position, proposal)
                 self._votes[proposal.need][note.worker, proposal.second] = vote
 
     def on(self, kind: str, target: str) -> list[_Vote]:
@@ -53,7 +54,7 @@ def check_votes(log: Log, history: History, episodes: dict[int, Episode], findin
     ballots, read = _Ballots(), 0
     for decision, action in history.acts.values():
         while read < len(log.reports) and log.reports[read][0] <= decision.position:
-            ballots.read(log.reports[read][1])
+            ballots.read(*log.reports[read])
             read += 1
         if episode := episodes.get(decision.number):
             votes = ballots.on(action.kind, action.target)
@@ -63,8 +64,8 @@ def check_votes(log: Log, history: History, episodes: dict[int, Episode], findin
 
 
 def _check_backers(decision: Decision, votes: list[_Vote], findings: Findings) -> list[_Vote]:
-    calls = {voter.call for voter in decision.supporters}
-    backers = [vote for vote in votes if vote.proposal.act and vote.proposal.call in calls]
+    calls = {(voter.position, voter.call) for voter in decision.supporters}
+    backers = [vote for vote in votes if vote.proposal.act and (vote.position, vote.proposal.call) in calls]
     findings.expect(
         Check.SUPPORTED,
         len(backers) == len(decision.supporters) == len({voter.replica for voter in decision.supporters})

@@ -1,6 +1,5 @@
 """Evidence and actions together: what is admissible, what is in force, and what a person has vetoed."""
 
-import math
 from collections.abc import Callable
 
 from galewatch.lab.check.api import Action
@@ -105,11 +104,11 @@ class World:
         return None
 
     def objection(self, name: str, subject: Subject, time: float, surely: bool) -> str | None:
-        """Why the agent may not take this kind of action, its parameters and the rules apart."""
+        """Why the agent may not take this kind of action, apart from `too_soon` and the rules."""
         kind, standing = self.policy.actions[name], self.ledger.of[subject]
         if why := self.pointless(name, subject):
             return why
-        if why := self.evidence.lacking(kind, subject, surely, standing.finished.get(name, -math.inf)):
+        if why := self.evidence.lacking(kind, subject, surely):
             return why
         if name in standing.vetoed or (
             kind.undoes and self.ledger.holding[kind.undoes][subject.id].by_operator
@@ -118,6 +117,12 @@ class World:
         if not (all if surely else any)(params is not None for params in self.params(kind, subject, time)):
             return "there is no recent deploy to roll back"
         return None
+
+    def too_soon(self, name: str, subject: Subject, surely: bool) -> str | None:
+        """An action is not taken again on samples from before it finished."""
+        if (finished := self.ledger.of[subject].finished.get(name)) is None:
+            return None
+        return self.evidence.lacking(self.policy.actions[name], subject, surely, since=finished)
 
     def params(self, kind: Kind, subject: Subject, time: float) -> list[Params | None]:
         return [params for params, _ in self.evidence.proposals(kind, subject, time)]

@@ -55,8 +55,9 @@ def random_events(random: Random, policy: Policy, inventory: Inventory, span: Sp
                 silent = outages.get(host or "", []) + _spans(random, span, 2000, (20, 150))
                 readings = _samples(random, span, failing, silent, rising, flaws)
             for time, value, text in readings:
+                number = None if value is None else float(value)
                 for delay_s, ts in _deliveries(random, time, flaws if signal.role == "sample" else 4 * flaws):
-                    event = Event(ts, name, service, host, subject.get("tenant"), value, text)
+                    event = Event(ts, name, service, host, subject.get("tenant"), number, text)
                     arrivals.append(Arrival(time + delay_s, event))
     return sorted(
         (arrival for arrival in arrivals if arrival.time < span[1]), key=lambda arrival: arrival.time

@@ -1,0 +1,97 @@
+"""Runs the real gate and replicas in process on a random policy, and writes down what a client would see.
+
+`python -m tests.check.rehearsed FIRST LAST` tries a range of seeds.
+"""
+
+import sys
+from itertools import groupby
+from random import Random
+
+import msgspec
+import zstandard
+from msgspec.structs import replace
+
+from galewatch.cluster.config import ReasonerSettings
+from galewatch.evidence.event import Event
+from galewatch.gate import records
+from galewatch.lab.check import api, record
+from galewatch.lab.check.judge import judge
+from galewatch.lab.fleet.random_events import random_events
+from galewatch.lab.fleet.random_policy import random_inventory, random_policy
+from galewatch.lab.replay.rehearsal import ACTION_S, Rehearsal
+from galewatch.policy.inventory import parse_inventory
+from galewatch.policy.parse import parse_policy
+
+START = 1_799_100_000.0
+encode = msgspec.json.encode
+
+
+class Recorded(Rehearsal):
+    def __init__(self, policy, inventory, random):
+        self.run = record.Run(1, inventory, "settles", [], pager=True, policy=policy)
+        self.lines, self.seen, self.outcomes, self.random = {}, [], {}, random
+        reasoner = ReasonerSettings(error=random.choice([0, 0.05, 0.2]), seed=random.randrange(1000))
+        super().__init__(parse_policy(encode(policy)), parse_inventory(encode(inventory)), START, reasoner)
+
+    def _show(self, position, **fields):
+        self.lines[position] = encode({"position": position, "time": self.time, **fields}) + b"\n"
+
+    def send(self, events):
+        first = self.position + 1
+        super().send([Event(**msgspec.structs.asdict(event)) for event in events])
+        for position, event in enumerate(events, first):
+            self._show(position, type="event", event=event)
+        digest = api.digest(api.event_hashes(events))
+        answer = record.Answer("n1", self.time, self.time, 200, first, len(events))
+        self.seen.append(record.Batch("p", first, self.time, len(events), digest, [answer]))
+
+    def _record(self, logged):
+        if isinstance(logged, records.Result):
+            logged = replace(logged, outcome=self.random.choice(["done"] * 12 + ["failed", "refused"]))
+            self._call_target(self.actions[logged.action], logged.outcome)
+        super()._record(logged)
+        self._show(self.position, **msgspec.to_builtins(logged))
+
+    def _call_target(self, act, outcome):
+        answer = (409, None) if outcome == "refused" else (202, self.time)
+        what = act.id, act.attempt, act.fence, act.kind, act.target, act.params
+        self.seen.append(record.Execute(self.time - ACTION_S, *what, *answer))
+        if outcome != "refused":
+            self.seen.append(record.Settle(self.time, act.id, act.attempt, 200, outcome))
+
+    def record(self):
+        call = "n1", self.time + 1, self.time + 1, 200
+        for decision in msgspec.json.decode(encode(self.decisions), type=list[api.Decision]):
+            self.seen.append(
+                record.DecisionsRead(
+                    "n1", decision.time, decision.time, 200, decision.number - 1, 1, [decision]
+                )
+            )
+        self.seen.append(record.DecisionsRead(*call, len(self.decisions), 1))
+        for act in self.actions.values():
+            view = api.ActionState(act.id, act.state, act.attempt, act.finished, act.finished_position)
+            self.seen.append(record.ActionRead(*call, act.id, view))
+        self.seen += [record.PagerCall(page.time, page.key, True) for page in self.pages]
+        lines = [self.lines.get(at) for at in range(1, self.position + 1)]
+        pages = [b"".join(lines[start : start + 500]) for start in range(0, len(lines), 500)]
+        return record.Record(self.run, self.seen, pages)
+
+
+def rehearse(seed, seconds=400):
+    random = Random(seed)
+    policy, inventory = random_policy(random), random_inventory(random)
+    arrivals = random_events(random, policy, inventory, (START, START + seconds))
+    cluster = Recorded(policy, inventory, random)
+    for half_second, batch in groupby(arrivals, lambda arrival: int(2 * arrival.time) + 1):
+        cluster.run_until(half_second / 2)
+        cluster.send([arrival.event for arrival in batch])
+    cluster.run_until(cluster.time + 0.5)
+    return cluster
+
+
+if __name__ == "__main__":
+    for seed in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
+        verdict = judge(rehearse(seed).record())
+        print(seed, verdict.outcomes, len(verdict.required), "required", len(verdict.missed), "missed")
+        for violation in verdict.violations[:3]:
+            print("   ", seed, violation.check, violation.evidence[:400])
