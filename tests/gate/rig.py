@@ -15,6 +15,26 @@ from galewatch.policy.world import Need
 from tests.cluster import small_inventory
 
 WORKERS = ["n1", "n2", "n3", "n4", "n5"]
+ACTUATOR = "http://target"
+SAMPLE_GAP_S = 0.001
+
+
+def policy_with(**sections):
+    """The default policy, with more lines under some of its sections."""
+    text = default_policy_text().decode()
+    for section, lines in sections.items():
+        text = text.replace(f"\n{section}:\n", f"\n{section}:\n" + "".join(f"  {line}\n" for line in lines))
+    return text.encode()
+
+
+class Followed:
+    """An action, always as it was last put out."""
+
+    def __init__(self, acts, action):
+        self._acts, self.id = acts, action
+
+    def __getattr__(self, name):
+        return getattr(self._acts[self.id], name)
 
 
 class Rig:
@@ -23,26 +43,41 @@ class Rig:
         self.time, self.steady, self.term, self.calls = 1e9, 0.0, 1, 0
         founders = [Machine(name, "localhost", 1, zone, True) for zone, name in enumerate(WORKERS)]
         self.configure(policy or default_policy_text(), inventory or small_inventory(), founders)
-        self.record(records.Connect())
+        self.record(records.Setting("actuator", ACTUATOR))
 
     def configure(self, policy=None, inventory=None, founders=()):
         packed = zstandard.compress(msgspec.msgpack.encode(inventory)) if inventory else b""
         version, parsed = self.gate.world.catalog.version, policy and parse_policy(policy)
-        self.record(records.Configure(version, "c", records.RULES, parsed, "", packed, list(founders)))
+        answer = self.record(records.Configure(version, "c", parsed, "", packed, list(founders)))
         for name in WORKERS:
             self.record(records.Join(name, "s"))
+        return answer
 
     @property
     def head(self):
         return self.gate.clock.position
 
-    def append(self, kind, payload=b"", count=1):
+    @property
+    def live(self):
+        return self.gate.arbiter.targets.live
+
+    @property
+    def pages(self):
+        """Those that stand, by key."""
+        return {key: page for key, page in self.gate.memory.pages.listed.items() if not page.resolved}
+
+    def entry(self, kind, payload=b"", count=1):
         batches = [Batch(count)] if kind is Kind.EVENTS else []
         place = len(self.entries) + 1, self.term, self.head + 1, count, self.time, self.steady
         self.entries.append(Entry(*place, kind, batches, [], payload))
+        return self.entries[-1]
+
+    def append(self, kind, payload=b"", count=1):
         before, captured = self.gate.checkpoint(), self.gate.capture()
-        output = self.gate.apply(self.entries[-1:])
-        assert msgspec.msgpack.decode(b"".join(captured)) == msgspec.msgpack.decode(before), "not spared"
+        self.take(self.gate.apply([self.entry(kind, payload, count)]))
+        assert b"".join(captured) == before, "the fold changed what a capture holds"
+
+    def take(self, output):
         self.decisions += [decision for decision, _, _ in output.decisions]
         self.acts.update(output.acts)
 
@@ -57,10 +92,14 @@ class Rig:
     def index(self):
         return SeriesIndex(self.gate.world.catalog, self.gate.world.policy.signals)
 
-    def send(self, signal, *values, index=None, source=None, age_s=0.0, text=None, **subject):
-        events = [Event(self.time - age_s, signal, value=value, text=text, **subject) for value in values]
-        rows = (index or self.index()).rows(events, source)
-        self.append(Kind.EVENTS, pack_frame([rows]), len(events))
+    def send(self, signal, *values, index=None, age_s=0.0, text=None, **subject):
+        """The samples are a millisecond apart, which passes."""
+        events = []
+        for value in values:
+            if signal in self.gate.world.policy.signals:
+                self.time, self.steady = self.time + SAMPLE_GAP_S, self.steady + SAMPLE_GAP_S
+            events.append(Event(self.time - age_s, signal, value=value, text=text, **subject))
+        self.append(Kind.EVENTS, pack_frame([(index or self.index()).rows(events)]), len(events))
 
     def fail(self, *hosts):
         for host in hosts:
@@ -69,45 +108,50 @@ class Rig:
     def heal(self, host):
         self.send("hw_errors", 0, 0, 0, host=host)
 
+    def errors(self, service, value=0.5, instances=2):
+        for host in self.gate.world.services[service].hosts[:instances]:
+            self.send("error_rate", value, value, value, service=service, host=host)
+
     def bad_deploy(self, service, version):
         self.send("deploy", None, service=service, text=version)
-        for host in self.gate.world.services[service].hosts[:2]:
-            self.send("error_rate", 0.5, 0.5, 0.5, service=service, host=host)
+        self.errors(service)
 
     def report(self, worker, proposals=(), prefix=None):
         seq, prefix = self.gate.memory.roster.workers[worker].seq + 1, prefix or self.head
         self.record(records.Report(worker, "s", seq, prefix, [], list(proposals)))
 
-    def vote(self, kind, target, votes="yy", *, params=None, prefix=None, basis=0, watches=(), second=""):
-        """One letter for each worker in turn: y, n, or . for a report with no new proposal."""
+    def vote(self, kind, target, votes="yy", *, params=None, prefix=None, second="", began_s=0.0):
+        """One letter for each worker in turn: y, n, . for a report with no new proposal, or a space for none."""
         need = Need(kind, target)
         for worker, letter in zip(WORKERS, votes, strict=False):
             self.calls += 1
-            case = self.gate.slots.cases.get(need)
             proposal = records.Proposal(
                 need=need,
                 call=str(self.calls),
                 act=letter == "y",
                 params=params or {},
-                basis=basis,
                 reasoned_at=prefix or self.head,
-                round=case.round if case else 0,
-                watches=list(watches),
+                began=self.time - began_s,
+                after=self.gate.arbiter.targets[self.gate.world.key_of(need)].settled_at,
+                round=self.gate.partition.poll(need).round,
                 summary="",
                 trace=[],
                 second=second,
             )
-            self.report(worker, [proposal] * (letter != "."), prefix)
+            if letter != " ":
+                self.report(worker, [proposal] * (letter != "."), prefix)
         return self.outcomes(kind, target)
 
     def outcomes(self, kind, target):
         return [d.rule or d.outcome for d in self.decisions if (d.kind, d.subject) == (kind, target)]
 
     def last_act(self):
-        return self.acts[[d for d in self.decisions if d.action][-1].action.id]
+        return Followed(self.acts, [d for d in self.decisions if d.action][-1].action.id)
 
-    def claim(self, act, incarnation="e", **options):
-        self.record(records.Claim(act.id, act.attempt, incarnation, act.releases, **options))
+    def claim(self, act, incarnation="e", actuator=ACTUATOR, **options):
+        self.record(
+            records.Claim(act.id, act.attempt, incarnation, act.releases, actuator=actuator, **options)
+        )
 
     def result(self, act, outcome, incarnation="e"):
         self.record(records.Result(act.id, act.attempt, incarnation, outcome))

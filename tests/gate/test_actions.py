@@ -6,12 +6,16 @@ import pytest
 
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
+from galewatch.log.entries import Kind
+from galewatch.policy.parse import default_policy_text
+from tests.cluster import small_inventory
+from tests.gate.rig import ACTUATOR
 
 
 @pytest.fixture
 def act(rig):
     rig.fail("h5")
-    rig.vote("drain_host", "h5", watches=["burn_in"])
+    rig.vote("drain_host", "h5")
     return rig.last_act()
 
 
@@ -19,14 +23,6 @@ def test_the_first_claim_wins(rig, act):
     rig.claim(act, "first")
     rig.claim(act, "second")
     assert (act.state, act.claimant) == ("claimed", "first")
-
-
-@pytest.mark.parametrize("signal", ["hw_errors", "burn_in"])
-def test_a_claim_cancels_when_the_evidence_has_turned_and_starts_no_hold_down(rig, act, signal):
-    rig.send(signal, 0.5, 0.5, 0.5, host="h5")
-    rig.claim(act)
-    assert act.state == "cancelled"
-    assert rig.request("drain_host", "h5").outcome == "act"
 
 
 @pytest.mark.parametrize(
@@ -41,6 +37,9 @@ def test_a_claim_cancels_when_the_evidence_has_turned_and_starts_no_hold_down(ri
         (["take over", "unknown"], "unknown", 1),
         (["take over", "unknown", "done"], "done", 1),
         (["take over", "unknown", "unsent"], "pending", 1),
+        (["started", "void"], "unknown", 1),
+        (["started", "take over", "void", "void"], "unknown", 1),
+        (["started", "void", "done"], "done", 1),
     ],
 )
 def test_only_void_allows_another_attempt(rig, act, steps, state, attempt):
@@ -61,13 +60,13 @@ def test_an_unknown_outcome_blocks_whatever_conflicts(rig, act):
     rig.bad_deploy("s4", "v2")
     assert rig.request("undrain_host", "h5").rule == "unfinished"
     assert rig.request("rollback_deploy", "s4").rule == "rollback_or_drain"
-    assert f"unknown {act.id}" in rig.gate.memory.totals.pages
+    assert f"unknown {act.id}" in rig.pages
 
 
 def test_decisions_do_not_depend_on_chunks_or_checkpoints(rig):
     rng = random.Random(1)
     for _ in range(600):
-        host, live = f"h{rng.randrange(8)}", list(rig.gate.actions.live.values())
+        host, live = f"h{rng.randrange(8)}", list(rig.live.values())
         rig.send("hw_errors", *rng.choices([0, 5, 50], [5, 1, 5], k=1) * rng.randint(1, 4), host=host)
         rig.send("hw_errors", 50, 0, host=f"h{len(rig.entries) % 12}", age_s=500)
         if rng.random() < 0.4:
@@ -84,35 +83,122 @@ def test_decisions_do_not_depend_on_chunks_or_checkpoints(rig):
         count = rng.randint(1, 30)
         other.apply(entries[:count])
         other, entries = Gate(other.checkpoint()), entries[count:]
-    assert other.memory.totals == rig.gate.memory.totals
+    assert other.checkpoint() == rig.gate.checkpoint()
+
+
+@pytest.mark.parametrize(("signal", "value"), [("hw_errors", 0), ("burn_in", 1)])
+def test_a_claim_cancels_when_the_evidence_has_turned_and_starts_no_hold_down(rig, act, signal, value):
+    rig.send(signal, value, value, value, host="h5")
+    rig.claim(act)
+    assert act.state == "cancelled"
+    assert rig.request("drain_host", "h5").outcome == "act"
+
+
+def test_only_the_present_actuator_is_claimed_for_and_the_attempt_stays_with_it(rig, act):
+    rig.claim(act, actuator="http://staging")
+    assert act.state == "pending"
+    rig.claim(act)
+    rig.record(records.Setting("actuator", "http://new"))
+    assert (act.state, act.actuator) == ("claimed", ACTUATOR)
+    rig.result(act, "void")
+    rig.claim(act)
+    assert act.state == "pending"
+    rig.claim(act, actuator="http://new")
+    assert (act.attempt, act.actuator) == (2, "http://new")
+
+
+ABORTS = {
+    "stop": lambda rig, act: rig.record(records.Stop(True)),
+    "hold": lambda rig, act: rig.record(records.Hold("host", "h5", True)),
+    "cancel": lambda rig, act: rig.record(records.Approve(act.id, False)),
+    "recovery": lambda rig, act: (rig.heal("h5"), rig.wait(0)),
+    "deadline": lambda rig, act: rig.wait(601),
+    "removal": lambda rig, act: rig.configure(inventory=small_inventory(5)),
+}
+
+
+@pytest.mark.parametrize("cause", ABORTS)
+@pytest.mark.parametrize(
+    ("learnt", "state"), [("unsent", "cancelled"), ("void", "cancelled"), ("failed", "failed")]
+)
+def test_a_running_action_is_aborted_and_never_tried_again(rig, act, cause, learnt, state):
+    rig.claim(act)
+    assert not act.abort
+    ABORTS[cause](rig, act)
+    assert (act.state, bool(act.abort)) == ("claimed", True)
+    rig.result(act, learnt)
+    assert act.state == state
+
+
+def test_a_rollback_is_not_aborted_for_ending_its_errors(rig):
+    rig.bad_deploy("s4", "v2")
+    rig.vote("rollback_deploy", "s4", params={"from": "v2", "to": "v1"})
+    rig.claim(act := rig.last_act())
+    rig.errors("s4", 0, instances=3)
+    rig.wait(1)
+    assert (act.state, act.abort) == ("claimed", "")
+
+
+def test_an_action_that_never_ends_pages_and_can_be_resolved(rig, act):
+    rig.claim(act)
+    assert rig.record(records.Resolve(act.id, "failed")).error == "conflict"
+    rig.wait(601)
+    assert f"overdue {act.id}" in rig.pages
+    assert rig.record(records.Resolve(act.id, "failed")).error is None
+    assert (act.state, f"overdue {act.id}" in rig.pages) == ("failed", False)
+
+
+def test_an_action_that_nobody_starts_pages_after_a_minute(rig, act):
+    rig.wait(59)
+    assert not rig.pages
+    rig.wait(2)
+    assert list(rig.pages) == ["unstarted"]
+    rig.finish(act)
+    assert not rig.pages
+
+
+def test_a_request_for_approval_ends_with_its_evidence(rig):
+    rig.record(records.SetMode("drain_host", "approve"))
+    rig.fail("h5")
+    rig.vote("drain_host", "h5")
+    rig.claim(act := rig.last_act())
+    assert (act.state, list(rig.pages)) == ("pending", [f"approve {act.id}"])
+    rig.heal("h5")
+    assert rig.record(records.Approve(act.id, True)).error == "conflict"
+    assert (act.state, rig.pages, rig.gate.memory.controls.holds) == ("cancelled", {}, {})
+
+
+def test_a_new_generation_stops_and_never_sends_what_was_unfinished(rig, act):
+    rig.record(generation := records.NewGeneration(7, "it was restored"))
+    assert (act.state, act.settling, act.actuator, list(rig.pages)) == (
+        "claimed",
+        True,
+        ACTUATOR,
+        ["generation 7"],
+    )
+    rig.record(records.Stop(False))
+    rig.record(generation)
+    assert (rig.gate.memory.controls.stop, rig.pages) == (None, {})
+    rig.result(act, "void", "other")
+    assert act.state == "cancelled"
+
+
+def test_a_copy_of_the_log_gives_other_ids_and_later_fences(rig):
+    def next_action(era, later_s):
+        rig.gate, rig.entries, rig.time = Gate(backup), list(entries), rig.time + later_s
+        rig.append(Kind.TICK, era)
+        assert rig.request("drain_host", "h5").outcome == "act"
+        return rig.acts[rig.last_act().id]
+
+    backup, entries = rig.gate.checkpoint(), list(rig.entries)
+    lost, restored = next_action(b"abcd", 0), next_action(b"efgh", 1)
+    assert lost.number == restored.number
+    assert lost.id != restored.id
+    assert lost.fence < restored.fence
 
 
 def test_a_policy_that_changes_under_a_pending_action_cancels_it_or_is_refused(rig, act):
-    rig.bad_deploy("s20", "v2")
-    rig.vote("rollback_deploy", "s20", params={"from": "v2", "to": "v1"})
-    rollback = rig.last_act()
-    policy = """
-format: 1
-signals: {error_rate: {of: instance}, burn_in: {of: tenant, role: fact}}
-conditions: {errors: {signal: error_rate, fires: {above: 1}, clears: {below: 0}}}
-actions:
-  rollback_deploy: {target: service, when: [{condition: errors, is: clear}]}
-  drain_host: {target: %s, when: [{condition: errors, is: clear}]}
-  undrain_host: {target: %s, undoes: drain_host, when: [{condition: errors, is: firing}]}
-"""
-    rig.configure((policy % ("service", "service")).encode())
-    assert "in force on the host h5" in list(rig.gate.memory.answers.values())[-1].message
-    rig.configure((policy % ("host", "host")).encode())
-    rig.claim(rollback)
-    rig.claim(act)
-    assert (rollback.state, act.state) == ("cancelled", "claimed")
-
-
-def test_a_page_is_kept_until_it_is_delivered(rig, act):
-    rig.claim(act)
-    rig.result(act, "failed")
-    rig.wait(7200)
-    assert "failed drain_host h5" in rig.gate.memory.totals.pages
-    rig.record(records.Paged(["failed drain_host h5"]))
-    rig.wait(60)
-    assert "failed drain_host h5" not in rig.gate.memory.totals.pages
+    renamed = default_policy_text().replace(b"drain_host", b"evacuate")
+    assert "is unfinished" in rig.configure(renamed).message
+    rig.configure(default_policy_text().replace(b"above: 10}", b"above: 100}"))
+    assert act.state == "cancelled"

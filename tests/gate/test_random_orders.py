@@ -5,16 +5,18 @@ and so stop every member at the same entry for good.
 """
 
 import random
+from typing import get_args
 
-import msgspec
 import pytest
 
+from galewatch.evidence.premises import notices_for, plan
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.policy.parse import default_policy_text
+from galewatch.policy.world import Need
 from tests.cluster import small_inventory
-from tests.gate.rig import WORKERS, Rig
+from tests.gate.rig import ACTUATOR, WORKERS, Rig
 
 HOSTS, SERVICES, TENANTS = ["h1", "h2", "h3"], ["s0", "s1"], ["t0", "t1"]
 TARGETS = {"host": HOSTS, "service": SERVICES, "tenant": TENANTS}
@@ -59,7 +61,7 @@ class Walk:
     def sample(self):
         pick = self.rng.choice
         values = [pick([0, 0, 50, 50, 50, 1.2])] * pick([1, 3, 3, 3])
-        options = {"age_s": pick([0] * 9 + [130]), "source": pick([None, None, "twin"])}
+        options = {"age_s": pick([0] * 9 + [130, 0.0015, -5, -1e6])}
         signal, service = pick(["hw_errors", "quota_used", "error_rate", "burn_in"]), pick(SERVICES)
         for host in HOSTS if signal == "error_rate" else [pick(HOSTS)]:
             self.rig.send(signal, *values, service=service, host=host, tenant=pick(TENANTS), **options)
@@ -70,37 +72,46 @@ class Walk:
 
     def vote(self):
         gate, (kind, _, target) = self.rig.gate, self.need()
-        if open_needs := [need for need, case in gate.slots.cases.items() if case.slot]:
+        if open_needs := sorted(gate.arbiter.cases.open):
             kind, target = self.rng.choice(open_needs)
         params = {}
-        if gate.world.policy.actions[kind].reverts_deploy_within_s and target in gate.world.services:
-            latest, before = gate.seen.releases(target)
-            params = {"from": latest.version, "to": before.version if before else ""}
+        if gate.world.knows(need := Need(kind, target)):
+            standing = gate.arbiter.targets.standing(gate.world.key_of(need))
+            notices, action = notices_for(need, gate.partition.seen), gate.world.policy.actions[kind]
+            params = (
+                planned.params if (planned := plan(kind, action, standing, notices, self.rig.time)) else {}
+            )
         self.rig.vote(kind, target, self.rng.choice(["yy", "yy", "y", "nnnn", "ynyn"]), params=params)
 
     def execute(self):
-        for act in list(self.rig.gate.actions.live.values())[:2]:
+        for act in list(self.rig.live.values())[:2]:
             self.rig.claim(act, to_settle=self.rng.random() < 0.1)
-            self.rig.result(act, self.rng.choice(["done"] * 4 + ["failed", "void", "unsent", "unknown"]))
+            self.rig.result(act, self.rng.choice(["done"] * 4 + list(get_args(records.Learnt))))
 
     def wait(self):
         self.rig.wait(self.rng.choice([0.3, 4, 14, 31, 61, 130, 4000]))
 
     def order(self):
         rig, pick, (kind, of, target) = self.rig, self.rng.choice, self.need()
-        act = pick([*rig.gate.actions.live, "none"])
+        act = pick([*rig.live, "none"])
         params = pick([{}, {"to": "v0"}]) if of == "service" else {}
         request = records.Request(kind, target, rig.head, params, pick([False, True]), key=str(rig.head))
         mode = records.SetMode(kind, pick(["live", "live", "shadow", "approve"]), 8)
         seldom = pick([True, False, False, False])
         switch = pick([records.Stop(seldom), records.Hold(of, target, seldom)])
         answer = pick([records.Approve(act, not seldom), records.Resolve(act, pick(["done", "failed"]))])
-        rig.record(pick([request, request, mode, mode, switch, answer]))
+        rare = [
+            records.Hold(of, target, seldom, kind),
+            records.Setting("actuator", pick([ACTUATOR] * 5 + [None])),
+            records.NewGeneration(rig.head * seldom, "a test"),
+            records.Resolve(pick([*rig.acts, "none"]), pick(["done", "failed"])),
+        ]
+        rig.record(pick([request, request, mode, mode, switch, switch, answer, pick(rare)]))
 
     def retract(self):
         rig = self.rig
         series = [int(one) for numbers in rig.gate.world.series.values() for one in numbers[:4]]
-        rig.record(records.Retract("", {}, Retraction(series, max(1, rig.head - 40), rig.head)))
+        rig.record(records.Retract("", {}, Retraction(series, max(1, rig.head - 40), rig.head, rig.time)))
         for worker in WORKERS:
             rig.record(records.Join(worker, "s"))
 
@@ -122,11 +133,7 @@ class Walk:
         self.rig.configure(inventory=inventory)
 
 
-def state(gate):
-    return msgspec.msgpack.decode(gate.checkpoint())
-
-
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", range(12))
 def test_no_walk_stops_the_gate_or_depends_on_batches_and_checkpoints(seed):
     walk = Walk(seed)
     for _ in range(300):
@@ -137,4 +144,4 @@ def test_no_walk_stops_the_gate_or_depends_on_batches_and_checkpoints(seed):
         count = walk.rng.randrange(1, 40)
         twin.apply(entries[:count])
         twin, entries = Gate(twin.checkpoint()), entries[count:]
-    assert state(twin) == state(walk.rig.gate)
+    assert twin.checkpoint() == walk.rig.gate.checkpoint()

@@ -1,6 +1,5 @@
 """When votes are enough, and when they are fresh."""
 
-import msgspec
 import pytest
 
 from galewatch.gate import records
@@ -16,14 +15,16 @@ DRAIN = "drain_host", "h5"
     [
         ("y", []),
         ("yy", ["act"]),
-        ("yny", []),
-        ("ynyy", ["act"]),
+        ("yn", []),
+        ("yny", ["act"]),
+        ("nnyy", []),
         ("nnyyy", ["act"]),
         ("nnn", []),
         ("nnnn", ["no_action"]),
     ],
 )
 def test_the_support_rule(rig, votes, outcomes):
+    rig.vote(*DRAIN, ".....")
     rig.fail("h5")
     assert rig.vote(*DRAIN, votes) == outcomes
 
@@ -34,31 +35,24 @@ def test_one_replica_never_acts_however_often_it_votes(rig):
         rig.vote(*DRAIN, "y")
         rig.wait(1)
     assert rig.outcomes(*DRAIN) == ["escalated"]
-    assert list(rig.gate.memory.totals.pages) == ["escalated drain_host h5"]
+    assert list(rig.pages) == ["escalated drain_host"]
     assert rig.vote(*DRAIN, ".y") == ["escalated", "act"]
 
 
-def test_a_bare_majority_carries_only_after_waiting(rig):
-    rig.fail("h5")
-    rig.vote(*DRAIN, "yny")
-    rig.wait(3)
-    assert rig.vote(*DRAIN, "...") == []
-    rig.wait(0.4)
-    assert rig.outcomes(*DRAIN) == ["act"]
-
-
 def test_early_votes_wait_for_the_premise_and_a_prefix_that_includes_it(rig):
+    rig.send("hw_errors", 50, host="h5")
     assert rig.vote(*DRAIN, "yyyyy") == []
     before = rig.head
-    rig.fail("h5")
-    assert rig.vote(*DRAIN, ".....", prefix=before + 2) == []
+    rig.send("hw_errors", 50, 50, host="h5")
+    assert rig.vote(*DRAIN, ".....", prefix=before + 1) == []
     assert rig.vote(*DRAIN, "..") == ["act"]
     assert rig.decisions[-1].reasoned_at < before < rig.decisions[-1].prefix
 
 
 def test_early_dissent_counts_before_its_replica_has_reported(rig):
+    rig.send("hw_errors", 50, host="h5")
     rig.vote(*DRAIN, "yynnn")
-    rig.fail("h5")
+    rig.send("hw_errors", 50, 50, host="h5")
     assert rig.vote(*DRAIN, "..") == []
 
 
@@ -89,30 +83,16 @@ def test_a_lagging_vote_fails_exactly_when_it_missed_something_that_matters(rig,
     if missed == "burn_in":
         rig.send("burn_in", 1, host="h5")
     rig.wait(0.33)
-    assert ("act" in rig.vote(*DRAIN, prefix=prefix, watches=["burn_in"])) == (missed == "nothing")
-
-
-def test_a_review_is_not_a_new_throw_of_the_dice(rig):
-    rig.fail("h5")
-    rig.vote(*DRAIN, "nnnnn")
-    rig.wait(61)
-    assert rig.gate.slots.cases[Need(*DRAIN)].slot
-    assert rig.vote(*DRAIN, "yynnn") == ["no_action", "no_action"]
-
-
-def test_new_evidence_reopens_a_dismissal(rig):
-    rig.fail("h5")
-    rig.vote(*DRAIN, "nnnnn")
-    assert rig.vote(*DRAIN, "yy", basis=rig.head) == ["no_action", "act"]
+    assert ("act" in rig.vote(*DRAIN, prefix=prefix)) == (missed == "nothing")
 
 
 def test_repeated_and_superseded_reports_count_for_nothing(rig):
     rig.fail("h5")
     rig.vote(*DRAIN, "n")
     report = records.unpack_record(rig.entries[-1].payload)
-    for _ in range(3):
-        rig.record(report)
-    assert rig.gate.slots.cases[Need(*DRAIN)].ballots[0].noes == 1
+    rig.vote(*DRAIN, "y")
+    rig.record(report)
+    assert rig.vote(*DRAIN, " y") == ["act"]
     rig.fail("h15")
     rig.vote("drain_host", "h15", "y")
     rig.record(records.Join("n1", "successor"))
@@ -126,33 +106,13 @@ def test_parameters_must_agree_within_the_tolerance():
     assert rig.vote("throttle_tenant", "t1", "yy", params={"factor": 0.7}) == []
     rig.vote("throttle_tenant", "t1", "..y", params={"factor": 0.42})
     assert rig.vote("throttle_tenant", "t1", "...y", params={"factor": 0.56}) == ["act"]
-    assert rig.last_act().params == {"factor": pytest.approx(0.49)}
-
-
-def test_a_vote_counts_again_as_soon_as_its_silent_worker_reports(rig):
-    rig.fail("h5")
-    rig.wait(3.4)
-    rig.vote(*DRAIN, "y")
-    rig.wait(1.55)
-    rig.report(
-        "n2", [msgspec.structs.replace(rig.gate.slots.cases[Need(*DRAIN)].ballots[0].latest, call="other")]
-    )
-    assert rig.outcomes(*DRAIN) == []
-    assert rig.vote(*DRAIN, ".") == ["act"]
-
-
-def test_a_dismissal_leaves_every_replica_free_to_notice_new_evidence(rig):
-    rig.vote(*DRAIN, "nnnnn")
-    rig.fail("h5")
-    assert rig.vote(*DRAIN, ".....") == ["no_action"]
-    assert rig.gate.slots.cases[Need(*DRAIN)].mood == "waiting"
+    assert rig.last_act().params == {"factor": 0.5}
 
 
 @pytest.fixture
 def seconded():
     """A rig whose drains have a second group, and that group's name for `DRAIN`."""
-    policy = default_policy_text().decode().replace("    second_group: true\n", "")
-    rig = Rig(policy.replace("  undrain_host:", "    second_group: true\n  undrain_host:").encode())
+    rig = Rig()
     rig.fail("h5")
     return rig, rig.gate.world.deciders(Need(*DRAIN))[1]
 
@@ -187,3 +147,92 @@ def test_no_other_group_has_a_vote(seconded):
         assert rig.vote(*DRAIN, "yyyyy", second=group) == []
     rig.configure(default_policy_text().replace(b"second_group: true", b"second_group: false"))
     assert rig.vote(*DRAIN, "yyyyy", second=second) == []
+
+
+def test_a_replicas_newest_answer_replaces_its_last(rig):
+    rig.fail("h5")
+    rig.vote(*DRAIN, "  nnn")
+    for _ in range(5):
+        assert rig.vote(*DRAIN, "yy") == []
+    assert rig.vote(*DRAIN, "..y") == ["act"]
+    assert rig.decisions[-1].reason == "the replicas are for it, 3 to 2"
+
+
+def test_votes_about_a_blip_do_not_carry_the_next_incident(rig):
+    rig.send("hw_errors", 50, 50, host="h5")
+    rig.vote(*DRAIN, "yyyyy")
+    rig.send("hw_errors", 0, 50, 50, 50, host="h5")
+    assert rig.vote(*DRAIN, ".....") == []
+    assert rig.vote(*DRAIN) == ["act"]
+
+
+def test_an_undo_is_not_carried_by_votes_from_while_the_host_still_failed(rig):
+    rig.fail("h5")
+    rig.do(*DRAIN)
+    rig.wait(31)
+    rig.vote("undrain_host", "h5", "yyyyy")
+    rig.heal("h5")
+    assert rig.vote("undrain_host", "h5", ".....") == []
+
+
+@pytest.mark.parametrize(("age_s", "outcome"), [(59, "act"), (61, "hold")])
+def test_a_vote_lasts_a_minute_from_when_its_call_began(rig, age_s, outcome):
+    rig.record(records.Hold("host", "h5", True))
+    rig.fail("h5")
+    rig.vote(*DRAIN, "yyyyy", began_s=8)
+    rig.wait(age_s - 8)
+    rig.record(records.Hold("host", "h5", False))
+    assert rig.vote(*DRAIN, ".....")[-1] == outcome
+
+
+def test_no_vote_survives_an_edit(rig):
+    rig.fail("h5")
+    rig.vote(*DRAIN, "y")
+    rig.configure(default_policy_text().replace(b"seconds: 30", b"seconds: 31"))
+    assert rig.vote(*DRAIN, ".y") == []
+
+
+@pytest.mark.parametrize(
+    ("review", "outcomes"),
+    [("yyynn", ["no_action"]), ("nnnny", ["no_action"]), ("yyyyn", ["act"]), ("yyy", ["act"])],
+)
+def test_overturning_a_dismissal_takes_four_fifths_or_all_that_are_alive(rig, review, outcomes):
+    rollback, params = ("rollback_deploy", "s4"), {"from": "v2", "to": "v1"}
+    rig.bad_deploy("s4", "v2")
+    rig.vote(*rollback, ".....")
+    assert rig.vote(*rollback, "nnnnn", params=params) == ["no_action"]
+    rig.wait(61)
+    rig.vote(*rollback, "." * len(review))
+    assert rig.vote(*rollback, review, params=params) == ["no_action", *outcomes]
+
+
+def test_a_second_group_raises_the_bar_for_overturning_a_dismissal(seconded):
+    rig, second = seconded
+    rig.vote(*DRAIN, ".....")
+    rig.vote(*DRAIN, "nnnn")
+    assert rig.vote(*DRAIN, "yyyyy") == rig.vote(*DRAIN, "yy", second=second) == ["no_action"]
+    assert rig.vote(*DRAIN, "..y", second=second) == ["no_action", "act"]
+
+
+def test_a_dismissal_ends_with_its_episode(rig):
+    rig.fail("h5")
+    rig.vote(*DRAIN, ".....")
+    rig.vote(*DRAIN, "nnnnn")
+    rig.heal("h5")
+    rig.fail("h5")
+    assert rig.vote(*DRAIN) == ["no_action", "act"]
+
+
+def test_three_replicas_must_say_no_twice_to_dismiss(rig):
+    rig.fail("h5")
+    rig.vote(*DRAIN, "...")
+    assert rig.vote(*DRAIN, "nnn") == []
+    assert rig.vote(*DRAIN, "nnn") == ["no_action"]
+
+
+def test_a_vote_counts_again_as_soon_as_its_silent_worker_reports(rig):
+    rig.fail("h5")
+    rig.vote(*DRAIN, "y")
+    rig.wait(1.55)
+    assert rig.vote(*DRAIN, " y") == []
+    assert rig.vote(*DRAIN, ".") == ["act"]

@@ -73,7 +73,11 @@ def test_a_veto_ends_at_a_whole_recovery_and_no_sooner(seed):
     assert story.vote("restart", "s0") == ["act"]
     for _ in range(rng.randrange(3)):
         story.step(rng)
-    story.record(records.Approve(story.last_act().id, False))
+    if story.record(records.Approve(story.last_act().id, False)).error:
+        assert (
+            story.last_act().state == "cancelled"
+        )  # Its evidence had turned, so there was nothing to refuse.
+        return
     for _ in range(rng.randrange(6)):
         story.step(rng)
         story.gate = Gate(story.gate.checkpoint())
@@ -84,14 +88,40 @@ def test_a_veto_ends_at_a_whole_recovery_and_no_sooner(seed):
         assert story.is_restarted()
 
 
-@pytest.mark.parametrize(("instances", "pages"), [(1, []), (3, ["vetoed restart s0"])])
-def test_only_a_veto_over_several_instances_pages_when_they_fire_anew(instances, pages):
-    story = Story()
-    story.hosts = HOSTS[:instances]
-    story.configure(inventory=story.inventory())
-    assert story.is_restarted()
-    story.record(records.Approve(story.last_act().id, False))
-    assert (story.is_restarted(), story.gate.memory.totals.pages) == (False, {})
-    story.wait(130)
-    assert not story.is_restarted()
-    assert [key for key in story.gate.memory.totals.pages if key != "blind"] == pages
+def vetoes(rig):
+    return [
+        (hold.kind, hold.target, hold.author, hold.until) for hold in rig.gate.memory.controls.holds.values()
+    ]
+
+
+def test_a_veto_is_listed_and_released_as_a_hold(rig):
+    rig.fail("h5")
+    rig.vote("drain_host", "h5")
+    rig.record(records.Approve(rig.last_act().id, False, author="ann"))
+    assert vetoes(rig) == [("drain_host", "h5", "ann", "recovery")]
+    assert rig.vote("drain_host", "h5")[-1] == "operator"
+    assert "no other name" in rig.configure(default_policy_text().replace(b"drain_host", b"evacuate")).message
+    rig.record(records.Hold("host", "h5", False, "drain_host"))
+    assert rig.vote("drain_host", "h5")[-1] == "act"
+
+
+def test_a_rollbacks_veto_outlasts_a_recovery_and_a_repeated_notice(rig):
+    rig.bad_deploy("s4", "v2")
+    rig.vote("rollback_deploy", "s4", params={"from": "v2", "to": "v1"})
+    rig.record(records.Approve(rig.last_act().id, False, author="ann"))
+    rig.errors("s4", 0, instances=3)
+    rig.bad_deploy("s4", "v2")
+    assert rig.vote("rollback_deploy", "s4", params={"from": "v2", "to": "v1"})[-1] == "operator"
+    rig.bad_deploy("s4", "v3")
+    assert rig.vote("rollback_deploy", "s4", params={"from": "v3", "to": "v1"})[-1] == "act"
+
+
+def test_a_change_that_a_person_made_at_the_target_is_a_veto(rig):
+    rig.fail("h5")
+    rig.vote("drain_host", "h5")
+    rig.claim(act := rig.last_act())
+    rig.result(act, "overruled")
+    rig.wait(31)
+    rig.fail("h5")
+    assert (act.state, rig.vote("drain_host", "h5")[-1]) == ("failed", "operator")
+    assert "failed drain_host h5" in rig.pages

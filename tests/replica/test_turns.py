@@ -8,11 +8,11 @@ import pytest
 
 from galewatch.cluster.config import ZONES, ReasonerSettings
 from galewatch.evidence.event import Event
+from galewatch.gate.records import Hold
 from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import Need
-from galewatch.replica.turns import Turn
 from tests.cluster import small_inventory
 
 DRAIN, UNDRAIN = Need("drain_host", "h5"), Need("undrain_host", "h5")
@@ -20,7 +20,7 @@ BAD, GOOD = 50, 0
 
 
 class Host(Rehearsal):
-    def __init__(self, period_s, down=(), wrong_turns=()):
+    def __init__(self, period_s, down=(), errs=lambda number: False):
         inventory = msgspec.convert(small_inventory(), Inventory)
         super().__init__(parse_policy(default_policy_text()), inventory, 1.8e9, ReasonerSettings(2, 2, 0))
         self.period_s, self.asked, think = period_s, [], self._reasoner.think
@@ -28,9 +28,7 @@ class Host(Rehearsal):
         def recorded(question):
             self.asked.append(question)
             delay_s, conclusion = think(question)
-            turn = Turn.of(question.need, question.action, int(question.replica[-1]) - 1).number
-            errs = turn in wrong_turns and not (question.seat.second or question.asked_before)
-            return delay_s, replace(conclusion, act=conclusion.act != errs)
+            return delay_s, replace(conclusion, act=conclusion.act != errs(len(self.asked)))
 
         self._reasoner.think = recorded
         for zone in down:
@@ -84,7 +82,7 @@ def test_a_sudden_symptom_calls_on_the_second_group_only_once_it_has_fired():
 
 
 def test_the_reserves_join_a_split_before_the_slot_opens():
-    host = Host(period_s=6, wrong_turns=[0])
+    host = Host(period_s=6, errs=lambda number: number <= 2)
     host.reports(BAD, BAD, BAD)
     assert host.took_s() == 0
     assert host.calls() == (5, 0)
@@ -99,6 +97,12 @@ def test_an_undo_takes_two_calls_late_in_its_hold_down():
     assert host.calls(UNDRAIN) == (2, 0)
 
 
+def test_an_undo_costs_no_call_while_the_host_still_fails():
+    host = Host(period_s=1)
+    host.reports(*[BAD] * 60)
+    assert host.calls(UNDRAIN) == (0, 0)
+
+
 def test_an_undo_is_ready_in_time_though_the_log_is_idle():
     host = Host(period_s=1)
     host.reports(BAD, BAD, BAD, GOOD, GOOD, GOOD)
@@ -106,15 +110,30 @@ def test_an_undo_is_ready_in_time_though_the_log_is_idle():
     assert host.took_s(UNDRAIN) < 0.2
 
 
-def test_the_end_of_a_look_alike_finds_the_votes_ready():
+def test_a_declared_look_alike_costs_no_call_until_it_ends():
     host = Host(period_s=0.2)
     host.burn_in(1)
     host.reports(*[BAD] * 30)
-    assert [decision.outcome for decision in host.decisions] == ["no_action"]
+    assert ([decision.outcome for decision in host.decisions], host.asked) == (["no_action"], [])
     host.burn_in(0)
-    host.wait(0.3)
-    assert host.took_s() < 0.2
-    assert host.calls()[1] == 0
+    host.wait(2.4)
+    assert host.took_s() < 2.3
+
+
+def test_a_need_that_stays_blocked_is_reasoned_about_once_and_again_when_it_is_freed():
+    host = Host(period_s=4)
+    host.order(Hold("host", "h5", True))
+    host.reports(*[BAD] * 50)
+    assert host.calls() == (3, 0)
+    host.order(Hold("host", "h5", False))
+    host.wait(2.4)
+    assert host.took_s() < 2.3
+
+
+def test_votes_are_renewed_ahead_of_a_slow_series():
+    host = Host(period_s=100)
+    host.reports(BAD, BAD, BAD)
+    assert host.took_s() == 0
 
 
 @pytest.mark.parametrize("down", list(itertools.combinations(range(ZONES), 2)))
@@ -128,9 +147,12 @@ def test_any_three_zones_see_a_look_alike_through_to_its_undo(down):
     assert max(decision.time - decision.opened for decision in host.decisions) < 5
 
 
-@pytest.mark.parametrize("down", list(itertools.combinations(range(ZONES), 2)))
-def test_any_three_zones_finish_a_review(down):
-    host = Host(period_s=3, down=down)
-    host.burn_in(1)
+@pytest.mark.parametrize("down", [(), *itertools.combinations(range(ZONES), 2)])
+@pytest.mark.parametrize("relents", [False, True])
+def test_any_three_zones_finish_a_review(down, relents):
+    host = Host(period_s=3, down=down, errs=lambda _: not (relents and host.decisions))
     host.reports(*[BAD] * 30)
-    assert [decision.outcome for decision in host.decisions] == ["no_action", "no_action"]
+    assert [decision.outcome for decision in host.decisions] == [
+        "no_action",
+        "act" if relents else "no_action",
+    ]

@@ -88,6 +88,13 @@ def has_gone(need: Need, seen: Observations, time: float) -> bool:
     )
 
 
+def has_recovered(need: Need, seen: Observations, time: float) -> bool:
+    """Whether its symptom has gone, and not merely because some series has never been heard."""
+    brief = seen.world.brief(need)
+    series = (one for _, its, _ in brief.premises for one in its) if brief else ()
+    return has_gone(need, seen, time) and not any(math.isnan(seen.newest(one)) for one in series)
+
+
 def is_blind(need: Need, seen: Observations, time: float) -> bool:
     """Whether some premise is unknown on every series, or rests on recoveries that are long unproven."""
     brief, policy = seen.world.brief(need), seen.world.policy

@@ -62,9 +62,8 @@ class Controls(msgspec.Struct):
             del self.holds[order.name]
 
     def set_mode(self, order: SetMode, position: int) -> None:
-        if self.modes.get(order.kind) != order:
-            self._admit(f"mode {order.kind}", order, True, position)
-            self.modes[order.kind] = order
+        self._admit(f"mode {order.kind}", order, True, position)
+        self.modes[order.kind] = order
 
     def _admit(self, name: str, order: Switch, stays: bool, position: int) -> None:
         """Refuses an order that was overtaken on its way."""

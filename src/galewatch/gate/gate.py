@@ -25,7 +25,16 @@ from galewatch.gate.actions import Act
 from galewatch.gate.arbiter import edits
 from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
 from galewatch.gate.decisions import Decision
-from galewatch.gate.memory import ANSWERS_MAX, KEYS_MAX, REFUSED_EDITS_MAX, Answer, Memory, remember
+from galewatch.gate.memory import (
+    ANSWERS_MAX,
+    KEYS_MAX,
+    REFUSED_EDITS_MAX,
+    RETRACTIONS_MAX,
+    Answer,
+    Memory,
+    Retracted,
+    remember,
+)
 from galewatch.gate.pages import Cause
 from galewatch.gate.partition.partition import Partition, PartitionState
 from galewatch.log.entries import Entry, Kind
@@ -257,7 +266,8 @@ class Gate:
 
     def _retract(self, order: records.Retract) -> None:
         retract(self.partition.seen, order.retraction, self.clock.position)
-        self.memory.note_retraction(order.retraction)
+        self.memory.retractions.append(Retracted(self.clock.position, order.retraction))
+        del self.memory.retractions[:-RETRACTIONS_MAX]
         # No vote counts again until its worker has read this record from the log, and rechecked.
         self.memory.roster.end_sessions()
 

@@ -55,12 +55,6 @@ class Memory(msgspec.Struct):
     """By version: where an edit of it was last refused for what was in force, which replicas cannot tell."""
     chores_steady: float = 0
 
-    def note_retraction(self, retraction: Retraction) -> None:
-        self.retractions.append(
-            Retracted(self.clock.position, msgspec.structs.replace(retraction, sequels={}))
-        )
-        del self.retractions[:-RETRACTIONS_MAX]
-
 
 def remember(table: dict[K, V], key: K, value: V, limit: int) -> None:
     """Forgets the oldest to make room."""

@@ -52,4 +52,5 @@ def starts_in(need: Need, zone: int, is_second: bool, outlook: Outlook) -> float
     turn = (xxhash.xxh32_intdigest(" ".join(need).encode()) + zone) % ZONES
     if asked.mood == "split":
         return outlook.held_s - HOLD_DOWN_LEADS_S[0]
-    return outlook.held_s - HOLD_DOWN_LEADS_S[turn] if outlook.due_s <= SYMPTOM_LEADS_S[turn] else None
+    due_s = math.inf if asked.parked else outlook.due_s
+    return outlook.held_s - HOLD_DOWN_LEADS_S[turn] if due_s <= SYMPTOM_LEADS_S[turn] else None

@@ -71,7 +71,7 @@ class Partition:
         for need in self.seen.world.needs_reading(series):
             self.examine(need)
             poll = self.polls.get(need)
-            if poll and not poll.told.has_gone and premises.has_gone(need, self.seen, self._time):
+            if poll and not poll.told.has_gone and premises.has_recovered(need, self.seen, self._time):
                 self.polls[need] = replace(poll, went_at=position)
 
     def examine(self, need: Need) -> None:
