@@ -33,6 +33,9 @@ before it can be given an archive.
   A follower now says so at once.
 - A restart replaced an open segment that had a torn end by a copy, which no reserve covers. Without room, it now rewrites in
   place only what the witness does not vouch for.
+- A leader that heard only two members with room stayed on, taking only stops, although a third with room was within its followers'
+  reach. That failed 6 seeds of 3,000, and none of the first 600 on an earlier commit. Stepping down would have been the old rule, but with two disks
+  full and one machine down it would never stop electing. Followers now say whether they reach a majority with room, and the leader hands over only then.
 - The witness may be on another file system, where the reserve is of no use. It now overwrites its file if it cannot replace it.
 
 ## Measured

@@ -47,7 +47,9 @@ def test_full_members_say_so_and_keep_their_reserves_while_the_others_go_on():
     assert {disk.size(RESERVE) for disk in stage.disks.values()} == {stage.settings.reserve_bytes}
 
 
-@pytest.mark.parametrize("then", ["nothing", "the leader dies", "all restart", "all lose power"])
+@pytest.mark.parametrize(
+    "then", ["nothing", "the leader has no reserve left", "the leader dies", "all restart", "all lose power"]
+)
 def test_five_full_disks_take_a_stop_and_nothing_else(then):
     stage = Stage.running(segment_entries=400)
     for _ in range(100):  # An open segment that is larger than the reserve.
@@ -55,7 +57,10 @@ def test_five_full_disks_take_a_stop_and_nothing_else(then):
     fill(stage, *stage.names)
     stage.submit(bytes(5000))
     stage.run(60)
-    if then == "the leader dies":
+    if then == "the leader has no reserve left":
+        stage.disks[stage.leader].full = True
+        stage.write(kind=Kind.MARK)
+    elif then == "the leader dies":
         stage.kill(stage.leader)
     elif then != "nothing":
         (stage.kill if then == "all restart" else stage.lose_power)(*stage.names)
@@ -76,6 +81,30 @@ def test_five_full_disks_take_a_stop_and_nothing_else(then):
     log = stage.converge()
     assert (log[stop.index - 1].kind, log[stop.index - 1].payload) == (Kind.STOP, b"stop")
     assert b"claim" not in records(log)
+
+
+@pytest.mark.parametrize("full", [0, 1])
+def test_a_leader_that_reaches_too_few_with_room_gives_way_to_a_member_that_reaches_enough(full):
+    stage = Stage.running()
+    leader, *_, d, e = cast = stage.cast
+    stage.partition([leader], [d, e])
+    fill(stage, cast[full])
+    stage.until(lambda: stage.leader not in (leader, None))
+    stage.run(1)
+    stage.write()
+
+
+def test_two_full_members_help_to_store_a_stop_when_a_third_is_down():
+    stage = Stage.running()
+    _, b, c, d, _ = stage.cast
+    fill(stage, b, c)
+    stage.run(5)
+    stage.kill(d)
+    stage.run(10)
+    term = stage.members[b].state.term
+    stage.run(10)
+    stage.write(kind=Kind.STOP)
+    assert stage.members[b].state.term == term
 
 
 def test_a_disk_that_finishes_no_write_is_a_trouble():

@@ -23,6 +23,8 @@ FAILED = {
     "a starting gate waited for a lender without power": (Scope.SYSTEM, [3004884]),
     "frozen peers put off the recomputing of decisions": (Scope.SYSTEM, [11000507]),
     "a graft hid a fact's first statement after a retraction": (Scope.SYSTEM, [11000284]),
+    "the reserve was never synced": (Scope.LOG, [87]),
+    "a leader that reached too few members with room held on": (Scope.LOG, [52, 441, 496, 839, 879, 1599]),
     "the simulator's reader kept choosing a frozen leader": (Scope.LOG, [3029366]),
     "the simulator expected rot to be found without a restart": (Scope.LOG, [47, 680]),
     "the simulator tore a write as no disk would": (Scope.LOG, [1501, 302696]),

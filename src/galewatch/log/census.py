@@ -67,6 +67,15 @@ class Census:
         """Whether this member holds everything that any other still does."""
         return self.missing == self.lost
 
+    @property
+    def reaches_room(self) -> bool:
+        """Whether this member, as the leader, would have a majority whose disks take writes."""
+        own = self._holdings(None)
+        lately = self._stamp._replace(serial=self._stamp.serial - _ROUNDS_FRESH)
+        hear_us = [one for one in self._fresh() if one.after and one.after.follows(lately)]
+        able = {one.sender for one in (own, *hear_us) if one.takes_writes}
+        return own.takes_writes and self._state.is_majority(able)
+
     def sources(self, index: int) -> list[str]:
         """The peers that can give the segment with that entry, or its marker."""
         return [name for name in self._state.peers if ranges.contains(self._known_to(name), index)]
@@ -121,8 +130,16 @@ class Census:
         state, store = self._state, self._state.store
         unsealed = ranges.span(max(store.tail.base_index, store.shelf.last_index) + 1, store.durable_index)
         on_disk = ranges.union(store.shelf.on_disk, unsealed)
+        takes_writes = not store.short_of_room and not store.stalled(state.now)
         return Holdings(
-            state.name, state.term, self._stamp, after, self._commits[0][1], on_disk, store.shelf.archived
+            state.name,
+            state.term,
+            self._stamp,
+            after,
+            self._commits[0][1],
+            on_disk,
+            store.shelf.archived,
+            takes_writes,
         )
 
     def _last_stamp(self, name: str) -> Stamp | None:

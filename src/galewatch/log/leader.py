@@ -134,7 +134,7 @@ class Leader:
             case HeartbeatReply():
                 stream.round = max(stream.round, reply.round)
                 stream.stalled, stream.fit, stream.whole = reply.stalled, reply.fit, reply.whole
-                stream.short_of_room = reply.short_of_room
+                stream.short_of_room, stream.reaches_room = reply.short_of_room, reply.reaches_room
                 if (since := self._round - reply.round) in range(len(self._rounds_at)):
                     self._state.note_wall_clock(reply.sender, reply.wall, self._rounds_at[-1 - since])
 
@@ -158,7 +158,7 @@ class Leader:
     def tick(self) -> None:
         state, store, settings = self._state, self._state.store, self._state.settings
         stuck = store.stalled(state.now) and (store.full or self._outpaced())
-        if stuck or (store.short_of_room and not self._needs_reserves()):
+        if stuck or store.short_of_room or self._needs_reserves():
             self.hand_over()
         due = state.now - self._marked_at >= (settings.busy_tick_s if self._busy else settings.idle_tick_s)
         if due and not self._obstacle(Kind.TICK):
@@ -237,7 +237,7 @@ class Leader:
         state, store = self._state, self._state.store
         if kind not in _FROM_RESERVE and self._needs_reserves():
             return Declined("the log's disks are full, so it takes nothing but a stop", overloaded=True)
-        if store.full or (kind not in _FROM_RESERVE and store.short_of_room):
+        if kind not in _FROM_RESERVE and store.short_of_room:
             return Declined(f"the disk of {state.name} is full")
         if state.now < self._handing_over_until:
             return Declined(f"{state.name} is handing over leadership")
@@ -278,11 +278,15 @@ class Leader:
             state.send(name, Heartbeat(state.name, state.term, commit, self._round, stream.answers))
 
     def _heirs(self) -> list[str]:
-        state = self._state
+        """While the reserves are needed, only a member that could do without them is any better."""
+        state, needs_reserves = self._state, self._needs_reserves()
         return [
             name
             for name, stream in self._streams.items()
-            if stream.fit and stream.answers and state.members.votes(name) and name != state.members.leaving
+            if (stream.reaches_room if needs_reserves else stream.fit)
+            and stream.answers
+            and state.members.votes(name)
+            and name != state.members.leaving
         ]
 
     def _outpaced(self) -> bool:

@@ -263,11 +263,13 @@ class Member:
         stalled = self.store.stalled(state.now)
         short = self.store.short_of_room
         fit = self._rejoin.done and not stalled and not short
+        # This matters only once nothing commits, so it is not worked out for every heartbeat.
+        reaches_room = not state.keeping_up and self.census.reaches_room
         whole = fit and self.ready and self.census.whole
         state.send(
             to,
             messages.HeartbeatReply(
-                state.name, state.term, answered, state.clock.time(), stalled, fit, whole, short
+                state.name, state.term, answered, state.clock.time(), stalled, fit, whole, short, reaches_room
             ),
         )
 

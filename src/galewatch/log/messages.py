@@ -60,6 +60,8 @@ class HeartbeatReply(_Message, frozen=True):
     whole: bool
     """It also lacks no sealed segment that another member has."""
     short_of_room: bool
+    reaches_room: bool
+    """It is in touch with a majority whose disks take writes, its own among them."""
 
 
 class Append(_Message, frozen=True):
@@ -133,6 +135,7 @@ class Holdings(_Message, frozen=True):
     """This much had committed some seconds ago, so any holdings that are still fresh can speak of it."""
     on_disk: Ranges
     archived: Ranges
+    takes_writes: bool
 
 
 class WantPiece(_Message, frozen=True):

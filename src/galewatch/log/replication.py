@@ -21,6 +21,7 @@ class Stream:
         self.fit = False
         self.whole = False
         self.short_of_room = False
+        self.reaches_room = False
         self._state = state
         self._to = to
         self.sent = self._window_start = state.store.tail.last.index
