@@ -121,7 +121,7 @@ class Rig:
         self.record(records.Report(worker, "s", seq, prefix, [], list(proposals)))
 
     def vote(self, kind, target, votes="yy", *, params=None, prefix=None, second="", began_s=0.0):
-        """One letter for each worker in turn: y, n, . for a report with no new proposal, or a space for none."""
+        """One letter for each worker in turn: y, n, . for a report with no new vote, or a space for none."""
         need = Need(kind, target)
         for worker, letter in zip(WORKERS, votes, strict=False):
             self.calls += 1

@@ -1,5 +1,7 @@
 """Admissibility and compatibility, under the default policy."""
 
+import itertools
+
 import pytest
 
 from galewatch.gate import records
@@ -242,7 +244,7 @@ def test_a_freed_budget_wakes_the_oldest_and_no_other():
     for host in hosts[1:]:
         rig.send("hung", 1, 1, 1, host=host)
         rig.wait(0.1)
-    for healed, host in zip(hosts, hosts[1:], strict=False):
+    for healed, host in itertools.pairwise(hosts):
         rig.send("hung", 0, 0, 0, host=healed)
         rig.wait(0.1)
         assert [need.target for need in rig.gate.arbiter.cases.open] == [host]
@@ -337,7 +339,8 @@ def test_a_rollback_goes_past_a_version_that_failed(rig):
 
 
 def test_a_rate_on_the_same_parameters_allows_for_their_tolerance():
-    action = "scale: {target: host, when: [{condition: is_hung, is: firing}], params: {to: {value: 5, tolerance: 1}}}"
+    params = "{to: {value: 5, tolerance: 1}}"
+    action = f"scale: {{target: host, when: [{{condition: is_hung, is: firing}}], params: {params}}}"
     rig = hanging("once: {type: rate, times: 1, per_s: 3600, same_params: true}", actions=[action])
     rig.request("scale", "h5", params={"to": 4.5})
     rig.finish()
