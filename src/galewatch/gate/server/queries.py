@@ -138,6 +138,9 @@ class Queries:
 
     async def _answer(self, lookup: api.Lookup) -> Answer | None:
         await self._reach(lookup.index)
+        if lookup.index in self._fold.attested.set_aside:
+            cause = "the gates failed on this order, so it was set aside and all actions were stopped"
+            return Answer(error="invalid", message=cause)
         if self._fold.confirmer.confirmed < lookup.index:  # Even a refusal must not be set aside later.
             self._fold.confirmer.hold()
             self._bell.ring()

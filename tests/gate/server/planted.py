@@ -1,0 +1,61 @@
+"""Runs inside each gate process of a test's cluster, as `sitecustomize`, and plants what the test asks for.
+
+A record whose text has `plant:HOW:NAMES:` makes the named machines' gates go wrong on it. Files beside this one
+turn on the rest.
+"""
+
+import errno
+import os
+import re
+import sys
+from pathlib import Path
+
+HERE = Path(__file__).parent
+
+
+def plant_in_gate(name):
+    import msgspec
+
+    from galewatch.gate import records
+    from galewatch.gate.gate import Gate
+    from galewatch.gate.history import rows
+    from galewatch.gate.server import fold
+    from galewatch.log.disk import Folder
+
+    fold.SEAL_EVERY_S, rows.CHUNK_ROWS = 1.0, 4
+    upgraded = (HERE / f"upgraded-{name}").exists()
+    records.RULES += upgraded
+    apply, write = Gate.apply, Folder.write
+
+    def read_as_planted(entry):
+        planted = re.search(rb"plant:(\w+):([\w,]+):", entry.payload) if entry.holds_record else None
+        if planted is None or name not in planted[2].decode().split(","):
+            return entry
+        if planted[1] == b"crash":
+            os._exit(139)
+        if planted[1] == b"raise":
+            raise OverflowError("planted")
+        return msgspec.structs.replace(entry, payload=entry.payload.replace(b"\xa3h21", b"\xa3h22"))
+
+    def planted_apply(gate, entries, *rest):
+        with (HERE / f"first-folded-{name}-{upgraded}").open("a") as noted:
+            noted.write("" if noted.tell() else str(entries[0].index))
+        return apply(gate, list(map(read_as_planted, entries)), *rest)
+
+    def planted_write(*arguments):
+        if (HERE / "full").exists():
+            (HERE / f"refused-{name}").touch()
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write(*arguments)
+
+    Gate.apply, Folder.write = planted_apply, planted_write
+
+
+if "galewatch.node" in sys.orig_argv:
+    role, _, machine = sys.orig_argv[sys.orig_argv.index("galewatch.node") + 1 :][:3]
+    if role == "gate":
+        plant_in_gate(machine)
+    elif role == "log" and (HERE / "older-release").exists():
+        from galewatch.log import leader
+
+        leader._ERA_BYTES = 0

@@ -1,0 +1,53 @@
+"""The history's files, with no cluster."""
+
+import pytest
+
+from galewatch.errors import Malformed
+from galewatch.gate.gate import Gate
+from galewatch.gate.history import rows, snapshot
+from galewatch.gate.history.files import FOLDER, Files
+from galewatch.gate.history.rows import Row
+from galewatch.gate.server.handover import write_first_seal
+
+
+def decisions(*numbers):
+    return [Row(number, 100.0 + number, b'{"number":%d}' % number) for number in numbers]
+
+
+def test_no_flipped_bit_and_no_cut_gives_other_content(tmp_path):
+    content = b"".join(row.json + b"\n" for row in decisions(*range(30)))
+    name = Files(tmp_path).create("decisions", 0, [content], 6)
+    path = tmp_path / FOLDER / name
+    sound = path.read_bytes()
+    flipped = [(int.from_bytes(sound) ^ 1 << bit).to_bytes(len(sound)) for bit in range(8 * len(sound))]
+    found = []
+    for damaged in flipped + [sound[:length] for length in range(len(sound))]:
+        path.write_bytes(damaged)
+        read = Files(tmp_path).read(name)
+        found.append(read and read[1])
+    assert set(found) <= {None, content}
+    assert found.count(None) > 0.9 * len(found)
+
+
+def test_a_file_under_another_name_is_not_served(tmp_path):
+    files = Files(tmp_path)
+    one, other = (files.create(kind, 0, [kind.encode()], 1) for kind in ("decisions", "actions"))
+    (tmp_path / FOLDER / other).replace(tmp_path / FOLDER / one)
+    assert files.read(one) is None
+    assert one not in files
+
+
+def test_a_first_seal_holds_the_rows_that_it_was_given_and_is_the_same_on_every_member(tmp_path, monkeypatch):
+    monkeypatch.setattr(rows, "CHUNK_ROWS", 3)
+    one, other = (write_first_seal(tmp_path / n, Gate(), decisions(*range(1, 9)), decisions(5, 2)) for n in "ab")
+    assert one == other
+    files = Files(tmp_path / "a")
+    history, checkpoint = snapshot.parse(files.read(one.snapshot)[1])
+    assert (history.total, history.actions.recent) == (8, decisions(5, 2))
+    assert files.read(history.chunk_with_decision(4).name)[1].split() == [r.json for r in decisions(4, 5, 6)]
+    assert checkpoint == b"".join(Gate().capture())
+
+
+def test_a_first_seal_is_refused_if_a_decision_is_missing(tmp_path):
+    with pytest.raises(Malformed, match="decision 3 is missing"):
+        write_first_seal(tmp_path, Gate(), decisions(1, 2, 4), [])

@@ -1,0 +1,303 @@
+"""The races between gates, on the real `Attested`, `Confirmer` and `Fold`, round a gate that is a toy."""
+
+import pickle
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from galewatch.gate.gate import Output
+from galewatch.gate.history.rows import History
+from galewatch.gate.server import confirmer
+from galewatch.gate.server.confirmer import Confirmer, Diverged, Restart
+from galewatch.gate.server.fold import Failed, Fold
+from galewatch.log.attestations import Attested, Failure, Mark, Release, Seal, Vote
+from galewatch.log.entries import Entry, Kind
+
+
+def entry(index, kind=Kind.TICK, payload=b"", steady=0.0):
+    return Entry(index, 1, index, int(kind is not Kind.MARK), 0.0, steady, kind, [], [], payload)
+
+
+class Log:
+    def __init__(self, ticks=0):
+        self.entries, self.attested = [], Attested()
+        self.tick(ticks)
+
+    def append(self, kind, payload=b""):
+        self.entries.append(entry(len(self.entries) + 1, kind, payload))
+        self.attested.apply(self.entries[-1])
+
+    def tick(self, count):
+        for _ in range(count):
+            self.append(Kind.TICK)
+
+    def say(self, *statements):
+        for statement in statements:
+            self.append(Kind.MARK, msgspec.msgpack.encode(statement))
+        return self.attested
+
+    def copy_of_ledger(self):
+        return msgspec.msgpack.decode(msgspec.msgpack.encode(self.attested), type=Attested)
+
+
+class ToyGate:
+    """A record's output is whatever `outcome` says: its digest, or None for an error."""
+
+    def __init__(self):
+        self.clock, self.digest, self.outcome = SimpleNamespace(index=0), "", "folded"
+
+    def apply(self, entries, samples=None):
+        output = Output()
+        for one in entries:
+            if one.kind is Kind.RECORD:
+                self.digest += self.outcome
+                output.digests.append((one.index, self.digest))
+            self.clock.index = one.index
+        return output
+
+    def set_aside(self, one):
+        self.clock.index, self.digest = one.index, self.digest + "set aside"
+        return Output(digests=[(one.index, self.digest)])
+
+
+def start(name, log):
+    return Fold(name, log.copy_of_ledger(), ToyGate(), History(), 0, range(0))
+
+
+class Scene:
+    """Three gates and one doubtful record. Each may fail on it or not at any try, and one may get it wrong."""
+
+    def __init__(self):
+        self.log, self.wipes_left, self.released = Log(), 1, set()
+        self.log.append(Kind.RECORD)
+        self.folds = {name: start(name, self.log) for name in "abc"}
+        self.failed_in = {}
+
+    def moves(self):
+        for name, fold in self.folds.items():
+            if name in self.failed_in:
+                yield "report_failure", name
+                continue
+            if fold.read_index == 0 and not fold.attested.set_aside:
+                yield "read", name, None
+                if name == "a":
+                    yield "read", name, "wrong"
+            if fold.read_index < len(self.log.entries):
+                yield "read", name, "folded"
+            # A mark can be long on its way, so it may rest on an old reading. The driver awaits its entry.
+            if fold.confirmer.mark() and not self.has_unread_statement(name):
+                yield "mark", name
+            if self.wipes_left and fold.read_index:
+                yield "wipe", name
+
+    def has_unread_statement(self, name):
+        unread = self.log.entries[max(1, self.folds[name].attested.index) :]
+        return any(msgspec.msgpack.decode(one.payload)[1] == name for one in unread)
+
+    def read(self, name, outcome):
+        fold = self.folds[name]
+        fold.gate.outcome = outcome
+        try:
+            for one in fold.read(self.log.entries[fold.read_index :]):
+                fold.apply(one)
+        except Failed:
+            self.failed_in[name] = fold.confirmer.epoch
+        except Restart:
+            self.folds[name] = start(name, self.log)
+        else:
+            if fold.confirmer.released:
+                self.released.add(fold.gate.digest)
+
+    def mark(self, name):
+        self.log.say(self.folds[name].confirmer.mark())
+
+    def report_failure(self, name):
+        self.log.say(Failure(name, self.failed_in.pop(name), 1, ""))
+        self.folds[name] = start(name, self.log)
+
+    def wipe(self, name):
+        self.wipes_left -= 1
+        self.folds[name] = start(name, self.log)
+
+    def settle(self):
+        """From here on nothing goes wrong."""
+        for name in list(self.failed_in):
+            self.report_failure(name)
+        for _ in range(5):
+            for name in self.folds:
+                self.read(name, "folded")
+                if self.folds[name].confirmer.mark():
+                    self.mark(name)
+
+
+def explore(statements_max):
+    """Every state that can be reached while the gates write so many statements."""
+    first = pickle.dumps(Scene())
+    seen, waiting = set(), [first]
+    while waiting:
+        saved = waiting.pop()
+        scene = pickle.loads(saved)
+        moves = list(scene.moves()) if len(scene.log.entries) <= statements_max else []
+        yield scene
+        for move, *arguments in moves:
+            scene = pickle.loads(saved)
+            getattr(scene, move)(*arguments)
+            gates = [
+                (fold.read_index, fold.attested.index, fold.gate.digest) for fold in scene.folds.values()
+            ]
+            key = repr((scene.log.entries, gates, sorted(scene.failed_in.items()), scene.wipes_left))
+            if (key, frozenset(scene.released)) not in seen:
+                seen.add((key, frozenset(scene.released)))
+                waiting.append(pickle.dumps(scene))
+
+
+def outcomes():
+    for scene in explore(statements_max=4):
+        scene.settle()
+        assert all(fold.confirmer.released for fold in scene.folds.values()), "a gate is stuck"
+        yield frozenset(scene.released)
+
+
+def test_in_every_interleaving_the_gates_release_one_history_and_never_the_faulty_one():
+    assert set(outcomes()) == {frozenset({"folded"}), frozenset({"set aside"})}
+
+
+def test_that_search_finds_two_histories_if_a_confirmed_entry_can_be_set_aside(monkeypatch):
+    on_failure = Attested._on_failure
+
+    def forgetting(attested, failure):
+        attested.confirmed = 0
+        on_failure(attested, failure)
+
+    monkeypatch.setattr(Attested, "_on_failure", forgetting)
+    assert any(len(scene.released) > 1 for scene in explore(statements_max=6))
+
+
+def test_that_search_finds_the_faulty_history_if_output_is_not_held(monkeypatch):
+    monkeypatch.setattr(Confirmer, "released", property(lambda confirmer: confirmer._index))
+    assert any("wrong" in scene.released for scene in explore(statements_max=1))
+
+
+def mark(member, through, *digests, epoch=0):
+    return Mark(member, epoch, through, through, [(0, ""), *digests])
+
+
+def test_marks_that_end_at_different_entries_confirm_what_they_share():
+    attested = Log(9).say(mark("a", 9, (3, "x"), (8, "y")), mark("b", 5, (3, "x")))
+    assert (attested.confirmed, attested.digest) == (5, "x")
+
+
+def test_a_member_cannot_second_itself():
+    assert Log(9).say(mark("a", 5, (3, "x")), mark("a", 9, (3, "x"))).confirmed == 0
+
+
+def test_a_second_pair_cannot_confirm_another_history_further_on():
+    other = mark("c", 9, (3, "z")), mark("d", 9, (3, "z"))
+    attested = Log(9).say(other[0], mark("a", 5, (3, "x")), mark("b", 5, (3, "x")), other[1], other[0])
+    assert (attested.confirmed, attested.digest) == (5, "x")
+
+
+def test_bytes_that_are_no_statement_change_nothing():
+    log = Log()
+    for payload in b"", b"\xc1", msgspec.msgpack.encode(["mark", 1]):
+        log.append(Kind.MARK, payload)
+    assert log.attested == Attested(index=3)
+
+
+def test_a_gate_with_no_output_marks_only_when_another_waits_and_so_exposes_a_phantom():
+    log = Log(5)
+    faulty, *sound = (Confirmer(name, Attested(), 0, "") for name in "abc")
+    faulty.folded(5, [(3, "phantom")])
+    for one in sound:
+        one.folded(5, [])
+        assert one.mark() is None
+    log.say(faulty.mark())
+    for one in sound:
+        one.read(log.entries)
+        log.say(one.mark())
+    with pytest.raises(Diverged):
+        faulty.read(log.entries)
+    assert faulty.released == 2
+
+
+def test_a_long_backlog_is_confirmed_in_marks_of_bounded_size(monkeypatch):
+    monkeypatch.setattr(confirmer, "DIGESTS_PER_MARK_MAX", 4)
+    log, both = Log(20), [Confirmer(name, Attested(), 0, "") for name in "ab"]
+    for one in both:
+        one.folded(20, [(index, str(index)) for index in range(1, 21)])
+    while marks := [made for one in both if (made := one.mark())]:
+        assert max(len(made.digests) for made in marks) <= 4
+        log.say(*marks)
+        for one in both:
+            one.read(log.entries)
+    assert [one.released for one in both] == [20, 20]
+
+
+def test_passes_are_cut_at_each_new_period_and_round_entries_that_need_care():
+    fold = Fold("a", Attested(index=9, set_aside=[3]), ToyGate(), History(), 0, range(8, 9))
+    cut = fold.read([entry(index, steady=2.0 * index) for index in range(1, 10)])
+    assert [(list(one.indexes), one.period) for one in cut] == [
+        ([1, 2], None),
+        ([3], None),
+        ([4, 5], 1),
+        ([6, 7], None),
+        ([8], None),
+        ([9], None),
+    ]
+
+
+# Seals
+
+
+def seal(index, snapshot="s", rules=5, hands_over=False):
+    return Seal(index, index, index, "", snapshot, rules, hands_over)
+
+
+def votes(voted, members, epoch=0):
+    return [Vote(member, epoch, voted) for member in members]
+
+
+def test_a_seal_takes_three_members_with_the_same_snapshot():
+    log = Log(5)
+    assert not log.say(*votes(seal(4), "abb"), *votes(seal(4, "other state"), "cd")).seals
+    assert log.say(*votes(seal(4), "e")).seals == [seal(4)]
+
+
+def test_nothing_before_a_seal_is_set_aside():
+    assert not Log(5).say(*votes(seal(4), "abc"), Failure("d", 0, 2, ""), Failure("e", 0, 2, "")).set_aside
+
+
+def test_few_seals_are_kept_and_a_log_shares_one_with_a_disk_that_is_hours_newer():
+    log, kept = Log(), {}
+    for number in range(1, 9000):
+        kept[number] = set(log.say(*votes(seal(number), "abc")).seals)
+    assert max(map(len, kept.values())) <= 8
+    for newer_by in 1, 10, 200, 4000:
+        for number in range(1, 9000 - newer_by, 7):
+            shared = kept[number] & kept[number + newer_by]
+            assert number - max(one.number for one in shared) <= 32 * newer_by
+
+
+def ended_rules():
+    log = Log(5)
+    log.say(*votes(seal(4), "abc"), Release("a", 0, 6), Release("b", 0, 6))
+    assert log.attested.ends_at is None
+    return log, log.say(Release("c", 0, 6)).ends_at
+
+
+def test_nothing_past_the_end_of_the_old_rules_is_confirmed_and_the_hand_over_is_there():
+    log, end = ended_rules()
+    log.tick(5)
+    assert log.say(mark("d", end + 5), mark("e", end + 5)).confirmed == end
+    for wrong in seal(end + 1), seal(end - 1, rules=6, hands_over=True), seal(end, rules=7, hands_over=True):
+        assert log.say(*votes(wrong, "dea")).rules == 5
+    right = seal(end, rules=6, hands_over=True)
+    attested = log.say(*votes(right, "dea"))
+    assert (attested.seals, attested.epoch, attested.ends_at) == ([right], 1, None)
+
+
+def test_the_old_rules_go_on_if_a_member_goes_back_before_the_hand_over():
+    log, end = ended_rules()
+    log.say(Release("a", 0, 5))
+    assert log.say(mark("d", end + 1, epoch=1), mark("e", end + 1, epoch=1)).confirmed == end + 1

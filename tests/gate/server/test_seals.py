@@ -1,0 +1,199 @@
+"""Seals and the decision history on real machines, whose disks are wiped, filled, damaged and restored."""
+
+import asyncio
+import contextlib
+import shutil
+
+import pytest
+
+from galewatch.cluster.config import Site
+from galewatch.gate.gate import Gate
+from galewatch.gate.server.handover import write_first_seal
+from galewatch.log.client import LogClient
+from tests.cluster import QUICK, Cluster, small_inventory
+from tests.gate.server.conftest import ALL, await_seal, decide, gate_of, planting, stopped
+from tests.programs import eventually
+
+
+def files(cluster, name, kind):
+    return sorted((cluster.folder / "data" / name / "seals").glob(f"{kind}-*"))
+
+
+def first_folded(cluster, name, upgraded=False):
+    return cluster.plants / f"first-folded-{name}-{upgraded}"
+
+
+def flip_a_bit(path):
+    data = bytearray(path.read_bytes())
+    data[len(data) // 2] ^= 4
+    path.write_bytes(data)
+
+
+@contextlib.contextmanager
+def archive_down(cluster):
+    away = (cluster.plants / "archive").rename(cluster.plants / "away")
+    try:
+        yield
+    finally:
+        away.rename(cluster.plants / "archive")
+
+
+@pytest.fixture(scope="module")
+def made(cluster):
+    """Decisions that fill several chunks and part of another."""
+    for number in range(5):
+        for kind in "drain_host", "undrain_host", "undrain_host":
+            decision = decide(cluster, f"h{number}", kind=kind)
+            if decision["outcome"] == "act":
+                cluster.ended(decision)
+    await_seal(cluster)
+    assert len(files(cluster, "n1", "decisions")) >= 3
+    assert files(cluster, "n1", "actions")
+    return cluster.decisions()
+
+
+def assert_whole(cluster, made, on=None):
+    assert cluster.decisions(on=on)[: len(made)] == made
+    for decision in made:
+        if decision["outcome"] == "act":
+            assert cluster.json("GET", f"/v1/actions/{decision['action']['id']}", on=on)["state"] == "done"
+
+
+def test_pages_and_filters_read_across_chunks(cluster, made):
+    def read(query):
+        return cluster.lines(f"/v1/decisions?{query}")
+
+    assert read("after=2&limit=9") == made[2:11]
+    assert read("target=h3") == [one for one in made if one["subject"] == "h3"]
+    blocked = [one for one in made if (one["kind"], one["outcome"]) == ("undrain_host", "blocked")]
+    assert read("kind=undrain_host&outcome=blocked&limit=4") == blocked[:4] != []
+    assert read(f"since={made[9]['time']}&until={made[12]['time']}") == made[9:13]
+    assert read("target=nobody&wait=0.5") == []
+    for query in "outcome=acted", "since=yesterday":
+        status, text = cluster.ask("GET", f"/v1/decisions?{query}")
+        assert (status, query.split("=")[0].encode() in text) == (400, True)
+
+
+def test_an_action_is_found_only_by_its_whole_id(cluster, made):
+    assert cluster.ask("GET", f"/v1/actions/x{made[0]['action']['id']}")[0] == 404
+
+
+def test_a_wiped_member_starts_from_a_seal_and_copies_the_history_while_the_archive_is_down(cluster, made):
+    sealed_by = gate_of(cluster, "n1")["index"]
+    await_seal(cluster)
+    with archive_down(cluster), stopped(cluster, "n2"):
+        shutil.rmtree(cluster.folder / "data/n2")
+        first_folded(cluster, "n2").unlink()
+    assert int(first_folded(cluster, "n2").read_text()) > sealed_by
+    for kind in "decisions", "actions":
+        assert [path.name for path in files(cluster, "n2", kind)] == [p.name for p in files(cluster, "n1", kind)]
+    assert_whole(cluster, made, on="n2")
+
+
+def test_old_snapshots_are_dropped(cluster, made):
+    old = {path.name for path in files(cluster, "n1", "snapshot")[-2:]}
+    eventually(lambda: old - {path.name for path in files(cluster, "n1", "snapshot")}, "one to go")
+
+
+def test_damage_that_nobody_reads_is_found_and_repaired(cluster, made):
+    path = files(cluster, "n3", "actions")[0]
+    sound = path.read_bytes()
+    flip_a_bit(path)
+    eventually(lambda: path.read_bytes() == sound, "the scrub")
+
+
+def test_a_chunk_that_is_damaged_on_all_five_is_a_trouble_until_the_archive_supplies_it(cluster, made):
+    first = files(cluster, "n1", "decisions")[0].name
+    eventually(lambda: list((cluster.plants / "archive").rglob(first)), "the chunk to be archived")
+    with archive_down(cluster):
+        with stopped(cluster, *ALL):
+            for name in ALL:
+                flip_a_bit(files(cluster, name, "decisions")[0])
+        assert cluster.http("GET", "/v1/decisions")[0] == 503
+        assert cluster.lines("/v1/decisions?after=4&limit=5") == made[4:9]
+        troubles = eventually(lambda: gate_of(cluster, "n1")["troubles"], "a trouble")
+        assert [trouble["key"] for trouble in troubles] == ["history_lost"]
+        cluster.wait_ready()
+    assert_whole(cluster, made)
+    eventually(lambda: not gate_of(cluster, "n1")["troubles"], "the trouble to end")
+
+
+def test_a_restart_with_no_room_for_seals_deletes_nothing_and_goes_on_deciding(cluster, made):
+    before = files(cluster, "n1", "decisions")
+    with stopped(cluster, *ALL):
+        (cluster.plants / "full").touch()
+    later = [decide(cluster, "h9", kind="undrain_host") for _ in range(6)]
+    eventually((cluster.plants / "refused-n1").exists, "a write to be refused")
+    assert cluster.decisions()[-6:] == later
+    assert_whole(cluster, made)
+    assert files(cluster, "n1", "decisions") == before
+    (cluster.plants / "full").unlink()
+    await_seal(cluster)
+    assert len(files(cluster, "n1", "decisions")) > len(before)
+
+
+def test_seals_that_are_newer_than_a_restored_log_are_not_used(cluster, made):
+    with stopped(cluster, *ALL):
+        for name in ALL:
+            shutil.copytree(cluster.folder / "data" / name / "log", cluster.plants / "backup" / name)
+    before = cluster.decisions()
+    for _ in range(6):
+        decide(cluster, "h38", kind="undrain_host")
+    await_seal(cluster)
+    with stopped(cluster, *ALL):
+        shutil.rmtree(cluster.folder / "witness")
+        for name in ALL:
+            shutil.rmtree(cluster.folder / "data" / name / "log")
+            (cluster.plants / "backup" / name).rename(cluster.folder / "data" / name / "log")
+    assert cluster.decisions() == before
+    assert decide(cluster, "h39", kind="undrain_host")["number"] == len(before) + 1
+
+
+def test_a_later_release_takes_over_without_folding_any_entry_of_the_old_rules(cluster, made):
+    def upgrade(name):
+        cluster.kill(name)
+        (cluster.plants / f"upgraded-{name}").touch()
+        cluster.start(name)
+
+    old_rules = gate_of(cluster, "n1")["newest_rules"]
+    upgrade("n1")
+    upgrade("n2")
+    under_old = decide(cluster, "h37", kind="undrain_host", on="n5")
+    folded_under_old = gate_of(cluster, "n5")["index"]
+    upgrade("n3")
+    for name in ALL[:3]:
+        eventually(lambda on=name: cluster.status(on)["ready"], "the new gates to take over")
+        assert gate_of(cluster, name)["newest_rules"] == old_rules + 1
+        assert int(first_folded(cluster, name, upgraded=True).read_text()) > folded_under_old
+    eventually(lambda: "upgrade this machine" in (cluster.plants / "n5.log").read_text(), "the old to stop")
+    under_new = decide(cluster, "h36", kind="undrain_host", on="n1")
+    upgrade("n4")
+    upgrade("n5")
+    cluster.wait_ready()
+    assert cluster.decisions(on="n5")[-2:] == [under_old, under_new]
+    assert_whole(cluster, made, on="n5")
+
+
+def test_a_log_from_before_marks_is_not_folded_and_one_member_can_supply_its_first_seal(tmp_path):
+    async def converted():
+        with contextlib.closing(LogClient(Site.load(cluster.folder, "n1"))) as log:
+            gate = Gate()
+            gate.apply(await log.entries(1, 30))
+            return gate
+
+    (tmp_path / "older-release").touch()
+    cluster = Cluster(tmp_path / "cluster")
+    cluster.plants = tmp_path
+    asyncio.run(cluster.init(small_inventory(), None, QUICK))
+    with planting(tmp_path):
+        try:
+            for name in ALL:
+                cluster.start(name)
+            eventually(lambda: "to convert the data" in (tmp_path / "n1.log").read_text(), "the gate to wait")
+            gate = asyncio.run(converted())
+            write_first_seal(cluster.folder / "data/n4", gate, [], [])
+            cluster.wait_ready()
+            assert {int(first_folded(cluster, name).read_text()) for name in ALL} == {gate.clock.index + 1}
+        finally:
+            for name in cluster.running:
+                cluster.kill(name)
