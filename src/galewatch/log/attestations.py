@@ -92,6 +92,8 @@ class Attested(msgspec.Struct):
     confirmed: int = 0
     """Output up to this index may leave a gate whose digest there is `digest`."""
     digest: str = ""
+    confirmed_by: tuple[str, ...] = ()
+    """The two whose marks last matched."""
     wanted: int = 0
     set_aside: list[int] = []
     """The indexes of the entries that no gate or replica may fold."""
@@ -149,6 +151,7 @@ class Attested(msgspec.Struct):
             digest = mark.digest_at(index)
             agree = other.member != mark.member and digest == other.digest_at(index)
             if agree and digest is not None and index > self.confirmed:
+                self.confirmed_by = mark.member, other.member
                 self._confirm(index, digest)
 
     def _extends_confirmed(self, mark: Mark) -> bool:

@@ -91,6 +91,20 @@ class Scene:
             if self.wipes_left and fold.read_index:
                 yield "wipe", name
 
+    def key(self):
+        gates = [
+            (
+                fold.gate.digest,
+                fold.confirmer.epoch,
+                self.failed_in.get(name),
+                bool(fold.confirmer.released),
+                bool(fold.confirmer.mark()),
+                self.has_unread_statement(name),
+            )
+            for name, fold in self.folds.items()
+        ]
+        return repr((gist(self.log.attested), gates, self.wipes_left, sorted(self.released)))
+
     def has_unread_statement(self, name):
         unread = self.log.entries[max(1, self.folds[name].attested.index) :]
         return any(msgspec.msgpack.decode(one.payload)[1] == name for one in unread)
@@ -131,29 +145,30 @@ class Scene:
                     self.mark(name)
 
 
-def explore(statements_max):
-    """Every state that can be reached while the gates write so many statements."""
-    first = pickle.dumps(Scene())
-    seen, waiting = set(), [first]
+def gist(attested):
+    """The only output is at entry 1, so it does not matter how far beyond that a statement reaches."""
+    marks = sorted((member, mark.digests[-1][1]) for member, mark in attested.marks.items())
+    return attested.epoch, attested.digest, bool(attested.wanted), marks, sorted(attested.failures)
+
+
+def explore():
+    """Every state that can be reached, once each."""
+    seen, waiting = set(), [pickle.dumps(Scene())]
     while waiting:
         saved = waiting.pop()
         scene = pickle.loads(saved)
-        moves = list(scene.moves()) if len(scene.log.entries) <= statements_max else []
+        moves = list(scene.moves())
         yield scene
         for move, *arguments in moves:
             scene = pickle.loads(saved)
             getattr(scene, move)(*arguments)
-            gates = [
-                (fold.read_index, fold.attested.index, fold.gate.digest) for fold in scene.folds.values()
-            ]
-            key = repr((scene.log.entries, gates, sorted(scene.failed_in.items()), scene.wipes_left))
-            if (key, frozenset(scene.released)) not in seen:
-                seen.add((key, frozenset(scene.released)))
+            if (key := scene.key()) not in seen:
+                seen.add(key)
                 waiting.append(pickle.dumps(scene))
 
 
 def outcomes():
-    for scene in explore(statements_max=4):
+    for scene in explore():
         scene.settle()
         assert all(fold.confirmer.released for fold in scene.folds.values()), "a gate is stuck"
         yield frozenset(scene.released)
@@ -171,12 +186,12 @@ def test_that_search_finds_two_histories_if_a_confirmed_entry_can_be_set_aside(m
         on_failure(attested, failure)
 
     monkeypatch.setattr(Attested, "_on_failure", forgetting)
-    assert any(len(scene.released) > 1 for scene in explore(statements_max=6))
+    assert any(len(scene.released) > 1 for scene in explore())
 
 
 def test_that_search_finds_the_faulty_history_if_output_is_not_held(monkeypatch):
     monkeypatch.setattr(Confirmer, "released", property(lambda confirmer: confirmer._index))
-    assert any("wrong" in scene.released for scene in explore(statements_max=1))
+    assert any("wrong" in scene.released for scene in explore())
 
 
 def mark(member, through, *digests, epoch=0):

@@ -41,9 +41,16 @@ class Confirmer:
         return self._held[0] - 1 if self._held else self._index
 
     @property
-    def awaits_another(self) -> bool:
-        """Whether this gate's mark is in the log, and a second member's would release something."""
-        return bool(self._held) and self.member in self.attested.marks
+    def is_reserve(self) -> bool:
+        """Two marks are enough, so the two that matched last go first, and the rest only if those are late."""
+        return bool(self.attested.confirmed_by) and self.member not in self.attested.confirmed_by
+
+    @property
+    def wanted(self) -> int:
+        """The last index that this gate has folded and for which some member waits, or 0."""
+        by_others = self.attested.wanted if self.attested.wanted <= self._index else 0
+        wanted = max(by_others, self._held[-1] if self._held else 0)
+        return wanted if wanted > self.attested.confirmed else 0
 
     def read(self, entries: Iterable[Entry]) -> None:
         for entry in entries:
@@ -67,16 +74,15 @@ class Confirmer:
 
     def mark(self) -> Mark | None:
         """None unless some member waits for output that this gate has folded and not yet marked."""
-        attested, own = self.attested, self._held[-1] if self._held else 0
-        wanted = max(own, attested.wanted if attested.wanted <= self._index else 0)
-        if wanted <= attested.confirmed:
+        attested, wanted = self.attested, self.wanted
+        if not wanted:
             return None
         digests, beyond = self._digests[:DIGESTS_PER_MARK_MAX], self._digests[DIGESTS_PER_MARK_MAX:][:1]
         through = beyond[0][0] - 1 if beyond else self._index
         standing, needed = attested.marks.get(self.member), min(wanted, through)
-        if standing and standing.digest_at(needed) == digest_at(digests, needed) and attested.wanted >= own:
+        if standing and standing.digest_at(needed) == digest_at(digests, needed) and attested.wanted >= wanted:
             return None
-        return Mark(self.member, self.epoch, own, through, digests)
+        return Mark(self.member, self.epoch, wanted, through, digests)
 
     def _note_confirmation(self) -> None:
         if self.attested.confirmed > (self._unchecked[-1][0] if self._unchecked else self.confirmed):

@@ -34,8 +34,9 @@ UNPACKED_EVENTS_MAX = 1_000_000
 """The gate applies no more until so many have been packed for the feeds."""
 MARK_GAP_S = 0.025
 """From one of a gate's marks to its next. Output after a quiet spell is marked at once."""
-SHORT_LINGER_S = 0.003
-"""Between reads of the log while another member's mark is all that some output lacks."""
+RESERVE_AFTER_S = 0.08
+"""How long a gate leaves some output to the two that marked last. It allows for their pause between reads of
+the log, a commit, and its own pause."""
 
 
 async def attest(log: LogClient, statement: Attestation) -> int:
@@ -84,8 +85,7 @@ class Follower:
 
     async def _linger(self) -> None:
         """Unless a request is waiting."""
-        linger_s = SHORT_LINGER_S if self.fold.confirmer.awaits_another else passes.LINGER_S
-        await self._demand.wait(lambda: self._demanded > self.fold.read_index, linger_s)
+        await self._demand.wait(lambda: self._demanded > self.fold.read_index, passes.LINGER_S)
 
     async def _keep_applying(self) -> NoReturn:
         while True:
@@ -123,11 +123,16 @@ class Follower:
         loop, confirmer = asyncio.get_running_loop(), self.fold.confirmer
         while True:
             await self.bell.wait(confirmer.mark, api.WAIT_S)
+            if confirmer.is_reserve and await self._confirmed_by_others(confirmer.wanted):
+                continue
             if mark := confirmer.mark():
                 began = loop.time()
                 with contextlib.suppress(Unavailable):
                     await self._attest(mark)
                 await asyncio.sleep(began + MARK_GAP_S - loop.time())
+
+    async def _confirmed_by_others(self, index: int) -> bool:
+        return await self.bell.wait(lambda: self.fold.attested.confirmed >= index, RESERVE_AFTER_S)
 
     async def _attest(self, statement: Attestation) -> None:
         index = await attest(self._log, statement)
