@@ -26,6 +26,8 @@ DECISIONS_LIMIT_MAX = 100_000
 PAGE_BYTES_MAX = 32 << 20
 OUTCOMES = get_args(Outcome)
 WAIT_S_MAX = 3600
+GENERATION_AFTER_HEADER = "Galewatch-Generation-After"
+"""How many decisions there were when the cluster was last restored. Later numbers may be used again."""
 TEXT_MAX = 1024
 PARAMS_MAX = 32
 QUORUM_CHECK_EVERY_S = 0.4
@@ -50,7 +52,9 @@ async def get_decisions(request: web.Request) -> web.Response:
         )
         lines = await _fill_page(backend, found, limit, wanted)
         if lines or loop.time() >= deadline or request.transport is None:
-            return lines_response(b"\n".join([*lines, b""]))
+            response = lines_response(b"\n".join([*lines, b""]))
+            response.headers[GENERATION_AFTER_HEADER] = str(backend.settings.controls.generation_after)
+            return response
         after = max(after, found.total)
 
 

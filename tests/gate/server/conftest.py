@@ -25,14 +25,19 @@ def cluster(tmp_path_factory):
     folder = tmp_path_factory.mktemp("seals")
     (folder / "archive").mkdir()
     options = "--archive", folder / "archive"
-    with planting(folder), webhook() as target, running_cluster(folder, actuator=target.url, extra=options) as running:
+    with (
+        planting(folder),
+        webhook() as target,
+        running_cluster(folder, actuator=target.url, extra=options) as running,
+    ):
         running.target, running.plants = target, folder
         yield running
 
 
 def order(cluster, target, reason="", kind="drain_host"):
     prefix = cluster.json("GET", "/v1/head")["position"]
-    return {"key": os.urandom(8).hex(), "kind": kind, "target": target, "prefix": prefix, "reason": reason}
+    fields = {"kind": kind, "target": target, "prefix": prefix, "reason": reason, "override_hold_down": True}
+    return {"key": os.urandom(8).hex(), **fields}
 
 
 def decide(cluster, target, reason="", kind="drain_host", on=None):

@@ -1,7 +1,7 @@
 """Runs inside each gate process of a test's cluster, as `sitecustomize`, and plants what the test asks for.
 
-A record whose text has `plant:HOW:NAMES:` makes the named machines' gates go wrong on it. Files beside this one
-turn on the rest.
+A record whose text has `plant:HOW:NAMES:` makes the named machines' gates go wrong on it. Files beside this
+one turn on the rest.
 """
 
 import errno

@@ -39,7 +39,9 @@ def test_a_file_under_another_name_is_not_served(tmp_path):
 
 def test_a_first_seal_holds_the_rows_that_it_was_given_and_is_the_same_on_every_member(tmp_path, monkeypatch):
     monkeypatch.setattr(rows, "CHUNK_ROWS", 3)
-    one, other = (write_first_seal(tmp_path / n, Gate(), decisions(*range(1, 9)), decisions(5, 2)) for n in "ab")
+    one, other = (
+        write_first_seal(tmp_path / n, Gate(), decisions(*range(1, 9)), decisions(5, 2)) for n in "ab"
+    )
     assert one == other
     files = Files(tmp_path / "a")
     history, checkpoint = snapshot.parse(files.read(one.snapshot)[1])

@@ -66,7 +66,7 @@ def start(name, log):
 
 
 class Scene:
-    """Three gates and one doubtful record. Each may fail on it or not at any try, and one may get it wrong."""
+    """Three gates and one doubtful record. Each may fail on it at any try, and one may get it wrong."""
 
     def __init__(self):
         self.log, self.wipes_left, self.released = Log(), 1, set()
@@ -85,6 +85,7 @@ class Scene:
                     yield "read", name, "wrong"
             if fold.read_index < len(self.log.entries):
                 yield "read", name, "folded"
+                yield "consult_ledger", name
             # A mark can be long on its way, so it may rest on an old reading. The driver awaits its entry.
             if fold.confirmer.mark() and not self.has_unread_statement(name):
                 yield "mark", name
@@ -120,8 +121,20 @@ class Scene:
         except Restart:
             self.folds[name] = start(name, self.log)
         else:
-            if fold.confirmer.released:
-                self.released.add(fold.gate.digest)
+            self.note_release(fold)
+
+    def consult_ledger(self, name):
+        fold = self.folds[name]
+        try:
+            fold.confirmer.learn(self.log.copy_of_ledger())
+        except Restart:
+            self.folds[name] = start(name, self.log)
+        else:
+            self.note_release(fold)
+
+    def note_release(self, fold):
+        if fold.confirmer.released:
+            self.released.add(fold.gate.digest)
 
     def mark(self, name):
         self.log.say(self.folds[name].confirmer.mark())

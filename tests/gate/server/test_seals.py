@@ -10,7 +10,7 @@ from galewatch.cluster.config import Site
 from galewatch.gate.gate import Gate
 from galewatch.gate.server.handover import write_first_seal
 from galewatch.log.client import LogClient
-from tests.cluster import QUICK, Cluster, small_inventory
+from tests.cluster import QUICK, Cluster, samples, small_inventory
 from tests.gate.server.conftest import ALL, await_seal, decide, gate_of, planting, stopped
 from tests.programs import eventually
 
@@ -86,13 +86,32 @@ def test_a_wiped_member_starts_from_a_seal_and_copies_the_history_while_the_arch
         first_folded(cluster, "n2").unlink()
     assert int(first_folded(cluster, "n2").read_text()) > sealed_by
     for kind in "decisions", "actions":
-        assert [path.name for path in files(cluster, "n2", kind)] == [p.name for p in files(cluster, "n1", kind)]
+        assert [path.name for path in files(cluster, "n2", kind)] == [
+            p.name for p in files(cluster, "n1", kind)
+        ]
     assert_whole(cluster, made, on="n2")
 
 
-def test_old_snapshots_are_dropped(cluster, made):
-    old = {path.name for path in files(cluster, "n1", "snapshot")[-2:]}
-    eventually(lambda: old - {path.name for path in files(cluster, "n1", "snapshot")}, "one to go")
+def test_a_gate_that_loaded_a_snapshot_goes_on_to_make_the_same_ones_as_the_rest(cluster, made):
+    cluster.send(samples("hw_errors", 50, host="h25") + samples("hw_errors", 50, count=1, host="h15"))
+    cluster.ended(cluster.decided("drain_host", "h25"))
+    with stopped(cluster, "n4"):
+        pass
+    for _ in range(3):
+        await_seal(cluster)
+    assert not [name for name in ALL if "disagrees" in (cluster.plants / f"{name}.log").read_text()]
+
+
+def test_old_snapshots_are_dropped_and_the_member_never_seems_to_lack_one(cluster, made):
+    seen = set()
+
+    def several_have_gone():
+        assert gate_of(cluster, "n1")["history_complete"]
+        present = set(files(cluster, "n1", "snapshot"))
+        seen.update(present)
+        return len(seen - present) >= 4
+
+    eventually(several_have_gone, "snapshots to be dropped")
 
 
 def test_damage_that_nobody_reads_is_found_and_repaired(cluster, made):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+from collections.abc import Sequence
 from typing import NoReturn
 
 from galewatch.cluster.config import Machine, Site
@@ -70,9 +71,9 @@ class Repair:
             log.warning("%s cannot be kept: %s", name, error)
         return content
 
-    def drop_snapshots(self, before: int, kept: list[Seal]) -> None:
+    def drop_snapshots(self, before: int, kept: Sequence[Seal] = ()) -> None:
         """Blocks. Later ones stay, since the log may know of seals that the caller does not."""
-        names = {seal.snapshot for seal in kept}
+        names = {seal.snapshot for seal in (*kept, *self.seals)}
         for name in self._files.names():
             if name.startswith(snapshot.KIND) and number_in(name) < before and name not in names:
                 self._files.remove(name)
@@ -95,7 +96,7 @@ class Repair:
                 retry_at = loop.time() + LOST_RETRY_S
             await self.fetch_all(missing)
             if seals := self.seals:
-                await asyncio.to_thread(self.drop_snapshots, seals[-1].index, seals)
+                await asyncio.to_thread(self.drop_snapshots, seals[-1].index)
 
     async def fetch_all(self, names: list[str]) -> bool:
         """Says whether each is now on this disk, or on nobody's."""

@@ -42,7 +42,7 @@ class Confirmer:
 
     @property
     def is_reserve(self) -> bool:
-        """Two marks are enough, so the two that matched last go first, and the rest only if those are late."""
+        """Two marks are enough. The two that matched last go first, and the rest only if those are late."""
         return bool(self.attested.confirmed_by) and self.member not in self.attested.confirmed_by
 
     @property
@@ -56,10 +56,15 @@ class Confirmer:
         for entry in entries:
             if entry.index > self.attested.index:
                 self.attested.apply(entry)
-                if self.attested.epoch != self.epoch:
-                    raise Restart(f"epoch {self.attested.epoch} begins at entry {entry.index}")
                 self._note_confirmation()
         self._check()
+
+    def learn(self, attested: Attested) -> None:
+        """Takes the ledger's copy. Marks are at the head, which a gate with a backlog has yet to read."""
+        if attested.index > self.attested.index:
+            self.attested = attested
+            self._note_confirmation()
+            self._check()
 
     def folded(self, index: int, digests: Digests) -> None:
         self._index = index
@@ -80,11 +85,17 @@ class Confirmer:
         digests, beyond = self._digests[:DIGESTS_PER_MARK_MAX], self._digests[DIGESTS_PER_MARK_MAX:][:1]
         through = beyond[0][0] - 1 if beyond else self._index
         standing, needed = attested.marks.get(self.member), min(wanted, through)
-        if standing and standing.digest_at(needed) == digest_at(digests, needed) and attested.wanted >= wanted:
+        if (
+            standing
+            and standing.digest_at(needed) == digest_at(digests, needed)
+            and attested.wanted >= wanted
+        ):
             return None
         return Mark(self.member, self.epoch, wanted, through, digests)
 
     def _note_confirmation(self) -> None:
+        if self.attested.epoch != self.epoch:
+            raise Restart(f"epoch {self.attested.epoch} has begun")
         if self.attested.confirmed > (self._unchecked[-1][0] if self._unchecked else self.confirmed):
             self._unchecked.append((self.attested.confirmed, self.attested.digest))
 

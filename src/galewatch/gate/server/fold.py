@@ -50,12 +50,16 @@ class Fold:
         self, member: str, attested: Attested, gate: Gate, history: History, period: int, suspects: range
     ) -> None:
         """`period` is the number of the seal at which the gate stands. `suspects` are folded one by one."""
-        self.gate, self.history, self.attested, self.suspects = gate, history, attested, suspects
+        self.gate, self.history, self.suspects = gate, history, suspects
         self.confirmer = Confirmer(member, attested, gate.clock.index, gate.digest)
         self.read_index, self._period = gate.clock.index, period
         self._set_aside = frozenset(attested.set_aside)
         self._unreleased: deque[int] = deque()
         """The index at which each decision was made, for those that were held when last asked."""
+
+    @property
+    def attested(self) -> Attested:
+        return self.confirmer.attested
 
     @property
     def decisions_released(self) -> int:

@@ -34,9 +34,9 @@ UNPACKED_EVENTS_MAX = 1_000_000
 """The gate applies no more until so many have been packed for the feeds."""
 MARK_GAP_S = 0.025
 """From one of a gate's marks to its next. Output after a quiet spell is marked at once."""
-RESERVE_AFTER_S = 0.08
+RESERVE_AFTER_S = 0.06
 """How long a gate leaves some output to the two that marked last. It allows for their pause between reads of
-the log, a commit, and its own pause."""
+the log, and for a commit."""
 
 
 async def attest(log: LogClient, statement: Attestation) -> int:
@@ -122,23 +122,33 @@ class Follower:
     async def _mark(self) -> NoReturn:
         loop, confirmer = asyncio.get_running_loop(), self.fold.confirmer
         while True:
-            await self.bell.wait(confirmer.mark, api.WAIT_S)
-            if confirmer.is_reserve and await self._confirmed_by_others(confirmer.wanted):
-                continue
-            if mark := confirmer.mark():
+            await self.bell.wait(lambda: confirmer.wanted, api.WAIT_S)
+            wanted = confirmer.wanted
+            if confirmer.is_reserve:
+                await self._await_confirmation(wanted, RESERVE_AFTER_S)
+            if wanted > confirmer.attested.confirmed:
                 began = loop.time()
-                with contextlib.suppress(Unavailable):
-                    await self._attest(mark)
+                if mark := confirmer.mark():
+                    with contextlib.suppress(Unavailable):
+                        await self._attest(mark)
+                await self._await_confirmation(wanted, MARK_GAP_S)
                 await asyncio.sleep(began + MARK_GAP_S - loop.time())
 
-    async def _confirmed_by_others(self, index: int) -> bool:
-        return await self.bell.wait(lambda: self.fold.attested.confirmed >= index, RESERVE_AFTER_S)
+    async def _await_confirmation(self, index: int, timeout_s: float) -> None:
+        """Looks in the ledger half way and at the end, unless the entries that are read show it first."""
+        for _ in range(2):
+            if await self.bell.wait(lambda: self.fold.attested.confirmed >= index, timeout_s / 2):
+                return
+            with contextlib.suppress(Unavailable):
+                await self._consult_ledger(0)
 
     async def _attest(self, statement: Attestation) -> None:
-        index = await attest(self._log, statement)
-        self.hurry_to(index)
-        while not await self.bell.wait(lambda: self.fold.attested.index >= index, api.WAIT_S):
-            pass
+        await self._consult_ledger(await attest(self._log, statement))
+
+    async def _consult_ledger(self, min_index: int) -> None:
+        self.fold.confirmer.learn(await self._log.attested(min_index))
+        self._sealer.check()
+        self.bell.ring()
 
 
 def _count(entries: list[Entry]) -> int:

@@ -31,7 +31,7 @@ class Sealer:
         bell: Bell,
         attest: Callable[[Attestation], Awaitable[None]],
     ) -> None:
-        """`bell` rings at each change to the fold. `attest` returns once the fold has read its entry."""
+        """`bell` rings at each change to the fold. `attest` returns once the fold knows the outcome."""
         self._fold, self._files, self._repair, self._bell, self._attest = fold, files, repair, bell, attest
         self._candidate: Candidate | None = None
         self._written: Seal | None = None
