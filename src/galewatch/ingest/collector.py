@@ -15,6 +15,9 @@ from galewatch.policy.schema import Policy, Signal
 
 BYTES_AN_EVENT = 150
 """Besides its names, labels and text."""
+VARIANTS_REMEMBERED = 40_000
+_variants: dict[int, int] = {}
+_ROOM_IF_DECLARED = limits.EXPANDED_BYTES_MAX + limits.RESERVED_BYTES
 
 Sample = tuple[float, float | None]
 """A time in seconds, and a value."""
@@ -63,7 +66,7 @@ class Collector:
         samples: Iterable[Sample],
         text: str | None = None,
     ) -> None:
-        """Adds samples of one series, and takes over `labels`.
+        """Adds samples of one series, and takes over `labels`. It always reads `samples` to their end.
 
         A value that is not finite, such as 0/0 or a stale marker, is no value.
         """
@@ -71,7 +74,7 @@ class Collector:
             cause = f"has over {limits.LABELS_MAX} labels"
             return self.reject(name, cause if name else "has no name", sum(1 for _ in samples))
         labels.pop("", None)  # No protocol allows this key, and `_first` uses it for none.
-        names, collected, room = self._names, self.collected, limits.EXPANDED_BYTES_MAX
+        names, collected = self._names, self.collected
         signal = names.signals.get(name, name)
         declared = self._signals.get(signal)
         if declared and (subject := self._take_subject(declared, labels)):
@@ -80,17 +83,13 @@ class Collector:
             replica = labels.pop(_first(names.replica, labels), None)
             if name != signal:  # Several metrics or alerts may be one signal.
                 labels["__name__"] = name
-            which, kept = variant(origin, labels, replica), None
-            size, room = (
-                len(service or "") + len(host or "") + len(tenant or ""),
-                room + limits.RESERVED_BYTES,
-            )
+            which, kept = _variant(origin, labels, replica), None
+            size, room = len(service or "") + len(host or "") + len(tenant or ""), _ROOM_IF_DECLARED
         else:
             # The policy cannot place this event, so keep all that a person or a later policy would need to.
-            service, host, tenant = (
-                labels.get(_first(keys, labels)) for keys in (names.service, names.host, names.tenant)
-            )
-            which, kept = int(origin), labels or None
+            service, host = labels.get(_first(names.service, labels)), labels.get(_first(names.host, labels))
+            tenant = labels.get(_first(names.tenant, labels))
+            which, kept, room = int(origin), labels or None, limits.EXPANDED_BYTES_MAX
             size = len(signal) + sum(map(len, labels)) + sum(map(len, labels.values()))
         if text:
             size += len(text)
@@ -139,6 +138,16 @@ class Collector:
         if signal.of == "host":
             return None, name, None
         return (name, None, None) if signal.of == "service" else (None, None, name)
+
+
+def _variant(origin: Origin, labels: dict[str, str], replica: str | None) -> int:
+    """The same few sets of labels come at every scrape. Keyed by their hash, long ones cost no more."""
+    key = hash((origin, replica, *labels, *labels.values()))
+    if (known := _variants.get(key)) is None:
+        if len(_variants) >= VARIANTS_REMEMBERED:
+            _variants.clear()
+        known = _variants[key] = variant(origin, labels, replica)
+    return known
 
 
 def _first(keys: list[str], labels: dict[str, str]) -> str:

@@ -100,7 +100,8 @@ def decode_logs(body: bytes, policy: Policy, *, as_json: bool, now: float) -> Co
                     text = str(content).removesuffix(".0")  # A build number.
                 else:
                     value = float(content)
-                collector.add(name, labels, Origin.SCRAPE, [(ts, value)], text)
+                # A record is no copy of a scrape, and comes when it likes.
+                collector.add(name, labels, Origin.PLAIN, [(ts, value)], text)
     return collector.collected
 
 

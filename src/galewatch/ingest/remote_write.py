@@ -40,19 +40,11 @@ def _request_class(repeated: set[str]) -> Any:
 
 
 WriteRequest = _request_class({"WriteRequest.timeseries", "TimeSeries.labels", "TimeSeries.samples"})
-_Merged = _request_class({"Label.name", "Label.value"})
-"""Protobuf merges the repeats of a message that is not declared repeated. So this reads a request as one list
-of all its labels' names and one of their values, and saves making an object for each label."""
 
-
-def _label_pairs(body: bytes, all_series: list[Any], count: int) -> Iterator[tuple[str, str]]:
-    with contextlib.suppress(message.DecodeError):
-        merged = _Merged.FromString(body).timeseries.labels
-        if (
-            len(merged.name) == len(merged.value) == count
-        ):  # An empty string is left out, and shifts the rest.
-            return zip(merged.name[:], merged.value[:], strict=True)
-    return ((pair.name, pair.value) for series in all_series for pair in series.labels)
+# Protobuf merges the repeats of a message that is not declared repeated. So these two read a request as if it
+# were one series, and its labels as a list of names and a list of values, which saves an object for each.
+_AsOneSeries = _request_class({"TimeSeries.labels", "TimeSeries.samples"})
+_AsOneLabel = _request_class({"Label.name", "Label.value"})
 
 
 def decode_remote_write(body: bytes, policy: Policy, *, snappy: bool = True) -> Collected:
@@ -61,26 +53,30 @@ def decode_remote_write(body: bytes, policy: Policy, *, snappy: bool = True) -> 
         if snappy:
             check_size(cramjam.snappy.decompress_raw_len(body), REMOTE_WRITE_BYTES_MAX)
             body = bytes(cramjam.snappy.decompress_raw(body))
-        request = parse_protobuf(WriteRequest, body)
+        request, merged = parse_protobuf(WriteRequest, body), parse_protobuf(_AsOneSeries, body).timeseries
     except cramjam.DecompressionError as error:
         raise InvalidInput(f"the body is not in snappy's block format: {error}") from None
     except message.DecodeError as error:
         raise InvalidInput(f"the body is not a remote write 1.0 request: {error}") from None
+    if max(len(request.timeseries), len(merged.samples)) > EVENTS_MAX:
+        raise TooLarge(f"the request holds over {EVENTS_MAX:,} events: send smaller batches")
 
     collector, rule, scrape = Collector("prometheus", policy), Origin.RULE, Origin.SCRAPE
-    if len(request.timeseries) > EVENTS_MAX:
-        raise TooLarge(f"the request holds over {EVENTS_MAX:,} series: send smaller batches")
-    all_series = request.timeseries[
-        :
-    ]  # A slice of a repeated field is quicker to walk than the field itself.
-    counts = [len(series.labels) for series in all_series]
-    pairs = _label_pairs(body, all_series, sum(counts))
-    for series, count in zip(all_series, counts, strict=True):
-        labels = dict(islice(pairs, count))
-        samples = [(sample.timestamp / 1000, sample.value) for sample in series.samples[:]]
-        if "" in labels.values():  # To Prometheus, that is the same as no label.
-            labels = {key: value for key, value in labels.items() if value}
+    pairs = _label_pairs(body, merged.labels)
+    samples = iter([(sample.timestamp / 1000, sample.value) for sample in merged.samples])
+    for series in request.timeseries:
+        labels = dict(islice(pairs, len(series.labels)))
         name = labels.pop("__name__", "")
         # Prometheus reserves the colon for the names of recording rules.
-        collector.add(name, labels, rule if ":" in name else scrape, samples)
+        collector.add(name, labels, rule if ":" in name else scrape, islice(samples, len(series.samples)))
     return collector.collected
+
+
+def _label_pairs(body: bytes, labels: Any) -> Iterator[tuple[str, str]]:
+    with contextlib.suppress(message.DecodeError):
+        lists = _AsOneLabel.FromString(body).timeseries.labels
+        # An empty string is usually left out, which would shift the rest.
+        if len(lists.name) == len(lists.value) == len(labels) and all(values := lists.value[:]):
+            return zip(lists.name[:], values, strict=True)
+    # To Prometheus, a label with no value is no label, and the collector drops one with no name.
+    return ((pair.value and pair.name, pair.value) for pair in labels)
