@@ -1,7 +1,5 @@
 """What all routes share: tokens and roles, errors, query numbers and bodies."""
 
-import functools
-import hashlib
 import hmac
 import logging
 from collections.abc import Awaitable, Callable
@@ -11,6 +9,7 @@ import msgspec
 from aiohttp import web
 
 from galewatch.client.client import GENERATION_HEADER
+from galewatch.cluster.config import token_digest
 from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate.controls import FIRST_TOKEN
 from galewatch.gate.records import Role
@@ -31,13 +30,6 @@ MESSAGE_CHARACTERS_MAX = 2000
 log = logging.getLogger(__name__)
 
 
-def token_digest(token: str) -> str:
-    return hashlib.sha256(token.encode(errors="replace")).hexdigest()
-
-
-_first_digest = functools.cache(token_digest)
-
-
 def authorize(request: web.Request, role: Role) -> str:
     """The name of the request's token, which must have this role. One that may operate may also read."""
     scheme, _, token = request.headers.get("Authorization", "").partition(" ")
@@ -46,7 +38,7 @@ def authorize(request: web.Request, role: Role) -> str:
     backend, digest = request.app[BACKEND], token_digest(token.strip())
     controls = backend.settings.controls
     if not controls.first_token_revoked and hmac.compare_digest(
-        digest, _first_digest(backend.site.cluster.token)
+        digest, backend.site.cluster.first_token_digest
     ):
         return FIRST_TOKEN
     grant = next((grant for grant in controls.tokens.values() if grant.digest == digest), None)
