@@ -18,10 +18,11 @@ from galewatch.policy.world import World
 START = 1_800_000_000.0
 
 
-def fleet(hosts=4, version="v1", services=("cart",)):
+def fleet(hosts=4, version="v1", services=("cart",), on=None):
     names = [f"h{number}" for number in range(hosts)]
     listed = [
-        {"id": one, "group": "g", "tenant": "t", "hosts": names[:3], "version": version} for one in services
+        {"id": one, "group": "g", "tenant": "t", "hosts": on or names[:3], "version": version}
+        for one in services
     ]
     inventory = {
         "hosts": [{"id": h, "rack": "r"} for h in names],

@@ -52,6 +52,36 @@ def test_what_was_failing_before_a_deploy_outlasts_a_new_name_and_threshold():
     assert stage.release().failing_before == ("errors",)
 
 
+@pytest.mark.parametrize(
+    ("values", "state"), [([0.5] * 3, "firing"), ([0] * 3, "clear"), ([0.5, 0.03, 0.5], "clear")]
+)
+def test_an_instance_that_leaves_while_firing_fails_in_its_successors_place_for_three_samples(values, state):
+    stage = Stage()
+    stage.errors(0, 0, 0, hosts=["h1", "h2"])
+    stage.errors(0.5, 0.5, 0.5, hosts=["h0"])
+    before = stage.reading("h0", "service_errors")
+    stage.edit(inventory=fleet(on=["h1", "h2", "h3"]))
+    stage.restart()
+    assert stage.reading("h3", "service_errors") == before
+    assert stage.seen.silent_hosts(stage.time + 200) == {"h1", "h2"}
+    stage.errors(*values[:2], hosts=["h3"])
+    assert stage.state("h3", "service_errors") == "firing"
+    stage.errors(values[2], hosts=["h3"])
+    after = stage.reading("h3", "service_errors")
+    assert (after.state, after.since) == (state, before.since if state == "firing" else stage.head)
+    stage.errors(*[0.03] * 9, hosts=["h3"])
+    assert stage.state("h3", "service_errors") == state
+
+
+def test_a_failure_is_passed_on_again_and_never_to_an_established_instance():
+    stage = Stage(inventory=fleet(hosts=5))
+    stage.errors(0, 0, 0, hosts=["h1", "h2"])
+    stage.errors(0.5, 0.5, 0.5, hosts=["h0"])
+    for hosts, firing in (["h3"], ["h3"]), (["h4"], ["h4"]), ([], []):
+        stage.edit(inventory=fleet(hosts=5, on=["h1", "h2", *hosts]))
+        assert stage.seen.tracks.firing == {stage.series("error_rate", host) for host in firing}
+
+
 def test_a_subject_that_is_removed_and_added_again_is_new():
     stage = Stage()
     stage.hardware(50, 50, 50, host="h3")

@@ -3,6 +3,7 @@
 import math
 import random
 from collections import Counter
+from dataclasses import replace
 
 import pytest
 
@@ -169,5 +170,5 @@ def test_how_samples_are_cut_and_packed_changes_nothing(seed):
     stage.seen = Observations(stage.world, shipped := Notes())
     for cut in cuts:
         piece, whole = whole.split_after(cut)
-        stage.seen.fold(Samples.unpack(piece.pack([len(piece.series)])[0]))
+        stage.seen.fold(replace(Samples.unpack(piece.pack([len(piece.series)])[0]), strays=piece.strays))
     assert (stage.saved(), shipped.moves) == (expected, moves)

@@ -104,6 +104,13 @@ def test_servers_with_no_replica_label_need_three_scrapes_between_them(offsets):
     assert states == ["clear", "clear", "clear", "firing"]
 
 
+def test_a_server_with_a_replica_label_may_miss_scrapes():
+    stage = Stage()
+    for gap_s in 1, 1, 20:
+        stage.hardware(50, variant=LEFT, gap_s=gap_s)
+    assert stage.state() == "firing"
+
+
 def test_a_lone_server_with_jitter_needs_no_fourth_scrape():
     stage = Stage()
     for value, gap_s in (0, 5), (50, 5.5), (50, 4), (50, 6):

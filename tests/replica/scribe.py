@@ -1,6 +1,7 @@
 """A log in memory, written an event at a time, and replicas that read it."""
 
 from importlib.resources import files
+from types import SimpleNamespace
 
 import msgspec
 import zstandard
@@ -11,16 +12,17 @@ from galewatch.evidence.index import SeriesIndex
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.retraction import Retraction, retract
 from galewatch.evidence.samples import Samples
+from galewatch.gate.api import Evidence
 from galewatch.gate.records import Configure, Retract, pack_record
+from galewatch.gate.server.evidence import compress, evidence
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import parse_policy
 from galewatch.policy.world import Need, World
-from galewatch.replica.beliefs import Beliefs
 from galewatch.replica.deltas import Delta, Excerpt
 from galewatch.replica.divergence import settle
-from galewatch.replica.memory import Checkpoint, Memory
+from galewatch.replica.memory import Memory
 from tests.cluster import small_inventory
 from tests.evidence.stage import Notes
 
@@ -34,7 +36,6 @@ class Scribe:
         self.entries, self.retractions, self.time = [], [], 1e9
         self.seen = Observations(self.world, Notes())
         """What a gate would make of the log."""
-        self._worlds = {0: self.world}
 
     @property
     def head(self):
@@ -67,38 +68,34 @@ class Scribe:
         return at
 
     def edit(self, policy=None, inventory=None):
-        """Replicas must be `restarted` to take it."""
+        """Replicas must start again to take it."""
         old = self.world
         policy, inventory = parse_policy(policy) if policy else old.policy, inventory or old.inventory
         self.world = World(policy, inventory, old.catalog.extended(policy, inventory))
         self._index = SeriesIndex(self.world.catalog, policy.signals)
-        at = self.configure(policy, inventory, old.catalog.version)
-        self._worlds[at], self.seen = self.world, self.seen.after_edit(self.world, at, self.time)
-
-    def configure(self, policy, inventory, replaces):
         packed = zstandard.compress(msgspec.msgpack.encode(inventory))
-        return self._append(
-            Kind.RECORD, pack_record(Configure(replaces, "c", policy=policy, inventory=packed))
-        )
+        edit = Configure(old.catalog.version, "c", policy=policy, inventory=packed)
+        self.seen = self.seen.after_edit(self.world, self._append(Kind.RECORD, pack_record(edit)), self.time)
 
-    def replica(self, zone=0, *, after=0):
-        """One that has read the log, but for the first `after` entries."""
-        then = self._worlds[max(at for at in self._worlds if at <= after)]
-        size, version = then.catalog.size, then.catalog.version
-        nothing = Beliefs(then, zone).seen.save()
-        memory = Memory(self.world, zone, self.world.groups)
-        memory.adopt(Checkpoint(2, after, after, 0, size, nothing, version, then.packed))
-        return self.catch_up(memory)
+    def replica(self, zone=0, groups=None):
+        """One that starts from the gate's fold of the log so far."""
+        memory = Memory(self.world, zone, groups or self.world.groups)
+        clock = SimpleNamespace(index=self.head, position=self.head, time=self.time)
+        gate = SimpleNamespace(world=self.world, clock=clock, partition=SimpleNamespace(seen=self.seen))
+        packed = zstandard.decompress(compress(evidence(gate, memory.wanted)))
+        memory.start_from(msgspec.msgpack.decode(packed, type=Evidence))
+        return memory
+
+    def amnesiac(self, zone=1):
+        memory = self.replica(zone)
+        memory.beliefs.seen.facts.clear()
+        memory.beliefs.seen.histories.by_series.clear()
+        return memory
 
     def catch_up(self, memory):
         if memory.index < self.head:
             memory.replay(self.entries[memory.index :])
         return memory
-
-    def restarted(self, memory, zone=0):
-        fresh = Memory(self.world, zone, self.world.groups)
-        fresh.adopt(msgspec.msgpack.decode(memory.checkpoint(), type=Checkpoint))
-        return fresh
 
     def excerpt(self, *deltas):
         excerpt = Excerpt(self.world, self.head, self.retractions)

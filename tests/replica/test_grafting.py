@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.evidence.facts import Fact
+from galewatch.policy.parse import default_policy_text
 from galewatch.policy.world import Need
 from galewatch.replica.deltas import Delta, Outcome, graft
 from galewatch.replica.divergence import DELTAS_MAX
@@ -17,10 +18,6 @@ def eventful():
     log.failing_deploy()
     log.say("hw_errors", 0, host="h5")
     return log
-
-
-def amnesiac(log, zone=1):
-    return log.replica(zone, after=log.head - 1)
 
 
 def test_replicas_weigh_and_cite_differently_at_no_distance():
@@ -38,7 +35,7 @@ def test_a_grafted_fact_changed_where_the_peers_did():
     _, mistake = log.say("burn_in", 1, 0, host="h0")
     at = log.retract("burn_in", mistake, mistake, host="h0")
     log.say("hw_errors", 0, host="h5")
-    whole, forgetful = log.replica(), amnesiac(log)
+    whole, forgetful = log.replica(), log.amnesiac()
     assert log.round(forgetful, whole).repaired == 1
     assert held(forgetful, "fact") == [1]
     assert (
@@ -59,7 +56,7 @@ def test_distance_is_taken_at_the_askers_prefix():
 
 def test_a_graft_repairs_forgetting_in_the_receivers_own_weights_and_only_once():
     log = eventful()
-    whole, forgetful = log.replica(), amnesiac(log)
+    whole, forgetful = log.replica(), log.amnesiac()
     deltas = whole.compare(forgetful.view()).deltas
     assert log.round(forgetful, whole).repaired == 3
     assert distance(forgetful, whole) == 0
@@ -82,7 +79,7 @@ def test_beliefs_about_a_service_are_still_repaired_after_the_inventory_changes_
     changed, *others = old.inventory.services
     inventory = replace(old.inventory, services=[replace(changed, hosts=hosts), *others])
     log.edit(inventory=inventory)
-    whole, forgetful = log.catch_up(log.restarted(before)), amnesiac(log)
+    whole, forgetful = log.replica(), log.amnesiac()
     assert log.round(forgetful, whole).outcomes == {Outcome.GRAFTED: 3}
     assert distance(forgetful, whole) == 0
     assert forgetful.beliefs.seen.notices("s0") == before.beliefs.seen.notices("s0")
@@ -90,7 +87,7 @@ def test_beliefs_about_a_service_are_still_repaired_after_the_inventory_changes_
 
 def test_four_that_forgot_do_not_outvote_one_that_remembers():
     log = eventful()
-    whole, others = log.replica(), [amnesiac(log, zone) for zone in range(1, 5)]
+    whole, others = log.replica(), [log.amnesiac(zone) for zone in range(1, 5)]
     for other in others:
         outcome = log.round(whole, other)
         assert (outcome.repaired, outcome.still_wrong) == (0, 0)
@@ -104,7 +101,7 @@ def test_four_that_forgot_do_not_outvote_one_that_remembers():
 )
 def test_a_fact_with_false_or_missing_evidence_is_rejected(forged):
     log = eventful()
-    delta, receiver = Delta.of(log.replica().beliefs, log.series("burn_in", host="h0")), amnesiac(log)
+    delta, receiver = Delta.of(log.replica().beliefs, log.series("burn_in", host="h0")), log.amnesiac()
     delta = replace(delta, fact=Fact((replace(delta.fact.statements[-1], **forged),)))
     assert graft(receiver.beliefs, delta, log.excerpt(delta), log.head) is Outcome.REJECTED
     assert not receiver.beliefs.seen.facts
@@ -112,7 +109,7 @@ def test_a_fact_with_false_or_missing_evidence_is_rejected(forged):
 
 def test_a_deploy_that_the_log_does_not_show_is_rejected():
     log = eventful()
-    true, receiver = Delta.of(log.replica().beliefs, log.series("deploy", service="s0")), amnesiac(log)
+    true, receiver = Delta.of(log.replica().beliefs, log.series("deploy", service="s0")), log.amnesiac()
     first, latest = true.notices
     for delta in (
         replace(true, notices=(first, replace(latest, version="v9"))),
@@ -152,6 +149,24 @@ def test_only_the_replica_that_is_wrong_is_past_the_bound():
     for host in log.world.rack_of:
         log.say("burn_in", 1, host=host)
     log.say("hw_errors", 0, host="h5")
-    whole, forgetful = log.replica(), amnesiac(log)
+    whole, forgetful = log.replica(), log.amnesiac()
     assert log.round(whole, forgetful).still_wrong == 0
     assert [log.round(forgetful, whole).still_wrong for _ in range(2)] == [50, 0]
+
+
+def test_a_fact_from_before_its_host_joined_can_be_grafted():
+    log = Scribe(hosts=8)
+    log.say("burn_in", 1, host="h9")
+    log.edit(inventory=Scribe(hosts=12).world.inventory)
+    forgetful = log.amnesiac()
+    assert log.round(forgetful, log.replica()).repaired == 1
+    assert held(forgetful, "fact", target="h9") == [1]
+
+
+def test_notices_from_before_their_signal_was_renamed_can_be_grafted():
+    log = Scribe()
+    log.failing_deploy()
+    log.edit(default_policy_text().replace(b"  deploy: {", b"  release: {"))
+    forgetful = log.amnesiac()
+    assert log.round(forgetful, log.replica()).repaired == 1
+    assert [notice.version for notice in forgetful.beliefs.seen.notices("s0")][1:] == ["v2"]

@@ -1,15 +1,12 @@
 """Lineage, retraction and repair, through the commands and HTTP of five real machines."""
 
 import json
+import os
 import subprocess
 import sys
 
-import msgspec
 import pytest
 
-from galewatch import checkpoints
-from galewatch.evidence.facts import Fact
-from galewatch.replica.memory import Checkpoint
 from tests.cluster import running_cluster, samples, webhook
 from tests.programs import eventually
 
@@ -109,49 +106,24 @@ def test_a_bad_retraction_is_refused_with_its_cause(cluster, body, cause):
     assert status == 400 and cause in json.loads(text)["message"]
 
 
-def restart_damaged(cluster, name, after, damage):
-    """Restarts a machine from a checkpoint past position `after`, with `damage` done to its facts."""
-    path = cluster.folder / "data" / name / "replicas" / "checkpoint"
-
-    def saved():
-        sealed = checkpoints.read_sealed(path)
-        found = sealed and msgspec.msgpack.decode(checkpoints.unseal(sealed), type=Checkpoint)
-        return found and found.position > after and found
-
-    eventually(saved, "a checkpoint")
-    cluster.kill(name)
-    checkpoint = saved()
-    damage(checkpoint.observed.facts)
-    checkpoints.save(path, msgspec.msgpack.encode(checkpoint))
-    cluster.start(name)
-    eventually(lambda: cluster.status(name)["ready"], f"{name} to be ready")
-    return cluster.status(name)["replicas"]
+FORGETFUL = """
+import pathlib, sys
+if "replicas" in sys.orig_argv and pathlib.Path(__file__).with_name("forget").exists():
+    from galewatch.replica.memory import Memory
+    start_from = Memory.start_from
+    Memory.start_from = lambda memory, given: (given.observed.facts.clear(), start_from(memory, given))
+"""
 
 
-@pytest.fixture(scope="module")
-def stated(cluster):
-    return cluster.send(samples("burn_in", 1, 1, host="h30"))["first"]
-
-
-def test_a_checkpoint_that_the_log_refutes_is_not_loaded(cluster, stated):
-    def falsify(facts):
-        for series, fact in facts.items():
-            facts[series] = Fact(tuple(msgspec.structs.replace(one, value=7.0) for one in fact.statements))
-
-    assert restart_damaged(cluster, "n2", stated, falsify)["grafts"] == 0
-    assert "the log does not bear it out" in cluster.folder.with_name("n2.log").read_text()
-
-
-def test_a_replica_that_started_with_no_peer_to_ask_is_repaired_later(cluster, stated):
-    with cluster.paused("replicas", "n2", "n3", "n4", "n5"):
-        assert restart_damaged(cluster, "n1", stated, dict.clear)["grafts"] == 0
-    eventually(lambda: cluster.status("n1")["replicas"]["grafts"], "a graft")
-
-
-def test_a_majority_whose_checkpoints_lost_a_fact_is_repaired_by_the_rest(cluster, stated):
-    for name in "n2", "n3", "n4":
-        restart_damaged(cluster, name, stated, dict.clear)
-        eventually(lambda name=name: cluster.status(name)["replicas"]["grafts"], "a graft")
-    cluster.kill("n5")
-    cluster.send(samples("hw_errors", 50, host="h30"))
-    assert "under test" in cluster.decided("drain_host", "h30", "no_action")["supporters"][0]["summary"]
+def test_a_majority_that_lost_a_fact_is_repaired_by_the_rest(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(FORGETFUL)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with running_cluster(tmp_path) as cluster:
+        cluster.send(samples("burn_in", 1, 1, host="h30"))
+        (tmp_path / "forget").touch()
+        for name in "n2", "n3", "n4":
+            cluster.kill(name)
+            cluster.start(name)
+            eventually(lambda name=name: cluster.status(name)["ready"], f"{name} to be ready")
+            eventually(lambda name=name: cluster.status(name)["replicas"]["grafts"] == 1, "a graft")
+        assert cluster.status("n1")["replicas"]["grafts"] == 0

@@ -4,12 +4,12 @@ from galewatch.policy.world import Need
 from tests.replica.scribe import Scribe, held
 
 
-def test_an_earlier_fact_comes_back_from_before_a_checkpoint():
+def test_an_earlier_fact_comes_back_from_before_a_replica_started():
     log = Scribe()
     log.say("burn_in", 1, host="h0")
     (lie,) = log.say("burn_in", 0, host="h0")
     log.say("burn_in", 0, host="h1")
-    memory = log.restarted(log.replica())
+    memory = log.replica()
     at = log.retract("burn_in", lie, log.head, host="h0")
     log.catch_up(memory)
     assert (held(memory, "fact"), held(memory, "fact", target="h1")) == ([1], [0])

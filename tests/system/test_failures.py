@@ -156,7 +156,6 @@ def test_all_five_restart_and_nothing_is_lost_or_repeated(tmp_path, target):
         cluster.send(samples("burn_in", 1, 1, host="h15"))
         stored = cluster.json("POST", path, events)
         assert cluster.ended(cluster.decided("drain_host", "h5")) == "done"
-        eventually(lambda: (cluster.folder / "data/n1/replicas/checkpoint").exists(), "a checkpoint")
         log, decisions = cluster.lines("/v1/log?limit=100000"), cluster.decisions()
         for name in cluster.names:
             cluster.kill(name)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from galewatch.evidence.variants import Origin
+from galewatch.evidence.variants import Origin, names_its_server, origin_of
 from galewatch.native.skim import DEPTH, NEVER_QUIET, Range
 from galewatch.policy.schema import Condition
 
@@ -39,10 +39,11 @@ class Rules(NamedTuple):
     """The deploys that reset the condition, oldest first."""
 
 
-def scrape_s_of(origin: int, declared_s: float | None) -> float | None:
-    if origin == Origin.PLAIN:
-        return None
-    return declared_s or (0.0 if origin == Origin.SCRAPE else USUAL_SCRAPE_S)
+def scrape_s_of(variant: int, declared_s: float | None) -> float | None:
+    origin = origin_of(variant)
+    if origin == Origin.SCRAPE:
+        return declared_s or (None if names_its_server(variant) else 0.0)
+    return None if origin == Origin.PLAIN else declared_s or USUAL_SCRAPE_S
 
 
 class Machine(msgspec.Struct, array_like=True, gc=False):
@@ -57,6 +58,8 @@ class Machine(msgspec.Struct, array_like=True, gc=False):
     """From which `ts` to which it last fired. A deploy's late notice asks."""
     reset: Moment = LONG_AGO
     last_ts: float = -math.inf
+    owed: int = 0
+    """While it fires in the place of an instance that left: how many samples it has yet to take."""
 
     # The newest samples in a row that lead one way, which may be the state's own.
     leads: State | None = None
@@ -80,6 +83,8 @@ class Machine(msgspec.Struct, array_like=True, gc=False):
                 machine.take_deploys(resets, (ts, at))
             if ts >= machine.reset[0] and ts != -math.inf:
                 machine._take(ts, at, value, rules, position)
+                if machine.owed and not math.isnan(value):
+                    machine._pay(ts, rules.condition)
         return machine
 
     def take_deploys(self, resets: Sequence[Moment], before: Moment = (math.inf, 0)) -> None:
@@ -89,7 +94,7 @@ class Machine(msgspec.Struct, array_like=True, gc=False):
                 # A notice may come so late that a whole run dated after it has left the buffer already.
                 if self.dated <= ts:
                     self._become(CLEAR, ts)
-                    self.proof, self.dated = (0, 0), -math.inf
+                    self.proof, self.dated, self.owed = (0, 0), -math.inf, 0
                 if self.first_ts <= ts:
                     self.end_run()
 
@@ -120,6 +125,12 @@ class Machine(msgspec.Struct, array_like=True, gc=False):
             length = min(length, DEPTH) if leads is CLEAR else length
             if len(self.times) >= length:
                 self.dated = self.times[-length]
+
+    def _pay(self, ts: float, condition: Condition) -> None:
+        self.owed -= 1
+        if not self.owed and not (self.leads is self.state and len(self.times) == condition.samples):
+            self._become(CLEAR, ts)
+            self.proof, self.dated = (0, 0), -math.inf
 
     def _spans_enough(self, rules: Rules) -> bool:
         """Whether the run lasts as long as so many real scrapes would.

@@ -5,14 +5,18 @@ each series' buffer, and where that does not settle it, is unknown until its nex
 inventory is forgotten, so it is new if it comes back.
 """
 
+import math
+
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from galewatch.evidence.conditions import LONG_AGO, UNKNOWN, Machine
+from galewatch.evidence.conditions import FIRING, LONG_AGO, UNKNOWN, Machine
 from galewatch.evidence.deploys import Histories, rollback_symptoms
 from galewatch.evidence.releases import Notice, bounded, with_notice
 from galewatch.evidence.tracks import Cell, Track, Tracks
+from galewatch.evidence.variants import UNLABELLED
+from galewatch.native.skim import DEPTH
 from galewatch.policy.schema import Condition, Policy
 
 
@@ -29,7 +33,7 @@ def _forerunners(old: Policy, new: Policy) -> dict[str, str]:
 def carry_tracks(old: Tracks, new: Tracks, stays: NDArray[np.bool_], position: int) -> list[int]:
     """Returns the series whose conditions were worked out afresh."""
     before, policy = old.world.policy, new.world.policy
-    new.restore(*old.save(stays), old.by_series, stays)
+    new.restore(*old.save(stays), {series: its for series, its in old.by_series.items() if stays[series]})
     forerunners, afresh = _forerunners(before, policy), []
     edited = {
         condition.signal
@@ -72,6 +76,61 @@ def _to_work_out(tracks: Tracks, series: NDArray[np.int64], changed: list[Condit
         wanted |= ~_is_plainly_clear(table.rows["value"][series], condition)
     chosen: list[int] = series[wanted].tolist()
     return chosen
+
+
+def pass_on_failures(old: Tracks, new: Tracks, position: int, time: float) -> list[int]:
+    """An instance that left while firing counts as failing in its successor's place, until that has had
+    enough samples for a run. Otherwise a service that keeps replacing its instances would never fail.
+
+    Returns the successors' series.
+    """
+    policy, successors = new.world.policy, []
+    # What is held against a host or a tenant must have been seen there.
+    elsewhere = {
+        p.condition for action in policy.actions.values() if action.target != "service" for p in action.when
+    }
+    forerunners = _forerunners(old.world.policy, policy)
+    for left in sorted(series for series in old.firing if not new.world.present[series]):
+        signal = old.world.signal_of(left) or ""
+        if old.world.policy.signals[signal].of != "instance":
+            continue
+        cells = {
+            name: cell
+            for name, was in forerunners.items()
+            if name not in elsewhere and (cell := _firing_cell(old, left, was, time))
+        }
+        running = (
+            new.world.series_about(signal, "service", old.world.subject_name(left, "service"))
+            if cells
+            else []
+        )
+        length = min([DEPTH, *(policy.conditions[name].samples for name in cells)])
+        young = [one for one in running if one not in new.firing and _samples_held(new, one) < length]
+        if young:
+            successors.append(successor := min(young, key=lambda one: _samples_held(new, one)))
+            _stand_in(new, successor, cells, position)
+    return successors
+
+
+def _firing_cell(tracks: Tracks, series: int, name: str, time: float) -> Cell | None:
+    live = (tracks.track(series, row) for row in tracks.rows_of(series) if tracks.silent_at(row) >= time)
+    return next((t.cells[name] for t in live if name in t.cells and t.cells[name].now.state is FIRING), None)
+
+
+def _samples_held(tracks: Tracks, series: int) -> int:
+    return sum(ts > -math.inf for row in tracks.rows_of(series) for ts in tracks.table.samples(row)[0])
+
+
+def _stand_in(tracks: Tracks, series: int, failing: dict[str, Cell], position: int) -> None:
+    if not tracks.rows_of(series):
+        tracks.table.rows["variant"][series] = UNLABELLED
+    track = tracks.track(series, series)
+    cells = dict(track.cells)
+    for name, cell in failing.items():
+        was, owed = cell.now, tracks.world.policy.conditions[name].samples
+        machine = Machine(FIRING, was.proof, was.dated, was.fired, was.reset, owed=owed)
+        cells[name] = Cell(machine, machine, cell.since, cell.began)
+    tracks.work_out(series, series, replace(track, cells=cells), position, {})
 
 
 def carry_notices(old: Histories, new: Histories, position: int, time: float) -> list[int]:

@@ -8,7 +8,7 @@ Invariants:
 
 import math
 from collections.abc import Callable, Iterable
-from typing import Protocol
+from typing import Protocol, TypeVar
 
 import msgspec
 import numpy as np
@@ -29,15 +29,16 @@ from galewatch.policy.world import World
 
 __all__ = ["OBSERVED_BULK", "Observations", "Observed", "Reading", "State", "Watcher"]
 
+T = TypeVar("T")
+
 _BEYOND_ALL = 2**63 - 1
 
 
 class Observed(msgspec.Struct, frozen=True):
     """What a checkpoint keeps of some series."""
 
-    series: bytes
-    """A bit for each series: whether it is included."""
     owners: memoryview
+    """The series of each row."""
     rows: memoryview
     tracks: dict[int, tuple[Track, ...]]
     facts: dict[int, Fact]
@@ -104,7 +105,8 @@ class Observations:
 
     def newest(self, series: int) -> float:
         """The greatest `ts` that came with a value, or NaN if the series has never reported."""
-        return max(map(self.tracks.table.heard, self.tracks.rows_of(series)), default=math.nan)
+        newest = max(map(self.tracks.table.heard, self.tracks.table.rows_of(series)))
+        return newest if newest > -math.inf else math.nan
 
     def interval_s(self, series: int) -> float:
         """The mean time between its last few samples, or NaN if it has fewer than two."""
@@ -258,6 +260,7 @@ class Observations:
         new._take_marks(self._marks(stays))
         edited = edits.carry_notices(self.histories, new.histories, position, time)
         edited += edits.carry_tracks(self.tracks, new.tracks, stays, position)
+        edited += edits.pass_on_failures(self.tracks, new.tracks, position, time)
         for awaited in self._waiting.awaited.values():
             series = world.series_named(*awaited.key)
             for event in fresh(awaited, time):
@@ -270,19 +273,30 @@ class Observations:
         return new
 
     def save(self, only: NDArray[np.bool_] | None = None) -> Observed:
-        """The rows are a copy, of `only` some series. The rest is live and whole: `restore` sifts it."""
-        only = np.ones(self.world.catalog.size, np.bool_) if only is None else only
-        owners, rows = self.tracks.save(only)
+        """Of all series, or `only` some. A whole state shares its dictionaries with the fold."""
+
+        def sifted(by_series: dict[int, T]) -> dict[int, T]:
+            return by_series if only is None else {one: its for one, its in by_series.items() if only[one]}
+
+        mask = np.ones(self.world.catalog.size, np.bool_) if only is None else only
+        owners, rows = self.tracks.save(mask)
         return Observed(
-            np.packbits(only).tobytes(),
             owners.view(np.uint8).data,
             rows.view(np.uint8).data,
-            self.tracks.by_series,
-            self.facts,
-            self.histories.by_series,
+            sifted(self.tracks.by_series),
+            sifted(self.facts),
+            sifted(self.histories.by_series),
             list(self._waiting.awaited.values()),
-            self._marks(only).reshape(-1).view(np.uint8).data,
+            self._marks(mask).reshape(-1).view(np.uint8).data,
         )
+
+    def restore(self, saved: Observed) -> None:
+        """Nothing may have been folded yet."""
+        self.tracks.restore(np.frombuffer(saved.owners, "<u4"), np.frombuffer(saved.rows, ROW), saved.tracks)
+        self.facts.update(saved.facts)
+        self.histories.by_series.update(saved.notices)
+        self._waiting.awaited.update({awaited.key: awaited for awaited in saved.awaited})
+        self._take_marks(np.frombuffer(saved.marks, "<i8").reshape(-1, 3))
 
     def _marks(self, only: NDArray[np.bool_]) -> NDArray[np.int64]:
         series = np.flatnonzero(only[: len(self._changed)] & (self._changed | self.tracks.recovered != 0))
@@ -291,17 +305,3 @@ class Observations:
     def _take_marks(self, marks: NDArray[np.int64]) -> None:
         series, changed, recovered = marks.T
         self._changed[series], self.tracks.recovered[series] = changed, recovered
-
-    def restore(self, saved: Observed, only: NDArray[np.bool_] | None = None) -> None:
-        """Takes over the saved series, or `only` some. Nothing of them may have been folded yet."""
-        only = np.ones(self.world.catalog.size, np.bool_) if only is None else only
-        self.tracks.restore(
-            np.frombuffer(saved.owners, "<u4"), np.frombuffer(saved.rows, ROW), saved.tracks, only
-        )
-        self.facts.update({series: fact for series, fact in saved.facts.items() if only[series]})
-        self.histories.by_series.update(
-            {series: its for series, its in saved.notices.items() if only[series]}
-        )
-        marks = np.frombuffer(saved.marks, "<i8").reshape(-1, 3)
-        self._take_marks(marks[only[marks[:, 0]]])
-        self._waiting.awaited.update({awaited.key: awaited for awaited in saved.awaited})

@@ -38,7 +38,6 @@ class PackedSamples(msgspec.Struct, frozen=True, array_like=True):
     spans: list[Span]
     versions: dict[int, str]
     variants: Packed | None
-    strays: dict[int, Key]
 
 
 _decoder = msgspec.msgpack.Decoder(PackedSamples)
@@ -65,7 +64,7 @@ class Samples:
     variants: Integers | None = None
     """None if all are plain."""
     strays: dict[int, Key] = field(default_factory=dict)
-    """What each fact or deploy with no series named, by position."""
+    """What each fact or deploy with no series named, by position. Only a gate needs them."""
 
     @property
     def columns(self) -> Columns:
@@ -122,7 +121,7 @@ class Samples:
                 pieces.append([column[start:stop].astype(dtype).tobytes() for start, stop in bounds])
         variants = [None] * len(counts) if self.variants is None else pack(self.variants, counts)
         return [
-            PackedSamples(offsets, series, ts, value, count, self.spans, self.versions, its, self.strays)
+            PackedSamples(offsets, series, ts, value, count, self.spans, self.versions, its)
             for (offsets, series, ts, value), count, its in zip(
                 zip(*pieces, strict=True), counts, variants, strict=True
             )
@@ -142,7 +141,7 @@ class Samples:
         variants = None
         if packed.variants is not None:
             unpack([packed.variants], [packed.count], variants := np.empty(packed.count, np.int64))
-        return cls(*columns, packed.spans, packed.versions, variants, packed.strays)
+        return cls(*columns, packed.spans, packed.versions, variants)
 
 
 _NONE = Samples(*new_columns(0), [], {})

@@ -126,7 +126,7 @@ class Tracks:
         return list(zip(times, track.positions, values, strict=True))
 
     def rules(self, series: int, row: int, condition: Condition) -> Rules:
-        scrape_s = scrape_s_of(origin_of(self.table.variant(row)), self.world.policy.scrape_interval_s)
+        scrape_s = scrape_s_of(self.table.variant(row), self.world.policy.scrape_interval_s)
         return Rules(condition, scrape_s, self._resets(series) if condition.reset_by_deploy else ())
 
     # Silence
@@ -135,9 +135,12 @@ class Tracks:
         return origin_of(self.table.variant(row)) == Origin.ALERT and self.table.samples(row)[1][-1] == 0
 
     def silent_at(self, row: int) -> float:
-        """Nothing follows an alert's resolution, so silence says nothing of it."""
+        """Silence says nothing of a resolved alert, or of a new instance that has yet to report."""
+        heard = self.table.heard(row)
         return (
-            math.inf if self.is_resolved(row) else self.table.heard(row) + self.world.policy.unknown_after_s
+            math.inf
+            if heard == -math.inf or self.is_resolved(row)
+            else heard + self.world.policy.unknown_after_s
         )
 
     def has_later_twin(self, row: int, rows: Sequence[int]) -> bool:
@@ -187,7 +190,7 @@ class Tracks:
                 change = max(change, Change.RUN)
             if base.state is UNKNOWN and now.state is CLEAR and _is_all_it_knows(base, buffer, condition):
                 base = Machine(reset=base.reset)  # The run that settled it need not leave the buffer first.
-            settled = settled and base.state is now.state and not base.toward
+            settled = settled and base.state is now.state and not (base.toward or base.owed)
             settled = settled and (now.state is CLEAR or base.reset == now.reset)
             cells[name] = Cell(base, now, since, began)
             states.append((condition, now.state))
@@ -217,7 +220,7 @@ class Tracks:
             self.firing.discard(series)
 
     def take_over(self, series: int, variant: int) -> bool:
-        """Gives a variant the row of one that was stored without its labels, if there is one."""
+        """Gives a variant the row of one whose labels are not known, if there is one."""
         for row in self.rows_of(series):
             if is_unlabelled(self.table.variant(row)):
                 self._rename(series, row, variant)
@@ -291,24 +294,17 @@ class Tracks:
         return owners[rows].astype("<u4"), table.rows.take(rows)
 
     def restore(
-        self,
-        owners: NDArray[np.uint32],
-        rows: NDArray[np.void],
-        tracks: dict[int, tuple[Track, ...]],
-        only: NDArray[np.bool_],
+        self, owners: NDArray[np.uint32], rows: NDArray[np.void], tracks: dict[int, tuple[Track, ...]]
     ) -> None:
-        """Of series that have no rows yet."""
         table, first = self.table, np.zeros(len(owners), np.bool_)
         first[np.unique(owners, return_index=True)[1]] = True
-        wanted = only[owners]
         whole = np.dtype((np.void, ROW.itemsize))  # Copied as one item, and not field by field.
-        table.rows.view(whole)[owners[wanted & first]] = rows.view(whole)[wanted & first]
-        for at in np.flatnonzero(wanted & ~first).tolist():
+        table.rows.view(whole)[owners[first]] = rows.view(whole)[first]
+        for at in np.flatnonzero(~first).tolist():
             row = table.add_row(series := owners.item(at))
             table.rows[row], table.quiet[row] = rows[at], table.quiet[series]
         for series, its_tracks in tracks.items():
-            if only[series]:
-                self._keep_all(series, its_tracks)
-                for row in self.rows_of(series):
-                    if (track := self.track(series, row)).cells:
-                        table.quiet[row] = table.number_of(track.quiet)
+            self._keep_all(series, its_tracks)
+            for row in self.rows_of(series):
+                if (track := self.track(series, row)).cells:
+                    table.quiet[row] = table.number_of(track.quiet)

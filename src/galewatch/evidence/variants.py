@@ -32,7 +32,7 @@ class Origin(enum.IntEnum):
 PLAIN = 0
 """The one variant of events that come as JSON Lines."""
 UNLABELLED = 1 << 2
-"""With an origin added: stored by 0.4.0, which kept no labels. The next variant to report takes it over."""
+"""Plus an origin: a variant with unknown labels, as in 0.4.0's data. The next to report takes it over."""
 EARLY = 2 << 2
 """Marks a fact or a deploy whose subject the gateway did not know. It may join the inventory soon."""
 
@@ -40,12 +40,18 @@ EARLY = 2 << 2
 def variant(origin: Origin, labels: Mapping[str, str], replica: str | None = None) -> int:
     """`labels` are those left once the signal, the subject and the replica have been named."""
     return (
-        (_hash(sorted(labels.items())) or 1) << 16 | (_hash(replica) & 0x3FFF if replica else 0) << 2 | origin
+        (_hash(sorted(labels.items())) or 1) << 16
+        | ((_hash(replica) & 0x3FFF or 1) if replica else 0) << 2
+        | origin
     )
 
 
 def origin_of(variant: _Variants) -> _Variants:
     return variant & 3
+
+
+def names_its_server(variant: int) -> bool:
+    return variant >> 16 != 0 and variant >> 2 & 0x3FFF != 0
 
 
 def are_twins(one: int, other: int) -> bool:

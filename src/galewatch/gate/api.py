@@ -6,6 +6,7 @@ import msgspec
 
 from galewatch.cluster.config import Machine
 from galewatch.errors import Unavailable
+from galewatch.evidence.observations import Observed
 from galewatch.evidence.premises import Standing
 from galewatch.evidence.samples import PackedSamples
 from galewatch.gate.actions import Act
@@ -38,7 +39,6 @@ class Assignment(msgspec.Struct, frozen=True):
     """Empty if the worker already has this version."""
     groups: list[str]
     machines: list[Machine]
-    refused_edits: dict[int, int] = {}
     set_aside: list[int] = []
     """The indexes of the entries that nobody folds."""
     reasoner: str | None = None
@@ -77,6 +77,23 @@ class Session(msgspec.Struct, frozen=True):
     """Its machine has no log member, so it takes its events from a feeder."""
 
 
+class EvidenceWanted(msgspec.Struct, frozen=True):
+    session: Session
+    series: bytes
+    """A bit for each."""
+
+
+class Evidence(msgspec.Struct, frozen=True):
+    """What a gate has made of some series' events, up to an entry."""
+
+    index: int
+    position: int
+    time: float
+    observed: Observed
+
+
+EVIDENCE: Method[EvidenceWanted, bytes] = Method("evidence", EvidenceWanted, bytes)
+"""Answers with `Evidence` as MessagePack in a zstd frame."""
 ASSIGNMENT: Method[Session, Assignment] = Method("assignment", Session, Assignment)
 OPEN_FEED: Method[Session, Update] = Method("open_feed", Session, Update)
 """The first update has no samples, and all standings and questions."""

@@ -15,7 +15,6 @@ from galewatch.gate import api
 from galewatch.gate.decisions import Decision
 from galewatch.gate.records import Retract, unpack_record
 from galewatch.gateway.backend import Backend
-from galewatch.gateway.controls import Reasoned, key_of, obey
 from galewatch.gateway.decisions import read_decision
 from galewatch.gateway.http import BACKEND, authorize, json_response, read_json
 from galewatch.gateway.scan import scan
@@ -32,7 +31,7 @@ Position = Annotated[int, msgspec.Meta(ge=1, le=2**63 - 1)]
 routes = web.RouteTableDef()
 
 
-class Wanted(Reasoned, kw_only=True):
+class Wanted(msgspec.Struct, forbid_unknown_fields=True):
     signal: str
     first: Position
     last: Position | None = None
@@ -40,6 +39,7 @@ class Wanted(Reasoned, kw_only=True):
     service: str | None = None
     host: str | None = None
     tenant: str | None = None
+    reason: Annotated[str, msgspec.Meta(max_length=1000)] = ""
 
 
 @routes.post("/v1/retractions")
@@ -59,18 +59,9 @@ async def post_retraction(request: web.Request) -> web.Response:
     if len(series) > SERIES_MAX:
         raise InvalidInput(f"that is {len(series)} series, and one retraction takes at most {SERIES_MAX}")
     retraction = Retraction(series, wanted.first, last, (await _entry_at(backend, last)).time)
-    record = Retract(
-        wanted.signal,
-        subject,
-        retraction,
-        author=author,
-        reason=wanted.reason,
-        key=key_of(request, wanted.key),
-    )
-    answer = await obey(request, record)
-    assert answer is not None  # Only a stop goes unanswered.
-    # A retraction that was sent again under its key has the first one's range.
-    return json_response(await _account(backend, answer.position, await _read(backend, answer.position)))
+    record = Retract(wanted.signal, subject, retraction, author=author, reason=wanted.reason)
+    position = (await backend.order(record, resend=True)).position
+    return json_response(await _account(backend, position, record))
 
 
 @routes.get("/v1/retractions")

@@ -142,7 +142,7 @@ static int64_t skim_span(struct skim *state, int64_t end) {
         }
         const uint32_t stamp = stamp_of(times[at]);
         if (ts < stale_before || ts < row->ts[0] || (!alert && is_repeat(row, stamp, value))) continue;
-        if (row->heard < stale_before) {
+        if (row->heard < stale_before && row->heard >= -DBL_MAX) {
             if (value != value) continue;
             state->row = number, why = LAPSED;
             break;

@@ -169,26 +169,6 @@ class World:
             present[self.series[signal][subjects[declared.of]]] = True
         return present
 
-    def service_series(
-        self, groups: Collection[str], touching: NDArray[np.bool_] | None = None
-    ) -> NDArray[np.bool_]:
-        """Every series that these groups' services ever had. Or only of those that have one in `touching`."""
-        catalog = self.catalog
-        service_of = np.full(catalog.size, -1, np.int32)
-        subjects = {
-            "service": np.arange(len(catalog.services)),
-            "instance": self._instance_subjects["service"],
-        }
-        for block, first, end in zip(catalog.blocks, catalog.starts, catalog.starts[1:], strict=False):
-            if block.of in subjects:
-                service_of[first:end] = subjects[block.of][block.start : block.stop]
-        chosen = np.append(self._chosen(groups)[self._service_groups], False)
-        if touching is not None:
-            touched = np.zeros_like(chosen)
-            touched[service_of[touching]] = True
-            chosen &= touched
-        return chosen[service_of]
-
     def series_named(self, signal: str, service: str | None, host: str | None, tenant: str | None) -> int:
         """The series of an event that may name more than its signal needs. Slow, so only for strays."""
         declared = self.policy.signals.get(signal)

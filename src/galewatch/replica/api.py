@@ -3,6 +3,7 @@
 import msgspec
 
 from galewatch.replica.divergence import Comparison, View
+from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Method
 
 
@@ -16,13 +17,12 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     divergence_max: int
     grafts: int
     deltas_rejected: int
+    troubles: list[Trouble] = []
 
 
 STATUS: Method[int, WorkerStatus] = Method("status", int, WorkerStatus)
 """Waits a moment for the replicas to reach the given position."""
 COMPARE: Method[View, Comparison | None] = Method("compare", View, Comparison | None)
-CHECKPOINT: Method[bytes, bytes] = Method("checkpoint", bytes, bytes)
-"""Given a bit for each series wanted: the worker's last checkpoint, or nothing if it has none of them."""
 
 # The feeder. It also answers the gate's `REACH`, for how far it has dealt.
 

@@ -10,9 +10,6 @@ Invariant: memory grows with the inventory, never with the log.
 import weakref
 from itertools import takewhile
 
-import numpy as np
-from numpy.typing import NDArray
-
 from galewatch.evidence.observations import Observations, Observed, Reading, State
 from galewatch.evidence.releases import Notice, changes
 from galewatch.policy.schema import Premise
@@ -22,17 +19,13 @@ from galewatch.replica.lineage import Belief, Weigher
 
 class Beliefs:
     def __init__(self, world: World, zone: int) -> None:
-        self.weigher = Weigher(zone)
+        self.world, self.weigher = world, Weigher(zone)
         # A cycle would keep replaced beliefs, and their world, until a full collection.
         self.seen = Observations(world, weakref.proxy(self))
         self.stirred: set[Need] = set()
         """Needs whose beliefs have changed, until the stances have been rechecked."""
         self.revised: set[int] = set()
         """Series whose lasting beliefs have changed, until their fingerprints have been taken."""
-
-    @property
-    def world(self) -> World:
-        return self.seen.world
 
     # Questions
 
@@ -118,16 +111,8 @@ class Beliefs:
         if self.world.policy.signals[self.world.signal_of(series) or ""].role != "sample":
             self.revised.add(series)
 
-    def follow_edit(self, world: World, position: int, time: float) -> None:
-        self.seen = self.seen.after_edit(world, position, time)
-        self.stirred.clear()
-        self._stir_all()
-
-    def restore(self, saved: Observed, series: NDArray[np.bool_]) -> None:
-        self.seen.restore(saved, only=series)
-        self._stir_all()
-
-    def _stir_all(self) -> None:
+    def restore(self, saved: Observed) -> None:
+        self.seen.restore(saved)
         self.revised.update(self.seen.facts, self.seen.histories.by_series)
         for series in self.seen.notable():
             self.stirred.update(self.world.needs_reading(series))

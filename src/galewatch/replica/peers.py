@@ -1,34 +1,26 @@
-"""What a worker takes from other workers: checkpoints and deltas. The log has the last word on both."""
+"""What a worker takes from other workers: deltas, on which the log has the last word."""
 
 import asyncio
 import contextlib
 import logging
-import random
 from collections import Counter
 
-import msgspec
-import numpy as np
-
-from galewatch import checkpoints
 from galewatch.cluster.config import Machine, Port, Site
 from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate.client import GateClient
 from galewatch.log.client import LogClient
-from galewatch.policy.world import World
 from galewatch.replica import api
-from galewatch.replica.deltas import Delta, Excerpt, Outcome, is_borne_out
+from galewatch.replica.deltas import Delta, Excerpt, Outcome
 from galewatch.replica.divergence import Comparison, Round, settle
-from galewatch.replica.memory import Checkpoint, Memory
+from galewatch.replica.memory import Memory
 from galewatch.wire.rpc import Link
 
 log = logging.getLogger(__name__)
 
-SPOT_CHECKS = 32
 ANSWER_S = 0.7
 READING_S = 2.0
 """For one excerpt. Old evidence may be in a slow archive. What is not read in time waits a round."""
-TRANSFER_S = 30.0
 
 
 class Peers:
@@ -47,60 +39,6 @@ class Peers:
         for machine in self._links.keys() - others:
             self._links[machine].close()
         self._links = {m: self._links.get(m) or Link(self._site, m, Port.REPLICAS) for m in others}
-
-    # Checkpoints
-
-    async def gather(self, memory: Memory, own: Checkpoint | None) -> None:
-        """Pieces the beliefs together from this machine's checkpoint and its peers'.
-
-        Peers' are borrowed if the log since its own is long, or cannot be read, as when the archive is down.
-        """
-        head = await self._gates.ask(gate_api.STATUS, None)
-        index, position = (own.index, own.position) if own else (0, 0)
-        borrow = await self._should_borrow(index, position, head.position)
-        if own and not borrow:
-            await self._adopt(memory, own, self._site.machine.name)
-            borrow = bool(memory.missing.any()) and await self._should_borrow(0, 0, head.position)
-        for machine, link in self._links.items() if borrow else ():
-            if memory.missing.any():
-                with contextlib.suppress(Unavailable):
-                    await link.call(api.STATUS, 0, ANSWER_S)
-                    sealed = await link.call(
-                        api.CHECKPOINT, np.packbits(memory.missing).tobytes(), TRANSFER_S
-                    )
-                    if theirs := open_checkpoint(sealed, machine.name):
-                        await self._adopt(memory, theirs, machine.name)
-        if own and memory.missing.any():
-            await self._adopt(memory, own, self._site.machine.name)
-
-    async def _should_borrow(self, index: int, position: int, head: int) -> bool:
-        return checkpoints.is_far_behind(position, head) or not await self.can_read_after(index)
-
-    async def can_read_after(self, index: int) -> bool:
-        try:
-            await self._log.entries(index + 1, 0, 1)
-        except Unavailable:
-            return False
-        return True
-
-    async def _adopt(self, memory: Memory, checkpoint: Checkpoint, whose: str) -> None:
-        """Spot checks find what is false. What is missing shows in the comparison that precedes voting."""
-        if checkpoint.catalog_size > memory.world.catalog.size:
-            return
-        entries = await self._log.entries(checkpoint.index, gate_api.WAIT_S, 1)
-        if not entries and checkpoint.index <= (await self._gates.ask(gate_api.STATUS, None)).index:
-            raise Unavailable("the log cannot be read, to check a checkpoint against it")
-        if not entries or (entries[0].last, entries[0].time) != (checkpoint.position, checkpoint.time):
-            log.warning("ignoring %s's checkpoint of beliefs: its place is not in this log", whose)
-            return
-        deltas = spot_checks(checkpoint, memory.world)
-        excerpt = await self._read(memory, deltas, checkpoint.position)
-        if all(excerpt.lacks(d.cited) or is_borne_out(d, excerpt) for d in deltas):
-            memory.adopt(checkpoint)
-        else:
-            log.warning("ignoring %s's checkpoint of beliefs: the log does not bear it out", whose)
-
-    # Deltas
 
     async def repair(self, memory: Memory) -> None:
         """Compares with every peer, round after round, until the beliefs are within the bound."""
@@ -156,40 +94,3 @@ class Peers:
                         for entry in await self._log.entries_at(lacking[0], 1):
                             excerpt.add(entry, lacking)
         return excerpt
-
-
-def spot_checks(checkpoint: Checkpoint, world: World) -> list[Delta]:
-    """Some of its facts and deploys, among the series that the present policy still reads as such."""
-    facts, notices = checkpoint.observed.facts, checkpoint.observed.notices
-    lasting = sorted(facts.keys() | notices.keys())
-    deltas = []
-    for one in random.sample(lasting, min(len(lasting), SPOT_CHECKS)):
-        signal = world.policy.signals.get(world.signal_of(one) or "")
-        if signal and signal.role == ("deploy" if one in notices else "fact"):
-            deltas.append(
-                Delta(one, 0, notices=notices[one]) if one in notices else Delta(one, 0, facts[one])
-            )
-    return deltas
-
-
-def open_checkpoint(sealed: bytes, whose: str) -> Checkpoint | None:
-    return checkpoints.load(
-        sealed, msgspec.msgpack.Decoder(Checkpoint).decode, f"{whose}'s checkpoint of beliefs"
-    )
-
-
-def covers_any(sealed: bytes, wanted: bytes) -> bool:
-    """Whether a checkpoint has any of these series. It builds no beliefs, so a busy worker can afford it."""
-    found = checkpoints.load(
-        sealed, msgspec.msgpack.Decoder(_Coverage).decode, "a checkpoint that a peer wants"
-    )
-    held = found.observed.series if found else b""
-    return bool(int.from_bytes(held, "little") & int.from_bytes(wanted, "little"))
-
-
-class _Series(msgspec.Struct):
-    series: bytes
-
-
-class _Coverage(msgspec.Struct):
-    observed: _Series

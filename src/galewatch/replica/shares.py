@@ -15,7 +15,6 @@ from galewatch.errors import Unavailable
 from galewatch.evidence.samples import PackedSamples, Samples, compress
 from galewatch.log.entries import Entry
 from galewatch.native.deal import READERS_MAX, deal
-from galewatch.policy.catalog import STRAY
 from galewatch.policy.world import World
 from galewatch.replica.api import Dealt
 
@@ -78,15 +77,9 @@ class Dealer:
     def deal(self, entries: Sequence[Entry]) -> dict[Share, bytes]:
         """Leaves out the shares that get nothing. Raises `Malformed` at a later inventory's series."""
         run, packed = Samples.read(entries, self.world), dict[Share, PackedSamples]()
-        if run.strays:  # No group reads them yet, so all get them.
-            run = run.select((run.series != STRAY) | np.isin(run.positions, list(run.strays)))
         columns = run.columns if run.variants is None else (*run.columns, run.variants)
         for shares, table in self._tables if len(run.series) else ():
-            readers = table
-            if run.strays:
-                readers = table.copy()
-                readers[STRAY] = (1 << len(shares)) - 1
-            (positions, series, ts, value, *variants), counts = deal(columns, readers)
+            (positions, series, ts, value, *variants), counts = deal(columns, table)
             dealt = Samples(
                 positions, series, ts, value, run.spans, run.versions, next(iter(variants), None), run.strays
             )

@@ -1,8 +1,9 @@
 """The replicas' process: one zone's replica of each group placed on this machine.
 
 A session joins, rebuilds its beliefs in silence, and then follows the gate's feed and reports. Any gap in
-the feed ends the session, and the next one closes the gap from the log before it says anything. On a machine
-without a log member, the feed's events come from a member's feeder.
+the feed ends the session, and the next one closes the gap before it says anything: from the log if it is
+short, and otherwise from the gate's own fold. On a machine without a log member, the feed's events come from
+a member's feeder.
 """
 
 import asyncio
@@ -13,11 +14,10 @@ from collections.abc import Callable
 from typing import NoReturn
 
 import msgspec
+import zstandard
 
-from galewatch import checkpoints
 from galewatch.bell import Bell
-from galewatch.capture import Parts
-from galewatch.cluster.config import ZONES, Port, Site
+from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate.client import GateClient
@@ -29,16 +29,20 @@ from galewatch.replica import api
 from galewatch.replica.deltas import Outcome
 from galewatch.replica.divergence import Comparison, View
 from galewatch.replica.feeder import Feeder
-from galewatch.replica.memory import Checkpoint, Memory
-from galewatch.replica.peers import TRANSFER_S, Peers, covers_any, open_checkpoint
+from galewatch.replica.memory import Memory
+from galewatch.replica.peers import Peers
 from galewatch.replica.reasoner import Question, Reasoner, Seat, open_reasoner
 from galewatch.replica.stances import REPORT_IDLE_S, Stances
 from galewatch.replica.subscriber import Subscriber
+from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Server
 
 log = logging.getLogger(__name__)
 
 COMPARE_EVERY_S = 5.0
+TRANSFER_S = 30.0
+REPLAY_POSITIONS_MAX = 1_000_000
+"""Further behind than this, starting again from the gate's fold is quicker than reading the log."""
 REPLAY_BYTES_MAX = 1 << 20
 RESEND_GAP_S = 0.01
 AFTER_FAILURE_S = 2.0
@@ -59,11 +63,10 @@ class Worker:
         self._log = LogClient(site)
         self._gates = GateClient(site, self._log)
         self._peers = Peers(site, self._log, self._gates)
-        self._path = site.data / "replicas" / "checkpoint"
-        self._path.parent.mkdir(parents=True, exist_ok=True)
         self._tasks = asyncio.TaskGroup()
         self._bell = Bell()
         self._memory: Memory | None = None
+        self._set_aside: list[int] = []
         self._stances: Stances | None = None
         self._calls: dict[Seat, asyncio.Task[None]] = {}
         self._calls_made = 0
@@ -74,11 +77,10 @@ class Worker:
         server = Server(self._site)
         server.on(api.STATUS, self._status)
         server.on(api.COMPARE, self._compare)
-        server.on(api.CHECKPOINT, lambda wanted: asyncio.to_thread(self._share, wanted))
         feeder = Feeder(self._log, lambda: self._memory.world if self._memory else None)
         async with self._tasks:
             self._tasks.create_task(feeder.run(server))
-            for job in server.serve(Port.REPLICAS), self._keep_in_session(), self._keep_saving():
+            for job in server.serve(Port.REPLICAS), self._keep_in_session():
                 self._tasks.create_task(job)
 
     async def _keep_in_session(self) -> NoReturn:
@@ -108,15 +110,8 @@ class Worker:
     async def _follow(self, session: gate_api.Session, tasks: asyncio.TaskGroup) -> NoReturn:
         memory = await self._take_assignment(session)
         self._waiting_for = "its replicas to read the log"
-        head = await self._head(memory)
-        while checkpoints.is_far_behind(memory.position, head.position):
-            try:
-                await asyncio.wait_for(self._replay(memory, head.index), checkpoints.LOOK_AHEAD_EVERY_S)
-            except TimeoutError:
-                memory = await self._look_ahead(memory)
-            head = await self._head(memory)
-        stances = self._stances = self._stances or await self._first_stances(memory, head.index)
-        index = max(session.index, memory.index, memory.whole_from)
+        stances = self._stances = self._stances or await self._first_stances(memory)
+        index = max(session.index, memory.index)
         subscriber = self._subscriber(session, memory, index)
         if subscriber:
             index = max(index, await subscriber.subscribe())
@@ -144,13 +139,6 @@ class Worker:
         wanted = api.Subscription(session.worker, session.session, version, memory.groups, index)
         return Subscriber(self._gates.beside_gates(Port.REPLICAS), wanted)
 
-    async def _head(self, memory: Memory) -> gate_api.GateStatus:
-        """How far the log may be read: past the edit that made the worker's world, and short of the next."""
-        head = await self._gates.ask(gate_api.STATUS, None)
-        if head.version != memory.world.catalog.version:
-            raise Unavailable("the policy or the inventory has changed")
-        return head
-
     async def _take_assignment(self, session: gate_api.Session) -> Memory:
         old, zone = self._memory, self._site.machine.zone
         asking = msgspec.structs.replace(session, version=old.world.catalog.version if old else -1)
@@ -158,37 +146,30 @@ class Worker:
         self._peers.meet(assignment.machines)
         self._reasoner = self._open_reasoner(assignment.reasoner)
         self._report_gap_s = REPORT_GAP_S * len(assignment.machines)
-        if old and not assignment.world and assignment.groups == old.groups:
-            old.set_aside = assignment.set_aside
-            return old
+        if (
+            old
+            and not assignment.world
+            and (assignment.groups, assignment.set_aside) == (old.groups, self._set_aside)
+        ):
+            head = await self._gates.ask(gate_api.STATUS, None)
+            if head.position - old.position <= REPLAY_POSITIONS_MAX:
+                return old
         self._waiting_for = "its replicas to load their beliefs"
-        world = old.world if old and not assignment.world else World.unpack(assignment.world)
-        memory = Memory(world, zone, assignment.groups, assignment.refused_edits)
-        memory.set_aside = assignment.set_aside
-        if old and old.index >= old.whole_from:
-            memory.adopt(msgspec.msgpack.decode(old.checkpoint(), type=Checkpoint), old.beliefs.world)
-        if memory.missing.any():
-            await self._peers.gather(memory, open_checkpoint(checkpoints.read_sealed(self._path), self._name))
-        self._memory = memory
+        memory = Memory(
+            old.world if old and not assignment.world else World.unpack(assignment.world),
+            zone,
+            assignment.groups,
+        )
+        packed = await self._gates.ask(
+            gate_api.EVIDENCE, gate_api.EvidenceWanted(session, memory.wanted), TRANSFER_S
+        )
+        memory.start_from(msgspec.msgpack.decode(zstandard.decompress(packed), type=gate_api.Evidence))
+        self._memory, self._set_aside = memory, assignment.set_aside
         self._abandon_stances()
         return memory
 
-    async def _look_ahead(self, memory: Memory) -> Memory:
-        """A peer that was down when this worker began to read the log may have a checkpoint by now."""
-        ahead = Memory(memory.world, self._site.machine.zone, memory.groups, memory.refused_edits)
-        ahead.set_aside = memory.set_aside
-        await self._peers.gather(ahead, None)
-        if not checkpoints.is_far_behind(memory.position, ahead.position):
-            return memory
-        self._memory = ahead
-        self._abandon_stances()
-        return ahead
-
-    async def _first_stances(self, memory: Memory, head_index: int) -> Stances:
+    async def _first_stances(self, memory: Memory) -> Stances:
         """Beliefs that are new, or were found wrong, are compared with every peer's before they are used."""
-        await self._replay(memory, max(head_index, memory.whole_from))
-        if memory.beliefs.world is not memory.world:
-            raise AssertionError(f"the log up to {memory.position} does not lead to the present policy")
         self._waiting_for = "its replicas' beliefs to be checked against their peers'"
         if memory.groups:
             await self._peers.repair(memory)
@@ -201,11 +182,13 @@ class Worker:
         self._stances = None
 
     async def _replay(self, memory: Memory, to_index: int) -> None:
-        if not memory.groups:
-            head = await self._head(memory)
-            memory.index, memory.position = head.index, head.position
-        while memory.index < to_index:
-            entries = await self._log.entries(memory.index + 1, gate_api.WAIT_S, REPLAY_BYTES_MAX)
+        """Up to the opening of a feed. An edit before that would have ended the session."""
+        while memory.groups and memory.index < to_index:
+            try:
+                entries = await self._log.entries(memory.index + 1, gate_api.WAIT_S, REPLAY_BYTES_MAX)
+            except Unavailable:
+                self._memory = None  # The entries may be in an archive that is down. The gate's fold is not.
+                raise
             if entries:
                 memory.replay(entries[: to_index - memory.index])
 
@@ -275,27 +258,11 @@ class Worker:
     def _has_reached(self, position: int) -> bool:
         return self._memory is not None and self._memory.position >= position
 
-    # Checkpoints
-
-    async def _keep_saving(self) -> NoReturn:
-        def capture() -> Parts | None:
-            memory = self._memory if self._waiting_for is None else None
-            return memory.capture() if memory and memory.groups else None
-
-        turn = (self._site.machine.zone + 0.5) / ZONES  # Between two gates' turns.
-        await checkpoints.keep_saving(
-            turn, capture, lambda parts: asyncio.to_thread(checkpoints.save, self._path, parts)
-        )
-
-    def _share(self, wanted: bytes) -> bytes:
-        sealed = checkpoints.read_sealed(self._path)
-        return sealed if covers_any(sealed, wanted) else b""
-
     async def _status(self, position: int) -> api.WorkerStatus:
         await self._bell.wait(lambda: self._waiting_for or self._has_reached(position), 0.8)
         memory = self._memory
         position, groups = (memory.position, len(memory.groups)) if memory else (0, 0)
-        outcomes = self._peers.outcomes
+        outcomes, failure = self._peers.outcomes, self._reasoner_failure
         return api.WorkerStatus(
             self._waiting_for,
             position,
@@ -305,4 +272,5 @@ class Worker:
             self._site.cluster.divergence_max,
             outcomes[Outcome.GRAFTED],
             outcomes[Outcome.REJECTED],
+            [Trouble("reasoner_failing", f"its reasoner is failing: {failure}")] if failure else [],
         )

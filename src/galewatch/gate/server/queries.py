@@ -1,9 +1,10 @@
 """What a gate that has caught up answers to workers, executors and gateways.
 
-Invariant: but for the workers' feeds, which only lead to proposals, no answer leaves until marks confirm all
-the output that it could show.
+Invariant: but for the workers' evidence and feeds, which only lead to proposals, no answer leaves until
+marks confirm all the output that it could show.
 """
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -16,6 +17,7 @@ from galewatch.gate.history.reader import Reader
 from galewatch.gate.memory import Answer, Retracted
 from galewatch.gate.overview import overview
 from galewatch.gate.server.dispatch import Dispatcher
+from galewatch.gate.server.evidence import compress, evidence
 from galewatch.gate.server.follower import Follower
 from galewatch.wire.rpc import Method
 
@@ -71,9 +73,11 @@ class Queries:
         machines = [worker.machine for worker in workers.values()]
         groups, set_aside = list(workers[session.worker].groups), self._fold.attested.set_aside
         reasoner = memory.controls.setting("reasoner")
-        return api.Assignment(
-            world.catalog.version, packed, groups, machines, memory.refused_edits, set_aside, reasoner
-        )
+        return api.Assignment(world.catalog.version, packed, groups, machines, set_aside, reasoner)
+
+    async def _evidence(self, wanted: api.EvidenceWanted) -> bytes:
+        await self._check(wanted.session)  # An edit would have ended it, so the series are this world's.
+        return await asyncio.to_thread(compress, evidence(self._gate, wanted.series))
 
     async def _open_feed(self, session: api.Session) -> api.Update:
         await self._check(session)
@@ -181,6 +185,7 @@ HELD: _Table = {
 }
 """Each answers from the gate's present state, and `Queries.answer` holds that back until it is confirmed."""
 UNHELD: _Table = {
+    api.EVIDENCE: Queries._evidence,
     api.OPEN_FEED: Queries._open_feed,
     api.PULL_FEED: Queries._pull_feed,
     api.REACH: Queries._reach,

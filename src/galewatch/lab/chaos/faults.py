@@ -11,14 +11,12 @@ from random import Random
 
 import msgspec
 
-from galewatch import checkpoints
 from galewatch.client import Client
 from galewatch.client.client import Rejected
 from galewatch.errors import Unavailable
 from galewatch.lab.bench.usage import ROLES
 from galewatch.lab.chaos.network import Direction
 from galewatch.lab.chaos.stage import IN_FLIGHT_S, Stage
-from galewatch.replica.peers import open_checkpoint
 
 _STAND_INS = 10
 """For a service that an edit has retired."""
@@ -208,18 +206,6 @@ def _some_files(data: Path, random: Random) -> list[Path]:
 # Beliefs
 
 
-async def lose_beliefs(blow: Blow) -> None:
-    """The checkpoint stays well formed, so only a comparison with peers can show what it lacks."""
-
-    def tamper(data: Path) -> None:
-        path = data / "replicas" / "checkpoint"
-        if saved := open_checkpoint(checkpoints.read_sealed(path), blow.machine):
-            saved.remembered.kept.clear()
-            checkpoints.save(path, msgspec.msgpack.encode(saved))
-
-    await _restart(blow, tamper)
-
-
 async def retract(blow: Blow) -> None:
     """Ends every worker's session. No action reads `latency_ms`, so the right answers stay the same."""
     cluster = blow.stage.cluster
@@ -306,7 +292,6 @@ ONE_DISK: dict[str, Injector] = {
     "flip bits": flip_bits,
     "truncate": truncate,
     "roll back": roll_back,
-    "lose beliefs": lose_beliefs,
 }
 MANY_MACHINES: dict[str, Injector] = {
     "split": split,

@@ -13,9 +13,8 @@ from galewatch.log.rejoin import Rejoin
 from galewatch.log.store import Store
 from galewatch.log.survey import Findings
 from galewatch.log.upkeep import Upkeep
-from galewatch.replica import deltas
+from galewatch.replica import deltas, memory
 from galewatch.replica.memory import Memory
-from galewatch.replica.peers import Peers
 from galewatch.replica.shares import Share
 
 Condition = Callable[..., object]
@@ -39,16 +38,10 @@ _BRANCHES: list[tuple[object, str, str, Condition | None]] = [
     (Upkeep, "discard", "log: a sealed segment was found damaged", None),
     (Upkeep, "_stored", "log: a segment was copied from a peer", lambda _, segments, error: not error),
     (Repair, "_fetch", "gate: a sealed file was asked of a peer", None),
-    (Memory, "adopt", "replicas: a checkpoint was loaded", None),
-    (
-        Peers,
-        "_adopt",
-        "replicas: a peer's checkpoint was offered",
-        lambda peers, *rest: rest[-1] != peers._site.machine.name,
-    ),
+    (Memory, "start_from", "replicas: beliefs started from the gate's fold", None),
     (Share, "take", "replicas: events came from a feeder", None),
     (deltas, "_install", "replicas: a belief was grafted or dropped", None),
-    (Memory, "_retract", "replicas: a retraction was applied", None),
+    (memory, "retract", "replicas: a retraction was applied", None),
 ]
 
 

@@ -3,13 +3,9 @@
 import asyncio
 import contextlib
 from collections.abc import Iterator
-from pathlib import Path
 from typing import TYPE_CHECKING
 from unittest import mock
 
-import msgspec
-
-from galewatch import checkpoints
 from galewatch.actuators.base import Attempt, Outcome
 from galewatch.actuators.webhook import Webhook
 from galewatch.cluster.config import ZONES, Machine
@@ -17,7 +13,6 @@ from galewatch.lab.simulation.clients import INVENTORY
 from galewatch.lab.simulation.host import Host
 from galewatch.lab.simulation.process import current
 from galewatch.lab.simulation.stage import Fault
-from galewatch.replica.peers import open_checkpoint
 
 if TYPE_CHECKING:
     from galewatch.lab.simulation.system_stage import SystemStage
@@ -31,20 +26,16 @@ class SystemFaults:
     def __init__(self, stage: "SystemStage") -> None:
         self._stage, self._timeline, self._rng = stage, stage.timeline, stage.timeline.rng
         self.ambush_share = self._rng.choice([0, 0.1, 0.4])
-        self.forgot = False
-        """Whether a replica was made to lose beliefs."""
         self.retracts_premises = self._timeline.chance(0.25)
         """Otherwise only evidence that no action reads is retracted."""
         self._change: asyncio.Task[object] | None = None
 
     def all(self) -> list[Fault]:
-        usual = [
+        return [
             self._add_or_remove_machine,
             self._cut_off_the_target,
-            self._damage_a_checkpoint,
             self._retract,
         ]
-        return [*usual, *[self._forget] * self._timeline.chance(0.3)]
 
     async def _add_or_remove_machine(self) -> None:
         stage = self._stage
@@ -72,33 +63,6 @@ class SystemFaults:
         stage.network.cuts |= cut
         await asyncio.sleep(self._timeline.between(0.5, stage.fault_s_max))
         stage.network.cuts -= cut
-
-    def _checkpoint(self, role: str) -> tuple[Host, Path | None]:
-        host = self._rng.choice(self._stage.hosts)
-        path = host.checkpoints and host.checkpoints / role / "checkpoint"
-        return host, path if path and path.exists() else None
-
-    async def _damage_a_checkpoint(self) -> None:
-        role = self._rng.choice(["gate", "replicas"])
-        host, path = self._checkpoint(role)
-        if path is not None:
-            self._timeline.mark("fault: checkpoint damaged", f"{host}'s {role}")
-            content = bytearray(path.read_bytes())
-            content[self._rng.randrange(len(content))] ^= 1 << self._rng.randrange(8)
-            path.write_bytes(content)
-            host.kill(role)
-            host.start()
-
-    async def _forget(self) -> None:
-        """A checkpoint that is well formed, and lacks every fact. Once in a run, so that others remember."""
-        host, path = self._checkpoint("replicas")
-        if path and not self.forgot and (saved := open_checkpoint(path.read_bytes(), host.name)):
-            self._timeline.mark("fault: beliefs forgotten", host)
-            self.forgot = True
-            saved.remembered.kept.clear()
-            host.kill("replicas")
-            checkpoints.save(path, msgspec.msgpack.encode(saved))
-            host.start()
 
     async def _retract(self) -> None:
         rng, clients = self._rng, self._stage.clients

@@ -15,7 +15,6 @@ from unittest import mock
 
 import msgspec
 
-from galewatch import checkpoints
 from galewatch.cluster.config import ZONES, Cluster, Machine, ReasonerSettings, Site
 from galewatch.gate import records
 from galewatch.gate.server import fold
@@ -36,7 +35,7 @@ from galewatch.log import server
 from galewatch.log.entries import Kind
 from galewatch.node.children import MODULES
 from galewatch.policy.parse import default_policy_text
-from galewatch.replica import peers, worker
+from galewatch.replica import worker
 
 _LAST_READS_S = 120.0
 _SERVES = {role: importlib.import_module(module).serve for role, module in MODULES.items()}
@@ -62,12 +61,9 @@ def system_stage(timeline: Timeline) -> Iterator["SystemStage"]:
             stage.faults.ambushing(),
         ):
             stack.enter_context(context)
-        # A short run would otherwise seldom load a checkpoint, and never a peer's.
-        stack.enter_context(mock.patch.object(checkpoints, "EVERY_S", rng.choice([1.0, 3.0, 10.0])))
-        stack.enter_context(mock.patch.object(fold, "SEAL_EVERY_S", checkpoints.EVERY_S))
-        stack.enter_context(
-            mock.patch.object(checkpoints, "REPLAY_POSITIONS_MAX", rng.choice([50, 1000, 10**6]))
-        )
+        # A short run would otherwise seldom make a seal, or leave a worker too far behind to read the log.
+        stack.enter_context(mock.patch.object(fold, "SEAL_EVERY_S", rng.choice([1.0, 3.0, 10.0])))
+        stack.enter_context(mock.patch.object(worker, "REPLAY_POSITIONS_MAX", rng.choice([50, 1000, 10**6])))
         stack.enter_context(mock.patch.object(worker, "COMPARE_EVERY_S", rng.choice([0.5, 2.0])))
         # Nor would its few events ever be packed, read ahead, or dealt on another thread.
         stack.enter_context(mock.patch("galewatch.evidence.samples.PACKED_ROWS_MIN", 10))
@@ -172,10 +168,6 @@ class SystemStage(Stage):
     async def close(self) -> None:
         clients, whole_at = self.clients, time.time()
         clients.hosts = self.hosts
-        if self.faults.forgot:
-            await asyncio.sleep(len(self.hosts) * (worker.COMPARE_EVERY_S + peers.ANSWER_S))
-            self.replicas.excuse_the_past()
-            await asyncio.sleep(2)
         pages = await self.demand_end("the last reads", clients.finish(), self.timeline.now + _LAST_READS_S)
         targets = record.Record.load(self._record)
         outages = [record.Fault("storm", EPOCH, whole_at, targets.run.log_machines)]
@@ -191,7 +183,7 @@ class SystemStage(Stage):
         for violation in verdict.violations:
             if not (faults.retracts_premises and violation.check in _BLIND_TO_RETRACTIONS):
                 raise Broken(f"{violation.promise} {violation.check}: {violation.evidence}")
-        if verdict.wrong and not (self._cluster.reasoner.error or faults.forgot or faults.retracts_premises):
+        if verdict.wrong and not (self._cluster.reasoner.error or faults.retracts_premises):
             raise Broken(f"a faultless reasoner acted on a look-alike: decision {verdict.wrong[0]}")
         answers = [answer for batch in seen.all(record.Batch) for answer in batch.answers]
         for call in *answers, *seen.seen:
