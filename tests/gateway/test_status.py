@@ -30,7 +30,7 @@ def read(monkeypatch):
             settings=SimpleNamespace(controls=SimpleNamespace(generation=0)),
             log=answering(LogStatus(True, "n2", 1, Head(5, 9), log_waits_for, list(log), 4, 1000)),
             gates=answering(SimpleNamespace(decisions=0, history_complete=history_complete, troubles=gate)),
-            replicas=answering(SimpleNamespace(waiting_for=None, prefix=9, reasoner_calls=0)),
+            replicas=answering(SimpleNamespace(waiting_for=None, prefix=9, reasoner_calls=0, troubles=[])),
             supervisor=answering(MachineStatus()),
             executor=answering(Unavailable("down") if executor is None else Troubles(list(executor), {})),
         )

@@ -16,7 +16,7 @@ def fill(stage, *names):
 
 def make_room(stage):
     for disk in (*stage.disks.values(), *stage.witnesses.values()):
-        disk.capacity += 1 << 20
+        disk.capacity, disk.full = disk.capacity + (1 << 20), False
 
 
 def full_members(stage):

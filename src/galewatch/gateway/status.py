@@ -68,7 +68,8 @@ async def read_status(backend: Backend) -> Status:
         )
     # The executor lists the others' troubles too, but a little late, and it may be down.
     troubles = {trouble.key: trouble for trouble in (executor.present if executor else ())}
-    troubles |= {trouble.key: trouble for part in (machine, log, gate) if part for trouble in part.troubles}
+    parts = machine, log, gate, replicas
+    troubles |= {trouble.key: trouble for part in parts if part for trouble in part.troubles}
     controls = backend.settings.controls if backend.configured else None
     return Status(
         node=backend.site.machine.name,
