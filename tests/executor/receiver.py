@@ -1,4 +1,4 @@
-"""A server that takes pages or notifications."""
+"""A server that plays a pager or a target."""
 
 import json
 import threading
@@ -8,26 +8,26 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 @contextmanager
 def running_receiver():
-    """It has `url`, and `taken`: each body that it accepted. Set `refuses` to turn some away."""
+    """It has `url`, and `taken`: each body that got a 2xx. `answer(body)` gives the status and the answer."""
 
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self):
             body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-            if not (refused := server.refuses(body)):
+            status, answer = server.answer(body)
+            if status < 300:
                 server.taken.append(body)
-            self.send_response(400 if refused else 200)
-            self.send_header("Content-Length", "0")
+            text = json.dumps(answer).encode()
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(text)))
             self.end_headers()
+            self.wfile.write(text)
 
         def log_message(self, *_):
             pass
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
-        server.url, server.taken, server.refuses = (
-            f"http://127.0.0.1:{server.server_port}",
-            [],
-            lambda _: False,
-        )
+        server.url, server.taken = f"http://127.0.0.1:{server.server_port}", []
+        server.answer = lambda _: (200, {})
         threading.Thread(target=server.serve_forever, daemon=True).start()
         try:
             yield server

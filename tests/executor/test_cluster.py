@@ -1,6 +1,7 @@
 """Settings and pages in a running cluster."""
 
 import json
+import time
 
 import pytest
 
@@ -72,19 +73,64 @@ def test_a_target_that_nobody_reaches_pages_once_and_its_work_waits(cluster, pag
 
 
 def test_a_refused_page_holds_up_no_other(cluster, pager):
-    refused = []
-    pager.refuses = lambda page: "h40" in page["summary"] and not refused.append(page)
+    def choosy(page):
+        offered.append(page)
+        return 400 if "h40" in page["summary"] else 200, {}
+
+    offered, pager.answer = [], choosy
     with running_target() as target:
         target.loses |= {"h40", "h50"}
         ok(cluster, "settings", "set", "actuator", target.url)
         lost = [drain(cluster, "h40")]
-        eventually(lambda: refused, "the first page")
+        eventually(lambda: any("h40" in page["summary"] for page in offered), "the first page")
         lost.append(drain(cluster, "h50"))
         eventually(lambda: any("h50" in page["summary"] for page in pager.taken), "the second page")
-        pager.refuses = lambda _: False
+        pager.answer = lambda _: (200, {})
         eventually(lambda: any("h40" in page["summary"] for page in pager.taken), "the first page again")
         for decision in lost:
             ok(cluster, "resolve", decision["action"]["id"], "done")
+
+
+def test_nothing_is_called_past_a_stop_that_the_gates_have_yet_to_apply(cluster):
+    def slow(call):
+        return 202 if "kind" in call else 200, {"state": "failed" if "abort" in call else "running"}
+
+    with running_receiver() as target:
+        target.answer = slow
+        ok(cluster, "settings", "set", "actuator", target.url)
+        running = drain(cluster, "h70")
+        eventually(lambda: len(target.taken) > 1, "a settle")
+        with cluster.paused("gate", *cluster.running):
+            cluster.json("POST", "/v1/stop")
+            before = len(target.taken)
+            time.sleep(4)  # It would settle once a second.
+            assert len(target.taken) <= before + 1  # One call may have been on its way.
+        assert cluster.ended(running) == "failed"
+    assert target.taken[-1]["abort"] == "admin stopped all actions"
+    ok(cluster, "resume")
+
+
+@pytest.mark.parametrize(("status", "host", "state"), [(307, "h80", "unknown"), (503, "h90", "claimed")])
+def test_a_person_can_end_an_action_whose_target_gives_only_odd_answers(cluster, status, host, state):
+    def shown():
+        found = cluster.json("GET", f"/v1/actions/{action}")
+        return found["state"], found["note"]
+
+    with running_receiver() as target:
+        target.answer = lambda _: (status, "try later")
+        ok(cluster, "settings", "set", "actuator", target.url)
+        action = drain(cluster, host)["action"]["id"]
+        eventually(lambda: shown() == (state, f'the target answered {status}: "try later"'), "its words")
+        ok(cluster, "cancel", action)
+        assert "failed" in ok(cluster, "resolve", action, "failed")
+
+
+def test_the_reasoner_and_the_archive_are_set_and_a_file_that_differs_is_named(cluster, tmp_path):
+    assert '"seed":7' in ok(cluster, "settings", "set", "reasoner", '{"median_s": 0.05, "seed": 7}')
+    ok(cluster, "settings", "set", "archive", tmp_path)
+    assert cluster.json("GET", "/v1/settings", on="n5")["archive"]["value"] == str(tmp_path)
+    eventually(lambda: "settings set reasoner" in json.dumps(cluster.status()), "status to name the file")
+    ok(cluster, "settings", "unset", "archive")
 
 
 def test_without_an_actuator_every_action_is_a_shadow(cluster):

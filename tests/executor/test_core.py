@@ -1,7 +1,5 @@
 """Real executors against a real gate, with a target that the test plays."""
 
-import copy
-
 import pytest
 
 from galewatch.actuators.base import Outcome, Reply
@@ -56,10 +54,14 @@ class Scene:
                     self.executors[zone].learn(call, reply if isinstance(reply, Reply) else Reply(reply), now)
         return self
 
-    def _step(self, zone, executor, now):
+    def show(self, zone):
         if self._seen.get(zone) != (index := len(self.rig.entries)):
             self._seen[zone], settings = index, {"actuator": self.setting}
-            executor.see(Work(index, index, False, [copy.copy(self.act)], settings, 0, [0, 1, 2], 3), now)
+            work = Work(index, index, False, [self.act], settings, 0, [0, 1, 2], 3)
+            self.executors[zone].see(work, self._now)
+
+    def _step(self, zone, executor, now):
+        self.show(zone)
         steps, calls = executor.step(now, self.usable[zone])
         for step in steps:
             self.rig.record(step)
@@ -167,3 +169,46 @@ def test_a_busy_target_gets_a_new_attempt_after_the_wait_that_it_asked_for():
 def test_a_busy_target_that_cannot_settle_is_not_tried_again():
     scene = Scene().run(answers(Outcome.DEFERRED, Outcome.CANNOT_SETTLE))
     assert (scene.act.state, scene.calls("execute")) == ("failed", [(1, OLD)])
+
+
+def test_a_refusal_of_what_has_started_leaves_it_to_be_settled():
+    def answer(_, call, now):
+        if call.verb == "execute":
+            return now > 20 and Outcome.REFUSED
+        return Outcome.DONE if now > 25 else Outcome.RUNNING
+
+    assert Scene().run(answer).act.state == "done"
+
+
+def test_a_stop_between_the_claim_and_the_call_keeps_the_call_back():
+    scene = Scene()
+    executor = scene.executors[0]
+    scene.show(0)
+    scene.rig.record(executor.step(2, {OLD})[0][0])
+    scene.show(0)
+    (call,) = executor.step(2, {OLD})[1]
+    scene.rig.record(records.Stop(True, author="ann"))
+    scene.show(0)
+    assert not executor.still_wants(call)
+    executor.learn(call, Reply(Outcome.UNSENT), 2)
+    assert (scene.run(answers(Outcome.DONE, Outcome.DONE), 5).act.state, scene.made) == ("cancelled", [])
+
+
+@pytest.mark.parametrize("claimant_dies", [False, True])
+def test_a_running_action_is_aborted_and_never_settled_again(claimant_dies):
+    scene = Scene().run(answers(Outcome.RUNNING, Reply(Outcome.RUNNING, "a budget holds web-1")), 10)
+    assert scene.act.note == "a budget holds web-1"
+    scene.rig.record(records.Hold("host", "h5", True, author="ann"))
+    if claimant_dies:
+        del scene.executors[scene.claimant]
+    before = len(scene.made)
+    scene.run(lambda _, call, __: call.verb == "abort" and Reply(Outcome.FAILED, "2 pods are left"), 15)
+    assert {(call.verb, call.reason) for _, call in scene.made[before:]} == {("abort", scene.act.abort)}
+    assert (scene.act.state, "2 pods are left" in scene.act.note) == ("failed", True)
+
+
+def test_an_abort_does_not_wait_for_a_settle_that_hangs():
+    scene = Scene().run(answers(Outcome.RUNNING, None), 5)
+    scene.rig.record(records.Approve(scene.act.id, False, author="ann"))
+    scene.run(lambda _, call, __: call.verb == "abort" and Outcome.FAILED, 1)
+    assert scene.act.state == "failed"

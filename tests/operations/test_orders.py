@@ -63,13 +63,24 @@ def test_an_action_waits_for_approval(cluster, target, needs_approval):
     cluster.send(faulty("h20") + faulty("h25"))
     wanted, unwanted = cluster.decided("drain_host", "h20"), cluster.decided("drain_host", "h25")
     assert ok(cluster, "status").count("awaits approval") == 2
-    assert "cancelled by admin" in ok(cluster, "cancel", unwanted["action"]["id"])
+    assert "admin cancelled it" in ok(cluster, "cancel", unwanted["action"]["id"])
     assert cluster.decided("drain_host", "h25", "blocked")["rule"] == "operator"
     assert target.kinds("h20") == []
     ok(cluster, "approve", wanted["action"]["id"])
     assert cluster.ended(wanted) == "done"
     assert (target.kinds("h20"), target.kinds("h25")) == (["drain_host"], [])
     assert "is not pending" in galewatch(cluster, "approve", unwanted["action"]["id"]).err
+
+
+def test_a_veto_is_listed_and_released_as_a_hold_on_one_kind(cluster, needs_approval):
+    cluster.send(faulty("h290"))
+    ok(cluster, "cancel", cluster.decided("drain_host", "h290")["action"]["id"])
+    (veto,) = [hold for hold in cluster.json("GET", "/v1/controls")["holds"] if hold["target"] == "h290"]
+    assert (veto["kind"], veto["author"]) == ("drain_host", "admin")
+    assert "--kind drain_host" in galewatch(cluster, "release", "h290").err
+    assert "still held" not in ok(cluster, "release", "h290", "--kind", "drain_host")
+    assert "on hold for undrain_host" in ok(cluster, "hold", "h290", "--kind", "undrain_host")
+    ok(cluster, "release", "h290", "--kind", "undrain_host")
 
 
 def test_an_approval_expires(cluster, target, needs_approval):

@@ -222,7 +222,7 @@ class Executor:
 
     def _call(self, job: Job, verb: Verb) -> Call:
         act = job.act
-        attempt = Attempt(act.id, act.attempt, act.fence, act.kind, act.target, act.params)
+        attempt = Attempt(act.id, act.attempt, act.fence, act.kind, act.target, act.params, act.known_bad)
         return Call(verb, attempt, self._actuator_of(act), job.ticket, act.abort)
 
     def _actuator_of(self, act: Act) -> str:
@@ -248,7 +248,11 @@ _TOLD: dict[Outcome, Learnt] = {
 
 
 def _has_taken_effect(result: Result, act: Act) -> bool:
-    """The other results end the job, so while the job lasts they have not."""
+    """Or never will. The other results end the job, so while the job lasts they have not."""
+    if result.outcome in ("void", "refused", "unsent") and act.started:
+        return act.state == "unknown"
+    if result.outcome == "unsent" and result.incarnation != act.claimant:
+        return True
     if result.outcome == "started":
         return act.started
     if result.outcome == "unknown":

@@ -194,10 +194,8 @@ async def get_controls(request: web.Request) -> web.Response:
 
 @routes.post("/v1/stop")
 async def post_stop(request: web.Request) -> web.Response:
-    signed = _signed(request, await _read(request, SwitchOrder, SwitchOrder()))
-    # No gate is asked, so none could tell us that another order had used the key. Only the same stop matches.
-    signed["key"] = token_digest(repr(("stop", signed)))
-    await obey(request, records.Stop(True, **signed))
+    given = await _read(request, SwitchOrder, SwitchOrder())
+    await obey(request, records.Stop(True, **_signed(request, given)))
     return json_response({"stopped": True})
 
 
