@@ -36,4 +36,5 @@ An abort rides on `/settle` as an extra field. A new route was rejected because 
 Keys make a resent order harmless, but `curl` sends none, and a frozen gateway reads the request long after its sender has gone. Its socket
 then holds the request and the hang-up together. The gateway drops an order whose connection has closed, with or without a key.
 0.4.0 did this for `resume` alone, after a round trip to the leader. A stop should depend on nothing more than its append, so it waits 5 ms instead, for the event loop to read the hang-up.
-@@HANG@@
+With the check removed, the test of abandoned orders fails. With only the wait removed it still passes, since aiohttp happens to
+take enough turns before it calls a handler. The wait stays, so that nothing rests on that accident.
