@@ -29,15 +29,15 @@ class Health:
         machine = await self._supervisor.status()
         found = machine.troubles + machine.unpaged
         # Without a log of its own, it would be told another machine's troubles.
-        outages = {_LOG_SILENT, _GATE_SILENT} if self._site.machine.holds_log else set()
+        outages = {_LOG_SILENT} if self._site.machine.holds_log else set()
         if outages:
             with contextlib.suppress(Unavailable):
                 status = await self._log.status()
                 found += status.troubles
-                outages = {_GATE_SILENT} if status.leader else {_GATE_SILENT, _NO_QUORUM}
+                outages = {_GATE_SILENT if status.leader else _NO_QUORUM}  # A gate cannot start without one.
             with contextlib.suppress(Unavailable):
                 found += (await self._gates.ask(api.STATUS, None)).troubles
-                outages.remove(_GATE_SILENT)
+                outages.discard(_GATE_SILENT)
         now = time.monotonic()
         self._outages = {outage: self._outages.get(outage, now) for outage in sorted(outages, key=str)}
         return found + [outage for outage, since in self._outages.items() if now - since >= OUTAGE_S]
