@@ -7,6 +7,7 @@ import pytest
 
 from tests.cluster import running_cluster, small_inventory, webhook
 from tests.executor.receiver import running_receiver
+from tests.monitoring import alertmanager, fetch
 from tests.operations.stage import galewatch, ok, running_target
 from tests.programs import eventually, free_port
 
@@ -131,6 +132,24 @@ def test_the_reasoner_and_the_archive_are_set_and_a_file_that_differs_is_named(c
     assert cluster.json("GET", "/v1/settings", on="n5")["archive"]["value"] == str(tmp_path)
     eventually(lambda: "settings set reasoner" in json.dumps(cluster.status()), "status to name the file")
     ok(cluster, "settings", "unset", "archive")
+
+
+def test_a_standing_page_reaches_a_new_alertmanager_and_is_resolved_there(cluster, pager, tmp_path):
+    def alerts():
+        return [alert for alert in json.loads(fetch(url)) if alert["labels"]["key"] == f"unknown {action}"]
+
+    silent = {"route": {"receiver": "nobody"}, "receivers": [{"name": "nobody"}]}
+    with running_target() as target, alertmanager(tmp_path, silent) as address:
+        target.loses.add("h61")
+        ok(cluster, "settings", "set", "actuator", target.url)
+        action = drain(cluster, "h61")["action"]["id"]
+        eventually(lambda: any(action in page["key"] for page in pager.taken), "the page")
+        # It has been delivered, so only a repeat can bring it here, as after Alertmanager's restart.
+        ok(cluster, "settings", "set", "pager", url := f"http://{address}/api/v2/alerts")
+        eventually(alerts, "the alert")
+        ok(cluster, "resolve", action, "done")
+        eventually(lambda: not alerts(), "its resolution")
+        ok(cluster, "settings", "set", "pager", pager.url)
 
 
 def test_without_an_actuator_every_action_is_a_shadow(cluster):
