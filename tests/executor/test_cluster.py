@@ -4,6 +4,7 @@ import json
 import time
 
 import pytest
+import yaml
 
 from tests.cluster import running_cluster, small_inventory, webhook
 from tests.executor.receiver import running_receiver
@@ -150,6 +151,28 @@ def test_a_standing_page_reaches_a_new_alertmanager_and_is_resolved_there(cluste
         ok(cluster, "resolve", action, "done")
         eventually(lambda: not alerts(), "its resolution")
         ok(cluster, "settings", "set", "pager", pager.url)
+
+
+def test_kubernetes_refuses_other_kinds_and_a_missing_token_is_only_a_trouble(cluster, tmp_path):
+    (token := tmp_path / "token").write_text("t")
+    config = {
+        "current-context": "a",
+        "contexts": [{"name": "a", "context": {"cluster": "a", "user": "a"}}],
+        "clusters": [{"name": "a", "cluster": {"server": f"https://127.0.0.1:{free_port()}"}}],
+        "users": [{"name": "a", "user": {"tokenFile": str(token)}}],
+    }
+    (tmp_path / "config").write_text(json.dumps(config))
+    executor = cluster.process("n1", "executor")
+    ok(cluster, "settings", "set", "actuator", f"kubernetes://{tmp_path}/config")
+    token.unlink()
+    eventually(lambda: str(token) in json.dumps(cluster.status("n1")["troubles"]), "the trouble")
+    assert cluster.process("n1", "executor") == executor
+
+    in_force = cluster.json("GET", "/v1/policy")
+    policy = yaml.safe_load(in_force["text"])
+    policy["actions"]["reboot"] = policy["actions"]["drain_host"]
+    status, answer = cluster.ask("PUT", f"/v1/policy?replaces={in_force['version']}", policy)
+    assert (status, b"cannot do the policy's reboot" in answer) == (400, True)
 
 
 def test_without_an_actuator_every_action_is_a_shadow(cluster):

@@ -69,7 +69,7 @@ def test_an_action_waits_for_approval(cluster, target, needs_approval):
     ok(cluster, "approve", wanted["action"]["id"])
     assert cluster.ended(wanted) == "done"
     assert (target.kinds("h20"), target.kinds("h25")) == (["drain_host"], [])
-    assert "is not pending" in galewatch(cluster, "approve", unwanted["action"]["id"]).err
+    assert "is not under way" in galewatch(cluster, "approve", unwanted["action"]["id"]).err
 
 
 def test_a_veto_is_listed_and_released_as_a_hold_on_one_kind(cluster, needs_approval):

@@ -145,7 +145,9 @@ def key_of(request: web.Request, given: str = "") -> str:
     return key
 
 
-async def obey(request: web.Request, order: records.Control) -> Answer | None:
+async def obey(
+    request: web.Request, order: records.Control | records.Retract | records.Enlist
+) -> Answer | None:
     """Logs an order that has its key, and gives the gate's answer. A stop waits for none."""
     await asyncio.sleep(HANG_UP_S)
     if request.transport is None or request.transport.is_closing():
@@ -235,7 +237,10 @@ async def post_mode(request: web.Request) -> web.Response:
     given = await _read(request, ModeOrder)
     prefix = None if given.mode == "shadow" else await _prefix(request, given)
     order = records.SetMode(given.kind, given.mode, given.expires_s, prefix=prefix, **_signed(request, given))
-    await obey(request, order)
+    # Sent again with its prefix and no key, it would look as if its own first copy had overtaken it.
+    in_force = (await settings_at_head(request.app[BACKEND])).controls.modes.get(given.kind)
+    if prefix is None or in_force is None or msgspec.structs.replace(in_force, key=order.key) != order:
+        await obey(request, order)
     return json_response(ControlsView.of(await settings_at_head(request.app[BACKEND])).modes.get(given.kind))
 
 
