@@ -38,3 +38,7 @@ then holds the request and the hang-up together. The gateway drops an order whos
 0.4.0 did this for `resume` alone, after a round trip to the leader. A stop should depend on nothing more than its append, so it waits 5 ms instead, for the event loop to read the hang-up.
 With the check removed, the test of abandoned orders fails. With only the wait removed it still passes, since aiohttp happens to
 take enough turns before it calls a handler. The wait stays, so that nothing rests on that accident.
+
+A stop is answered from the log, so a gate may not have applied it yet. An executor therefore asks the log for its newest stop before every call but an abort, settles
+included, since settling is what carries a drain forward. From a decision's commit to its call at the target, the median of 20 went from 27-28 ms in 0.4.0 to 41-45 ms (three runs
+each, on a busy 32-core host). That includes the wait for gates' marks, which was not measured apart. With 1,000 drains at once, the medians were 0.9 to 2.8 s against 1.4 to 1.5 s: too noisy to tell them apart.

@@ -3,13 +3,15 @@
 import contextlib
 import time
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
 from galewatch.gate import api
 from galewatch.gate.client import GateClient
 from galewatch.log.client import LogClient
+from galewatch.replica import api as replica_api
 from galewatch.trouble import Trouble
 from galewatch.wire.machine import MachineClient
+from galewatch.wire.rpc import Link
 
 OUTAGE_S = 60.0
 """A restart or an election ends well within this."""
@@ -23,11 +25,14 @@ class Health:
     def __init__(self, site: Site, log: LogClient, gates: GateClient) -> None:
         self._site, self._log, self._gates = site, log, gates
         self._supervisor = MachineClient(site)
+        self._replicas = Link(site, site.machine, Port.REPLICAS)
         self._outages: dict[Trouble, float] = {}
 
     async def troubles(self) -> list[Trouble]:
         machine = await self._supervisor.status()
         found = machine.troubles + machine.unpaged
+        with contextlib.suppress(Unavailable):
+            found += (await self._replicas.call(replica_api.STATUS, 0, api.WAIT_S)).troubles
         # Without a log of its own, it would be told another machine's troubles.
         outages = {_LOG_SILENT} if self._site.machine.holds_log else set()
         if outages:
