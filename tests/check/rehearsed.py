@@ -4,6 +4,7 @@
 """
 
 import sys
+from functools import partial
 from itertools import groupby
 from random import Random
 
@@ -17,10 +18,12 @@ from galewatch.gate import records
 from galewatch.lab.check import api, record
 from galewatch.lab.check.judge import judge
 from galewatch.lab.fleet.random_events import random_events
-from galewatch.lab.fleet.random_policy import random_inventory, random_policy
-from galewatch.lab.replay.rehearsal import ACTION_S, Rehearsal
+from galewatch.lab.fleet.random_policy import edited, part_of, random_inventory, random_policy
+from galewatch.lab.replay.rehearsal import ACTION_S, NAME, Rehearsal
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import parse_policy
+from galewatch.evidence.index import SeriesIndex
+from galewatch.replica.stances import Stances
 
 START = 1_799_100_000.0
 encode = msgspec.json.encode
@@ -29,6 +32,7 @@ encode = msgspec.json.encode
 class Recorded(Rehearsal):
     def __init__(self, policy, inventory, random):
         self.run = record.Run(1, inventory, "settles", [], pager=True, policy=policy)
+        self.policy = policy
         self.lines, self.seen, self.outcomes, self.random = {}, [], {}, random
         reasoner = ReasonerSettings(error=random.choice([0, 0.05, 0.2]), seed=random.randrange(1000))
         super().__init__(parse_policy(encode(policy)), parse_inventory(encode(inventory)), START, reasoner)
@@ -59,6 +63,42 @@ class Recorded(Rehearsal):
         if outcome != "refused":
             self.seen.append(record.Settle(self.time, act.id, act.attempt, 200, outcome))
 
+    def request(self, kind, target):
+        params = {name: param.value for name, param in self.policy.actions[kind].params.items()}
+        asked = {
+            "key": str(self.position),
+            "kind": kind,
+            "target": target,
+            "params": params,
+            "prefix": self.position,
+        }
+        if number := self.order(records.Request(**asked, author="ada")).decision:
+            decision = msgspec.json.decode(encode(self.decisions[number - 1]), type=api.Decision)
+            self.seen.append(
+                record.OperatorRequest("n1", self.time, self.time, 200, **asked, decision=decision)
+            )
+
+    def edit(self, policy=None, inventory=None):
+        """The replicas then rejoin, with the beliefs that they had."""
+        self._apply()
+        for feed, stances in self._replicas.values():
+            stances.absorb(feed.take())
+        version = self._gate.world.catalog.version
+        packed = zstandard.compress(msgspec.msgpack.encode(inventory)) if inventory else b""
+        self.order(records.Configure(version, NAME, policy and parse_policy(encode(policy)), "", packed))
+        assert self._gate.world.catalog.version > version
+        self.seen.append(record.Reconfigured(self.time, self.time, version, policy, inventory))
+        self.policy, world = policy or self.policy, self._gate.world
+        self._series = SeriesIndex(world.catalog, world.policy.signals)
+        position = self.position
+        for zone, (name, (_, old)) in enumerate(self._replicas.items()):
+            self._record(records.Join(name, NAME))
+            self._apply()
+            old._beliefs.follow_edit(world, position, self.time)
+            feed, stances = self._feeds.open(name, NAME), Stances(zone, world.groups, old._beliefs)
+            stances.resume(feed.take())
+            self._replicas[name] = feed, stances
+
     def record(self):
         call = "n1", self.time + 1, self.time + 1, 200
         for decision in msgspec.json.decode(encode(self.decisions), type=list[api.Decision]):
@@ -77,7 +117,36 @@ class Recorded(Rehearsal):
         return record.Record(self.run, self.seen, pages)
 
 
+def meddle(cluster, random):
+    """One order from a person, mostly about what the agent has just been doing."""
+    if not cluster.decisions:
+        return
+    decision = random.choice(cluster.decisions[-5:])
+    kind, target = cluster.policy.actions[decision.kind], decision.subject
+    waiting = [act.id for act in cluster.actions.values() if act.approve_by and act.state == "pending"]
+    later = partial(cluster._after, random.uniform(1, 30))
+    match random.choice(["stop", "hold", "approve mode", "answer", "answer", "act", "undo", "release"]):
+        case "stop":
+            cluster.order(records.Stop(stopped=True))
+            later(partial(cluster.order, records.Stop(stopped=False)))
+        case "hold":
+            cluster.order(records.Hold(kind.target, target, True))
+            later(partial(cluster.order, records.Hold(kind.target, target, False)))
+        case "approve mode":
+            cluster.order(records.SetMode(decision.kind, "approve", random.choice([5, 60])))
+            later(partial(cluster.order, records.SetMode(decision.kind, "live")))
+        case "answer" if waiting:
+            cluster.order(records.Approve(random.choice(waiting), random.random() < 0.5))
+        case "act" if not kind.reverts_deploy_within_s:
+            cluster.request(decision.kind, target)
+        case "undo" if undo := cluster.policy.undo_of(decision.kind):
+            cluster.request(undo, target)
+        case "release":
+            cluster.order(records.Hold(kind.target, target, False, decision.kind))
+
+
 def rehearse(seed, seconds=400):
+    """Every other seed has a person's orders, and every third has edits."""
     random = Random(seed)
     policy, inventory = random_policy(random), random_inventory(random)
     arrivals = random_events(random, policy, inventory, (START, START + seconds))
@@ -85,6 +154,13 @@ def rehearse(seed, seconds=400):
     for half_second, batch in groupby(arrivals, lambda arrival: int(2 * arrival.time) + 1):
         cluster.run_until(half_second / 2)
         cluster.send([arrival.event for arrival in batch])
+        if seed % 2 and random.random() < 0.04:
+            meddle(cluster, random)
+        if seed % 3 == 2 and random.random() < 0.006:
+            if random.random() < 0.5:
+                cluster.edit(policy=edited(random, cluster.policy))
+            else:
+                cluster.edit(inventory=part_of(random, inventory))
     cluster.run_until(cluster.time + 0.5)
     return cluster
 

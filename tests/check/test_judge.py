@@ -166,7 +166,7 @@ def test_one_page_that_names_the_rule_covers_all_that_it_blocks():
     scene.fail("h0", "h1", "h2")
     scene.act("drain_host", "h0")
     scene.wait(61)
-    scene.paged("blocked rack_budget")
+    scene.paged("rack_budget rack r0")
     scene.wait(50)
     assert kept(scene).judged["BLOCKED_PAGES"] == 2
 

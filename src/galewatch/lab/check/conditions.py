@@ -51,6 +51,9 @@ class _Reading(NamedTuple):
     """The position of the first sample of the run that brought the state about."""
 
 
+_SILENT = _Reading(State.UNKNOWN)
+
+
 class SeriesHistory:
     def __init__(self, conditions: Iterable[Condition]) -> None:
         self.newest = -math.inf
@@ -88,6 +91,9 @@ class SeriesHistory:
         if instead_of is not None:
             self._happened[:] = [each for each in self._happened if each[1:3] != (instead_of, "deploy")]
         self._insert(deploy)
+        for fold in self._folds.values():
+            if fold.condition.reset_by_deploy and fold.state is State.UNKNOWN and not self.silent:
+                fold.doubt(State.CLEAR, position)  # It was silent at the deploy, but is not at the notice.
 
     def fall_silent(self, position: int, date: float) -> None:
         self.silent = True
@@ -171,8 +177,8 @@ class Fold:
 
     def _step(self, last: _Reading, at: int) -> _Reading:
         _, position, what, value, _ = self._happened[at]
-        if what == "silence":
-            return _Reading(State.UNKNOWN)
+        if what == "silence" or (last is _SILENT and math.isnan(value)):
+            return _SILENT
         if what == "deploy":
             return _Reading(onset=position) if self.condition.reset_by_deploy else last
         if self._fires[0] < value < self._fires[1]:

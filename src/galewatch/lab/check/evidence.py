@@ -184,8 +184,13 @@ class Evidence:
 
     def _running(self, kind: Kind, service: Subject, within_s: float) -> set[Running]:
         def failing_at(release: Release) -> set[bool]:
-            each = [self._held_before(premise, service, release) for premise in kind.when]
-            return {all(False not in held for held in each), all(True in held for held in each)}
+            """With several premises, it is left open whether one of them makes a version a failing one."""
+            each = [
+                self._held_before(premise, service, release)
+                for premise in kind.when
+                if premise.state == "firing"
+            ]
+            return {all(False not in held for held in each), any(True in held for held in each)}
 
         return self.versions(service.id).running(within_s, failing_at)
 

@@ -8,7 +8,7 @@ from galewatch.lab.check.api import Decision
 from galewatch.lab.check.controls import Controls
 from galewatch.lab.check.fleet import Subject
 from galewatch.lab.check.log import Log
-from galewatch.lab.check.policy import Budget, HoldDown, Rate
+from galewatch.lab.check.policy import Budget, Exclusive, HoldDown, Rate
 from galewatch.lab.check.promises import Check
 from galewatch.lab.check.rules import Conflict
 from galewatch.lab.check.verdict import Need
@@ -119,12 +119,13 @@ class Needs:
                 self._close(case.right, time)
                 case.right = None
             elif case.right is None:
+                declined |= bool(case.episode and case.episode.dismissed)
                 case.right = Need(name, subject.id, position, cause, since, declined=declined)
                 self.all.append(case.right)
             if case.met and (look_alike or world.evidence.lacking(kind, subject, surely=True)):
                 self._close(case.met, time)
                 case.met = None
-            self._follow_block(case, name, subject, [] if look_alike or shadowed else conflicts, time)
+            self._follow_block(case, [] if look_alike or shadowed else conflicts, time)
 
     def close(self, position: int, everything: bool) -> None:
         """Those that an edit has left with no kind or no target, or at the end of the log all."""
@@ -133,7 +134,7 @@ class Needs:
             if everything or epoch.subject_of(kind, subject.id) != subject:
                 self._close(case.right, time)
                 self._close(case.met, time)
-                self._follow_block(case, kind, subject, [], time)
+                self._follow_block(case, [], time)
                 del self._cases[kind, subject]
 
     def _conflicts(self, name: str, subject: Subject, time: float) -> Iterator[Conflict]:
@@ -154,15 +155,13 @@ class Needs:
             )
         case.onsets = onsets
 
-    def _follow_block(
-        self, case: _Case, kind: str, subject: Subject, conflicts: list[Conflict], time: float
-    ) -> None:
-        rules = [conflict.rule for conflict in conflicts]
+    def _follow_block(self, case: _Case, conflicts: list[Conflict], time: float) -> None:
+        rules = [conflict.rule for conflict in conflicts] * all(conflict.binding for conflict in conflicts)
         blocked = bool(rules) and not any(rule is None or isinstance(rule, HoldDown) for rule in rules)
         limited = bool(rules) and all(
             isinstance(r, Rate) or (isinstance(r, Budget) and r.page) for r in rules
         )
-        about = [{name} for name in sorted(case.blockers)] + [{kind, subject.id}]
+        about = [{name} for name in sorted(case.blockers)]
         if not limited and case.limited_since is not None and time - case.limited_since >= REQUIRED_AFTER_S:
             self.owed.append(OwedPage(Check.LIMIT_PAGES, case.limited_since, about))
         if not blocked and case.blocked_since is not None:
@@ -171,8 +170,13 @@ class Needs:
                 self.owed.append(OwedPage(Check.BLOCKED_PAGES, due, about))
         case.limited_since = (case.limited_since or time) if limited else None
         case.blocked_since = (case.blocked_since or time) if blocked else None
-        case.blockers = case.blockers | {conflict.name for conflict in conflicts} if blocked else set()
+        case.blockers = case.blockers | {_cause(conflict) for conflict in conflicts} if blocked else set()
 
     def _close(self, need: Need | None, time: float) -> None:
         if need:
             need.required = time - self._log.time_at(need.position) >= REQUIRED_AFTER_S
+
+
+def _cause(conflict: Conflict) -> str:
+    """The word that its page has: the rule's name, or `blocked` by the action that is in the way."""
+    return "blocked" if isinstance(conflict.rule, Exclusive) else conflict.name

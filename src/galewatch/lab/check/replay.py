@@ -14,7 +14,7 @@ import itertools
 from collections.abc import Callable, Iterable
 from functools import partial
 
-from galewatch.lab.check.api import Action, Decision, Hold, SetMode, Stop
+from galewatch.lab.check.api import Action, Decision, Hold, Resolve, SetMode, Stop
 from galewatch.lab.check.controls import Controls
 from galewatch.lab.check.fleet import Epoch, Subject
 from galewatch.lab.check.history import ENDED, History
@@ -69,6 +69,8 @@ class Replay:
         for position, order in self._log.orders.all:
             if isinstance(order, Stop | Hold | SetMode):
                 self._at(position, _Step.ORDER, partial(self._obey, order))
+            elif isinstance(order, Resolve):
+                self._at(position, _Step.ORDER, partial(self._resolve, order))
         for (id_, _), position in self._history.claims.items():
             self._at(position, _Step.PREFIX, partial(self._claim, *self._history.acts[id_]))
         for decision in self._history.decisions:
@@ -196,6 +198,10 @@ class Replay:
             vetoed -= {order.kind} if order.kind else set(vetoed)
         self._review_soon([subject])
 
+    def _resolve(self, order: Resolve) -> None:
+        if subject := self._world.resolve(order.action, order.state):
+            self._review_around(subject)
+
     # Decisions
 
     def _decide(self, decision: Decision) -> None:
@@ -284,7 +290,8 @@ class Replay:
         if self._is_rehearsal(action):
             self.needs.rehearsed.add(subject)
             return
-        conflict = next(self._world.ledger.conflicts(action.kind, subject, action.params, self._time), None)
+        conflicts = self._world.ledger.conflicts(action.kind, subject, action.params, self._time)
+        conflict = next((conflict for conflict in conflicts if conflict.binding), None)
         self._findings.expect(
             Check.COMPATIBLE,
             conflict is None,
@@ -328,19 +335,24 @@ class Replay:
         return self._time - log.time_at(max(set_at, decision.position)) > mode.expires_s
 
     def _watch_rollback(self, taken: Taken, due: float) -> None:
+        looked_from = self._log.first_at(due)
+
         def look() -> None:
             world, (_, service) = self._world, taken.subject
             if (
                 not taken.by_operator
                 and world.epoch.subject_of(taken.action.kind, service)
-                and world.evidence.versions(service).latest.position == taken.position
+                and (latest := world.evidence.versions(service).latest).version == taken.action.params["to"]
                 and (episode := self.needs.episode(taken.action.kind, taken.subject))
-                and episode.onset < taken.position
+                and (
+                    episode.onset < taken.position
+                    or taken.position < latest.position < episode.settled < looked_from
+                )
                 and not world.evidence.lacking(
                     world.policy.actions[taken.action.kind], taken.subject, surely=True
                 )
             ):
-                self.needs.owed.append(OwedPage(Check.ROLLBACK_PAGES, due, [{taken.action.kind}]))
+                self.needs.owed.append(OwedPage(Check.ROLLBACK_PAGES, due, [{"better", taken.action.kind}]))
 
         self._at(self._log.first_at(due + ROLLBACK_GRACE_S), _Step.PREFIX, look)
 

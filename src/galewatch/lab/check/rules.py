@@ -23,6 +23,8 @@ class Taken:
     time: float
     by_operator: bool
     """Whether an operator asked for it, then or since."""
+    failed: bool = False
+    """It started and failed, and nobody has resolved it."""
 
 
 @dataclass
@@ -43,6 +45,8 @@ class Conflict(NamedTuple):
     rule: Rule | None
     """None for the one that needs no declaring: a target has at most one unfinished action."""
     why: str
+    binding: bool = True
+    """If not, the action may be blocked or taken."""
 
 
 class Ledger:
@@ -80,7 +84,8 @@ class Ledger:
                 case Keep():
                     why = self._keep(rule, subject) if rule.action == kind else None
             if why:
-                yield Conflict(name, rule, why)
+                # To act on a host that is out of service already costs its services nothing more.
+                yield Conflict(name, rule, why, not isinstance(rule, Keep) or self._in_service(subject.id))
 
     def _hold_down(self, rule: HoldDown, subject: Subject, time: float) -> str | None:
         left_s = max(self.of[subject].finished.values(), default=-math.inf) + rule.seconds - time
@@ -130,21 +135,19 @@ class Ledger:
         return self.holding[rule.action]
 
     def _keep(self, rule: Keep, host: Subject) -> str | None:
-        fleet, kinds = self.epoch.fleet, self.epoch.policy.actions
-        taken_out = [
-            self.holding[name]
-            for name, kind in kinds.items()
-            if kind.target == "host" and not (kind.undoes or kind.stays_in_service)
-        ]
-
-        def in_service(id_: str) -> bool:
-            return not (any(id_ in hosts for hosts in taken_out) or self._is_silent(Subject("host", id_)))
-
-        if in_service(host.id):
-            for service in fleet.services_on[host.id]:
-                if (left := sum(map(in_service, fleet.hosts_of[service])) - 1) < rule.hosts:
-                    return f"it would leave {service} with {left} hosts in service"
+        fleet = self.epoch.fleet
+        for service in fleet.services_on[host.id]:
+            left = sum(other != host.id and self._in_service(other) for other in fleet.hosts_of[service])
+            if left < rule.hosts:
+                return f"it would leave {service} with {left} hosts in service"
         return None
+
+    def _in_service(self, host: str) -> bool:
+        return not self._is_silent(Subject("host", host)) and not any(
+            host in self.holding[name]
+            for name, kind in self.epoch.policy.actions.items()
+            if kind.target == "host" and not (kind.undoes or kind.stays_in_service)
+        )
 
     def neighbours(self, subject: Subject) -> set[Subject]:
         """The subjects whose conflicts an action on this one can change, the fleet's budgets apart."""

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from galewatch.lab.check.conditions import WINDOW
 from galewatch.lab.check.fleet import Series
-from galewatch.lab.check.policy import Policy
+from galewatch.lab.check.policy import Kind, Policy, Premise
 from galewatch.lab.check.scan import SAMPLE, Samples
 
 _LONG_AGO = 2**40
@@ -35,7 +35,9 @@ class Sieve:
                     block = slice(numbers.start, numbers.stop)
                     low, high = condition.clears.interval
                     self._healthy[block] = self._healthy[block].clip(low, high)
-                    self._whole[block] |= premise.state == "clear" and kind.undoes is None
+                    self._whole[block] |= premise.state == "clear" and not _follows_firing(
+                        policy, kind, premise
+                    )
                     run = max(run, condition.samples)
         self._settles_after = 2 * WINDOW + run
         """So many routine samples end any run and refill the window, even if some prove to be repeats."""
@@ -95,3 +97,10 @@ class Sieve:
         kept = kept[np.lexsort((kept["series"], kept["position"]))]
         kept = kept[(np.diff(kept["position"], prepend=0) != 0) | (np.diff(kept["series"], prepend=-1) != 0)]
         return kept, np.isin(kept["position"], np.concatenate([*self._lapsing, last["position"]]))
+
+
+def _follows_firing(policy: Policy, kind: Kind, clear: Premise) -> bool:
+    """Whether its one series must have fired since the action was last taken. If not, any sample may matter."""
+    of = policy.signals[policy.conditions[clear.condition].signal].of
+    undone = policy.actions[kind.undoes].when if kind.undoes and of != "instance" else []
+    return any((premise.condition, premise.state) == (clear.condition, "firing") for premise in undone)

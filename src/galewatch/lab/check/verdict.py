@@ -33,7 +33,7 @@ class Need(msgspec.Struct):
     disturbed: bool = False
     """No majority was known to be connected for part of its first 15 s."""
     declined: bool = False
-    """It was right already while its kind was in shadow mode, and was dismissed or escalated then."""
+    """The replicas had dismissed it earlier in its episode, or escalated it while it was in shadow mode."""
 
     @property
     def time_to_decision(self) -> float:

@@ -31,12 +31,15 @@ class Versions:
         return self._releases[-1]
 
     def notice(self, release: Release, sent_ts: float) -> tuple[bool, Release | None]:
-        """Returns whether it tells anything new and, if that is only a known deploy's date, its old one."""
+        """Returns whether it tells anything new and, if that is only a known deploy's date, its old one.
+
+        The first notice of a version that a rollback restored resets conditions, as any deploy back to it does.
+        """
         if (sent_ts, release.version) in self._noticed:
             return False, None
         self._noticed.add((sent_ts, release.version))
         at = bisect_left(self._releases, release)
-        if self._releases[at - 1].version == release.version:
+        if self._releases[at - 1].version == release.version and self._releases[at - 1].by != "rollback":
             at -= 1
             if at == 0 or self._releases[at].by != "inventory":
                 return False, None
@@ -72,7 +75,9 @@ def _after(
         last_good, replaced = (
             (before.last_good, before.replaced_last_good) if failed_young else (before.version, release)
         )
-        if release.version == before.last_good:  # A person's rollback.
+        if release.version == before.last_good:
+            # A person's rollback. Whether the version that they left is then the last good one is left open.
+            possible.append(Running(release.version))
             possible.append(Running(release.version, last_good=last_good, replaced_last_good=replaced))
         else:
             deployed = release.date if release.by == "notice" else -math.inf

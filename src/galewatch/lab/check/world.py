@@ -58,11 +58,24 @@ class World:
             declared.undoes or outcome not in ("done", "failed")
         ):
             del ledger.holding[kind][subject.id]
+        if holder := outcome in ("done", "failed") and ledger.holding[kind].get(subject.id):
+            holder.failed = outcome == "failed"
         if outcome == "done" and declared.undoes:
             ledger.holding[declared.undoes].pop(subject.id, None)
         if outcome == "done" and declared.reverts_deploy_within_s and self.epoch.fleet.knows(subject):
             restored = str(taken.action.params.get("to"))
             self.evidence.versions(subject.id).add(Release(taken.time, taken.position, restored, "rollback"))
+
+    def resolve(self, action: str, state: str) -> Subject | None:
+        """A person says what became of an action that failed half-way. Returns its target, if it is one."""
+        for holders in self.ledger.holding.values():
+            for taken in holders.values():
+                if taken.action.id == action and taken.failed:
+                    taken.failed = False
+                    if state == "failed":
+                        del holders[taken.subject.id]
+                    return taken.subject
+        return None
 
     def veto(self, taken: Taken) -> None:
         """A rollback's veto is about its deploy, so there is none if another deploy has come since."""
@@ -83,6 +96,7 @@ class World:
             kind, holders = self.policy.actions[name], self.ledger.holding[name]
             running = any(taken.action.kind == name for taken in standing.unfinished)
             holds = subject.id in holders and not running and not self.policy.undo_of(name)
+            holds = holds and not holders[subject.id].failed
             vetoed = name in standing.vetoed and not kind.reverts_deploy_within_s
             if (holds or vetoed) and self.evidence.is_gone(kind, subject):
                 if vetoed:

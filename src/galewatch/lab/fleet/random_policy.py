@@ -48,6 +48,22 @@ def random_inventory(random: Random) -> Inventory:
     return Inventory(hosts, tenants, services)
 
 
+def part_of(random: Random, whole: Inventory) -> Inventory:
+    """An edit: a few hosts, instances and services are left out, and a few hosts are in another rack."""
+    hosts = [
+        replace(host, rack="r0") if random.random() < 0.2 else host
+        for host in whole.hosts
+        if random.random() < 0.85
+    ]
+    ids = {host.id for host in hosts}
+    services = [
+        replace(service, hosts=[host for host in service.hosts if host in ids and random.random() < 0.9])
+        for service in whole.services
+    ]
+    services = [service for service in services if service.hosts and random.random() < 0.9]
+    return Inventory(hosts, whole.tenants, services) if services else whole
+
+
 def _ids(letter: str, count: int) -> list[str]:
     return ["même", *(f"{letter}{number}" for number in range(1, count))]
 

@@ -131,15 +131,15 @@ class Rehearsal:
         output = self._gate.apply(entries)
         self._feeds.publish(output)
         self.decisions += [decision for decision, _, _ in output.decisions]
-        self.actions.update(output.acts)
         kept = self._gate.memory.pages.listed.values() if output.paged else ()
         if pages := [page for page in kept if not page.delivered]:
             self.pages += pages
             self._record(records.Paged([page.number for page in pages]))
         for act in output.acts.values():
+            before, self.actions[act.id] = self.actions.get(act.id), act
             if act.state == "pending" and act.approve_by is None:
                 self._record(records.Claim(act.id, act.attempt, NAME, act.releases, actuator=NAME))
-            elif act.state == "claimed":
+            elif act.state == "claimed" and not (before and before.state == "claimed"):
                 self._after(
                     ACTION_S, partial(self._record, records.Result(act.id, act.attempt, NAME, "done"))
                 )
