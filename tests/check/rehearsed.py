@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import Event
+from galewatch.evidence.index import SeriesIndex
 from galewatch.gate import records
 from galewatch.lab.check import api, record
 from galewatch.lab.check.judge import judge
@@ -22,7 +23,6 @@ from galewatch.lab.fleet.random_policy import edited, part_of, random_inventory,
 from galewatch.lab.replay.rehearsal import ACTION_S, NAME, Rehearsal
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import parse_policy
-from galewatch.evidence.index import SeriesIndex
 from galewatch.replica.stances import Stances
 
 START = 1_799_100_000.0

@@ -133,7 +133,7 @@ class Evidence:
             if len(backing) <= too_few:
                 return f"{premise.condition} is {premise.state} on {len(backing)} of its series"
             if since > -math.inf and sum(fold.has_run_since(since) for fold in backing) <= too_few:
-                return f"{premise.condition} rests on samples from before the last such action finished"
+                return f"{premise.condition} rests on samples from before its deploy, or before the last such action finished"
         return None
 
     def onsets(self, kind: Kind, subject: Subject) -> list[int | None]:
@@ -170,7 +170,7 @@ class Evidence:
         if kind.reverts_deploy_within_s is None:
             yield declared, {excused}
             return
-        for running in self._running(kind, subject, kind.reverts_deploy_within_s):
+        for running in self._running(subject, kind.reverts_deploy_within_s):
             replaced = running.replaced_last_good
             if not replaced or time - running.deployed > kind.reverts_deploy_within_s:
                 yield None, {excused}
@@ -182,15 +182,14 @@ class Evidence:
                     verdicts = {earlier or failing for earlier in verdicts for failing in was_failing}
             yield declared | {"from": running.version, "to": str(running.last_good)}, verdicts
 
-    def _running(self, kind: Kind, service: Subject, within_s: float) -> set[Running]:
+    def _running(self, service: Subject, within_s: float) -> set[Running]:
         def failing_at(release: Release) -> set[bool]:
-            """With several premises, it is left open whether one of them makes a version a failing one."""
-            each = [
-                self._held_before(premise, service, release)
-                for premise in kind.when
-                if premise.state == "firing"
-            ]
-            return {all(False not in held for held in each), any(True in held for held in each)}
+            """Where rollbacks rest on several premises, it is left open which of them tell a failing version."""
+            rollbacks = (each for each in self.epoch.policy.actions.values() if each.reverts_deploy_within_s)
+            premises = (premise for each in rollbacks for premise in each.when if premise.state == "firing")
+            return {
+                held for premise in premises for held in self._held_before(premise, service, release)
+            } or {False}
 
         return self.versions(service.id).running(within_s, failing_at)
 

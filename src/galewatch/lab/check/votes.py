@@ -17,7 +17,6 @@ CALL_AGE_S_MAX = 60.0
 
 class _Vote(NamedTuple):
     worker: str
-    session: str
     position: int
     proposal: Proposal
 
@@ -28,12 +27,13 @@ class _Ballots:
     def __init__(self) -> None:
         self.last_report: dict[str, Report] = {}
         self._sessions: dict[str, str] = {}
+        self._joined_at: dict[str, int] = {}
         self._votes: dict[tuple[str, str], dict[tuple[str, str], _Vote]] = defaultdict(dict)
 
     def read(self, position: int, note: Join | Report) -> None:
         last = self.last_report.get(note.worker)
         if isinstance(note, Join):
-            self._sessions[note.worker] = note.session
+            self._sessions[note.worker], self._joined_at[note.worker] = note.session, position
         elif note.session == self._sessions.get(note.worker) and not (
             last and last.session == note.session and note.seq <= last.seq
         ):
@@ -41,12 +41,14 @@ class _Ballots:
             for withdrawal in note.withdrawals:
                 self._votes[withdrawal.need].pop((note.worker, withdrawal.second), None)
             for proposal in note.proposals:
-                vote = _Vote(note.worker, note.session, position, proposal)
+                vote = _Vote(note.worker, position, proposal)
                 self._votes[proposal.need][note.worker, proposal.second] = vote
 
     def on(self, kind: str, target: str) -> list[_Vote]:
         return [
-            vote for vote in self._votes[kind, target].values() if vote.session == self._sessions[vote.worker]
+            vote
+            for vote in self._votes[kind, target].values()
+            if vote.position > self._joined_at[vote.worker]
         ]
 
 

@@ -1,5 +1,6 @@
 """Evidence and actions together: what is admissible, what is in force, and what a person has vetoed."""
 
+import math
 from collections.abc import Callable
 
 from galewatch.lab.check.api import Action
@@ -62,9 +63,14 @@ class World:
             holder.failed = outcome == "failed"
         if outcome == "done" and declared.undoes:
             ledger.holding[declared.undoes].pop(subject.id, None)
-        if outcome == "done" and declared.reverts_deploy_within_s and self.epoch.fleet.knows(subject):
-            restored = str(taken.action.params.get("to"))
-            self.evidence.versions(subject.id).add(Release(taken.time, taken.position, restored, "rollback"))
+        if outcome == "done" and declared.reverts_deploy_within_s and self._is_about_latest(taken):
+            restored = Release(time, taken.position, str(taken.action.params.get("to")), "rollback")
+            self.evidence.versions(subject.id).add(restored)
+
+    def _is_about_latest(self, rollback: Taken) -> bool:
+        """Whether no deploy has come since it was committed."""
+        known = self.epoch.fleet.knows(rollback.subject)
+        return known and self.evidence.versions(rollback.subject.id).latest.position < rollback.position
 
     def resolve(self, action: str, state: str) -> Subject | None:
         """A person says what became of an action that failed half-way. Returns its target, if it is one."""
@@ -79,10 +85,8 @@ class World:
 
     def veto(self, taken: Taken) -> None:
         """A rollback's veto is about its deploy, so there is none if another deploy has come since."""
-        kind, subject = taken.action.kind, taken.subject
-        reverts = self.policy.actions[kind].reverts_deploy_within_s and self.epoch.fleet.knows(subject)
-        if not reverts or self.evidence.versions(subject.id).latest.position < taken.position:
-            self.ledger.of[subject].vetoed.add(kind)
+        if not self.policy.actions[taken.action.kind].reverts_deploy_within_s or self._is_about_latest(taken):
+            self.ledger.of[taken.subject].vetoed.add(taken.action.kind)
 
     def deployed(self, service: Subject) -> None:
         self.ledger.of[service].vetoed -= {
@@ -133,10 +137,11 @@ class World:
         return None
 
     def too_soon(self, name: str, subject: Subject, surely: bool) -> str | None:
-        """An action is not taken again on samples from before it finished."""
-        if (finished := self.ledger.of[subject].finished.get(name)) is None:
-            return None
-        return self.evidence.lacking(self.policy.actions[name], subject, surely, since=finished)
+        """Samples from before an action finished, or from before the deploy to roll back, are no grounds."""
+        kind, since = self.policy.actions[name], self.ledger.of[subject].finished.get(name, -math.inf)
+        if kind.reverts_deploy_within_s:
+            since = max(since, self.evidence.versions(subject.id).latest.date)
+        return self.evidence.lacking(kind, subject, surely, since) if since > -math.inf else None
 
     def params(self, kind: Kind, subject: Subject, time: float) -> list[Params | None]:
         return [params for params, _ in self.evidence.proposals(kind, subject, time)]
