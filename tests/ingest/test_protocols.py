@@ -112,6 +112,12 @@ def test_a_wrong_series_is_left_out_and_its_neighbours_are_kept(name, labels, ca
     assert cause in collected.complaint
 
 
+def test_a_label_that_is_not_unicode_is_mended():
+    body = bytes(cramjam.snappy.decompress_raw(write_request(("up", {"site": "caf~"}, [1]))))
+    (event,) = decode_remote_write(body.replace(b"caf~", b"caf\xe9"), POLICY, snappy=False).events
+    assert event.labels == {"site": "caf\ufffd"}
+
+
 def test_bulk_that_no_policy_reads_cannot_crowd_out_a_declared_signal():
     body = write_request(("a", {"big": "x" * (2**20 - 4)}, [0] * 50), ("hw_errors", {"host": "h"}, [7]))
     collected = decode_remote_write(body, POLICY)

@@ -15,8 +15,6 @@ from galewatch.policy.schema import Policy, Signal
 
 BYTES_AN_EVENT = 150
 """Besides its names, labels and text."""
-VARIANTS_REMEMBERED = 40_000
-_variants: dict[int, int] = {}
 _ROOM_IF_DECLARED = limits.EXPANDED_BYTES_MAX + limits.RESERVED_BYTES
 
 Sample = tuple[float, float | None]
@@ -66,7 +64,7 @@ class Collector:
         samples: Iterable[Sample],
         text: str | None = None,
     ) -> None:
-        """Adds samples of one series, and takes over `labels`. It always reads `samples` to their end.
+        """Adds samples of one series, and takes over `labels`.
 
         A value that is not finite, such as 0/0 or a stale marker, is no value.
         """
@@ -83,7 +81,7 @@ class Collector:
             replica = labels.pop(_first(names.replica, labels), None)
             if name != signal:  # Several metrics or alerts may be one signal.
                 labels["__name__"] = name
-            which, kept = _variant(origin, labels, replica), None
+            which, kept = variant(origin, labels, replica), None
             size, room = len(service or "") + len(host or "") + len(tenant or ""), _ROOM_IF_DECLARED
         else:
             # The policy cannot place this event, so keep all that a person or a later policy would need to.
@@ -138,16 +136,6 @@ class Collector:
         if signal.of == "host":
             return None, name, None
         return (name, None, None) if signal.of == "service" else (None, None, name)
-
-
-def _variant(origin: Origin, labels: dict[str, str], replica: str | None) -> int:
-    """The same few sets of labels come at every scrape. Keyed by their hash, long ones cost no more."""
-    key = hash((origin, replica, *labels, *labels.values()))
-    if (known := _variants.get(key)) is None:
-        if len(_variants) >= VARIANTS_REMEMBERED:
-            _variants.clear()
-        known = _variants[key] = variant(origin, labels, replica)
-    return known
 
 
 def _first(keys: list[str], labels: dict[str, str]) -> str:

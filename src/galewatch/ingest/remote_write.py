@@ -1,8 +1,5 @@
 """Prometheus remote write 1.0: a protobuf `WriteRequest` in snappy's block format."""
 
-import contextlib
-from collections.abc import Iterator
-from itertools import islice
 from typing import Any
 
 import cramjam
@@ -25,8 +22,7 @@ _MESSAGES: dict[str, dict[str, Any]] = {
 """The fields that we read. Metadata, exemplars and native histograms are skipped as unknown fields."""
 
 
-def _request_class(repeated: set[str]) -> Any:
-    """`repeated` names the fields that are."""
+def _request_class(*repeated: str) -> Any:
     file = descriptor_pb2.FileDescriptorProto(name="remote_write.proto", syntax="proto3")
     for name, fields in _MESSAGES.items():
         declared = file.message_type.add(name=name)
@@ -39,12 +35,10 @@ def _request_class(repeated: set[str]) -> Any:
     return message_factory.GetMessageClass(pool.FindMessageTypeByName("WriteRequest"))
 
 
-WriteRequest = _request_class({"WriteRequest.timeseries", "TimeSeries.labels", "TimeSeries.samples"})
-
-# Protobuf merges the repeats of a message that is not declared repeated. So these two read a request as if it
-# were one series, and its labels as a list of names and a list of values, which saves an object for each.
-_AsOneSeries = _request_class({"TimeSeries.labels", "TimeSeries.samples"})
-_AsOneLabel = _request_class({"Label.name", "Label.value"})
+WriteRequest = _request_class("WriteRequest.timeseries", "TimeSeries.samples", "TimeSeries.labels")
+_Merged = _request_class("WriteRequest.timeseries", "TimeSeries.samples", "Label.name", "Label.value")
+"""Protobuf merges the repeats of a message that is not declared repeated. So this reads a series' labels as
+a list of names and a list of values, which saves making an object for each label."""
 
 
 def decode_remote_write(body: bytes, policy: Policy, *, snappy: bool = True) -> Collected:
@@ -53,30 +47,26 @@ def decode_remote_write(body: bytes, policy: Policy, *, snappy: bool = True) -> 
         if snappy:
             check_size(cramjam.snappy.decompress_raw_len(body), REMOTE_WRITE_BYTES_MAX)
             body = bytes(cramjam.snappy.decompress_raw(body))
-        request, merged = parse_protobuf(WriteRequest, body), parse_protobuf(_AsOneSeries, body).timeseries
+        request = parse_protobuf(_Merged, body)
     except cramjam.DecompressionError as error:
         raise InvalidInput(f"the body is not in snappy's block format: {error}") from None
     except message.DecodeError as error:
         raise InvalidInput(f"the body is not a remote write 1.0 request: {error}") from None
-    if max(len(request.timeseries), len(merged.samples)) > EVENTS_MAX:
-        raise TooLarge(f"the request holds over {EVENTS_MAX:,} events: send smaller batches")
+    if len(request.timeseries) > EVENTS_MAX:
+        raise TooLarge(f"the request holds over {EVENTS_MAX:,} series: send smaller batches")
 
     collector, rule, scrape = Collector("prometheus", policy), Origin.RULE, Origin.SCRAPE
-    pairs = _label_pairs(body, merged.labels)
-    samples = iter([(sample.timestamp / 1000, sample.value) for sample in merged.samples])
-    for series in request.timeseries:
-        labels = dict(islice(pairs, len(series.labels)))
+    unmerged = None
+    for number, series in enumerate(request.timeseries):
+        lists = series.labels
+        names, values = lists.name[:], lists.value[:]  # A slice is quicker to walk than a repeated field.
+        if len(names) == len(values) and all(values):
+            labels = dict(zip(names, values))  # noqa: B905
+        else:  # An empty value means no label. It is usually left out, and so shifts the rest.
+            unmerged = unmerged or parse_protobuf(WriteRequest, body)
+            labels = {pair.name: pair.value for pair in unmerged.timeseries[number].labels if pair.value}
+        samples = [(sample.timestamp / 1000, sample.value) for sample in series.samples[: EVENTS_MAX + 1]]
         name = labels.pop("__name__", "")
         # Prometheus reserves the colon for the names of recording rules.
-        collector.add(name, labels, rule if ":" in name else scrape, islice(samples, len(series.samples)))
+        collector.add(name, labels, rule if ":" in name else scrape, samples)
     return collector.collected
-
-
-def _label_pairs(body: bytes, labels: Any) -> Iterator[tuple[str, str]]:
-    with contextlib.suppress(message.DecodeError):
-        lists = _AsOneLabel.FromString(body).timeseries.labels
-        # An empty string is usually left out, which would shift the rest.
-        if len(lists.name) == len(lists.value) == len(labels) and all(values := lists.value[:]):
-            return zip(lists.name[:], values, strict=True)
-    # To Prometheus, a label with no value is no label, and the collector drops one with no name.
-    return ((pair.value and pair.name, pair.value) for pair in labels)

@@ -51,7 +51,7 @@ def _with_bytes_for_strings(strict: Any) -> Any:
             copy = descriptor_pb2.FileDescriptorProto.FromString(file.serialized_pb)
             for message in copy.message_type:
                 for field in message.field:
-                    if field.type == _Field.TYPE_STRING and field.label != _Field.LABEL_REPEATED:
+                    if field.type == _Field.TYPE_STRING:
                         field.type = _Field.TYPE_BYTES
             pool.Add(copy)
 
@@ -65,5 +65,11 @@ def _mend(loose: Any, strict: Any) -> None:
         if declared.message_type:
             for inner in value if field.is_repeated else [value]:
                 _mend(inner, declared.message_type)
-        elif declared.type != field.type and not value.isascii():
-            setattr(loose, field.name, value.decode(errors="replace").encode())
+        elif declared.type != field.type and field.is_repeated:
+            value[:] = map(_mended, value[:])
+        elif declared.type != field.type:
+            setattr(loose, field.name, _mended(value))
+
+
+def _mended(text: bytes) -> bytes:
+    return text.decode(errors="replace").encode()
