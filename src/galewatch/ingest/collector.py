@@ -18,7 +18,7 @@ BYTES_AN_EVENT = 150
 _ROOM_IF_DECLARED = limits.EXPANDED_BYTES_MAX + limits.RESERVED_BYTES
 
 Sample = tuple[float, float | None]
-"""A time in seconds, and a value."""
+"""A time and a value."""
 
 
 @dataclass
@@ -48,7 +48,9 @@ class Collected:
 class Collector:
     """Gathers one request's events, named as the policy says."""
 
-    def __init__(self, source: str, policy: Policy) -> None:
+    def __init__(self, source: str, policy: Policy, ticks_per_s: int = 1) -> None:
+        """Samples' times will be in such ticks."""
+        self._ticks_per_s = ticks_per_s
         self._names = policy.labels
         self._signals = policy.signals
         self.collected = Collected(source)
@@ -71,28 +73,41 @@ class Collector:
         if not name or len(labels) > limits.LABELS_MAX:
             cause = f"has over {limits.LABELS_MAX} labels"
             return self.reject(name, cause if name else "has no name", sum(1 for _ in samples))
-        labels.pop("", None)  # No protocol allows this key, and `_first` uses it for none.
         names, collected = self._names, self.collected
         signal = names.signals.get(name, name)
-        declared = self._signals.get(signal)
-        if declared and (subject := self._take_subject(declared, labels)):
+        service = host = tenant = kept = None
+        of = declared.of if (declared := self._signals.get(signal)) else None
+        if of == "instance":
+            for key in names.service:
+                if service := labels.get(key):
+                    if host := _take(names.host, labels):
+                        labels.pop(key, None)
+                    break
+            size = len(service) + len(host) if service and host else 0
+        else:
+            subject = _take(getattr(names, of), labels) if of else None
+            size = len(subject or "")
+            if of == "host":
+                host = subject
+            else:
+                service, tenant = (subject, None) if of == "service" else (None, subject)
+        if size:
             # Storing only the subject costs least. A hash of the rest still tells its series apart.
-            service, host, tenant = subject
-            replica = labels.pop(_first(names.replica, labels), None)
+            replica = _take(names.replica, labels)
             if name != signal:  # Several metrics or alerts may be one signal.
                 labels["__name__"] = name
-            which, kept = variant(origin, labels, replica), None
-            size, room = len(service or "") + len(host or "") + len(tenant or ""), _ROOM_IF_DECLARED
+            which, room = variant(origin, labels, replica), _ROOM_IF_DECLARED
         else:
             # The policy cannot place this event, so keep all that a person or a later policy would need to.
-            service, host = labels.get(_first(names.service, labels)), labels.get(_first(names.host, labels))
-            tenant = labels.get(_first(names.tenant, labels))
-            which, kept, room = int(origin), labels or None, limits.EXPANDED_BYTES_MAX
+            service, host = _first(names.service, labels), _first(names.host, labels)
+            tenant, kept = _first(names.tenant, labels), labels or None
+            which, room = int(origin), limits.EXPANDED_BYTES_MAX
             size = len(signal) + sum(map(len, labels)) + sum(map(len, labels.values()))
         if text:
             size += len(text)
 
-        for ts, value in samples:
+        for ticks, value in samples:
+            ts = ticks / self._ticks_per_s
             if not 0 < ts < FINER_THAN_SECONDS[0]:
                 self.reject(name, "has no time, or one that is out of range")
             elif size > limits.EVENT_BYTES_MAX:
@@ -118,32 +133,21 @@ class Collector:
         if collected.rejected > limits.EVENTS_MAX:
             raise _too_many()
 
-    def _take_subject(
-        self, signal: Signal, labels: dict[str, str]
-    ) -> tuple[str | None, str | None, str | None] | None:
-        """Its service, host and tenant, removed from the labels. None if the labels do not say."""
-        names = self._names
-        if signal.of == "instance":
-            service, host = _first(names.service, labels), _first(names.host, labels)
-            if not (service and host):
-                return None
-            subject = labels[service], labels.pop(host), None
-            labels.pop(service, None)
-            return subject
-        if not (key := _first(getattr(names, signal.of), labels)):
-            return None
-        name = labels.pop(key)
-        if signal.of == "host":
-            return None, name, None
-        return (name, None, None) if signal.of == "service" else (None, None, name)
+
+def _first(keys: list[str], labels: dict[str, str]) -> str | None:
+    """The value of the first of the keys that has one."""
+    for key in keys:
+        if value := labels.get(key):
+            return value
+    return None
 
 
-def _first(keys: list[str], labels: dict[str, str]) -> str:
-    """The first of the keys that has a value, or the empty string."""
+def _take(keys: list[str], labels: dict[str, str]) -> str | None:
+    """The same, and removes that label."""
     for key in keys:
         if labels.get(key):
-            return key
-    return ""
+            return labels.pop(key)
+    return None
 
 
 def _too_many() -> limits.TooLarge:

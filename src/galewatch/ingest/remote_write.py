@@ -1,5 +1,6 @@
 """Prometheus remote write 1.0: a protobuf `WriteRequest` in snappy's block format."""
 
+from operator import attrgetter
 from typing import Any
 
 import cramjam
@@ -39,6 +40,8 @@ WriteRequest = _request_class("WriteRequest.timeseries", "TimeSeries.samples", "
 _Merged = _request_class("WriteRequest.timeseries", "TimeSeries.samples", "Label.name", "Label.value")
 """Protobuf merges the repeats of a message that is not declared repeated. So this reads a series' labels as
 a list of names and a list of values, which saves making an object for each label."""
+_time_and_value = attrgetter("timestamp", "value")
+_ONE_TOO_MANY = slice(EVENTS_MAX + 1)
 
 
 def decode_remote_write(body: bytes, policy: Policy, *, snappy: bool = True) -> Collected:
@@ -55,7 +58,7 @@ def decode_remote_write(body: bytes, policy: Policy, *, snappy: bool = True) -> 
     if len(request.timeseries) > EVENTS_MAX:
         raise TooLarge(f"the request holds over {EVENTS_MAX:,} series: send smaller batches")
 
-    collector, rule, scrape = Collector("prometheus", policy), Origin.RULE, Origin.SCRAPE
+    collector, rule, scrape = Collector("prometheus", policy, ticks_per_s=1000), Origin.RULE, Origin.SCRAPE
     unmerged = None
     for number, series in enumerate(request.timeseries):
         lists = series.labels
@@ -65,7 +68,7 @@ def decode_remote_write(body: bytes, policy: Policy, *, snappy: bool = True) -> 
         else:  # An empty value means no label. It is usually left out, and so shifts the rest.
             unmerged = unmerged or parse_protobuf(WriteRequest, body)
             labels = {pair.name: pair.value for pair in unmerged.timeseries[number].labels if pair.value}
-        samples = [(sample.timestamp / 1000, sample.value) for sample in series.samples[: EVENTS_MAX + 1]]
+        samples = map(_time_and_value, series.samples[_ONE_TOO_MANY])
         name = labels.pop("__name__", "")
         # Prometheus reserves the colon for the names of recording rules.
         collector.add(name, labels, rule if ":" in name else scrape, samples)
