@@ -64,7 +64,7 @@ an entry in any world but that entry's own.
 | A replica passes through each `Configure` as the gate does, starting from the world that its checkpoint names | **Kept** |
 | The same, fetching that world from the log and not storing it | Not built. It saves 1.1 MB a checkpoint (14 MB at ten times the fleet), but a restart could then wait on the archive |
 
-`experiments/edits/compare.py` tells 500 random stories of 16 steps, with every sort of edit, to a real gate. It compares a replica
+0.4.0's `experiments/edits/compare.py` tells 500 random stories of 16 steps, with every sort of edit, to a real gate. It compares a replica
 that reads the log afterwards with that gate, and then lets it meet a live one. Times are CPU-seconds at 40,000 services, three runs each.
 
 | | the list of edits (`3d1ac55`) | the world of its time |
@@ -109,7 +109,7 @@ the bad deploy of a service that lies between the two thresholds, and that a mis
 the two windows to be equally long. They are not: it takes a whole run to prove a failure, and one sample to disprove it.
 
 So a replica now keeps, as a *precedent*, the run that fired the old condition, until a sample does not meet the new one.
-`experiments/edits/threshold.py` deploys a service of three instances at a random time in the 30 s after a threshold is raised, 200 times for each figure.
+0.4.0's `experiments/edits/threshold.py` deploys a service of three instances at a random time in the 30 s after a threshold is raised, 200 times for each figure.
 
 | a sample every | far above both: rolled back for nothing, before | now | between the two: a bad deploy would be missed, before | now |
 |---|---|---|---|---|

@@ -63,15 +63,15 @@ def test_retracting_a_fact_reopens_the_decision_that_relied_on_it(cluster):
     assert done["position"] in [one["position"] for one in cluster.json("GET", "/v1/retractions")]
 
 
-def test_replicas_in_doubt_about_a_fact_hold_back(cluster):
-    events = [event for value in [1, 0, 1, 0, 1, 0, 1] for event in samples("burn_in", value, 1, host="h35")]
+def test_a_fact_in_doubt_holds_the_action_back_until_it_is_stated_again(cluster):
+    events = [event for value in [0, 1] * 8 for event in samples("burn_in", value, 1, host="h35")]
     first = cluster.send(events + samples("hw_errors", 50, host="h35"))["first"]
     cluster.decided("drain_host", "h35", "no_action")
-    at = retract(cluster, "burn_in", first + 1, host="h35")["position"]
-    (again,) = eventually(
-        lambda: [d for d in cluster.decisions() if d["subject"] == "h35" and d["position"] > at], "a review"
-    )
-    assert again["outcome"] == "no_action"
+    retract(cluster, "burn_in", first + 1, host="h35")
+    cluster.send(samples("hw_errors", 50, host="h25"))
+    cluster.decided("drain_host", "h25")  # So the replicas are voting again.
+    stated = cluster.send(samples("burn_in", 0, 1, host="h35"))["first"]
+    assert cluster.decided("drain_host", "h35")["position"] > stated
 
 
 def test_retracted_samples_list_their_decision_and_support_nothing_more(cluster):

@@ -148,8 +148,10 @@ async def _account(backend: Backend, position: int, record: Retract) -> dict[str
         action = policy.actions.get(heading.kind)
         if action and heading.subject in names[action.target]:
             decision = msgspec.json.decode(line, type=Decision)
-            if _premise_relied(decision, record, policy, following) or await _voter_relied(
-                backend, decision, record
+            if (
+                _premise_relied(decision, record, policy, following)
+                or _look_alike_relied(decision, record, policy)
+                or await _voter_relied(backend, decision, record)
             ):
                 relied.append(decision)
     return {**_describe(position, record), "decisions": relied, "complete": complete}
@@ -209,6 +211,15 @@ def _premise_relied(decision: Decision, record: Retract, policy: Policy, followi
             if began < retraction.last:
                 return True
         elif since <= retraction.last or since in following[: condition.samples - 1]:
+            return True
+    return False
+
+
+def _look_alike_relied(decision: Decision, record: Retract, policy: Policy) -> bool:
+    """Whether the gate held the action back for a look-alike that rests on the retracted signal."""
+    for caution in policy.actions[decision.kind].unless if decision.rule == "unless" else ():
+        signal = caution.fact or policy.conditions[caution.failing_before_deploy or ""].signal
+        if signal == record.signal and caution.because in decision.reason:
             return True
     return False
 
