@@ -43,9 +43,8 @@ def main() -> None:
         stage.run_until(stage.now + COMPARE_EVERY_S)
         for memory in cases.values():
             memory.replay(stage.log[memory.index : whole.index])
-    print(
-        f"{len(whole.beliefs.seen.facts) + len(whole.beliefs.seen.histories.by_series)} series have lasting beliefs"
-    )
+    seen = whole.beliefs.seen
+    print(f"{len(seen.facts) + len(seen.histories.by_series)} series have lasting beliefs")
     for (name, grafting), row in distances.items():
         print(f"{name}, grafting {'on' if grafting else 'off'}: {row}")
 

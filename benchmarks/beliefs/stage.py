@@ -19,7 +19,9 @@ from galewatch.evidence.event import parse_lines
 from galewatch.evidence.frame import pack_frame
 from galewatch.evidence.index import SeriesIndex
 from galewatch.gate import records
+from galewatch.gate.api import Evidence
 from galewatch.gate.gate import Gate
+from galewatch.gate.server.evidence import evidence
 from galewatch.gate.server.feed import Feeds
 from galewatch.lab.fleet.feed import Feed as Traffic
 from galewatch.lab.fleet.script import Script
@@ -28,13 +30,14 @@ from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.parse import parse_policy
 from galewatch.replica.deltas import Delta, Excerpt
 from galewatch.replica.divergence import Round, settle
-from galewatch.replica.memory import Checkpoint, Memory
+from galewatch.replica.memory import Memory
 from galewatch.replica.reasoner import SeededReasoner
 from galewatch.replica.stances import Stances
 from galewatch.replica.worker import COMPARE_EVERY_S
 
 START = 1_800_000_000.0
 ACTION_S = 2.0
+ACTUATOR = "stage"
 
 
 class Replica:
@@ -69,8 +72,8 @@ class Stage:
         policy = parse_policy(files("galewatch.policy").joinpath("default.yaml").read_bytes())
         inventory = zstandard.compress(msgspec.msgpack.encode(self.script.fleet.inventory()))
         machines = [Machine(f"n{zone + 1}", "localhost", 0, zone, True) for zone in range(zones)]
-        self.append(records.Configure(0, "stage", records.RULES, policy, "", inventory, machines))
-        self.append(records.Connect())
+        self.append(records.Configure(0, "stage", policy, "", inventory, machines))
+        self.append(records.Setting("actuator", ACTUATOR))
         world = self.world = self.gate.world
         self._index = SeriesIndex(world.catalog, world.policy.signals)
         for zone in range(zones):
@@ -90,7 +93,7 @@ class Stage:
         for decision, _, _ in output.decisions:
             self.on_decision(decision)
             if action := decision.action:
-                self._later(0, self.append, records.Claim(action.id, 1, "executor", 0))
+                self._later(0, self.append, records.Claim(action.id, 1, "executor", 0, actuator=ACTUATOR))
                 self._later(ACTION_S, self.append, records.Result(action.id, 1, "executor", "done"))
 
     def _later(self, delay_s: float, job: Callable[..., None], *arguments: object) -> None:
@@ -110,6 +113,7 @@ class Stage:
                 self._absorb(replica)
             for replica in self.replicas:
                 self._report(replica)
+            self._apply(Kind.TICK, 1, b"")
             if self.now >= self._rounds * COMPARE_EVERY_S:
                 self._rounds += 1
                 self._compare(grafting)
@@ -149,11 +153,13 @@ class Stage:
         return settle(memory.beliefs, comparisons, excerpt, memory.position)
 
     def damaged(self, zone: int) -> Memory:
-        """The replica's memory, through a checkpoint that has lost every fact."""
-        checkpoint = msgspec.msgpack.decode(self.replicas[zone].memory.checkpoint(), type=Checkpoint)
-        checkpoint.observed.facts.clear()
+        """A memory that stands where the gate does, and has lost every fact."""
+        for replica in self.replicas:
+            self._absorb(replica)
         memory = Memory(self.world, zone, self.world.groups)
-        memory.adopt(checkpoint)
+        given = msgspec.msgpack.decode(b"".join(evidence(self.gate, memory.wanted)), type=Evidence)
+        given.observed.facts.clear()
+        memory.start_from(given)
         return memory
 
     def restart(self, zone: int, memory: Memory) -> None:

@@ -10,9 +10,9 @@ from collections import Counter, deque
 import msgspec
 import numpy as np
 import psutil
+import zstandard
 
 from benchmarks.beliefs.stage import Stage
-from galewatch import checkpoints
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.lab.fleet.workload import Workload
 
@@ -54,8 +54,7 @@ def main() -> None:
             replica = stage.replicas[0]
             sizes["gate"] += reachable_bytes(stage.gate)
             sizes["replica"] += reachable_bytes(replica.memory, replica.stances)
-            sizes["gate_checkpoint"] += len(checkpoints.seal(stage.gate.checkpoint()))
-            sizes["replica_checkpoint"] += len(checkpoints.seal(replica.memory.checkpoint()))
+            sizes["gate_checkpoint"] += len(zstandard.compress(stage.gate.checkpoint(), 1))
             sizes["process"] += psutil.Process().memory_info().rss
         kilobytes = " ".join(f"{name}_kb={size / 24e3:.1f}" for name, size in sizes.items())
         print(f"day={day + 1} position={stage.gate.clock.position} {kilobytes} {dict(outcomes)}", flush=True)

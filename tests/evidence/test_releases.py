@@ -158,7 +158,7 @@ def test_a_version_that_is_too_long_is_never_copied_or_gone_back_to():
     stage.deploy("x" * 1024)
     assert versions(stage.release()) == ("x" * 1024, "v1")
     stage.deploy("x" * 1_000_000)
-    assert len(stage.release().version) < 100 and stage.release().last_good is None
+    assert len(stage.release().version) < 100 and stage.release().last_good == "x" * 1024
     stage.deploy("v3")
     assert versions(stage.release()) == ("v3", None)
 

@@ -4,7 +4,7 @@ import pytest
 
 from galewatch.cluster.config import Machine
 from galewatch.evidence.samples import Samples
-from galewatch.gate import api, records
+from galewatch.gate import records, work
 from galewatch.gate.server.dispatch import Dispatcher
 from galewatch.gate.server.feed import Feeds
 from galewatch.policy.world import Need
@@ -41,13 +41,13 @@ class Zone(Rig):
         return self.gate.memory.roster.workers[name].groups
 
     def work(self, name, after=0, held=()):
-        return self.errands.work(api.WorkWanted(name, after, list(held)))
+        return self.errands.work(work.WorkWanted(name, after, list(held)))
 
     def drain_all(self):
         self.fail(*HOSTS)
         for host in HOSTS:
             self.vote("drain_host", host)
-        return set(self.gate.actions.live)
+        return set(self.live)
 
 
 @pytest.fixture

@@ -76,7 +76,7 @@ def current_release(notices: Sequence[Notice], rollbacks: Sequence[Rollback], wi
                 )
         elif event.version != release.version:
             release = _replaced(release, event, within_s)
-    if release.last_good and (is_too_long(release.version) or is_too_long(release.last_good)):
+    if release.last_good and release.last_good.startswith(_TOO_LONG):
         return replace(release, last_good=None)
     return release
 
@@ -124,11 +124,7 @@ def resets(notices: Sequence[Notice]) -> list[tuple[float, int]]:
 
 
 def bounded(version: str) -> str:
-    """A text that is too long to copy gets a short stand-in, which is never rolled back from or to."""
+    """A text that is too long to copy gets a short stand-in, which no rollback can go to."""
     if len(version) <= VERSION_CHARACTERS_MAX:
         return version
     return f"{_TOO_LONG}{version[:40]} {hashlib.sha256(version.encode()).hexdigest()[:16]}"
-
-
-def is_too_long(version: str) -> bool:
-    return version.startswith(_TOO_LONG)

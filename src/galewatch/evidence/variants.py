@@ -15,7 +15,7 @@ import xxhash
 from galewatch.native.library import Integers
 
 _Variants = TypeVar("_Variants", int, Integers)
-_encode = msgspec.msgpack.Encoder().encode
+_encode = msgspec.msgpack.Encoder(order="deterministic").encode
 
 
 class Origin(enum.IntEnum):
@@ -39,11 +39,8 @@ EARLY = 2 << 2
 
 def variant(origin: Origin, labels: Mapping[str, str], replica: str | None = None) -> int:
     """`labels` are those left once the signal, the subject and the replica have been named."""
-    return (
-        (_hash(sorted(labels.items())) or 1) << 16
-        | ((_hash(replica) & 0x3FFF or 1) if replica else 0) << 2
-        | origin
-    )
+    which = (xxhash.xxh32_intdigest(_encode(labels)) or 1) << 16 | origin
+    return which | (xxhash.xxh32_intdigest(replica.encode()) & 0x3FFF or 1) << 2 if replica else which
 
 
 def origin_of(variant: _Variants) -> _Variants:
@@ -60,7 +57,3 @@ def are_twins(one: int, other: int) -> bool:
 
 def is_unlabelled(variant: int) -> bool:
     return variant & ~3 == UNLABELLED
-
-
-def _hash(value: object) -> int:
-    return xxhash.xxh32_intdigest(_encode(value))
