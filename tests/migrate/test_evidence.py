@@ -7,18 +7,18 @@ import msgspec
 import pytest
 
 from galewatch.evidence.variants import Origin, variant
-from galewatch.migrate.evidence import OldObserved, convert
+from galewatch.gate.clock import Clock
+from galewatch.migrate.evidence import convert
+from galewatch.migrate.old_gate.observations import Observed
 from tests.evidence.stage import START, Stage, edited
 
-OLD = msgspec.msgpack.decode(
-    Path(__file__).with_name("observed-0.4.0.msgpack").read_bytes(), type=OldObserved
-)
+OLD = msgspec.msgpack.decode(Path(__file__).with_name("observed-0.4.0.msgpack").read_bytes(), type=Observed)
 
 
 def converted(policy=None):
     stage = Stage(policy)
     stage.head = 9
-    stage.seen.restore(convert(stage.world, OLD, 9, {stage.series("deploy"): ["service_errors"]}))
+    stage.seen.restore(convert(stage.world, OLD, Clock(position=9, time=stage.time), {6: ["service_errors"]}))
     stage.restart()
     return stage
 

@@ -6,41 +6,18 @@ They kept no samples, so a run that was under way starts afresh, and no action i
 import math
 from collections.abc import Mapping, Sequence
 
-import msgspec
 import numpy as np
 
-from galewatch.evidence.conditions import CLEAR, FIRING, LONG_AGO, Machine, State
+from galewatch.evidence.conditions import CLEAR, FIRING, LONG_AGO, Machine
 from galewatch.evidence.facts import Fact, Statement
 from galewatch.evidence.observations import Observations, Observed
 from galewatch.evidence.releases import Notice, bounded
 from galewatch.evidence.tracks import Cell, Track
 from galewatch.evidence.variants import UNLABELLED, Origin
+from galewatch.gate.clock import Clock
+from galewatch.migrate.old_gate import observations as old_gate
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.world import World
-
-
-class OldCell(msgspec.Struct, array_like=True):
-    series: int
-    condition: str
-    state: State = CLEAR
-    since: int = 0
-    proof: list[int] = []
-
-
-class OldDeploy(msgspec.Struct, array_like=True):
-    position: int
-    ts: float
-    version: str
-
-
-class OldObserved(msgspec.Struct):
-    """The field `observed` of a gate's checkpoint."""
-
-    columns: bytes
-    """For each series: its newest `ts` or NaN, and the position at which it last changed."""
-    cells: list[OldCell]
-    facts: dict[int, float]
-    deploys: dict[int, tuple[OldDeploy, OldDeploy]]
 
 
 class _Unwatched:
@@ -48,8 +25,10 @@ class _Unwatched:
         pass
 
 
-def convert(world: World, old: OldObserved, position: int, failing: Mapping[int, Sequence[str]]) -> Observed:
-    """`position` is the checkpoint's. `failing` is by deploy series, and only replicas kept it."""
+def convert(
+    world: World, old: old_gate.Observed, clock: Clock, failing: Mapping[int, Sequence[str]]
+) -> Observed:
+    """`failing` is by a deploy's position: the conditions that were firing just before it."""
     seen = Observations(world, _Unwatched())
     newest, changed = np.frombuffer(old.columns).reshape(-1, 2).T
     for series, (latest, before) in old.deploys.items():
@@ -58,10 +37,10 @@ def convert(world: World, old: OldObserved, position: int, failing: Mapping[int,
                 Notice(bounded(before.version), -math.inf, before.position),
                 Notice(
                     bounded(latest.version),
-                    latest.ts,
+                    min(latest.ts, clock.time),
                     latest.position,
                     latest.ts,
-                    tuple(failing.get(series, ())),
+                    tuple(failing.get(latest.position, ())),
                 ),
             )
     for signal, declared in world.policy.signals.items():
@@ -73,7 +52,7 @@ def convert(world: World, old: OldObserved, position: int, failing: Mapping[int,
             if declared.role == "sample":
                 seen.tracks.recovered[series] = at
             elif series in old.facts:
-                stated = Statement(-math.inf, at, -math.inf, old.facts[series], (at, position))
+                stated = Statement(-math.inf, at, -math.inf, old.facts[series], (at, clock.position))
                 seen.facts[series] = Fact((stated,))
             elif declared.role == "fact":  # It was retracted, and the gate did not keep what that left.
                 seen.facts[series] = Fact((), (1, at))
@@ -92,7 +71,7 @@ def _add_rows(seen: Observations, signal: str, series: Integers, newest: Floats)
         rows["variant"][series], rows["value"][series, -1] = UNLABELLED | Origin.ALERT, 0
 
 
-def _add_cell(seen: Observations, old: OldCell) -> None:
+def _add_cell(seen: Observations, old: old_gate.Cell) -> None:
     tracks, series = seen.tracks, old.series
     condition = tracks.conditions_of(series).get(old.condition)
     if condition is None:
