@@ -9,6 +9,7 @@ from galewatch.log import records
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger import ORIGIN, Members, members_in, numbered_batches
 from galewatch.log.member import Member
+from galewatch.log.messages import LogEnd
 
 _COPIES_MIN = 3
 
@@ -57,6 +58,9 @@ class Audit:
         if self.head.index > known:
             self._committed_in_term = max(self._committed_in_term, member.state.term)
             self._check_durable(host, self.head)
+            for other in self._hosts.values():  # A leader may have been elected before this commit.
+                if other.member is not None and other.member.leads:
+                    self._check_complete(other, other.member)
 
     def compare(self, host: Host, entry: Entry) -> None:
         if entry.index > self.head.index or entry != self.entries[entry.index]:
@@ -65,18 +69,19 @@ class Audit:
             )
 
     def _check_leader(self, host: Host, member: Member) -> None:
-        term, tail = member.state.term, member.store.tail
+        term = member.state.term
         if term not in self._leaders:
             self._leaders[term] = host.name
             self._timeline.mark("log: a leader was elected", f"{host} in term {term}")
-            head = self.head
-            holds = (
-                head.index <= tail.last.index and tail.at(max(head.index, tail.base_index)).term >= head.term
-            )
-            if term > self._committed_in_term and not holds:
-                raise Broken(f"a leader lacks a committed entry: {host} in term {term}, entry {head.index}")
+            self._check_complete(host, member)
         elif self._leaders[term] != host.name:
             raise Broken(f"two leaders in one term: {host} and {self._leaders[term]} in {term}")
+
+    def _check_complete(self, host: Host, leader: Member) -> None:
+        term, tail, head = leader.state.term, leader.store.tail, self.head
+        holds = head.index < tail.base_index or tail.has(LogEnd(head.term, head.index))
+        if term > self._committed_in_term and not holds:
+            raise Broken(f"a leader lacks a committed entry: {host} in term {term}, entry {head.index}")
 
     def _add(self, host: Host, entry: Entry) -> None:
         last = self.head
