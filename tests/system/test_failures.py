@@ -129,7 +129,7 @@ def test_the_leader_dies_during_an_eight_second_decision(tmp_path, target):
         # The failover cost no reasoning: a machine made one call for the owner, and one for the second group.
         assert calls_before_decision[-1] == [2] * 4
         assert (decision["kind"], decision["subject"]) == ("drain_host", "h5")
-        assert all(voter["call"].endswith(".0") for voter in decision["supporters"])
+        assert all(voter["call"].endswith((".1", ".2")) for voter in decision["supporters"])
 
 
 def test_a_minority_refuses_and_a_majority_resumes(tmp_path):

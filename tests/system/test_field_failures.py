@@ -172,5 +172,5 @@ def test_9_a_flapping_host_gets_three_drains_across_a_failover_and_then_a_page(c
         return [page for page in cluster.json("GET", "/v1/overview")["pages"] if "h40" in page["summary"]]
 
     (page,) = eventually(pages, "a page")
-    assert page["summary"] == "drain_host is blocked: h40 has had drain_host 3 times in 3600 s"
+    assert page["summary"] == "drain_host of h40 is blocked: h40 has had drain_host 3 times in 3600 s"
     assert target.kinds("h40") == ["drain_host", "undrain_host"] * 3

@@ -126,6 +126,10 @@ def test_bundles_run_and_can_be_stopped_and_renewed_after_their_certificates_exp
         assert keys == ["n1.pem"] and not (tmp_path / "n1" / "ca.key").exists()
         assert not any(token in path.read_text() for path in (tmp_path / "n1").glob("*.json"))
         assert "machine renew" in galewatch("status", "-c", cluster.folder).stdout
+        (tmp_path / "empty.json").write_text(
+            json.dumps(cluster.access | {"token": "", "ca": "cluster/ca.pem"})
+        )
+        assert "token is wrong" in galewatch("decisions", "-c", tmp_path / "empty.json").stderr
 
         time.sleep(max(0, (expires - datetime.now(UTC)).total_seconds() + 2))
         assert "Stopped." in succeeds("stop", "--local", "-c", tmp_path / "n2")

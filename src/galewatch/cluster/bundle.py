@@ -1,5 +1,6 @@
 """One machine's share of a cluster's folder: all that it needs, and nothing that opens more than itself."""
 
+import shutil
 from pathlib import Path
 
 import msgspec
@@ -21,6 +22,7 @@ def write_bundle(site: Site, target: Path) -> None:
     if site.pending_recovery.exists():
         optional += [site.recovered / "data"] * site.machine.holds_log + [site.pending_recovery]
     target.mkdir(mode=0o700, parents=True, exist_ok=True)
+    shutil.rmtree(cluster.recovered_in(target).parent, ignore_errors=True)
     for path in filter(Path.exists, needed + optional):
         copy = target / path.relative_to(folder)
         copy.parent.mkdir(parents=True, exist_ok=True)

@@ -73,6 +73,10 @@ class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     generation: int = 0
     """The one that `recover` began when it last rewrote this folder. The log may be in a later one."""
 
+    def __post_init__(self) -> None:
+        if not (self.token or self.token_digest):
+            raise ValueError("it needs `token` or `token_digest`")
+
     @property
     def lineage(self) -> str:
         """Names one history. Data folders and witnesses carry it, so none from before a recovery is used."""

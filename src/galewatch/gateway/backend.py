@@ -135,6 +135,8 @@ class Backend:
 
     async def found(self) -> None:
         """Puts the folder's machines, policy and inventory into a new log. Members take turns to try."""
+        if self.site.cluster.generation:
+            return  # An empty log then means that the recovered one was not copied. It must not act.
         folder, turn_s = self.site.folder, FOUNDING_TURN_S * self.site.machine.zone
         while not await self._bell.wait(lambda: self._settings, SLOW_S):
             pass
