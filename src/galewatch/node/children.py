@@ -21,7 +21,9 @@ MODULES = {
     "replicas": "galewatch.replica.worker",
     "executor": "galewatch.executor.server",
     "gateway": "galewatch.gateway.server",
+    "migrate": "galewatch.migrate.process",
 }
+SUCCESS = "with status 0"
 RESTART_AFTER_S = 0.5
 RESTART_AFTER_MAX_S = 8.0
 FAILING_ENDS = 3
@@ -107,7 +109,8 @@ async def run(role: str, site: Site) -> str:
             await _stop(process)
             raise
         end = f"by signal {-status}" if status < 0 else f"with status {status}"
-    log.warning("%s's %s process ended %s", site.machine.name, role, end)
+    level = logging.INFO if end == SUCCESS else logging.WARNING
+    log.log(level, "%s's %s process ended %s", site.machine.name, role, end)
     return end
 
 

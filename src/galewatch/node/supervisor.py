@@ -19,6 +19,7 @@ from typing import NoReturn
 from galewatch.cluster import certificates
 from galewatch.cluster.config import STARTED_WITH, Port, Site
 from galewatch.cluster.folder import write_file
+from galewatch.migrate import start as migration
 from galewatch.node import children
 from galewatch.node.children import Child
 from galewatch.node.peers import Peers
@@ -39,12 +40,15 @@ async def serve(site: Site) -> None:
     os.environ[STARTED_WITH] = site.fingerprint()
     with locked(site.data):
         install.prepare(site)
+        migration.check(site)
         supervisor = Supervisor(dataclasses.replace(site, instance=secrets.token_hex(8)))
         await _until_signal(supervisor.run())
 
 
 async def serve_all(sites: list[Site]) -> None:
     """Runs several machines on this one. A machine that ends stays down, and the rest go on."""
+    for site in sites:
+        migration.check(site)
 
     async def run() -> None:
         async with asyncio.TaskGroup() as group:
@@ -73,7 +77,7 @@ class Supervisor:
     async def _take_part(self) -> NoReturn:
         site = self._site
         if self._server.generation == site.cluster.generation:
-            running = [child.keep_running() for child in self._children]
+            running = [self._migrate(), *(child.keep_running() for child in self._children)]
             await _first(self._watch_peers(), self._switch.serve(), self._execute_unless_halted(), *running)
         # The port stays open, so that other old members learn of the recovery from this one.
         while True:
@@ -84,6 +88,13 @@ class Supervisor:
                 self._server.generation,
             )
             await asyncio.sleep(REMIND_EVERY_S)
+
+    async def _migrate(self) -> None:
+        async def convert() -> bool:
+            return await children.run("migrate", self._site) == children.SUCCESS
+
+        await migration.take_part(self._site, self._server, convert)
+        await asyncio.Event().wait()  # A job that returns would end the machine.
 
     async def _watch_peers(self) -> None:
         self._server.generation = await self._peers.newer_generation()
