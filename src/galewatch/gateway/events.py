@@ -14,7 +14,7 @@ from galewatch.errors import InvalidInput
 from galewatch.evidence.event import FINER_THAN_SECONDS, Event
 from galewatch.evidence.frame import Frame, Rows
 from galewatch.evidence.index import SeriesIndex
-from galewatch.gate.records import unpack_record
+from galewatch.gate.records import FORMAT
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.http import (
     BACKEND,
@@ -146,7 +146,8 @@ def _describe(entry: Entry) -> dict[str, object]:
         return {"type": "tick", "term": entry.term}
     if entry.kind is Kind.MEMBERS:
         return {"type": "members", "members": members_in(entry)}
-    fields: dict[str, object] = msgspec.to_builtins(unpack_record(entry.payload), builtin_types=[bytes])
+    # Untyped, so that a record of an earlier release reads as it was written.
+    fields: dict[str, object] = msgspec.msgpack.decode(entry.payload[len(FORMAT) :])
     fields.pop("digest", None)
     if isinstance(inventory := fields.pop("inventory", None), bytes):
         fields["inventory_digest"] = xxhash.xxh3_64_hexdigest(inventory)
