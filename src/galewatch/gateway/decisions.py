@@ -23,7 +23,7 @@ from galewatch.gateway.http import (
 from galewatch.policy.schema import Params
 
 DECISIONS_LIMIT_MAX = 100_000
-PAGE_BYTES_MAX = 32 << 20
+PAGE_BYTES_MAX = 64 << 20
 OUTCOMES = get_args(Outcome)
 WAIT_S_MAX = 3600
 GENERATION_AFTER_HEADER = "Galewatch-Generation-After"

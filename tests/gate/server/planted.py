@@ -16,16 +16,18 @@ HERE = Path(__file__).parent
 def plant_in_gate(name):
     import msgspec
 
+    from galewatch.errors import Unavailable
     from galewatch.gate import records
     from galewatch.gate.gate import Gate
     from galewatch.gate.history import rows
-    from galewatch.gate.server import fold
+    from galewatch.gate.server import fold, suspects
+    from galewatch.log.client import LogClient
     from galewatch.log.disk import Folder
 
-    fold.SEAL_EVERY_S, rows.CHUNK_ROWS = 1.0, 4
+    fold.SEAL_EVERY_S, rows.CHUNK_ROWS, suspects.CPU_S_MAX = 1.0, 4, 1.0
     upgraded = (HERE / f"upgraded-{name}").exists()
     records.RULES += upgraded
-    apply, write = Gate.apply, Folder.write
+    apply, write, read = Gate.apply, Folder.write, LogClient.entries
 
     def read_as_planted(entry):
         planted = re.search(rb"plant:(\w+):([\w,]+):", entry.payload) if entry.holds_record else None
@@ -33,6 +35,8 @@ def plant_in_gate(name):
             return entry
         if planted[1] == b"crash":
             os._exit(139)
+        while planted[1] == b"spin":
+            pass
         if planted[1] == b"raise":
             raise OverflowError("planted")
         return msgspec.structs.replace(entry, payload=entry.payload.replace(b"\xa3h21", b"\xa3h22"))
@@ -48,7 +52,13 @@ def plant_in_gate(name):
             raise OSError(errno.ENOSPC, "No space left on device")
         write(*arguments)
 
-    Gate.apply, Folder.write = planted_apply, planted_write
+    async def planted_read(log, from_index, *limits):
+        archived = HERE / f"archived-{name}"
+        if archived.exists() and from_index <= int(archived.read_text() or 0):
+            raise Unavailable("the archive is down")
+        return await read(log, from_index, *limits)
+
+    Gate.apply, Folder.write, LogClient.entries = planted_apply, planted_write, planted_read
 
 
 if "galewatch.node" in sys.orig_argv:

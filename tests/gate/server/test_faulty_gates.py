@@ -38,6 +38,14 @@ def test_a_gate_that_decides_something_else_shows_nobody_and_starts_over(cluster
     assert "h22" not in called(cluster)
 
 
+def test_a_gate_that_keeps_disagreeing_is_a_trouble(cluster):
+    for _ in range(3):
+        decide(cluster, "h21", "plant:misread:n5:")
+        await_seal(cluster)
+    assert [trouble["key"] for trouble in gate_of(cluster, "n5")["troubles"]] == ["gate_diverges"]
+    assert not gate_of(cluster, "n4")["troubles"]
+
+
 def test_a_record_that_only_one_gate_fails_on_takes_effect_and_that_gate_goes_on_from_a_seal(cluster):
     decision = decide(cluster, "h11", "plant:raise:n2:")
     await_seal(cluster)
@@ -45,7 +53,9 @@ def test_a_record_that_only_one_gate_fails_on_takes_effect_and_that_gate_goes_on
     assert not is_stopped(cluster)
 
 
-@pytest.mark.parametrize(("how", "host", "later"), [("raise", "h30", "h35"), ("crash", "h31", "h16")])
+@pytest.mark.parametrize(
+    ("how", "host", "later"), [("raise", "h30", "h35"), ("crash", "h31", "h16"), ("spin", "h32", "h6")]
+)
 def test_a_record_that_every_gate_fails_on_is_set_aside_and_stops_actions_until_a_person_resumes(
     cluster, how, host, later
 ):
@@ -63,7 +73,7 @@ def test_a_record_that_every_gate_fails_on_is_set_aside_and_stops_actions_until_
 
     cluster.json("POST", "/v1/resume", {})
     cluster.send(samples("hw_errors", 50, host=later))
-    eventually(lambda: any(made["subject"] == later for made in cluster.decisions()), "a new decision")
+    assert cluster.ended(cluster.decided("drain_host", later)) == "done"
     assert host not in called(cluster)
 
 

@@ -11,7 +11,7 @@ from galewatch.gate.gate import Gate
 from galewatch.gate.server.handover import write_first_seal
 from galewatch.log.client import LogClient
 from tests.cluster import QUICK, Cluster, samples, small_inventory
-from tests.gate.server.conftest import ALL, await_seal, decide, gate_of, planting, stopped
+from tests.gate.server.conftest import ALL, await_seal, decide, gate_of, order, planting, stopped
 from tests.programs import eventually
 
 
@@ -90,6 +90,40 @@ def test_a_wiped_member_starts_from_a_seal_and_copies_the_history_while_the_arch
             p.name for p in files(cluster, "n1", kind)
         ]
     assert_whole(cluster, made, on="n2")
+
+
+def test_a_gate_whose_next_entries_cannot_be_read_goes_on_from_a_later_seal(cluster, made):
+    with cluster.paused("gate", "n3"):
+        decision = decide(cluster, "h8", kind="undrain_host")
+        (cluster.plants / "archived-n3").write_text(str(gate_of(cluster, "n1")["index"] + 5))
+    eventually(lambda: gate_of(cluster, "n3").get("decisions", 0) >= decision["number"], "the gate to go on")
+    await_seal(cluster)
+    assert decision in cluster.decisions(on="n3")
+
+
+def test_files_are_fetched_past_peers_that_are_frozen(cluster, made):
+    with cluster.paused("gate", "n1", "n2", "n3"):
+        cluster.kill("n4")
+        shutil.rmtree(cluster.folder / "data/n4/seals")
+        cluster.start("n4")
+        eventually(lambda: gate_of(cluster, "n4").get("history_complete"), "the files of n5")
+    cluster.wait_ready()
+    assert_whole(cluster, made, on="n4")
+
+
+@pytest.mark.parametrize(
+    "excess",
+    [
+        {"reason": "x" * 1001},
+        {"target": "x" * 1025},
+        {"params": {"version": "x" * 1025}},
+        {"params": {str(number): 1 for number in range(33)}},
+    ],
+)
+def test_an_operators_action_with_too_much_text_is_refused(cluster, made, excess):
+    before = cluster.decisions()
+    assert cluster.ask("POST", "/v1/actions", order(cluster, "h7") | excess)[0] == 400
+    assert cluster.decisions() == before
 
 
 def test_a_gate_that_loaded_a_snapshot_goes_on_to_make_the_same_ones_as_the_rest(cluster, made):

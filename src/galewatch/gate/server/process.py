@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import logging
 import sys
+from collections import deque
 from functools import partial
 from typing import Any, NoReturn
 
@@ -46,6 +47,8 @@ FAILED_WAIT_S = 15.0
 """A gate that has logged a failure tries again after this long, if the log has not settled the matter."""
 TROUBLE_AFTER_S = 30.0
 UNSEALED_S_MAX = 600.0
+DIVERGENCES_TO_PAGE = 3
+DIVERGENCES_WITHIN_S = 3600.0
 REASON_CHARACTERS_MAX = 300
 
 
@@ -63,6 +66,7 @@ class GateProcess:
         self._queries: Queries | None = None
         self._setback: tuple[float, str] | None = None
         """Since when something has kept this gate from answering, and what did so last."""
+        self._divergences: deque[float] = deque(maxlen=DIVERGENCES_TO_PAGE)
 
     async def run(self) -> NoReturn:
         server, repair = Server(self._site), self._repair
@@ -87,6 +91,7 @@ class GateProcess:
         if isinstance(restart, Failed):
             await self._after_failure(restart, started.confirmer.epoch)
         elif isinstance(restart, Diverged):
+            self._divergences.append(asyncio.get_running_loop().time())
             self._set_back(f"it disagrees with its peers, and starts over: {restart}")
             await asyncio.sleep(WATCH_EVERY_S)
         else:
@@ -245,8 +250,11 @@ class GateProcess:
         )
 
     def _troubles(self) -> list[Trouble]:
-        troubles, seals = self._repair.troubles, self._repair.seals
-        if self._setback and asyncio.get_running_loop().time() - self._setback[0] > TROUBLE_AFTER_S:
+        troubles, seals, now = self._repair.troubles, self._repair.seals, asyncio.get_running_loop().time()
+        if sum(now - then < DIVERGENCES_WITHIN_S for then in self._divergences) >= DIVERGENCES_TO_PAGE:
+            summary = f"The gate of {self._name} keeps disagreeing with its peers: check its RAM and install"
+            troubles.append(Trouble("gate_diverges", summary))
+        if self._setback and now - self._setback[0] > TROUBLE_AFTER_S:
             troubles.append(Trouble("gate_down", f"The gate of {self._name} is down: {self._setback[1]}"))
         sealed_at = seals[-1].number * fold.SEAL_EVERY_S if seals else 0
         if self._fold and self._fold.gate.clock.steady - sealed_at > UNSEALED_S_MAX:
