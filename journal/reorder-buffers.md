@@ -22,7 +22,7 @@ row is quiet only while its whole buffer is.
 | 96 bytes a row, not 64 | Four times and four values fill 64. A sample from a fast clock is ordered by its arrival but repeats by the `ts` that was sent, so each also has a 4-byte hash of that. The newest time with a value and the variant take 16 more |
 | No positions in the row | They would make it 128. Python knows those of loud samples. For the rest, a retraction carries the log time at its last position: a sample dated later must have come later |
 | A firing row is quiet only on one side of its threshold | "No action on samples from before the last one finished" needs the date of the newest whole run. With one wide range, that run left the buffer unseen |
-| A healthy row stays quiet on both sides | Otherwise latency that hovers at its clearing threshold would cost Python for ever. The price is that a clear state's run is vouched for by four samples at most |
+| A healthy row stays quiet on both sides | Otherwise latency that hovers at its clearing threshold would cost Python for ever. At first I let four healthy samples vouch for a longer run. The checker's random policies then showed an action repeated too early with `samples: 6`, so C now counts such runs end to end |
 
 ## Numbers
 

@@ -109,7 +109,18 @@ def test_the_newest_whole_run_advances_with_samples_that_agree_and_with_no_other
     stage.hardware(*[5] * 30)
     assert (stage.state(), stage.seen.run_dated(stage.series(), "host_faulty")) == ("firing", dated)
     stage.hardware(*[0] * 30)
-    assert stage.seen.run_dated(stage.series(), "host_faulty") == stage.time - min(length, 4) + 1
+    # Healthy runs that are longer than the buffer are counted end to end.
+    behind = stage.time - length + 1 - stage.seen.run_dated(stage.series(), "host_faulty")
+    assert 0 <= behind < (length if length > 4 else 1)
+
+
+def test_a_long_healthy_run_is_dated_only_if_it_was_whole():
+    stage = Stage(edited(("clears: {below: 1}}", "clears: {below: 1}, samples: 6}")))
+    stage.hardware(*[0, 0, 0, 0, 0, 5] * 5, 0, 0, 0)
+    assert stage.seen.run_dated(stage.series(), "host_faulty") == -math.inf
+    stage.restart()
+    stage.hardware(0, 0, 0)
+    assert stage.seen.run_dated(stage.series(), "host_faulty") == stage.time - 5
 
 
 @pytest.mark.parametrize("values", [[0], [0, 5, None], [50], [5]])

@@ -59,7 +59,7 @@ class Model:
                 state, dated = leads, run[-self.length][0]
         if self.is_silent(time):
             return "unknown", 0, None
-        return state, len(run) if run and run[-1][1] != state else 0, dated if state == "firing" else None
+        return state, len(run) if run and run[-1][1] != state else 0, dated
 
 
 def random_event(draw, time, sent, mood):
@@ -102,6 +102,8 @@ def test_readings_are_those_of_the_model(seed, length):
                     dated == model.samples[-length][0],
                 )
                 assert ours == dated if unbroken else ours <= dated
+            elif state == "clear" and (ours := stage.seen.run_dated(series, "service_errors")) > -math.inf:
+                assert sum(ts >= ours and value == 0 for ts, _, _, value in model.samples) >= length
             if reading != held[host] and not model.is_silent(stage.time):
                 assert (series, stage.head) in stage.notes.moves
             if reading.state != "unknown":

@@ -120,11 +120,8 @@ class Machine(msgspec.Struct, array_like=True, gc=False):
         if leads is not self.state and len(self.times) == length and self._spans_enough(rules):
             self._become(leads, ts)
             self.proof = self.positions if self.positions[0] else (0, position)
-        if leads is self.state:
-            # Healthy samples pass through the buffer unseen, so no longer a run of them can be vouched for.
-            length = min(length, DEPTH) if leads is CLEAR else length
-            if len(self.times) >= length:
-                self.dated = self.times[-length]
+        if leads is self.state and len(self.times) == length:
+            self.dated = self.times[0]
 
     def _pay(self, ts: float, condition: Condition) -> None:
         self.owed -= 1
@@ -159,12 +156,13 @@ def leads_to(condition: Condition, value: float) -> State | None:
     return CLEAR if condition.clears.met_by(value) else None
 
 
-def quiet_range(states: Iterable[tuple[Condition, State]], newest: float) -> Range:
+def quiet_range(states: Collection[tuple[Condition, State]], newest: float) -> Range:
     """The values that change nothing in these states, once the whole buffer is made of them.
 
     While a condition fires, they all lie on `newest`'s side of its threshold, so that `dated` stays exact.
     """
     low, high, admits_no_value = -math.inf, math.inf, True
+    long = [condition for condition, state in states if state is CLEAR and condition.samples > DEPTH]
     for condition, state in states:
         fires, clears = condition.fires, condition.clears
         if state is FIRING and fires.met_by(newest):
@@ -181,15 +179,22 @@ def quiet_range(states: Iterable[tuple[Condition, State]], newest: float) -> Ran
                 high = min(high, threshold.above)
             elif threshold.below is not None:
                 low = max(low, threshold.below)
+    if long:
+        return Range(low, high, admits_no_value, DEPTH, *_clearing(long), max(one.samples for one in long))
     return Range(low, high, admits_no_value)
 
 
 def recovering_range(conditions: Collection[Condition]) -> Range:
     """The samples that begin to clear all of these in an empty buffer, and are too few to finish."""
+    return Range(*_clearing(conditions), False, min([DEPTH, *(one.samples for one in conditions)]) - 1)
+
+
+def _clearing(conditions: Iterable[Condition]) -> tuple[float, float]:
+    """The lowest and highest value that clears them all."""
     low, high = -math.inf, math.inf
     for clears in (condition.clears for condition in conditions):
         if clears.above is not None:
             low = max(low, math.nextafter(clears.above, math.inf))
         elif clears.below is not None:
             high = min(high, math.nextafter(clears.below, -math.inf))
-    return Range(low, high, False, min([DEPTH, *(condition.samples for condition in conditions)]) - 1)
+    return low, high

@@ -33,7 +33,9 @@ def _forerunners(old: Policy, new: Policy) -> dict[str, str]:
 def carry_tracks(old: Tracks, new: Tracks, stays: NDArray[np.bool_], position: int) -> list[int]:
     """Returns the series whose conditions were worked out afresh."""
     before, policy = old.world.policy, new.world.policy
-    new.restore(*old.save(stays), {series: its for series, its in old.by_series.items() if stays[series]})
+    owners, rows, runs = old.save(stays)
+    kept = {series: its for series, its in old.by_series.items() if stays[series]}
+    new.restore(owners, rows, runs if before.conditions == policy.conditions else runs[:0], kept)
     forerunners, afresh = _forerunners(before, policy), []
     edited = {
         condition.signal

@@ -40,6 +40,7 @@ class Observed(msgspec.Struct, frozen=True):
     owners: memoryview
     """The series of each row."""
     rows: memoryview
+    runs: memoryview
     tracks: dict[int, tuple[Track, ...]]
     facts: dict[int, Fact]
     notices: dict[int, tuple[Notice, ...]]
@@ -48,7 +49,7 @@ class Observed(msgspec.Struct, frozen=True):
     """Each series that has changed, where it last did, and where it recovered."""
 
 
-OBSERVED_BULK = "owners", "rows", "tracks", "facts", "notices", "awaited", "marks"
+OBSERVED_BULK = "owners", "rows", "runs", "tracks", "facts", "notices", "awaited", "marks"
 """The fields that a capture may encode later."""
 
 
@@ -279,10 +280,11 @@ class Observations:
             return by_series if only is None else {one: its for one, its in by_series.items() if only[one]}
 
         mask = np.ones(self.world.catalog.size, np.bool_) if only is None else only
-        owners, rows = self.tracks.save(mask)
+        owners, rows, runs = self.tracks.save(mask)
         return Observed(
             owners.view(np.uint8).data,
             rows.view(np.uint8).data,
+            runs.reshape(-1).view(np.uint8).data,
             sifted(self.tracks.by_series),
             sifted(self.facts),
             sifted(self.histories.by_series),
@@ -292,7 +294,8 @@ class Observations:
 
     def restore(self, saved: Observed) -> None:
         """Nothing may have been folded yet."""
-        self.tracks.restore(np.frombuffer(saved.owners, "<u4"), np.frombuffer(saved.rows, ROW), saved.tracks)
+        owners, rows = np.frombuffer(saved.owners, "<u4"), np.frombuffer(saved.rows, ROW)
+        self.tracks.restore(owners, rows, np.frombuffer(saved.runs).reshape(-1, 3), saved.tracks)
         self.facts.update(saved.facts)
         self.histories.by_series.update(saved.notices)
         self._waiting.awaited.update({awaited.key: awaited for awaited in saved.awaited})

@@ -12,6 +12,7 @@ from galewatch.evidence.conditions import CLEAR, FIRING, UNKNOWN, State
 from galewatch.evidence.tracks import ALWAYS_CLEAR, Cell, Tracks
 from galewatch.evidence.variants import Origin, origin_of
 from galewatch.native.library import Floats, Integers
+from galewatch.native.skim import DEPTH
 from galewatch.policy.schema import Target
 
 
@@ -90,6 +91,8 @@ def run_dated(tracks: Tracks, series: int, name: str) -> float:
         now = cell.base.after(tracks.buffer(row, track), rules, 0)  # With the quiet samples since `cell.now`.
         now.take_deploys(rules.resets)
         dated = max(now.dated, cell.now.dated)
+        if condition.samples > DEPTH and cell.now.state is CLEAR:
+            dated = max(dated, tracks.table.runs.item(row, 2) or -math.inf)
         if tracks.is_resolved(row) and cell.now.state is CLEAR:
             clear.append(math.inf)  # It says "clear" for as long as it says nothing.
         elif cell.now.state is FIRING and not (tracks.silent_at(row) < newest):

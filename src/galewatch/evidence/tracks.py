@@ -31,6 +31,7 @@ from galewatch.evidence.conditions import (
     scrape_s_of,
 )
 from galewatch.evidence.variants import Origin, are_twins, is_unlabelled, origin_of
+from galewatch.native.library import Floats
 from galewatch.native.skim import DEPTH, NEVER_QUIET, ROW, STATED, UNCLAIMED, Range, Table
 from galewatch.policy.schema import Condition
 from galewatch.policy.world import World
@@ -94,6 +95,7 @@ class Tracks:
             signal: {name: one for name, one in policy.conditions.items() if one.signal == signal}
             for signal in policy.signals
         }
+        self._has_long_runs = any(one.samples > DEPTH for one in policy.conditions.values())
         self._usual = {
             signal: quiet_range([(one, CLEAR) for one in conditions.values()], math.nan)
             for signal, conditions in self._conditions.items()
@@ -176,8 +178,7 @@ class Tracks:
         for name, condition in self.conditions_of(series).items():
             cell, rules = old.cells.get(name, ALWAYS_CLEAR), self.rules(series, row, condition)
             base = bases.get(name, cell.base)
-            if evicted:
-                base = base.after([evicted], rules, position)
+            base = base.after([evicted] if evicted else [], rules, position)
             now = base.after(buffer, rules, position)
             now.take_deploys(rules.resets)
             was, since, began = cell.now, cell.since, cell.began
@@ -194,11 +195,15 @@ class Tracks:
             settled = settled and (now.state is CLEAR or base.reset == now.reset)
             cells[name] = Cell(base, now, since, began)
             states.append((condition, now.state))
+        if self._has_long_runs:  # What C counted is kept only while nothing else has happened.
+            self.table.runs[row] = 0
         quiet = quiet_range(states, values[-1]) if settled else NEVER_QUIET
         if not all(map(quiet.admits, values)):
             self._keep(series, row, Track(old.variant, cells, positions))
             return change
         for name, cell in list(cells.items()):
+            if cell.now.state is CLEAR:
+                cell.base.end_run()  # A copy. The samples that C drops from now on may break it.
             if cell.now.state is CLEAR and cell.now.fired[0] == math.inf:
                 self.recovered[series] = max(self.recovered.item(series), cells.pop(name).since)
         self._keep(series, row, Track(old.variant, cells, _UNKEPT, quiet))
@@ -276,6 +281,8 @@ class Tracks:
             reset = max(self._resets(series), default=LONG_AGO) if condition.reset_by_deploy else LONG_AGO
             bases[name] = Machine(CLEAR if watched and not lost else UNKNOWN, reset=reset)
         self.table.empty(row, ts)
+        if self._has_long_runs:
+            self.table.runs[row] = 0
         if watched or track.cells:
             self.work_out(series, row, track, position, bases, _UNKEPT)
         elif bases:
@@ -286,23 +293,33 @@ class Tracks:
 
     # Checkpoints
 
-    def save(self, only: NDArray[np.bool_]) -> tuple[NDArray[np.uint32], NDArray[np.void]]:
-        """A copy of these series' rows, less those that never reported, and the series of each."""
+    def save(self, only: NDArray[np.bool_]) -> tuple[NDArray[np.uint32], NDArray[np.void], Floats]:
+        """A copy of these series' rows, less those that never reported, the series of each, and long runs."""
         table = self.table
         owners = np.concatenate([np.arange(table.series_count), np.array(table.owners, np.int64)])
         rows = np.flatnonzero(only[owners] & (table.rows["variant"][: table.size] != UNCLAIMED))
-        return owners[rows].astype("<u4"), table.rows.take(rows)
+        return (
+            owners[rows].astype("<u4"),
+            table.rows.take(rows),
+            table.runs[rows if self._has_long_runs else rows[:0]],
+        )
 
     def restore(
-        self, owners: NDArray[np.uint32], rows: NDArray[np.void], tracks: dict[int, tuple[Track, ...]]
+        self,
+        owners: NDArray[np.uint32],
+        rows: NDArray[np.void],
+        runs: Floats,
+        tracks: dict[int, tuple[Track, ...]],
     ) -> None:
         table, first = self.table, np.zeros(len(owners), np.bool_)
         first[np.unique(owners, return_index=True)[1]] = True
         whole = np.dtype((np.void, ROW.itemsize))  # Copied as one item, and not field by field.
         table.rows.view(whole)[owners[first]] = rows.view(whole)[first]
+        places = owners.astype(np.int64)
         for at in np.flatnonzero(~first).tolist():
-            row = table.add_row(series := owners.item(at))
+            row = places[at] = table.add_row(series := owners.item(at))
             table.rows[row], table.quiet[row] = rows[at], table.quiet[series]
+        table.runs[places[: len(runs)]] = runs
         for series, its_tracks in tracks.items():
             self._keep_all(series, its_tracks)
             for row in self.rows_of(series):

@@ -21,6 +21,12 @@ struct row {
 struct range {
     double low, high, admits_no_value;
     double filled_max;  // A sample that fills more places than this is loud, whatever its value.
+    double run_low, run_high, run_length;  // Healthy runs that are longer than the buffer, if any matter.
+};
+
+// Such a run in progress, and the start of the last whole one.
+struct run {
+    double count, start, dated;
 };
 
 // The first variant of series N is in row N. The rest are beyond all of those, in a chain.
@@ -29,6 +35,7 @@ struct table {
     const uint32_t *next;
     const uint16_t *quiet;  // For each row, the number of a range.
     const struct range *ranges;
+    struct run *runs;
     uint64_t series_count;
 };
 
@@ -91,6 +98,12 @@ static int file(struct row *row, double ts, double value, uint32_t stamp) {
     return place;
 }
 
+static void count(struct run *run, const struct range *range, double ts, double value, bool in_order) {
+    if (!(in_order && value >= range->run_low && value <= range->run_high)) run->count = 0;
+    else if (++run->count == 1) run->start = ts;
+    else if (run->count == range->run_length) run->dated = run->start, run->count = 0;
+}
+
 // The first sample, from `at` on, that is at or after a position.
 static int64_t seek(const struct skim *state, int64_t at, int64_t position) {
     int64_t end = state->count;
@@ -150,6 +163,7 @@ static int64_t skim_span(struct skim *state, int64_t end) {
         const double evicted_ts = row->ts[0], evicted_value = row->value[0];
         const int place = file(row, ts, value, stamp);
         const struct range *range = &table.ranges[table.quiet[number]];
+        if (range->run_length) count(&table.runs[number], range, ts, value, place == DEPTH - 1);
         const bool within = value == value ? value >= range->low && value <= range->high : range->admits_no_value;
         if (within && (range->filled_max >= DEPTH || row->ts[DEPTH - 1 - (int)range->filled_max] < -DBL_MAX))
             continue;

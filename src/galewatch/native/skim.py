@@ -37,6 +37,10 @@ class Range(NamedTuple):
     admits_no_value: bool = False
     filled_max: int = DEPTH
     """A sample that fills more of the buffer's places than this is loud, whatever its value."""
+    run_low: float = 0.0
+    run_high: float = 0.0
+    run_length: int = 0
+    """C dates runs of so many values within those two, since the buffer is too short to show one."""
 
     def admits(self, value: float) -> bool:
         return self.low <= value <= self.high or (self.admits_no_value and math.isnan(value))
@@ -56,7 +60,7 @@ _skim = kernel("skim", c_void_p, brief=True)
 
 class _Table(ctypes.Structure):
     _fields_ = (
-        *((name, c_void_p) for name in ("rows", "next", "quiet", "ranges")),
+        *((name, c_void_p) for name in ("rows", "next", "quiet", "ranges", "runs")),
         ("series_count", c_int64),
     )
 
@@ -71,6 +75,8 @@ class Table:
         self.native = _Table(ranges=self._ranges.ctypes.data, series_count=series_count)
         self.rows: NDArray[Any] = np.empty(0, ROW)
         self.next, self.quiet = np.zeros(0, np.uint32), np.zeros(0, np.uint16)
+        self.runs = np.zeros((0, 3))
+        """For long runs: the count and first `ts` of that in progress, and the first `ts` of the last."""
         self.owners: list[int] = []
         """The series of each further row."""
         self._make_room(series_count)
@@ -82,6 +88,10 @@ class Table:
         rows, more = block.view(ROW), capacity - len(self.rows)
         rows[: len(self.rows)], rows[len(self.rows) :] = self.rows, EMPTY
         self.rows, self.next, self.quiet = rows, np.pad(self.next, (0, more)), np.pad(self.quiet, (0, more))
+        runs, self.runs = self.runs, np.zeros((capacity, 3))  # Pages that are never written take no memory.
+        used = np.flatnonzero(runs.any(axis=1))
+        self.runs[used] = runs[used]
+        self.native.runs = self.runs.ctypes.data
         self._bytes, self._next = block.data, self.next.data
         self._doubles, self._integers = block.data.cast("d"), block.data.cast("q")
         self.native.rows, self.native.next, self.native.quiet = (
