@@ -100,3 +100,13 @@ def test_setting_aside_a_report_ends_its_session_and_anything_else_stops_all(rig
         ["stop"],
         2,
     )
+
+
+def test_a_notice_of_the_restored_version_does_not_hide_that_the_rollback_did_not_help(rig):
+    rig.bad_deploy("s4", "v2")
+    rig.do("rollback_deploy", "s4", params={"from": "v2", "to": "v1"})
+    rig.send("deploy", None, service="s4", text="v1")
+    rig.wait(1)
+    rig.errors("s4")
+    rig.wait(60)
+    assert list(rig.pages) == ["no better rollback_deploy"]

@@ -28,7 +28,6 @@ from galewatch.gate.decisions import Decision
 from galewatch.gate.memory import (
     ANSWERS_MAX,
     KEYS_MAX,
-    REFUSED_EDITS_MAX,
     RETRACTIONS_MAX,
     Answer,
     Memory,
@@ -279,12 +278,8 @@ class Gate:
                 "conflict", f"{cause}, so nothing was applied: compare with that one, and try again"
             )
         policy, inventory = configure.applied_to(old)
-        try:
-            edits.check(old.policy, policy, state.targets, memory.controls)
-            self.world = old.edited(policy, inventory)
-        except InvalidInput:
-            remember(memory.refused_edits, configure.replaces, self.clock.position, REFUSED_EDITS_MAX)
-            raise
+        edits.check(old.policy, policy, state.targets, memory.controls)
+        self.world = old.edited(policy, inventory)
         memory.cluster, memory.policy_text = configure.cluster, configure.policy_text or memory.policy_text
         for name, value in configure.settings.items():
             memory.controls.settings[name] = records.Setting(name, value, author=configure.author)

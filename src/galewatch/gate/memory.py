@@ -14,7 +14,6 @@ from galewatch.gate.roster import Roster
 ANSWERS_MAX = 1024
 KEYS_MAX = 20_000
 RETRACTIONS_MAX = 256
-REFUSED_EDITS_MAX = 1024
 
 K = TypeVar("K")
 V = TypeVar("V")
@@ -51,8 +50,6 @@ class Memory(msgspec.Struct):
     answers: dict[int, Answer] = {}
     """By position."""
     retractions: list[Retracted] = []
-    refused_edits: dict[int, int] = {}
-    """By version: where an edit of it was last refused for what was in force, which replicas cannot tell."""
     chores_steady: float = 0
 
 

@@ -112,6 +112,8 @@ class Stances:
         stirred.clear()
 
     def _seats(self, need: Need) -> list[Seat]:
+        if not self._world.knows(need):
+            return []
         owner, *seconds = self._world.deciders(need)
         seats = [Seat(need)] if owner in self._groups else []
         return seats + [Seat(need, group) for group in seconds if group in self._groups]

@@ -1,10 +1,13 @@
 """What becomes of a target once its action has finished: budgets come back, and failure is never silent."""
 
+from collections.abc import Iterator
+
 from msgspec.structs import replace
 
 from galewatch.evidence.premises import AGENT
+from galewatch.evidence.releases import current_release
 from galewatch.gate.arbiter.cases import Cases
-from galewatch.gate.arbiter.targets import Force, Targets
+from galewatch.gate.arbiter.targets import Force, Targets, TargetState
 from galewatch.gate.clock import Clock
 from galewatch.gate.pages import Cause
 from galewatch.gate.timers import NEVER
@@ -12,6 +15,7 @@ from galewatch.policy.schema import Budget, Rate
 from galewatch.policy.world import Need, World, split_key
 
 SHOULD_HELP_IN_S = 60.0
+WATCHED_S = 900.0
 REMEMBERED_S_MIN = 3600.0
 """So that a rule which an edit adds has a past to count."""
 
@@ -39,26 +43,51 @@ class Aftercare:
         if len(in_force) < len(state.in_force) or min(lefts_s, default=0) < 0:
             past = tuple(one for one, left_s in zip(state.past, lefts_s, strict=True) if left_s >= 0)
             self._targets.put(key, replace(state, in_force=in_force, past=past))
-        time, causes = self._clock.time, []
+        time, causes = self._clock.time, list(self._silences(target, in_force))
         wake_at = time + min((left_s for left_s in lefts_s if left_s >= 0), default=NEVER)
-        for kind, force in in_force.items():
-            if force.shadow:
+        for kind, (finished, until) in self._remedies(target, state, in_force).items():
+            if self._cases[Need(kind, target)].level.symptoms is None:
                 continue
-            details, undo = {"action": force.action, "target": target}, self._world.undos.get(kind)
-            level = self._cases[Need(kind, target)].level
-            if undo is None and level.symptoms and not force.half_done:
-                if time < force.finished + SHOULD_HELP_IN_S:
-                    wake_at = min(wake_at, force.finished + SHOULD_HELP_IN_S)
-                else:
-                    causes.append(Cause(f"no better {kind}", f"{kind} of {target} did not help", details))
-            elif force.by == AGENT and (
-                level.is_blind or self._cases[Need(undo or kind, target)].level.is_blind
+            is_due = time >= finished + SHOULD_HELP_IN_S
+            wake_at = min(wake_at, until if is_due else finished + SHOULD_HELP_IN_S)
+            if is_due:
+                causes.append(
+                    Cause(f"no better {kind}", f"{kind} of {target} did not help", {"target": target})
+                )
+        return causes, wake_at
+
+    def _remedies(
+        self, target: str, state: TargetState, in_force: dict[str, Force]
+    ) -> dict[str, tuple[float, float]]:
+        """Each action that should have ended its symptom: when it finished, and until when it is watched."""
+        found = {}
+        for past in state.past if state.rollbacks else ():
+            # A notice of the restored version resets the errors, which looks like a recovery for a while.
+            action, (rollback, pretended) = self._world.policy.actions.get(past.kind), state.rollbacks[-1]
+            notices = self._cases[Need(past.kind, target)].level.notices
+            if action and action.reverts_deploy_within_s and notices and not pretended:
+                release = current_release(
+                    notices, [one for one, _ in state.rollbacks], action.reverts_deploy_within_s
+                )
+                if release.position == rollback.position and self._clock.time < rollback.time + WATCHED_S:
+                    found[past.kind] = rollback.time, rollback.time + WATCHED_S
+        for kind, force in in_force.items():
+            if not (force.shadow or force.half_done or kind in self._world.undos):
+                found[kind] = force.finished, NEVER
+        return found
+
+    def _silences(self, target: str, in_force: dict[str, Force]) -> Iterator[Cause]:
+        for kind, force in in_force.items():
+            needs = Need(kind, target), Need(self._world.undos.get(kind, kind), target)
+            if (
+                force.by == AGENT
+                and not force.shadow
+                and any(self._cases[need].level.is_blind for need in needs)
             ):
                 summary = (
                     f"{target} has stopped reporting since its {kind}, so the agent cannot tell if it is well"
                 )
-                causes.append(Cause(f"silent under {kind}", summary, details))
-        return causes, wake_at
+                yield Cause(f"silent under {kind}", summary, {"action": force.action, "target": target})
 
     def _is_spent(self, need: Need, force: Force) -> bool:
         """An action with no undo counts until its symptom has gone, or for good if it was left half done."""

@@ -101,7 +101,8 @@ class Rules:
 
     def room(self, rule: str, need: Need) -> float:
         """How many of the needs that wait behind this rule, beginning with this one, it could let through."""
-        if not (isinstance(self._world.policy.rules.get(rule), Budget) and self._world.knows(need)):
+        declared = self._world.policy.rules.get(rule)  # An edit may have given its name to another.
+        if not (isinstance(declared, Budget) and declared.action == need.kind and self._world.knows(need)):
             return math.inf
         used, limit = self._holdings.budget(rule, need.target, self.is_shadow(need))
         return limit - used
