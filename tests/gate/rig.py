@@ -1,7 +1,6 @@
 """A gate driven by hand: the test plays the log, the five replicas and the executors."""
 
 import msgspec
-import zstandard
 
 from galewatch.cluster.config import Machine
 from galewatch.evidence.event import Event
@@ -10,6 +9,7 @@ from galewatch.evidence.index import SeriesIndex
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.policy.inventory import Inventory, Patch, parse_patch
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import Need
 from tests.cluster import small_inventory
@@ -46,12 +46,24 @@ class Rig:
         self.record(records.Setting("actuator", ACTUATOR))
 
     def configure(self, policy=None, inventory=None, founders=()):
-        packed = zstandard.compress(msgspec.msgpack.encode(inventory)) if inventory else b""
-        version, parsed = self.gate.world.catalog.version, policy and parse_policy(policy)
-        answer = self.record(records.Configure(version, "c", parsed, "", packed, list(founders)))
+        world, packed = self.gate.world, b""
+        if inventory:
+            packed = records.pack_patch(
+                Patch.between(world.topology.inventory(), msgspec.convert(inventory, Inventory))
+            )
+        parsed = policy and parse_policy(policy)
+        answer = self.record(records.Configure(world.version, "c", parsed, "", packed, list(founders)))
         for name in WORKERS:
             self.record(records.Join(name, "s"))
         return answer
+
+    def patch(self, producer=None, seq=0, **parts):
+        return self.record(
+            records.Change(records.pack_patch(parse_patch(msgspec.json.encode(parts))), producer, seq)
+        )
+
+    def move(self, service, *hosts):
+        return self.patch(services=[msgspec.structs.replace(self.gate.world.topology[service], hosts=hosts)])
 
     @property
     def head(self):
@@ -109,7 +121,7 @@ class Rig:
         self.send("hw_errors", 0, 0, 0, host=host)
 
     def errors(self, service, value=0.5, instances=2):
-        for host in self.gate.world.services[service].hosts[:instances]:
+        for host in self.gate.world.topology[service].hosts[:instances]:
             self.send("error_rate", value, value, value, service=service, host=host)
 
     def bad_deploy(self, service, version):

@@ -117,7 +117,7 @@ def diff_inventory(
 ) -> None:
     """Show what a file would change."""
     new = parse_inventory(file.read_bytes())
-    (say_json if json else _say_changes)(inventory_changes(_world(cluster, token).inventory, new))
+    (say_json if json else _say_changes)(inventory_changes(_world(cluster, token).topology.inventory(), new))
 
 
 @inventory.command("apply")
@@ -126,7 +126,14 @@ def apply_inventory(
 ) -> None:
     """Show what a file changes, ask, and apply it to the running cluster."""
     new = parse_inventory(text := file.read_bytes())
-    _apply("inventory", text, lambda world: inventory_changes(world.inventory, new), yes, cluster, token)
+    _apply(
+        "inventory",
+        text,
+        lambda world: inventory_changes(world.topology.inventory(), new),
+        yes,
+        cluster,
+        token,
+    )
 
 
 def _get(cluster: Path, token: str | None, path: str) -> bytes:

@@ -33,7 +33,7 @@ class Histories:
     def of(self, service: str) -> tuple[Notice, ...]:
         found = self.world.series_about(self.world.deploy_signal or "", "service", service)
         history = self.by_series.get(found[0]) if found else None
-        return history or (Notice(bounded(self.world.services.version_of(service)), -math.inf, 0),)
+        return history or (Notice(bounded(self.world.topology.version_of(service)), -math.inf, 0),)
 
     def resets(self, series: int) -> Sequence[Moment]:
         """Of the service that a series is about."""

@@ -23,7 +23,9 @@ class SeriesIndex:
 
     def __init__(self, catalog: Catalog, signals: Mapping[str, Signal]) -> None:
         self.catalog = catalog
-        self._table = SeriesTable(Event, _named(catalog.keys()), catalog.size - 1)
+        self._table = SeriesTable(Event, catalog.size - 1)
+        for series in catalog.named_series():
+            self._table.add(list(_named(zip(*catalog.names_of(series), strict=True))), series)
         self._subjects = {block.signal: block.of for block in catalog.blocks}
         self._subjects |= {name: signal.of for name, signal in signals.items()}
         self._stated = {name for name, signal in signals.items() if signal.role != "sample"}

@@ -137,7 +137,7 @@ def silent_hosts(tracks: Tracks, time: float) -> set[str]:
     world, unknown_after_s = tracks.world, tracks.world.policy.unknown_after_s
     newest = np.full(len(world.catalog.hosts), -math.inf)
     # One live series is enough for a host, and its own are far fewer than its instances'.
-    for of, hosts in ("host", np.arange(len(newest))), ("instance", world.services.instance_subjects["host"]):
+    for of, hosts in ("host", np.arange(len(newest))), ("instance", world.catalog.instances["host"]):
         for signal, declared in world.policy.signals.items():
             if (declared.of, declared.role) == (of, "sample"):
                 open_ = np.flatnonzero((newest + unknown_after_s < time).take(hosts))

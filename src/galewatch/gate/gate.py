@@ -28,6 +28,7 @@ from galewatch.gate.decisions import Decision
 from galewatch.gate.memory import (
     ANSWERS_MAX,
     KEYS_MAX,
+    PRODUCERS_MAX,
     RETRACTIONS_MAX,
     Answer,
     Memory,
@@ -36,8 +37,13 @@ from galewatch.gate.memory import (
 )
 from galewatch.gate.pages import Cause
 from galewatch.gate.partition.partition import Partition, PartitionState
-from galewatch.log.entries import Entry, Kind
-from galewatch.policy.world import Need, World
+from galewatch.log import ledger
+from galewatch.log.entries import Batch, Entry, Kind, Refused
+from galewatch.policy.catalog import Naming
+from galewatch.policy.inventory import Patch
+from galewatch.policy.schema import Policy
+from galewatch.policy.topology import ClosedEpoch
+from galewatch.policy.world import Edit, Need, World
 
 PAGES_EVERY_S = 1.0
 PLACE_EVERY_S = 5.0
@@ -52,7 +58,16 @@ class Checkpoint(msgspec.Struct, frozen=True):
 
 
 _BULK = (
-    *("world", "memory.requests", "memory.orders", "arbiter.targets", "arbiter.cases", "partition.polls"),
+    *(
+        "world",
+        "memory.requests",
+        "memory.orders",
+        "memory.answers",
+        "memory.producers",
+        "arbiter.targets",
+        "arbiter.cases",
+        "partition.polls",
+    ),
     *(f"partition.observed.{name}" for name in OBSERVED_BULK),
 )
 """What a capture encodes later. The fold replaces their items, and never changes one."""
@@ -69,9 +84,15 @@ class Output:
     needs: set[Need] = field(default_factory=set)
     digests: list[tuple[int, str]] = field(default_factory=list)
     """For each entry that decided something or changed an action: its index, and the digest after it."""
+    edits: list[Edit] = field(default_factory=list)
+    named: list[tuple[int, list[Naming]]] = field(default_factory=list)
+    """Each new version of the catalog that named slots, with those names."""
+    catalog_reshaped: bool = False
+    """It has grown, begun an epoch or met a new policy, so `named` is not all that happened to it."""
+    closed_catalogs: list[ClosedEpoch] = field(default_factory=list)
     paged: bool = False
     ordered: bool = False
-    """Whether the controls, the machines or the world may have changed."""
+    """Whether the controls, the machines or the policy may have changed. A patch does not set it."""
 
 
 class Gate:
@@ -94,7 +115,7 @@ class Gate:
         return self.memory.digest
 
     def _state(self) -> Checkpoint:
-        return Checkpoint(2, self.world.packed, self.memory, self.partition.save(), self.arbiter.state)
+        return Checkpoint(2, self.world.pack(), self.memory, self.partition.save(), self.arbiter.state)
 
     def checkpoint(self) -> bytes:
         return b"".join(self.capture())
@@ -132,7 +153,7 @@ class Gate:
 
     def _apply_in_one_world(self, entries: list[Entry], samples: Samples) -> list[Entry]:
         """Returns the entries after a new policy or inventory, whose events must be read again."""
-        world, fold_before = self.world, self.partition.seen.folding(samples)
+        edits_before, fold_before = len(self._output.edits), self.partition.seen.folding(samples)
         for number, entry in enumerate(entries):
             if entry.kind is Kind.EVENTS or not entry.count:
                 self._advance(entry)
@@ -140,7 +161,7 @@ class Gate:
             fold_before(entry.first)
             self._advance(entry)
             self._step(entry)
-            if self.world is not world:
+            if len(self._output.edits) > edits_before:
                 self._output.samples.append(samples.select(samples.positions < entry.first))
                 return entries[number + 1 :]
         fold_before(self.clock.position + 1)
@@ -177,6 +198,12 @@ class Gate:
                 self.partition.examine(Need(record.kind, record.target))
             case records.Configure():
                 self._answer(record, lambda: self._configure(record))
+            case records.Change():
+                try:
+                    answer = self._change(record)
+                except InvalidInput as error:
+                    answer = _refusal(error)
+                remember(self.memory.answers, self.clock.position, answer, ANSWERS_MAX)
             case records.Enlist():
                 self._answer(record, lambda: self._enlist(record))
             case records.Retract():
@@ -240,7 +267,7 @@ class Gate:
             try:
                 answer = Answer(obey(), position=position)
             except InvalidInput as error:
-                answer = Answer(None, error.code if isinstance(error, Refusal) else "invalid", str(error))
+                answer = _refusal(error)
             if order.key:
                 remember(memory.orders, identity, answer, KEYS_MAX)
         remember(memory.answers, position, answer, ANSWERS_MAX)
@@ -270,28 +297,74 @@ class Gate:
         # No vote counts again until its worker has read this record from the log, and rechecked.
         self.memory.roster.end_sessions()
 
+    # Edits
+
+    def _change(self, change: records.Change) -> Answer:
+        """A producer numbers its changes as it does its batches. One that is refused uses up no number."""
+        producers, name = self.memory.producers, change.producer
+        batch = Batch(1, name, change.seq, xxhash.xxh3_64_intdigest(change.patch))
+        if name is not None and (verdict := ledger.judge(producers.get(name), batch)):
+            if isinstance(verdict, Refused):
+                raise Refusal(verdict.code, verdict.message)
+            return Answer(position=verdict.first)
+        self._edit(None, records.unpack_patch(change.patch))
+        if name is not None:
+            remember(
+                producers,
+                name,
+                ledger.extend(producers.pop(name, None), batch, self.clock.position),
+                PRODUCERS_MAX,
+            )
+        return Answer(position=self.clock.position)
+
     def _configure(self, configure: records.Configure) -> None:
-        old, memory, state = self.world, self.memory, self.arbiter.state
-        if configure.replaces != old.catalog.version:
-            cause = f"the configuration is now at version {old.catalog.version}"
+        world, memory = self.world, self.memory
+        if configure.replaces != world.version:
+            cause = f"the configuration is now at version {world.version}"
             raise Refusal(
                 "conflict", f"{cause}, so nothing was applied: compare with that one, and try again"
             )
-        policy, inventory = configure.applied_to(old)
-        edits.check(old.policy, policy, state.targets, memory.controls)
-        self.world = old.edited(policy, inventory)
+        policy, patch = configure.policy, records.unpack_patch(configure.patch) if configure.patch else None
+        if policy:
+            edits.check(world.policy, policy, self.arbiter.state.targets, memory.controls)
+            world.check(policy, patch or Patch())
+        self._edit(policy, patch, is_founding=bool(configure.founders))
+        self.world.version += 1
         memory.cluster, memory.policy_text = configure.cluster, configure.policy_text or memory.policy_text
         for name, value in configure.settings.items():
             memory.controls.settings[name] = records.Setting(name, value, author=configure.author)
-        if not configure.founders:
-            edits.follow(old, self.world, state.targets, memory.controls, self.clock.position)
-        self.partition.edit(self.world)
-        self._output.paged |= self.arbiter.pages.changed
-        self.arbiter = Arbiter(self.world, memory, state)
-        self.arbiter.review_all()
-        # Each worker starts over, and asks itself again.
-        memory.roster.end_sessions()
-        self._enlist(records.Enlist(configure.founders))
+        if configure.founders:
+            self._enlist(records.Enlist(configure.founders))
+
+    def _edit(self, policy: Policy | None, patch: Patch | None, is_founding: bool = False) -> None:
+        """Only a worker that must read series whose past it has not seen starts a new session."""
+        old, memory, output = self.world, self.memory, self._output
+        if policy:
+            self.world = old.with_policy(policy)
+            if not is_founding:
+                edits.follow_policy(
+                    old.policy, policy, self.arbiter.state.targets, memory.controls, self.clock.position
+                )
+            self.partition.follow_policy(self.world)
+            output.paged |= self.arbiter.pages.changed
+            self.arbiter = Arbiter(self.world, memory, self.arbiter.state)
+            self.arbiter.review_all()
+            if not set(self.world.reading_rules()) <= set(old.reading_rules()):
+                memory.roster.end_partial_sessions(len(self.world.groups))
+        if patch:
+            touched = self.world.apply(patch)
+            self.partition.follow(touched)
+            self.arbiter.follow(touched)
+            memory.roster.follow(self.world.groups, touched)
+            output.named += [(self.world.catalog.version, touched.named)] * bool(touched.named)
+            output.closed_catalogs += filter(None, [touched.closed])
+            output.catalog_reshaped |= touched.grew or touched.closed is not None
+        output.catalog_reshaped |= policy is not None
+        output.edits.append(Edit(self.clock.position, self.clock.time, policy, patch))
+
+
+def _refusal(error: InvalidInput) -> Answer:
+    return Answer(None, error.code if isinstance(error, Refusal) else "invalid", str(error))
 
 
 def _hash(content: object) -> int:

@@ -19,7 +19,8 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     is_blind: bool = False
     look_alike: str | None = None
     """Why a declared fact explains the symptom."""
-    facts_changed_at: int = 0
+    changed_at: int = 0
+    """Where such a fact last changed, or a patch of the inventory may have made the premises hold."""
     notices: tuple[Notice, ...] = ()
     """For a rollback: the service's deploys."""
     tally: Tally | None = None

@@ -11,7 +11,8 @@ from galewatch.gate.controls import Controls
 from galewatch.gate.pages import PageState
 from galewatch.gate.roster import Roster
 
-ANSWERS_MAX = 1024
+ANSWERS_MAX = 8192
+PRODUCERS_MAX = 10_000
 KEYS_MAX = 20_000
 RETRACTIONS_MAX = 256
 
@@ -47,6 +48,8 @@ class Memory(msgspec.Struct):
     """By the key of an operator's own action: a hash of what it asked for, and its decision."""
     orders: dict[int, Answer] = {}
     """By a hash of any other order and its key."""
+    producers: dict[str, bytes] = {}
+    """The last changes of the inventory that each has made, as the log keeps its batches."""
     answers: dict[int, Answer] = {}
     """By position."""
     retractions: list[Retracted] = []

@@ -9,9 +9,9 @@ from galewatch.cluster.config import Machine
 from galewatch.errors import Malformed
 from galewatch.evidence.retraction import Retraction
 from galewatch.log.entries import Entry
-from galewatch.policy.inventory import Inventory
+from galewatch.policy.inventory import Inventory, Patch
 from galewatch.policy.schema import Params, Policy, Target
-from galewatch.policy.world import Need, World, target_key
+from galewatch.policy.world import Need, target_key
 
 FORMAT = b"\x01"
 RULES = 5
@@ -145,17 +145,30 @@ class Configure(Order, frozen=True):
     cluster: str
     policy: Policy | None = None
     policy_text: str = ""
-    inventory: bytes = b""
-    """MessagePack in a zstd frame, or empty for no change."""
+    patch: bytes = b""
+    """As `pack_patch` makes it, or empty for no change. The first holds the whole inventory."""
     founders: list[Machine] = []
     settings: dict[SettingName, str] = {}
     """Those that the cluster is founded with."""
 
-    def applied_to(self, world: World) -> tuple[Policy, Inventory]:
-        if not self.inventory:
-            return self.policy or world.policy, world.inventory
-        inventory = msgspec.msgpack.decode(zstandard.decompress(self.inventory), type=Inventory)
-        return self.policy or world.policy, inventory
+
+class Change(Order, frozen=True):
+    """A small change of the inventory, which does not ask what it replaces."""
+
+    patch: bytes
+    producer: str | None = None
+    seq: int = 0
+
+
+def pack_patch(patch: Patch | Inventory) -> bytes:
+    return zstandard.compress(msgspec.msgpack.encode(patch))
+
+
+def unpack_patch(packed: bytes) -> Patch:
+    return _patches.decode(zstandard.decompress(packed))
+
+
+_patches = msgspec.msgpack.Decoder(Patch)
 
 
 class Enlist(Order, frozen=True):
@@ -255,7 +268,19 @@ class Revoke(Order, frozen=True):
 
 Control = Stop | Hold | SetMode | Approve | Resolve | Setting | NewGeneration | Grant | Revoke
 Record = (
-    Join | Report | Claim | Result | Steps | Paged | Warn | Configure | Enlist | Retract | Request | Control
+    Join
+    | Report
+    | Claim
+    | Result
+    | Steps
+    | Paged
+    | Warn
+    | Configure
+    | Change
+    | Enlist
+    | Retract
+    | Request
+    | Control
 )
 
 

@@ -2,7 +2,7 @@
 
 Invariants:
 - In each zone a group is placed on at most one worker, and only that worker's current session votes for it.
-- Any change to a worker's groups ends its session, so a replaced replica cannot vote beside its successor.
+- Moving a group ends its workers' sessions, so a replaced replica cannot vote beside its successor.
 - A move silences its workers while they load beliefs. So zones take turns, and a group loses one voice at a
   time however many machines come or go at once.
 """
@@ -14,6 +14,7 @@ import msgspec
 from galewatch.cluster.config import ZONES, Machine
 from galewatch.gate.clock import Clock
 from galewatch.gate.records import Enlist, Join, Report
+from galewatch.policy.topology import Touched
 
 SILENT_AFTER_S = 1.5
 """A worker this quiet is not waited for."""
@@ -79,6 +80,28 @@ class Roster(msgspec.Struct):
         for worker in self.workers.values():
             worker.session = None
 
+    def end_partial_sessions(self, group_count: int) -> None:
+        """Of the workers that read only some groups' series."""
+        for worker in self.workers.values():
+            if 0 < len(worker.groups) < group_count:
+                worker.session = None
+
+    def follow(self, groups: list[str], touched: Touched) -> None:
+        """A new group has no past, so a worker takes it on within its session."""
+        for zone in range(ZONES) if touched.groups_changed else ():
+            placed = [w.groups for w in self.workers.values() if w.machine.zone == zone and w.groups]
+            wanted, known = set(groups), {group for its in placed for group in its}
+            for its in placed:
+                for group in its.keys() - wanted:
+                    del its[group]
+            for group in groups if placed else ():
+                if group not in known:
+                    min(placed, key=len)[group] = None
+            self.placements += 1
+        for worker in self.workers.values():
+            if any(new in worker.groups and old not in worker.groups for old, new in touched.regrouped):
+                worker.session = None
+
     def hear(self, report: Report, clock: Clock) -> Worker | None:
         """The report's worker, unless the report is a repeat or comes from a session that has ended."""
         worker = self.workers.get(report.worker)
@@ -100,7 +123,7 @@ class Roster(msgspec.Struct):
         """Gives each group a replica in each zone, and moves as few as it can."""
         self.loads = {group: self.loads.get(group, 0) for group in groups}
         # Half by traffic and half by head count, since incidents strike quiet groups too.
-        usual = sum(self.loads.values()) // len(groups) + 1
+        usual = sum(self.loads.values()) // max(len(groups), 1) + 1
         weights = {group: load + usual for group, load in self.loads.items()}
         for zone in range(ZONES):
             workers = [worker for worker in self.workers.values() if worker.machine.zone == zone]
@@ -135,7 +158,7 @@ def _able(workers: list[Worker], clock: Clock) -> list[Worker]:
 def _balance(workers: list[Worker], weights: dict[str, int]) -> dict[str, dict[str, None]]:
     placed = {w.machine.name: {group: None for group in w.groups if group in weights} for w in workers}
     carried = {name: sum(map(weights.__getitem__, groups)) for name, groups in placed.items()}
-    fair, heaviest = sum(weights.values()) / len(workers), max(weights.values())
+    fair, heaviest = sum(weights.values()) / len(workers), max(weights.values(), default=0)
     if max(carried.values()) > max(fair * IMBALANCE_MAX, fair + heaviest) or not all(carried.values()):
         for name, groups in placed.items():
             for group in sorted(groups, key=weights.__getitem__, reverse=True):

@@ -16,7 +16,7 @@ log = logging.getLogger(__name__)
 def try_out(configure: records.Configure, world: World) -> None:
     """`world` is the one that it would replace. Raises `InvalidInput` if a gate could not follow."""
     gate = Gate(world=world)
-    payload = records.pack_record(replace(configure, replaces=world.catalog.version))
+    payload = records.pack_record(replace(configure, replaces=world.version))
     try:
         gate.apply([Entry(1, 1, 1, 1, 0.0, 0.0, Kind.RECORD, [], [], payload)])
         gate.checkpoint()

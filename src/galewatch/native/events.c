@@ -77,16 +77,16 @@ static int read_event(const Python *py, Object events, int64_t row, Object *fiel
     return 1;
 }
 
-// Numbers the events' names from `first`. Returns how many came before a repeat, or -1 for something that is no event.
+// Numbers the events' names as given. Returns how many came before a repeat, or -1 for something that is no event.
 int64_t events_number(const Python *py, Object events, int64_t count, Slot *slots, uint64_t mask,
-                      int64_t first) {
+                      const int64_t *numbers) {
     for (int64_t row = 0; row < count; row++) {
         Object fields[FIELDS];
         uint64_t hash;
         if (!read_event(py, events, row, fields, &hash)) return -1;
         Slot *slot = slot_for(slots, mask, hash);
         if (slot->number) return row;
-        *slot = (Slot){hash, (uint64_t)(first + row)};
+        *slot = (Slot){hash, (uint64_t)numbers[row]};
     }
     return count;
 }

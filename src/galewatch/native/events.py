@@ -7,9 +7,8 @@ need not be: whoever may send an event may name any series.
 
 import ctypes
 import secrets
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from ctypes import c_char_p, c_int64, c_void_p, py_object
-from itertools import islice
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,28 +27,31 @@ _CALLS = (
     "PyErr_Occurred",
     "PyErr_Clear",
 )
-_NUMBERED_AT_ONCE = 4096
 _Bytes = ctypes.c_char * 0
 
 # These two must keep the interpreter's lock, and so are `brief`.
 _shared = c_void_p, py_object, c_int64, c_void_p, c_int64
-_number = kernel("events_number", *_shared, c_int64, brief=True)
+_number = kernel("events_number", *_shared, c_void_p, brief=True)
 _to_columns = kernel("events_to_columns", *_shared, c_void_p, brief=True)
 _count_lines = kernel("events_count_lines", c_char_p, c_int64, c_int64, brief=True)
 
 
 class SeriesTable:
-    """Numbers the names of `size` events from 1, in the order given. Any other names get 0."""
+    """Numbers the names of at most `size` events. Any other names get 0."""
 
-    def __init__(self, event_type: type, events: Iterable[object], size: int) -> None:
+    def __init__(self, event_type: type, size: int) -> None:
         self._event_type, self._python = event_type, _describe_python(event_type)
         self._slots = np.zeros(2 << (size * 4 // 3).bit_length(), np.uint64)
         self._table = address(self._slots, np.uint64, 2), len(self._slots) // 2 - 1
-        first, rest = 1, islice(events, size)
-        while some := list(islice(rest, _NUMBERED_AT_ONCE)):
-            if _checked(_number(self._python, some, len(some), *self._table, first)) < len(some):
-                raise RuntimeError("two series share a hash: start again, which draws a new hash key")
-            first += len(some)
+        self._room = size
+
+    def add(self, events: Sequence[object], numbers: NDArray[np.int64]) -> None:
+        self._room -= len(events)
+        if self._room < 0:
+            raise OverflowError("more series than the table was made for")
+        given = address(numbers, np.int64, len(events))
+        if _checked(_number(self._python, events, len(events), *self._table, given)) < len(events):
+            raise RuntimeError("two series share a hash: start again, which draws a new hash key")
 
     def columns(self, events: Sequence[object]) -> tuple[NDArray[np.int64], bool]:
         """Four rows: the series, the bits of the times and of the values, and the marks. Then whether any

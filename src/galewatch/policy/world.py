@@ -1,7 +1,9 @@
-"""A policy and an inventory, compiled for look-up. Immutable: a change makes a new `World`."""
+"""A policy and an inventory, compiled for look-up.
+
+A patch changes a world in place. A new policy makes a new world, which takes over the old one's topology.
+"""
 
 from collections.abc import Collection, Iterator
-from functools import cached_property
 from typing import NamedTuple, cast
 
 import msgspec
@@ -10,10 +12,10 @@ import zstandard
 from numpy.typing import NDArray
 
 from galewatch.errors import InvalidInput
-from galewatch.policy.catalog import STRAY, Catalog, Numbers
-from galewatch.policy.inventory import Inventory, PackedInventory
-from galewatch.policy.layout import Layout
-from galewatch.policy.schema import HoldDown, Policy, Premise, Target, share_of
+from galewatch.policy.catalog import STRAY, SUBJECTS, Catalog, Numbers
+from galewatch.policy.inventory import Inventory, Patch
+from galewatch.policy.schema import HoldDown, Policy, Premise, Subject, Target, share_of
+from galewatch.policy.topology import StoredTopology, Topology, Touched
 
 SERIES_MAX = 30_000_000
 BRIEFS_PER_GROUP = 4
@@ -47,66 +49,118 @@ def split_key(key: str) -> tuple[Target, str]:
     return cast(Target, of), target
 
 
+class Edit(NamedTuple):
+    """A policy, a patch or both, that the gate accepted. The policy takes effect first."""
+
+    position: int
+    time: float
+    policy: Policy | None
+    patch: Patch | None
+
+
 class World:
-    def __init__(
-        self, policy: Policy, inventory: Inventory | PackedInventory, catalog: Catalog, packed: bytes = b""
-    ) -> None:
-        self.policy, self.catalog = policy, catalog
-        self.packed = packed or zstandard.compress(msgspec.msgpack.encode((policy, inventory, catalog)), 1)
-        layout = self.services = Layout(inventory, catalog)
-        self.rack_of, self.racks, self.groups = layout.rack_of, layout.racks, layout.groups
-        self._service_groups = layout.service_groups
-        self._instances, self._instance_subjects = layout.instances, layout.instance_subjects
-        self.targets = layout.targets
-        """Each target in the inventory, with its number in the catalog."""
+    def __init__(self, policy: Policy, topology: Topology, version: int = 0) -> None:
+        self.policy, self.topology, self.catalog = policy, topology, topology.catalog
+        self.version = version
+        """Counts the times that the policy or the whole inventory was replaced. A patch leaves it alone."""
+        self.targets, self.groups = topology.targets, topology.groups
         self.deploy_signal = next((name for name, s in policy.signals.items() if s.role == "deploy"), None)
-        self.deploys_matter_s = max(
-            (action.reverts_deploy_within_s or 0 for action in policy.actions.values()), default=0
-        )
         self.hold_down_s = max(
             (r.seconds for r in policy.rules.values() if isinstance(r, HoldDown)), default=0
         )
         self.undos = {action.undoes: kind for kind, action in policy.actions.items() if action.undoes}
         """For each kind that stays in force until it is undone: its undo."""
-        self._index_series()
-        self._owners = {kind: self._choose_owners(kind, turn) for turn, kind in enumerate(policy.actions)}
-        self._seconds = {
-            kind: self._choose_seconds(kind, turn)
-            for turn, (kind, action) in enumerate(policy.actions.items())
-            if action.second_group and len(self.groups) > 1
-        }
         self._kinds_reading = {
             signal: [kind for kind in policy.actions if signal in self.signals_of(kind)]
             for signal in policy.signals
         }
+        self._kinds_on = {
+            of: [k for k, a in policy.actions.items() if a.target == of] for of in topology.targets
+        }
+        self._signals_about = {
+            of: [name for name, s in policy.signals.items() if s.of == of] for of in SUBJECTS
+        }
         self._briefs: dict[Need, Brief] = {}
+        self._index_series()
 
     @classmethod
     def empty(cls) -> "World":
         """Before the log's first policy."""
-        return cls(Policy(1, {}, {}, {}), Inventory([], [], []), Catalog())
+        return cls(Policy(1, {}, {}, {}), Topology(StoredTopology.of(Catalog())))
+
+    @classmethod
+    def of(cls, policy: Policy, inventory: Inventory, catalog: Catalog | None = None) -> "World":
+        """Whatever a given `catalog` names keeps its numbers. The world takes it over."""
+        world = cls(Policy(1, {}, {}, {}), Topology(StoredTopology.of(catalog or Catalog()))).with_policy(
+            policy
+        )
+        world.apply(Patch(inventory.hosts, inventory.tenants, inventory.services))
+        return world
+
+    def pack(self) -> bytes:
+        return zstandard.compress(
+            msgspec.msgpack.encode((self.policy, self.topology.store(), self.version)), 1
+        )
 
     @classmethod
     def unpack(cls, packed: bytes) -> "World":
-        parts = msgspec.msgpack.decode(
-            zstandard.decompress(packed), type=tuple[Policy, PackedInventory, Catalog]
+        policy, stored, version = msgspec.msgpack.decode(
+            zstandard.decompress(packed), type=tuple[Policy, StoredTopology, int]
         )
-        return cls(*parts, packed)
+        return cls(policy, Topology(stored), version)
 
-    def edited(self, policy: Policy, inventory: Inventory) -> "World":
-        """The next version. It is refused if its tables would not fit a machine."""
-        catalog = self.catalog.extended(policy, inventory)
-        if catalog.size > SERIES_MAX:
-            cause = f"its signals and subjects would make {catalog.size:,} series"
-            raise InvalidInput(f"policy: {cause}, and the limit is {SERIES_MAX:,}")
-        return World(policy, inventory, catalog)
+    # Edits. Each takes effect whole, or raises `InvalidInput` and changes nothing.
 
-    @property
-    def inventory(self) -> Inventory:
-        """Decoded at each use, since it outweighs everything else here."""
-        only = tuple[msgspec.Raw, Inventory, msgspec.Raw]
-        inventory: Inventory = msgspec.msgpack.decode(zstandard.decompress(self.packed), type=only)[1]
-        return inventory
+    def check(self, policy: Policy, patch: Patch) -> tuple[list[tuple[Subject, int]], dict[Subject, int]]:
+        """Returns the slots that the patch would free, and how many it would add."""
+        freed, more = self.topology.slots.plan(self.topology.check(patch))
+        if (more or policy is not self.policy) and (
+            size := self.catalog.size_with(policy, more)
+        ) > SERIES_MAX:
+            raise InvalidInput(
+                f"the signals and subjects would make {size:,} series, and the limit is {SERIES_MAX:,}"
+            )
+        return freed, more
+
+    def with_policy(self, policy: Policy) -> "World":
+        """This world can still be read, but the next patch must go to the new one."""
+        self.check(policy, Patch())
+        if self.catalog.size_with(policy, {}) > self.catalog.size:
+            self.catalog.extend(policy, {})
+        self.catalog.version += 1
+        return World(policy, self.topology, self.version)
+
+    def apply(self, patch: Patch) -> Touched:
+        (freed, more), touched = self.check(self.policy, patch), Touched()
+        if freed:
+            self.topology.close_epoch(freed, touched)
+        if more:
+            self.catalog.extend(self.policy, more)
+            self.topology.follow_growth()
+            self._index_series()
+            touched.grew = True
+        self.topology.apply(patch, touched)
+        self.catalog.version += bool(touched.named or more)
+        for of in SUBJECTS:
+            for slots, is_present in (touched.left[of], False), (touched.joined[of], True):
+                for signal in self._signals_about[of] if slots else ():
+                    self.present[self.series[signal].take(slots)] = is_present
+        for need in self.needs_on_all(touched.targets) if self._briefs else ():
+            self._briefs.pop(need, None)
+        return touched
+
+    def changed_kinds(self, old: "World") -> set[str]:
+        """Those that are new, gone, or mean something else under this policy. Rules do not count."""
+
+        def meaning(world: World, kind: str) -> object:
+            policy = world.policy
+            if (action := policy.actions.get(kind)) is None:
+                return None
+            conditions = [policy.conditions[premise.condition] for premise in action.when]
+            return action, conditions, [policy.signals[signal] for signal in world.signals_of(kind)]
+
+        kinds = self.policy.actions.keys() | old.policy.actions.keys()
+        return {kind for kind in kinds if meaning(self, kind) != meaning(old, kind)}
 
     # Series
 
@@ -137,13 +191,15 @@ class World:
             return []
         if declared.of == of:
             return [self.series[signal].item(subject)]
-        series: list[int] = self.series[signal].take(self._instances[of].of(subject)).tolist()
+        series: list[int] = self.series[signal].take(self.topology.instances_of(of, subject)).tolist()
         return series
 
     def instances_of(self, service: str) -> list[int]:
         """Their catalog numbers, by which `series` is indexed."""
         subject = self.targets["service"].get(service)
-        instances: list[int] = [] if subject is None else self._instances["service"].of(subject).tolist()
+        instances: list[int] = (
+            [] if subject is None else self.topology.instances_of("service", subject).tolist()
+        )
         return instances
 
     def deploy_series_of(self, series: int) -> int:
@@ -157,26 +213,14 @@ class World:
         service = self.catalog.instance_services[subject] if declared.of == "instance" else subject
         return self.series[self.deploy_signal].item(service)
 
-    @cached_property
-    def present(self) -> NDArray[np.bool_]:
-        """For each series: whether the policy declares its signal, and the inventory has its subject."""
-        subjects: dict[str, Numbers] = {
-            of: np.fromiter(its.values(), np.int64) for of, its in self.targets.items()
-        }
-        subjects["instance"] = self._instances["service"].items
-        present = np.zeros(self.catalog.size, np.bool_)
-        for signal, declared in self.policy.signals.items():
-            present[self.series[signal][subjects[declared.of]]] = True
-        return present
-
     def series_named(self, signal: str, service: str | None, host: str | None, tenant: str | None) -> int:
-        """The series of an event that may name more than its signal needs. Slow, so only for strays."""
+        """The series of an event that may name more than its signal needs. Only for strays."""
         declared = self.policy.signals.get(signal)
         if declared is None:
             return STRAY
         if declared.of == "instance":
-            candidates = self.series_about(signal, "service", service or "")
-            return next((series for series in candidates if self.subject_name(series, "host") == host), STRAY)
+            instance = self.topology.instance(service or "", host or "")
+            return STRAY if instance is None else self.series[signal].item(instance)
         name = {"service": service, "host": host, "tenant": tenant}[declared.of]
         return next(iter(self.series_about(signal, declared.of, name or "")), STRAY)
 
@@ -203,7 +247,7 @@ class World:
         for premise in action.when:
             about = self.series_about(self.policy.conditions[premise.condition].signal, action.target, target)
             premises.append((premise, about, share_of(premise.on_more_than, len(about)) + 1))
-        deciders = [self.groups[numbers.item(subject)] for numbers in self._deciders(kind)]
+        deciders = list(dict.fromkeys(self.groups[numbers.item(subject)] for numbers in self._deciders(kind)))
         if len(self._briefs) >= BRIEFS_PER_GROUP * len(self.groups):
             self._briefs.clear()
         brief = self._briefs[need] = Brief(target_key(action.target, target), deciders, premises)
@@ -225,22 +269,14 @@ class World:
     def needs_on(self, of: Target, target: str) -> list[Need]:
         if target not in self.targets[of]:
             return []
-        return [Need(kind, target) for kind, action in self.policy.actions.items() if action.target == of]
+        return [Need(kind, target) for kind in self._kinds_on[of]]
 
-    def services_of(self, of: Target, target: str) -> Numbers:
-        """The catalog numbers of the services that an action on a target touches, each once."""
-        subject = self.targets[of].get(target)
-        if of == "service" or subject is None:
-            return np.array([] if subject is None else [subject], np.int64)
-        services = self._instance_subjects["service"].take(self._instances[of].of(subject))
-        return services if of == "host" else np.unique(services)
+    def needs_on_all(self, targets: Collection[tuple[Target, str]]) -> Iterator[Need]:
+        """Also of targets that are not in the inventory."""
+        return (Need(kind, target) for of, target in targets for kind in self._kinds_on[of])
 
     def named(self, of: Target, numbers: Numbers) -> Iterator[str]:
         return map(self.catalog.names(of).__getitem__, numbers.tolist())
-
-    def host_counts(self) -> Numbers:
-        """By service."""
-        return np.diff(self._instances["service"].starts)
 
     # Groups
 
@@ -255,24 +291,28 @@ class World:
             raise KeyError(need)
         return brief.deciders
 
-    def _deciders(self, kind: str) -> list[Numbers]:
-        return [self._owners[kind], self._seconds[kind]] if kind in self._seconds else [self._owners[kind]]
+    def _deciders(self, kind: str) -> tuple[Numbers, ...]:
+        action = self.policy.actions[kind]
+        return self.topology.deciders(action.target)[: 1 + action.second_group]
+
+    def reading_rules(self) -> list[tuple[str, Target, int]]:
+        """Each signal, a kind of target whose deciders read it, and which of them."""
+        rules: dict[tuple[str, Target, int], None] = {}
+        for signal, declared in self.policy.signals.items():
+            rules[signal, "service" if declared.of == "instance" else declared.of, 0] = None
+            for action in map(self.policy.actions.__getitem__, self._kinds_reading[signal]):
+                rules |= {(signal, action.target, role): None for role in range(1 + action.second_group)}
+        return list(rules)
 
     def readers(self) -> Iterator[tuple[Numbers, Numbers]]:
-        """Pairs of equally long arrays: series, and the number of a group that reads each."""
-        for signal, declared in self.policy.signals.items():
-            if declared.of == "instance":
-                yield self.series[signal], self._service_groups[self._instance_subjects["service"]]
-            elif declared.of == "service":
-                yield self.series[signal], self._service_groups
-            elif not self._kinds_reading[signal]:
-                # A later policy may ask about it, and should not have to read the whole log again.
-                yield self.series[signal], np.arange(len(self.series[signal])) % len(self.groups)
-            for kind in self._kinds_reading[signal]:
-                of = self.policy.actions[kind].target
-                for owners in self._deciders(kind) if of != "service" else ():
-                    by_instance = declared.of == "instance"
-                    yield self.series[signal], owners[self._instance_subjects[of]] if by_instance else owners
+        """Pairs of equally long arrays: present series, and the number of a group that reads each."""
+        for signal, of, role in self.reading_rules():
+            subject, groups = self.policy.signals[signal].of, self.topology.deciders(of)[role]
+            live = self.topology.live(subject)
+            yield (
+                self.series[signal][live],
+                groups[self.catalog.instances[of][live] if subject == "instance" else live],
+            )
 
     def series_read_by(self, groups: Collection[str]) -> NDArray[np.bool_]:
         chosen = self._chosen(groups)
@@ -283,7 +323,7 @@ class World:
 
     def _chosen(self, groups: Collection[str]) -> NDArray[np.bool_]:
         wanted = set(groups)
-        return np.array([group in wanted for group in self.groups])
+        return np.array([group in wanted for group in self.groups], np.bool_)
 
     # Construction
 
@@ -300,30 +340,12 @@ class World:
                 self.series[block.signal][block.start : block.stop] = numbers
                 self.series_signal[numbers] = self._signal_names.index(block.signal)
                 self._series_subject[numbers] = np.arange(block.start, block.stop)
+        self.present = np.zeros(catalog.size, np.bool_)
+        """For each series: whether the policy declares its signal, and the inventory has its subject."""
+        for name, signal in signals.items():
+            self.present[self.series[name][self.topology.live(signal.of)]] = True
         self.is_deploy = np.zeros(catalog.size, np.bool_)
         if self.deploy_signal:
             self.is_deploy[self.series[self.deploy_signal]] = True
         deploys = np.flatnonzero(self.is_deploy)
         self._deploy_bounds = deploys.min(initial=catalog.size), deploys.max(initial=0)
-
-    def _choose_owners(self, kind: str, turn: int) -> Numbers:
-        """A service's own group; for a host or tenant, one of the groups that have a service there.
-
-        Kinds take turns, which spreads the work, so a drain and its undrain usually come from different
-        groups.
-        """
-        of = self.policy.actions[kind].target
-        if of == "service":
-            return self._service_groups
-        instances = self._instances[of]
-        counts = np.diff(instances.starts)
-        owners = np.arange(len(counts)) % len(self.groups)
-        used = np.flatnonzero(counts)
-        chosen = instances.items[instances.starts[used] + (used + turn) % counts[used]]
-        owners[used] = self._service_groups[self._instance_subjects["service"][chosen]]
-        return owners
-
-    def _choose_seconds(self, kind: str, turn: int) -> Numbers:
-        """The group whose turn is next, which tends to read the series already. Never the owner."""
-        owners, following = self._owners[kind], self._choose_owners(kind, turn + 1)
-        return np.where(following != owners, following, (owners + 1) % len(self.groups))

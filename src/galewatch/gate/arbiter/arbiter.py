@@ -18,6 +18,7 @@ from galewatch.gate.levels import Batch, Silence
 from galewatch.gate.memory import Memory
 from galewatch.gate.pages import Cause, Pages
 from galewatch.gate.timers import NEVER, soonest
+from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World, split_key, target_key
 
 BLIND_SHARE = 0.1
@@ -96,8 +97,19 @@ class Arbiter:
             self._due.add(act.key)
             self.review_targets()
 
+    def follow(self, touched: Touched) -> None:
+        """A target that leaves takes its past and its budget with it, so one that returns is a new target."""
+        targets, cases = self.targets, self.cases
+        cases.wake(self.holdings.follow(touched))
+        for of, name in touched.targets if targets.states else ():
+            if (key := target_key(of, name)) in targets.states:
+                self._due.add(key)
+                if name not in self._world.targets[of]:
+                    targets.put(key, targets[key].after_leaving())
+        cases.due.update(need for need in self._world.needs_on_all(touched.targets) if need in cases.by_need)
+
     def review_all(self) -> None:
-        """After an edit."""
+        """After a new policy."""
         self.targets.changed.update(self.state.targets)
         self.cases.due.update(self.state.cases)
 

@@ -1,4 +1,4 @@
-"""What a new policy or inventory does to the actions that the arbiter remembers.
+"""What a new policy does to the actions that the arbiter remembers.
 
 All that it remembers of a kind of action is filed under the kind's name. A policy that drops or renames the
 kind would orphan that, so it is refused while any of it still matters.
@@ -14,7 +14,7 @@ from galewatch.gate.arbiter.targets import TargetState
 from galewatch.gate.controls import Controls
 from galewatch.gate.records import SetMode
 from galewatch.policy.schema import Policy
-from galewatch.policy.world import World, split_key
+from galewatch.policy.world import split_key
 
 
 def check(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> None:
@@ -51,19 +51,15 @@ def _lacking(one: Policy, other: Policy) -> set[str]:
     return {kind for kind, *_ in sorts(one) - sorts(other)}
 
 
-def follow(old: World, new: World, states: dict[str, TargetState], controls: Controls, position: int) -> None:
-    """A target that leaves takes its past and its budget with it, and one that returns is a new target.
-
-    A new kind starts in shadow mode.
-    """
-    dropped, added = _lacking(old.policy, new.policy), _lacking(new.policy, old.policy)
-    for key, state in states.items():
-        of, target = split_key(key)
-        if target in new.targets[of] and target in old.targets[of]:
-            in_force = {kind: force for kind, force in state.in_force.items() if kind not in dropped}
-            states[key] = replace(state, in_force=in_force)
-        else:
-            states[key] = TargetState(state.unfinished, state.past[-1:] if state.unfinished else ())
+def follow_policy(
+    old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls, position: int
+) -> None:
+    """A new kind starts in shadow mode."""
+    dropped, added = _lacking(old, new), _lacking(new, old)
+    for key, state in states.items() if dropped else ():
+        states[key] = replace(
+            state, in_force={k: force for k, force in state.in_force.items() if k not in dropped}
+        )
     for hold in [hold for hold in controls.holds.values() if hold.kind in dropped]:
         controls.hold(replace(hold, held=False, prefix=None), position)
     for kind in sorted(dropped):

@@ -16,6 +16,7 @@ from galewatch.gate.arbiter.targets import Targets, TargetState
 from galewatch.gate.clock import Clock
 from galewatch.policy.catalog import Numbers
 from galewatch.policy.schema import Budget, Exclusive, Keep, Target, share_of
+from galewatch.policy.topology import Touched
 from galewatch.policy.world import World, split_key, target_key
 
 FLEET = "the fleet"
@@ -30,11 +31,25 @@ class Pool(NamedTuple):
 
 
 _OUT = Pool("out", "", False), Pool("out", "", True)
-_NO_POOLS = frozenset[Pool]()
+
+
+class Share(NamedTuple):
+    """What one target adds to the counts. It is kept, to be taken out after the target has moved."""
+
+    pools: frozenset[Pool] = frozenset()
+    rack: str = ""
+    services: tuple[int, ...] = ()
+
+
+_NO_SHARE = Share()
 
 
 def budget_queue(rule: str, scope: str) -> str:
     return f"budget {rule} {scope}"
+
+
+def _scope(rule: Budget, rack: str) -> str:
+    return f"rack {rack}" if rule.per == "rack" else FLEET
 
 
 def service_queue(service: str) -> str:
@@ -65,39 +80,75 @@ class Holdings:
         exclusive = {kind for rule in rules.values() if isinstance(rule, Exclusive) for kind in rule.actions}
         self._unfinished = {kind: np.zeros(world.catalog.subjects("service"), np.int32) for kind in exclusive}
         """By kind and service: how many of the targets that it touches have that kind unfinished."""
-        self._in_service = [world.host_counts() for _ in _OUT]
+        self._out = [np.zeros(world.catalog.subjects("service"), np.int32) for _ in _OUT]
+        """By service: how many of its hosts are out of service."""
         self._used = Counter[tuple[str, bool, str]]()
-        self._pools_of: dict[str, frozenset[Pool]] = {}
+        self._shares: dict[str, Share] = {}
         for key in [*targets.states, *(target_key("host", host) for host in silent_hosts)]:
             self.update(key)
 
     def update(self, key: str) -> list[str]:
         """Call it when a target's state has changed. Returns the queues that may now move."""
-        of, target = split_key(key)
-        before, known = self._pools_of.pop(key, _NO_POOLS), target in self._world.targets[of]
-        now = frozenset(self._pools(of, target, self._targets[key])) if known else _NO_POOLS
-        if now:
-            self._pools_of[key] = now
+        before, now = self._shares.pop(key, _NO_SHARE), self._share(key)
+        if now.pools:
+            self._shares[key] = now
         if now == before:
             return []
-        freed, services = [], self._world.services_of(of, target)
-        for pool in now ^ before:
-            change = 1 if pool in now else -1
+        kept = now.pools & before.pools if now[1:] == before[1:] else frozenset()
+        self._count(now, now.pools - kept, 1)
+        return self._count(before, before.pools - kept, -1)
+
+    def _share(self, key: str) -> Share:
+        (of, target), topology = split_key(key), self._world.topology
+        if target not in topology.targets[of] or not (
+            pools := frozenset(self._pools(of, target, self._targets[key]))
+        ):
+            return _NO_SHARE
+        services = tuple(topology.services_of(of, target).tolist())
+        return Share(pools, topology.rack_of(target) if of == "host" else "", services)
+
+    def _count(self, share: Share, pools: frozenset[Pool], change: int) -> list[str]:
+        """Returns the queues that wait on these counts."""
+        queues, services = [], np.array(share.services, np.int64)
+        for pool in pools:
             if pool.sort == "budget":
-                scope = self.scope(self._budgets[pool.name], target)
+                scope = _scope(self._budgets[pool.name], share.rack)
                 self._used[pool.name, pool.with_shadows, scope] += change
-                freed += [budget_queue(pool.name, scope)] * (change < 0)
-            elif pool.sort == "out":
-                self._in_service[pool.with_shadows][services] -= change
+                if not self._used[pool.name, pool.with_shadows, scope]:
+                    del self._used[pool.name, pool.with_shadows, scope]
+                queues.append(budget_queue(pool.name, scope))
             else:
-                self._unfinished[pool.name][services] += change
-        if any(pool.sort != "budget" for pool in before - now):
-            freed += map(service_queue, self._world.named("service", services))
-        return freed
+                (self._out[pool.with_shadows] if pool.sort == "out" else self._unfinished[pool.name])[
+                    services
+                ] += change
+        if change < 0 and any(pool.sort != "budget" for pool in pools):
+            queues += map(service_queue, self._world.named("service", services))
+        return queues
+
+    def follow(self, touched: Touched) -> list[str]:
+        """After a patch. Returns the queues that may now move."""
+        if touched.grew:
+            more = 0, self._world.catalog.subjects("service") - len(self._out[0])
+            self._out = [np.pad(counts, more) for counts in self._out]
+            self._unfinished = {kind: np.pad(counts, more) for kind, counts in self._unfinished.items()}
+        queues = []
+        for of, name in touched.targets:
+            if of == "host" and name not in self._world.targets[of]:
+                self._silent_hosts.pop(name, None)
+            if (key := target_key(of, name)) in self._shares:
+                queues += self.update(key)
+            if of == "service":
+                queues.append(service_queue(name))
+        for name, rule in self._budgets.items():
+            if rule.per == "rack":
+                queues += (budget_queue(name, _scope(rule, rack)) for rack in touched.racks)
+            elif touched.joined[self._world.policy.actions[rule.action].target]:
+                queues.append(budget_queue(name, FLEET))
+        return queues
 
     def _pools(self, of: Target, target: str, state: TargetState) -> Iterator[Pool]:
         held = [(kind, force.shadow) for kind, force in state.in_force.items()]
-        if act := state.unfinished:
+        if (act := state.unfinished) and not state.has_left:
             held.append((act.kind, False))
             if act.kind in self._unfinished:
                 yield Pool("unfinished", act.kind, False)
@@ -124,26 +175,28 @@ class Holdings:
     # Questions. Each leaves out the target that it is asked about, so it reads the same after the commit.
 
     def scope(self, rule: Budget, target: str) -> str:
-        return f"rack {self._world.rack_of[target]}" if rule.per == "rack" else FLEET
+        return _scope(rule, self._world.topology.rack_of(target) if rule.per == "rack" else "")
 
     def budget(self, name: str, target: str, with_shadows: bool) -> tuple[int, int]:
         """How much the other targets in this one's scope take of a budget, and its limit."""
         world, rule = self._world, self._budgets[name]
         of = world.policy.actions[rule.action].target
-        size = len(world.racks[world.rack_of[target]] if rule.per == "rack" else world.targets[of])
-        own = Pool("budget", name, with_shadows) in self._pools_of.get(target_key(of, target), ())
+        topology = world.topology
+        size = topology.rack_sizes[topology.rack_of(target)] if rule.per == "rack" else len(world.targets[of])
+        own = Pool("budget", name, with_shadows) in self._shares.get(target_key(of, target), _NO_SHARE).pools
         used = self._used[name, with_shadows, self.scope(rule, target)]
         return used - own, max(rule.at_least, share_of(rule.share, size))
 
     def service_with_unfinished(self, kind: str, of: Target, target: str) -> str | None:
-        services = self._world.services_of(of, target)
-        own = Pool("unfinished", kind, False) in self._pools_of.get(target_key(of, target), ())
+        services = self._world.topology.services_of(of, target)
+        own = Pool("unfinished", kind, False) in self._shares.get(target_key(of, target), _NO_SHARE).pools
         return self._first(services[self._unfinished[kind].take(services) > own])
 
     def service_short_of_hosts(self, host: str, hosts_min: int, with_shadows: bool) -> str | None:
-        services = self._world.services_of("host", host)
-        serves = _OUT[with_shadows] not in self._pools_of.get(target_key("host", host), ())
-        return self._first(services[self._in_service[with_shadows].take(services) - serves < hosts_min])
+        services = self._world.topology.services_of("host", host)
+        serves = _OUT[with_shadows] not in self._shares.get(target_key("host", host), _NO_SHARE).pools
+        hosts = self._world.topology.instances["service"].counts.take(services)
+        return self._first(services[hosts - self._out[with_shadows].take(services) - serves < hosts_min])
 
     def _first(self, services: Numbers) -> str | None:
         return next(self._world.named("service", services[:1]), None)
@@ -151,7 +204,7 @@ class Holdings:
     def budgets_in_use(self) -> Iterator[tuple[str, str, int, int]]:
         """Each rule and scope, with what is taken and its limit."""
         seen = set()
-        for key, pools in sorted(self._pools_of.items()):
+        for key, (pools, _, _) in sorted(self._shares.items()):
             target = split_key(key)[1]
             for _, name, _ in sorted(pool for pool in pools if pool.sort == "budget" and pool.with_shadows):
                 if (place := (name, self.scope(self._budgets[name], target))) not in seen:

@@ -89,7 +89,8 @@ class Lifecycle:
     def end(self, act: Act, ending: State, effect: Effect, note: str = "") -> None:
         clock, state, is_shadow = self._clock, self._targets[act.key], ending == "shadow"
         *past, own = state.past
-        if ending != "cancelled":
+        effect = "none" if state.has_left else effect
+        if ending != "cancelled" and not state.has_left:
             past.append(replace(own, finished=clock.now))
         in_force, rollbacks = dict(state.in_force), state.rollbacks
         declared = self._world.policy.actions.get(act.kind)
@@ -109,7 +110,7 @@ class Lifecycle:
             )
             rollbacks = (*rollbacks, rollback)[-ROLLBACKS_KEPT:]
         ended = replace(state, unfinished=None, past=tuple(past), in_force=in_force, rollbacks=rollbacks)
-        self._targets.put(act.key, replace(ended, settled_at=clock.position))
+        self._targets.put(act.key, replace(ended, settled_at=clock.position, has_left=False))
         self._targets.live.pop(act.id, None)
         self._targets.acts.append(
             replace(
@@ -209,8 +210,8 @@ class Lifecycle:
         return None
 
     def _objection(self, act: Act) -> str | None:
-        if not self._world.knows(act.need) or self._world.key_of(act.need) != act.key:
-            return "its kind or target is no longer declared"
+        if self._targets[act.key].has_left or not self._world.knows(act.need):
+            return "its target has left the inventory"
         block = self._rules.objection(act.need, by_person=act.by != AGENT)
         return block.reason if block else None
 

@@ -161,7 +161,7 @@ class Slots:
         self, votes: Sequence[Vote], case: Case, grounds: Grounds, open_s: float = NEVER
     ) -> list[Vote]:
         """Those whose worker's prefix is fresh, and includes the last change to the action's grounds."""
-        changed_at = max(*grounds.symptoms.since, case.level.facts_changed_at, grounds.plan.deploy)
+        changed_at = max(*grounds.symptoms.since, case.level.changed_at, grounds.plan.deploy)
         clock, current = self._clock, []
         for vote in votes:
             worker = self._roster.in_session(vote.worker, vote.session)

@@ -46,6 +46,13 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Each with its kind, if it was only a shadow."""
     settled_at: int = 0
     wake_at: float = NEVER
+    has_left: bool = False
+    """The unfinished action was for a subject that has left the inventory, and binds no other of its name."""
+
+    def after_leaving(self) -> "TargetState":
+        if self.unfinished is None:
+            return UNTOUCHED
+        return TargetState(self.unfinished, self.past[-1:], has_left=True)
 
     @property
     def is_blank(self) -> bool:

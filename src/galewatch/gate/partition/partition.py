@@ -19,6 +19,7 @@ from galewatch.gate.records import Proposal, Report, Withdrawal
 from galewatch.gate.roster import Roster, Worker, replica_name
 from galewatch.gate.support import VOTE_LASTS_S, Vote
 from galewatch.gate.timers import Timers, soonest
+from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World
 
 HOSTS_EVERY_S = 1.0
@@ -36,6 +37,7 @@ class PartitionState(msgspec.Struct):
     silent_hosts: list[str] = []
     sessions: dict[str, str] = {}
     time: float = 0
+    edited_at: dict[str, int] = {}
 
 
 class Partition:
@@ -49,6 +51,10 @@ class Partition:
         self._sessions = saved.sessions if saved else {}
         self._time = saved.time if saved else 0.0
         """Of the last step. The clock may be further on than the events that are being folded."""
+        self._edited_at = saved.edited_at if saved else {}
+        """Where each kind of action last changed its meaning."""
+        self._is_following = False
+        """A patch is being applied. Only an event is a recovery."""
         self.timers = Timers(self.polls)
         self.asked: set[Need] = set()
         """Needs whose round or mood the replicas have yet to hear of."""
@@ -58,7 +64,9 @@ class Partition:
 
     def save(self) -> PartitionState:
         due, silent_hosts = sorted(self._due), sorted(self._silent_hosts)
-        return PartitionState(self.seen.save(), self.polls, due, silent_hosts, self._sessions, self._time)
+        return PartitionState(
+            self.seen.save(), self.polls, due, silent_hosts, self._sessions, self._time, self._edited_at
+        )
 
     def poll(self, need: Need) -> Poll:
         return self.polls.get(need, _NO_POLL)
@@ -70,7 +78,7 @@ class Partition:
             return  # A run has begun or broken, which matters only to the replicas.
         for need in self.seen.world.needs_reading(series):
             self.examine(need)
-            poll = self.polls.get(need)
+            poll = None if self._is_following else self.polls.get(need)
             if poll and not poll.told.has_gone and premises.has_recovered(need, self.seen, self._time):
                 self.polls[need] = replace(poll, went_at=position)
 
@@ -83,7 +91,8 @@ class Partition:
             if withdrawal.need in self.polls and (replica := self._replica(withdrawal, worker)):
                 self._vote(withdrawal.need, replica, None)
         for said in report.proposals:
-            if replica := self._replica(said, worker):
+            is_current = said.reasoned_at >= self._edited_at.get(said.need.kind, 0)
+            if is_current and (replica := self._replica(said, worker)):
                 vote = Vote(
                     replica,
                     report.worker,
@@ -114,15 +123,32 @@ class Partition:
         self.polls[need] = replace(poll, votes=votes | {replica: vote} if vote else votes)
         self._due.add(need)
 
-    def edit(self, world: World) -> None:
-        """No vote survives a new policy or inventory, and every level is worked out again."""
-        self.seen = self.seen.after_edit(world, self._clock.position, self._clock.time)
+    def follow_policy(self, world: World) -> None:
+        """Votes on the kinds of action that it changes are void, even those still on their way."""
+        changed, position = world.changed_kinds(self.seen.world), self._clock.position
+        self.seen = self.seen.after_edit(world, position, self._clock.time)
+        self._edited_at = {
+            k: position if k in changed else self._edited_at.get(k, 0) for k in world.policy.actions
+        }
         for need, poll in self.polls.items():
-            self.polls[need] = replace(poll, votes={})
+            if need.kind in changed:
+                self.polls[need] = replace(poll, votes={})
         self._due.update(self.polls)
         for series in self.seen.notable():
             self._due.update(world.needs_reading(series))
         self._time = 0
+
+    def follow(self, touched: Touched) -> None:
+        """A need with no poll is quiet, and stays so unless the evidence says that its series moved."""
+        self._is_following = True
+        self.seen.follow(touched, self._clock.position, self._clock.time)
+        self._is_following = False
+        for need in self.seen.world.needs_on_all(touched.targets) if self.polls else ():
+            if poll := self.polls.get(need):
+                self._due.add(need)
+                if poll.told.symptoms is None:
+                    # If this makes its premises hold, a prefix from before it does not show them.
+                    self.polls[need] = replace(poll, patched_at=self._clock.position)
 
     # The step
 
@@ -156,7 +182,7 @@ class Partition:
         if brief is None:
             self.polls.pop(need, None)
             return QUIET
-        level = self._read(need, old.went_at)
+        level = self._read(need, old)
         lasting = {name: vote for name, vote in old.votes.items() if time - vote.began < VOTE_LASTS_S}
         poll = replace(old, votes=lasting)
         if level.went_at != old.told.went_at:
@@ -188,11 +214,12 @@ class Partition:
         self.timers.changed(need, old.wake_at)
         return level if is_news else None
 
-    def _read(self, need: Need, went_at: int) -> Level:
-        seen, time = self.seen, self._time
+    def _read(self, need: Need, poll: Poll) -> Level:
+        seen, time, went_at = self.seen, self._time, poll.went_at
         notices = premises.notices_for(need, seen)
         if symptoms := premises.symptoms(need, seen, time):
-            return Level(symptoms, False, went_at, False, *premises.explaining_fact(need, seen), notices)
+            because, stated_at = premises.explaining_fact(need, seen)
+            return Level(symptoms, False, went_at, False, because, max(stated_at, poll.patched_at), notices)
         if premises.has_gone(need, seen, time):
             return Level(went_at=went_at, notices=notices)
         return Level(None, False, went_at, premises.is_blind(need, seen, time), notices=notices)

@@ -38,6 +38,7 @@ class Poll(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """In this episode."""
     review_at: float = NEVER
     went_at: int = 0
+    patched_at: int = 0
     told: Level = QUIET
     wake_at: float = NEVER
 

@@ -69,7 +69,7 @@ class Queries:
         await self._check(session)
         world, memory = self._gate.world, self._gate.memory
         workers = memory.roster.workers
-        packed = world.packed if session.version != world.catalog.version else b""
+        packed = world.pack() if session.version != world.catalog.version else b""
         machines = [worker.machine for worker in workers.values()]
         groups, set_aside = list(workers[session.worker].groups), self._fold.attested.set_aside
         reasoner = memory.controls.setting("reasoner")
@@ -156,7 +156,7 @@ class Queries:
 
     async def _world(self, index: int) -> bytes:
         await self._reach(index)
-        return self._gate.world.packed
+        return self._gate.world.pack()
 
     async def _series(self, about: api.About) -> list[int]:
         world = self._gate.world

@@ -12,9 +12,6 @@ import math
 from collections.abc import Callable
 from functools import partial
 
-import msgspec
-import zstandard
-
 from galewatch.cluster.config import ZONES, Machine, ReasonerSettings
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import pack_frame
@@ -55,7 +52,7 @@ class Rehearsal:
         self.actions: dict[str, Act] = {}
         self.pages: list[Page] = []
         self._reasoner = SeededReasoner(reasoner)
-        self._gate = Gate(world=World(policy, inventory, catalog or Catalog().extended(policy, inventory)))
+        self._gate = Gate(world=World.of(policy, inventory, catalog))
         self._feeds = Feeds(self._gate)
         self._replicas: dict[str, tuple[Feed, Stances]] = {}
         self._unapplied: list[Entry] = []
@@ -68,12 +65,7 @@ class Rehearsal:
 
     def _found(self, policy: Policy, inventory: Inventory) -> None:
         gate, machines = self._gate, [Machine(f"n{zone + 1}", NAME, 0, zone, True) for zone in range(ZONES)]
-        packed = zstandard.compress(msgspec.msgpack.encode(inventory))
-        self.order(
-            records.Configure(
-                gate.world.catalog.version, NAME, policy, "", packed, machines, {"actuator": NAME}
-            )
-        )
+        self.order(records.Configure(gate.world.version, NAME, policy, "", b"", machines, {"actuator": NAME}))
         for machine in machines:
             self._record(records.Join(machine.name, NAME))
         self._apply()

@@ -4,6 +4,7 @@ Both sides start at the same position knowing nothing, and their reasoner never 
 them is the policy's doing, which would not be true of a comparison with the decisions that were really made.
 """
 
+import copy
 from collections import Counter
 from collections.abc import AsyncIterator
 
@@ -92,7 +93,8 @@ class Trial:
         if not self._sides:
             self._start, world = entry.time, self._world
             self._sides = [
-                Rehearsal(p, world.inventory, entry.time, catalog=world.catalog) for p in self._policies
+                Rehearsal(p, world.topology.inventory(), entry.time, catalog=copy.deepcopy(world.catalog))
+                for p in self._policies
             ]
         for side in self._sides:
             side.replay(entry)
