@@ -7,7 +7,6 @@ import numpy as np
 
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.samples import Samples
-from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import World
@@ -36,7 +35,7 @@ def make_world() -> World:
         msgspec.json.encode({"hosts": hosts, "tenants": [{"id": "t"}], "services": services})
     )
     policy = parse_policy(default_policy_text())
-    return World(policy, inventory, Catalog().extended(policy, inventory))
+    return World.of(policy, inventory)
 
 
 def fold(seen: Observations, series: np.ndarray, values: np.ndarray, start: float = START) -> float:

@@ -31,7 +31,7 @@ def replay(entries):
     gate, spent, events = Gate(), Counter(), Counter()
     for _, run in groupby(entries, lambda entry: entry.time // PASS_S):
         some = list(run)
-        samples, second = Samples.read(some, gate.world), int(some[0].time)
+        samples, second = Samples.read(some), int(some[0].time)
         began = time.thread_time()
         gate.apply(some, samples)
         spent[second] += time.thread_time() - began

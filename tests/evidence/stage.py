@@ -10,8 +10,7 @@ from galewatch.evidence.releases import current_release
 from galewatch.evidence.retraction import Retraction, retract
 from galewatch.evidence.samples import Samples
 from galewatch.log.entries import Batch, Entry, Kind
-from galewatch.policy.catalog import Catalog
-from galewatch.policy.inventory import parse_inventory
+from galewatch.policy.inventory import Patch, parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import World
 
@@ -52,8 +51,8 @@ class Stage:
     def __init__(self, policy=None, inventory=None):
         policy, inventory = policy or edited(), inventory or fleet()
         self.time, self.head, self.notes, self.entries = START, 0, Notes(), []
-        self.seen = Observations(World(policy, inventory, Catalog().extended(policy, inventory)), self.notes)
-        self._index = SeriesIndex(self.world.catalog, policy.signals)
+        self.seen = Observations(World.of(policy, inventory), self.notes)
+        self._read_catalog()
 
     @property
     def world(self):
@@ -65,7 +64,7 @@ class Stage:
         count, self.head = len(events), self.head + len(events)
         entry = Entry(first, 1, first, count, self.time, self.time, Kind.EVENTS, [Batch(count)], [], payload)
         self.entries.append(entry)
-        self.seen.fold(Samples.read([entry], self.world))
+        self.seen.fold(Samples.read([entry]))
         return first
 
     def send(self, signal, *values, gap_s=1.0, ago_s=0.0, variant=0, text=None, **subject):
@@ -102,12 +101,19 @@ class Stage:
     def release(self, *rollbacks, service="cart"):
         return current_release(self.seen.notices(service), rollbacks, 900)
 
-    def edit(self, policy=None, inventory=None):
-        old, self.head = self.world, self.head + 1
-        policy, inventory = policy or old.policy, inventory or old.inventory
-        world = World(policy, inventory, old.catalog.extended(policy, inventory))
-        self.seen = self.seen.after_edit(world, self.head, self.time)
-        self._index = SeriesIndex(world.catalog, policy.signals)
+    def edit(self, policy=None, inventory=None, lagging=False):
+        """A gateway that is `lagging` goes on with the catalog from before."""
+        self.head += 1
+        if policy:
+            self.seen.follow_policy(self.world.with_policy(policy), self.head)
+        if inventory:
+            touched = self.world.apply(Patch.between(self.world.topology.inventory(), inventory))
+            self.seen.follow(touched, self.head, self.time)
+        if not lagging:
+            self._read_catalog()
+
+    def _read_catalog(self):
+        self._index = SeriesIndex(World.unpack(self.world.pack()).catalog, self.world.policy.signals)
 
     def retract(self, series, first, last):
         last_time = max((entry.time for entry in self.entries if entry.first <= last), default=START)
@@ -118,5 +124,5 @@ class Stage:
         return msgspec.msgpack.encode(self.seen.save())
 
     def restart(self):
-        saved, self.seen = self.saved(), Observations(self.world, self.notes)
+        saved, self.seen = self.saved(), Observations(World.unpack(self.world.pack()), self.notes)
         self.seen.restore(msgspec.msgpack.decode(saved, type=Observed))

@@ -3,7 +3,6 @@
 import math
 import random
 from collections import Counter
-from dataclasses import replace
 
 import pytest
 
@@ -160,7 +159,7 @@ def test_restarts_change_no_byte_of_a_checkpoint(seed):
 def test_how_samples_are_cut_and_packed_changes_nothing(seed):
     stage, draw = eventful(Stage(), seed, edits=False), random.Random(seed)
     expected, moves = stage.saved(), stage.notes.moves
-    whole = Samples.read(stage.entries, stage.world)
+    whole = Samples.read(stage.entries)
     cuts = [*sorted(draw.sample(range(1, stage.head), 30)), stage.head]
 
     stage.seen = Observations(stage.world, staged := Notes())
@@ -172,5 +171,5 @@ def test_how_samples_are_cut_and_packed_changes_nothing(seed):
     stage.seen = Observations(stage.world, shipped := Notes())
     for cut in cuts:
         piece, whole = whole.split_after(cut)
-        stage.seen.fold(replace(Samples.unpack(piece.pack([len(piece.series)])[0]), strays=piece.strays))
+        stage.seen.fold(Samples.unpack(piece.pack([len(piece.series)])[0]))
     assert (stage.saved(), shipped.moves) == (expected, moves)

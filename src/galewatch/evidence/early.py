@@ -2,6 +2,8 @@
 
 import msgspec
 
+from galewatch.policy.catalog import Key
+
 EARLY_S_MAX = 900.0
 SUBJECTS_MAX = 20_000
 EACH_MAX = 4
@@ -23,17 +25,17 @@ class Early(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Awaited(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    key: tuple[str, str | None, str | None, str | None]
-    """Signal, service, host and tenant."""
+    key: Key
+    """With only the names that its signal needs."""
     events: tuple[Early, ...]
 
 
 class WaitingRoom:
     def __init__(self) -> None:
-        self.awaited: dict[tuple[str | None, ...], Awaited] = {}
+        self.awaited: dict[Key, Awaited] = {}
         """The subject that has been quiet the longest comes first."""
 
-    def add(self, key: tuple[str, str | None, str | None, str | None], event: Early) -> None:
+    def add(self, key: Key, event: Early) -> None:
         if any(len(name or "") > NAME_CHARACTERS_MAX for name in key):
             return
         earlier = old.events if (old := self.awaited.pop(key, None)) else ()
@@ -41,12 +43,16 @@ class WaitingRoom:
         self.awaited[key] = Awaited(key, tuple(events[-EACH_MAX:]))
         while True:
             oldest = next(iter(self.awaited.values()))
-            if len(self.awaited) <= SUBJECTS_MAX and fresh(oldest, event.time):
+            if len(self.awaited) <= SUBJECTS_MAX and _fresh(oldest, event.time):
                 return
             del self.awaited[oldest.key]
             if not self.awaited:
                 return
 
+    def admit(self, key: Key, time: float) -> list[Early]:
+        """What was said of a subject that has now joined."""
+        return _fresh(awaited, time) if (awaited := self.awaited.pop(key, None)) else []
 
-def fresh(awaited: Awaited, time: float) -> list[Early]:
+
+def _fresh(awaited: Awaited, time: float) -> list[Early]:
     return [event for event in awaited.events if time - event.time <= EARLY_S_MAX]

@@ -16,8 +16,8 @@ from galewatch.evidence.deploys import Histories, rollback_symptoms
 from galewatch.evidence.releases import Notice, bounded, with_notice
 from galewatch.evidence.tracks import Cell, Track, Tracks
 from galewatch.evidence.variants import UNLABELLED
-from galewatch.native.skim import DEPTH
 from galewatch.policy.schema import Condition, Policy
+from galewatch.policy.topology import Move
 
 
 def _forerunners(old: Policy, new: Policy) -> dict[str, str]:
@@ -80,37 +80,25 @@ def _to_work_out(tracks: Tracks, series: NDArray[np.int64], changed: list[Condit
     return chosen
 
 
-def pass_on_failures(old: Tracks, new: Tracks, position: int, time: float) -> list[int]:
+def pass_on_failures(tracks: Tracks, move: Move, position: int, time: float) -> list[int]:
     """An instance that left while firing counts as failing in its successor's place, until that has had
     enough samples for a run. Otherwise a service that keeps replacing its instances would never fail.
 
-    Returns the successors' series.
+    A successor is an instance that joins its service in the same change. Returns their series.
     """
-    policy, successors = new.world.policy, []
+    world, successors = tracks.world, []
     # What is held against a host or a tenant must have been seen there.
     elsewhere = {
-        p.condition for action in policy.actions.values() if action.target != "service" for p in action.when
+        p.condition for one in world.policy.actions.values() if one.target != "service" for p in one.when
     }
-    forerunners = _forerunners(old.world.policy, policy)
-    for left in sorted(series for series in old.firing if not new.world.present[series]):
-        signal = old.world.signal_of(left) or ""
-        if old.world.policy.signals[signal].of != "instance":
-            continue
-        cells = {
-            name: cell
-            for name, was in forerunners.items()
-            if name not in elsewhere and (cell := _firing_cell(old, left, was, time))
-        }
-        running = (
-            new.world.series_about(signal, "service", old.world.subject_name(left, "service"))
-            if cells
-            else []
-        )
-        length = min([DEPTH, *(policy.conditions[name].samples for name in cells)])
-        young = [one for one in running if one not in new.firing and _samples_held(new, one) < length]
-        if young:
-            successors.append(successor := min(young, key=lambda one: _samples_held(new, one)))
-            _stand_in(new, successor, cells, position)
+    for signal in (name for name, one in world.policy.signals.items() if one.of == "instance"):
+        series, failing = world.series[signal], []
+        for left in filter(tracks.firing.__contains__, map(series.item, move.left)):
+            names = (name for name in tracks.conditions_of(left) if name not in elsewhere)
+            failing.append({name: cell for name in names if (cell := _firing_cell(tracks, left, name, time))})
+        for cells, successor in zip(filter(None, failing), map(series.item, move.joined), strict=False):
+            _stand_in(tracks, successor, cells, position)
+            successors.append(successor)
     return successors
 
 
@@ -119,39 +107,38 @@ def _firing_cell(tracks: Tracks, series: int, name: str, time: float) -> Cell | 
     return next((t.cells[name] for t in live if name in t.cells and t.cells[name].now.state is FIRING), None)
 
 
-def _samples_held(tracks: Tracks, series: int) -> int:
-    return sum(ts > -math.inf for row in tracks.rows_of(series) for ts in tracks.table.samples(row)[0])
-
-
 def _stand_in(tracks: Tracks, series: int, failing: dict[str, Cell], position: int) -> None:
-    if not tracks.rows_of(series):
-        tracks.table.rows["variant"][series] = UNLABELLED
-    track = tracks.track(series, series)
-    cells = dict(track.cells)
+    tracks.table.rows["variant"][series], cells = UNLABELLED, {}
     for name, cell in failing.items():
         was, owed = cell.now, tracks.world.policy.conditions[name].samples
         machine = Machine(FIRING, was.proof, was.dated, was.fired, was.reset, owed=owed)
         cells[name] = Cell(machine, machine, cell.since, cell.began)
-    tracks.work_out(series, series, replace(track, cells=cells), position, {})
+    tracks.work_out(series, series, Track(UNLABELLED, cells), position, {})
 
 
-def carry_notices(old: Histories, new: Histories, position: int, time: float) -> list[int]:
-    """Returns the deploy series of the services to which the inventory gives another version."""
-    before, world, changed = old.world, new.world, list[int]()
-    if world.deploy_signal is None:
-        return changed
-    deployed = [before.subject_name(series, "service") for series in old.by_series]
-    for service in dict.fromkeys([*deployed, *world.services.other_versions_than(before.services)]):
-        if service not in world.services:
-            continue
-        (series,) = world.series_about(world.deploy_signal, "service", service)
-        history = tuple(_renamed(notice, before.policy, world.policy) for notice in old.of(service))
-        version = world.services.version_of(service)
-        if version != before.services.version_of(service) and bounded(version) != history[-1].version:
-            history = with_notice(history, Notice(bounded(version), time, position))
-            changed.append(series)
-        new.by_series[series] = history
-    return changed
+def carry_notices(old: Histories, new: Histories) -> None:
+    before, world = old.world, new.world
+    if world.deploy_signal == before.deploy_signal and rollback_symptoms(world.policy) == rollback_symptoms(
+        before.policy
+    ):
+        new.by_series = old.by_series
+    elif world.deploy_signal is not None:
+        for series, history in old.by_series.items():
+            (now,) = world.series_about(
+                world.deploy_signal, "service", before.subject_name(series, "service")
+            )
+            new.by_series[now] = tuple(_renamed(notice, before.policy, world.policy) for notice in history)
+
+
+def follow_version(histories: Histories, service: str, was: str, position: int, time: float) -> int | None:
+    """The inventory gives a service another version. Returns its deploy series, if that is news."""
+    world = histories.world
+    for series in world.series_about(world.deploy_signal or "", "service", service):
+        history = histories.by_series.get(series) or (Notice(bounded(was), -math.inf, 0),)
+        if (version := bounded(world.topology.version_of(service))) != history[-1].version:
+            histories.by_series[series] = with_notice(history, Notice(version, time, position))
+            return series
+    return None
 
 
 def _renamed(notice: Notice, old: Policy, new: Policy) -> Notice:

@@ -7,7 +7,7 @@ Invariants:
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Protocol, TypeVar
 
 import msgspec
@@ -17,20 +17,24 @@ from numpy.typing import NDArray
 from galewatch.evidence import edits, readings
 from galewatch.evidence.conditions import State
 from galewatch.evidence.deploys import Deploys, Histories
-from galewatch.evidence.early import Awaited, Early, WaitingRoom, fresh
+from galewatch.evidence.early import Awaited, Early, WaitingRoom
 from galewatch.evidence.facts import NEVER_STATED, Fact, Statement
 from galewatch.evidence.readings import Reading
 from galewatch.evidence.releases import Notice
-from galewatch.evidence.samples import Samples
+from galewatch.evidence.samples import Resolver, Samples
 from galewatch.evidence.tracks import Change, Track, Tracks
 from galewatch.native.skim import ROW, Skim, Stop
 from galewatch.policy.catalog import STRAY, Key
+from galewatch.policy.schema import Subject
+from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
 
 __all__ = ["OBSERVED_BULK", "Observations", "Observed", "Reading", "State", "Watcher"]
 
 T = TypeVar("T")
 
+ABANDONED_ROWS_MIN = 4096
+"""The table is made anew once so many rows of variants, and half of all, are of subjects that have left."""
 _BEYOND_ALL = 2**63 - 1
 
 
@@ -61,13 +65,16 @@ class Watcher(Protocol):
 
 class Observations:
     def __init__(self, world: World, watcher: Watcher) -> None:
-        self.world, self._watcher = world, watcher
-        self.histories = Histories(world)
+        self._watcher = watcher
+        self.facts: dict[int, Fact] = {}
+        self._waiting = WaitingRoom()
+        self._make_tables(world)
+
+    def _make_tables(self, world: World) -> None:
+        self.world, self.histories = world, Histories(world)
         self.tracks = Tracks(world, self.histories.resets)
         self.deploys = Deploys(self.histories, self.tracks)
-        self.facts: dict[int, Fact] = {}
         self._changed = np.zeros(world.catalog.size, np.int64)
-        self._waiting = WaitingRoom()
 
     # Conditions
 
@@ -172,13 +179,16 @@ class Observations:
         self.folding(samples)(_BEYOND_ALL)
 
     def folding(self, samples: Samples) -> Callable[[int], None]:
-        """For a fold in stages. Each call takes it further, to just before a position."""
+        """For a fold in stages, with edits between them. Each call takes it to just before a position."""
         if not samples.spans:
             return lambda _: None
-        unknown_after_s = self.world.policy.unknown_after_s
-        skim = Skim(self.tracks.table, samples.columns, samples.variants, samples.spans, unknown_after_s)
+        resolver = Resolver(samples)
+        samples = resolver.samples
+        skim = Skim(samples.columns, samples.variants, samples.spans)
 
         def fold_before(end: int) -> None:
+            resolver.resolve_before(end, self.world)
+            skim.use(self.tracks.table, self.world.policy.unknown_after_s)
             while why := skim.go(end):
                 if self._attend(why, skim, samples):
                     skim.cursor.next += 1
@@ -199,7 +209,9 @@ class Observations:
             return True
         value = samples.value.item(at)
         if why == Stop.STATEMENT:
-            event = Early(position, time, samples.ts.item(at), value, samples.versions.get(position))
+            if series == STRAY or self.world.is_deploy[series]:
+                samples.annotate([at], self.world.policy.signals)
+            event = Early(position, time, samples.ts.item(at), value, samples.version_at(at))
             self._hear(series, samples.strays.get(position), event)
             return True
         if why == Stop.UNSEEN:
@@ -228,8 +240,10 @@ class Observations:
         if self.world.present[series]:
             for moved, change in self._state(series, event, event.position).items():
                 self.note(moved, event.position, change)
-        elif key := key if series == STRAY else self.world.catalog.keys_of(np.array([series]))[0]:
-            self._waiting.add(key, event)
+            return
+        key = key if series == STRAY else self.world.catalog.keys_of(np.array([series]))[0]
+        if key and key[0] in self.world.policy.signals:
+            self._waiting.add(_needed_names(key, self.world), event)
 
     def _state(self, series: int, event: Early, position: int) -> dict[int, Change]:
         """Takes a fact or a deploy when the log is at `position`, and returns what it did to each series."""
@@ -244,34 +258,65 @@ class Observations:
         new = self.facts[series] = old.stated(Statement(event.ts, event.position, event.sent_ts, event.value))
         return {} if new.says_the_same(old) else {series: Change.STATE}
 
-    # Edits and checkpoints
+    # Edits
 
-    def after_edit(self, world: World, position: int, time: float) -> "Observations":
-        """What is known under the policy and inventory that an edit at this position brings.
-
-        The watcher stays the same, and is not called: every reading should be taken afresh.
-        """
-        new = Observations(world, self._watcher)
-        stays = np.zeros(world.catalog.size, np.bool_)
-        stays[: self.world.catalog.size] = self.world.present & world.present[: self.world.catalog.size]
+    def follow_policy(self, world: World, position: int) -> None:
+        """Takes the policy that an edit at this position brings. The watcher is not called: every reading
+        should be taken afresh."""
+        old = self.world
+        stays = np.pad(old.present, (0, len(world.present) - len(old.present))) & world.present
         for signal, declared in world.policy.signals.items():
-            if self.world.policy.signals.get(signal) != declared:
+            if old.policy.signals.get(signal) != declared:
                 stays[world.series[signal]] = False
-        new.facts = {series: fact for series, fact in self.facts.items() if stays[series]}
-        new._take_marks(self._marks(stays))
-        edited = edits.carry_notices(self.histories, new.histories, position, time)
-        edited += edits.carry_tracks(self.tracks, new.tracks, stays, position)
-        edited += edits.pass_on_failures(self.tracks, new.tracks, position, time)
-        for awaited in self._waiting.awaited.values():
-            series = world.series_named(*awaited.key)
-            for event in fresh(awaited, time):
-                if series == STRAY:
-                    new._waiting.add(awaited.key, event)
-                else:
-                    new._state(series, event, position)
-                    edited.append(series)
-        new._changed[edited] = position
-        return new
+        self.facts = {series: fact for series, fact in self.facts.items() if stays[series]}
+        afresh = self._move_to(world, stays, position)
+        self._changed[afresh] = position
+
+    def _move_to(self, world: World, stays: NDArray[np.bool_], position: int) -> list[int]:
+        """Makes new tables. Returns the series whose conditions were worked out afresh."""
+        tracks, histories, marks = self.tracks, self.histories, self._marks(stays)
+        self._make_tables(world)
+        self._take_marks(marks)
+        edits.carry_notices(histories, self.histories)
+        return edits.carry_tracks(tracks, self.tracks, stays, position)
+
+    def follow(self, touched: Touched, position: int, time: float) -> None:
+        """Takes a patch that has just been applied to the world, at a cost that goes with what it touched."""
+        world, table = self.world, self.tracks.table
+        if touched.grew or table.abandoned > max(ABANDONED_ROWS_MIN, len(table.owners) // 2):
+            self._move_to(world, np.ones(len(world.present), np.bool_), position)
+        moved: dict[int, Change] = {}
+        for signal, series in self._series_of(touched.joined):
+            if world.policy.signals[signal].role == "sample":
+                self.tracks.expect(series, signal)
+        for move in touched.moves if self.tracks.firing else ():
+            moved |= dict.fromkeys(edits.pass_on_failures(self.tracks, move, position, time), Change.STATE)
+        for signal, series in self._series_of(touched.left):
+            self._forget(series, signal, position)
+        for service, was in touched.old_versions.items():
+            if deploys := edits.follow_version(self.histories, service, was, position, time):
+                moved[deploys] = Change.STATE
+        for signal, series in self._series_of(touched.joined) if self._waiting.awaited else ():
+            if world.policy.signals[signal].role != "sample":
+                (key,) = world.catalog.keys_of(np.array([series]))
+                for event in self._waiting.admit(key, time) if key else ():
+                    moved |= self._state(series, event, position)
+        for series, change in moved.items():
+            self.note(series, position, change)
+
+    def _series_of(self, slots: dict[Subject, list[int]]) -> Iterator[tuple[str, int]]:
+        for signal, declared in self.world.policy.signals.items():
+            for slot in slots[declared.of]:
+                yield signal, self.world.series[signal].item(slot)
+
+    def _forget(self, series: int, signal: str, position: int) -> None:
+        if self.world.policy.signals[signal].role == "sample":
+            self.tracks.forget(series)
+            self._changed[series] = 0
+        elif self.facts.pop(series, None) or self.histories.by_series.pop(series, None):
+            self.note(series, position)
+
+    # Checkpoints
 
     def save(self, only: NDArray[np.bool_] | None = None) -> Observed:
         """Of all series, or `only` some. A whole state shares its dictionaries with the fold."""
@@ -308,3 +353,15 @@ class Observations:
     def _take_marks(self, marks: NDArray[np.int64]) -> None:
         series, changed, recovered = marks.T
         self._changed[series], self.tracks.recovered[series] = changed, recovered
+
+
+def _needed_names(key: Key, world: World) -> Key:
+    """An event may name more than its signal needs, such as the tenant of a service."""
+    signal, service, host, tenant = key
+    of = world.policy.signals[signal].of
+    return (
+        signal,
+        service if of in ("service", "instance") else None,
+        host if of in ("host", "instance") else None,
+        tenant if of == "tenant" else None,
+    )

@@ -32,7 +32,7 @@ from galewatch.evidence.conditions import (
 )
 from galewatch.evidence.variants import Origin, are_twins, is_unlabelled, origin_of
 from galewatch.native.library import Floats
-from galewatch.native.skim import DEPTH, NEVER_QUIET, ROW, STATED, UNCLAIMED, Range, Table
+from galewatch.native.skim import DEPTH, IGNORED, NEVER_QUIET, ROW, STATED, UNCLAIMED, Range, Table
 from galewatch.policy.schema import Condition
 from galewatch.policy.world import World
 
@@ -245,7 +245,7 @@ class Tracks:
         for row in rows:
             if self.silent_at(row) < time and not self.track(series, row).fires:
                 return row
-        if len(rows) < VARIANTS_MAX and len(self.table.owners) < FURTHER_ROWS_MAX:
+        if len(rows) < VARIANTS_MAX and len(self.table.owners) - self.table.abandoned < FURTHER_ROWS_MAX:
             return self.table.add_row(series)
         usual = self._usual[self.world.signal_of(series) or ""]
         return (
@@ -290,6 +290,18 @@ class Tracks:
             cells = {name: Cell(base, base, position, position) for name, base in bases.items()}
             quiet = self._recovering[self.world.signal_of(series) or ""]
             self._keep(series, row, Track(track.variant, cells, _UNKEPT, quiet))
+
+    # The inventory
+
+    def forget(self, series: int) -> None:
+        """Its subject has left."""
+        self.table.forget(series)
+        self.table.quiet[series], self.recovered[series] = IGNORED, 0
+        self._keep_all(series, ())
+
+    def expect(self, series: int, signal: str) -> None:
+        """Its subject has joined."""
+        self.table.quiet[series] = self.table.number_of(self._usual[signal])
 
     # Checkpoints
 

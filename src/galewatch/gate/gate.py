@@ -125,10 +125,18 @@ class Gate:
         return self._captures.take(self._state(), _BULK)
 
     def apply(self, entries: Iterable[Entry], samples: Samples | None = None) -> Output:
-        """The caller may have read their `samples` already, if it did so under the present world."""
-        rest = list(entries)
-        while rest:
-            rest, samples = self._apply_in_one_world(rest, samples or Samples.read(rest, self.world)), None
+        """The caller may have read their `samples` already."""
+        entries = list(entries)
+        samples = samples or Samples.read(entries)
+        fold_before = self.partition.seen.folding(samples)
+        for entry in entries:
+            if is_step := entry.count and entry.kind is not Kind.EVENTS:
+                fold_before(entry.first)
+            self._advance(entry)
+            if is_step:
+                self._step(entry)
+        fold_before(self.clock.position + 1)
+        self._output.samples.append(samples)
         output, self._output = self._output, Output()
         return output
 
@@ -150,23 +158,6 @@ class Gate:
         self._collect(entry)
         output, self._output = self._output, Output()
         return output
-
-    def _apply_in_one_world(self, entries: list[Entry], samples: Samples) -> list[Entry]:
-        """Returns the entries after a new policy or inventory, whose events must be read again."""
-        edits_before, fold_before = len(self._output.edits), self.partition.seen.folding(samples)
-        for number, entry in enumerate(entries):
-            if entry.kind is Kind.EVENTS or not entry.count:
-                self._advance(entry)
-                continue
-            fold_before(entry.first)
-            self._advance(entry)
-            self._step(entry)
-            if len(self._output.edits) > edits_before:
-                self._output.samples.append(samples.select(samples.positions < entry.first))
-                return entries[number + 1 :]
-        fold_before(self.clock.position + 1)
-        self._output.samples.append(samples)
-        return []
 
     def _advance(self, entry: Entry) -> None:
         if entry.index != self.clock.index + 1 or entry.first != self.clock.position + 1:

@@ -58,7 +58,7 @@ async def find_failing(gate: OldGate, client: LogClient) -> dict[int, list[str]]
         end = min(end, max(question.deploy for question in waiting))
         start = max(1, end - READ_POSITIONS)
         entries = await _between(client, start, end)
-        samples = Samples.read(entries, gate.world)
+        samples = Samples.read(entries).resolved(gate.world)
         for question in (question for question in waiting if question.deploy > start):
             question.time = question.time or max(e.time for e in entries if e.first <= question.deploy)
             low, high = samples.positions.searchsorted(

@@ -54,6 +54,7 @@ _RANGES_MAX = 1 << 16
 _WORDS = ROW.itemsize // 8
 _SAMPLES_AT = 16
 _SAMPLES, _NO_SAMPLES = struct.Struct(f"<{_SAMPLES_AT}x{2 * DEPTH}d"), EMPTY.tobytes()[_SAMPLES_AT:]
+_EMPTY_ROW = EMPTY.tobytes()
 _SPAN = np.dtype([("position", np.int64), ("time", np.float64)])
 _skim = kernel("skim", c_void_p, brief=True)
 
@@ -79,6 +80,8 @@ class Table:
         """For long runs: the count and first `ts` of that in progress, and the first `ts` of the last."""
         self.owners: list[int] = []
         """The series of each further row."""
+        self.abandoned = 0
+        """How many of those are no longer in any chain."""
         self._make_room(series_count)
 
     def _make_room(self, capacity: int) -> None:
@@ -106,6 +109,15 @@ class Table:
         self.owners.append(series)
         self.size += 1
         return row
+
+    def forget(self, series: int) -> None:
+        rows = self.rows_of(series)
+        for row in rows:
+            self._bytes[row * ROW.itemsize : (row + 1) * ROW.itemsize] = _EMPTY_ROW
+            self._next[row] = 0
+            if self.runs.item(row, 1):
+                self.runs[row] = 0
+        self.abandoned += len(rows) - 1
 
     def rows_of(self, series: int) -> list[int]:
         rows = [row := series]
@@ -162,37 +174,35 @@ class Cursor(ctypes.Structure):
 
 
 class Skim:
-    """The table may change between two calls of `go`."""
-
     def __init__(
         self,
-        table: Table,
         columns: Columns,
         variants: Integers | None,
         spans: Sequence[tuple[int, float]],
-        unknown_after_s: float,
     ) -> None:
         if not spans:
             raise Malformed("samples came without their log time")
         times, count = np.array(spans, _SPAN), len(columns[0])
-        self._kept_alive = table, columns, variants, times
+        self._kept_alive = columns, variants, times
         self.cursor = Cursor(
-            ctypes.addressof(table.native),
+            None,
             *addresses(columns),
             None if variants is None else address(variants, np.int64, count),
             count,
             times.ctypes.data,
             len(times),
-            unknown_after_s,
         )
         self._at = ctypes.addressof(self.cursor)
+
+    def use(self, table: Table, unknown_after_s: float) -> None:
+        """Call it before `go`, and again whenever either has been replaced."""
+        self._table = table
+        self.cursor.table, self.cursor.unknown_after_s = ctypes.addressof(table.native), unknown_after_s
 
     def go(self, before: int) -> int:
         """Goes on from sample `cursor.next` to the next `Stop`, and leaves `cursor.next` at that sample."""
         self.cursor.before = before
         why = _skim(self._at)
         if why == Stop.UNKNOWN_SERIES:
-            raise Malformed(
-                f"a sample names a series beyond the catalog's {self._kept_alive[0].series_count}"
-            )
+            raise Malformed(f"a sample names a series beyond the catalog's {self._table.series_count}")
         return why

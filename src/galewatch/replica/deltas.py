@@ -20,7 +20,7 @@ from galewatch.evidence.facts import NEVER_STATED, Fact
 from galewatch.evidence.frame import Detail, Frame
 from galewatch.evidence.releases import Notice
 from galewatch.evidence.retraction import Retraction
-from galewatch.evidence.samples import Samples, version_of
+from galewatch.evidence.samples import Samples
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy.catalog import Key
 from galewatch.policy.world import World
@@ -85,14 +85,15 @@ class Excerpt:
         if entry.kind is not Kind.EVENTS or not held:
             self.events.update(dict.fromkeys(held, _NO_EVENT))
             return
-        samples, details = Samples.read([entry], self.world), Frame(entry).details
+        samples, details = Samples.read([entry]), Frame(entry).details
         for at in held:
             row = at - entry.first
             series, ts, value = (column.item(row) for column in samples.columns[1:])
             detail = details.get(row) or Detail(row)
+            samples.annotate([row], detail.key[:1] if detail.key else ())
             key = detail.key or self.world.catalog.keys_of(np.array([series]))[0]
             self.events[at] = Logged(
-                key, (min(ts, entry.time), ts, -math.inf), value, version_of(detail, value)
+                key, (min(ts, entry.time), ts, -math.inf), value, samples.version_at(row)
             )
 
     def event(self, series: int, position: int) -> Logged:

@@ -38,7 +38,7 @@ class Memory:
         """None of them may change the policy or the inventory."""
         if entries[0].index != self.index + 1:
             raise AssertionError(f"entry {entries[0].index} would leave a gap after {self.index}")
-        samples = Samples.read(entries, self.world)
+        samples = Samples.read(entries)
         fold_before = self.beliefs.seen.folding(samples.select(self._wanted[samples.series]))
         for entry in entries:
             if entry.holds_record and isinstance(record := unpack_record(entry.payload), Retract):

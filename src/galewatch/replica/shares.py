@@ -76,7 +76,7 @@ class Dealer:
 
     def deal(self, entries: Sequence[Entry]) -> dict[Share, bytes]:
         """Leaves out the shares that get nothing. Raises `Malformed` at a later inventory's series."""
-        run, packed = Samples.read(entries, self.world), dict[Share, PackedSamples]()
+        run, packed = Samples.read(entries).resolved(self.world), dict[Share, PackedSamples]()
         columns = run.columns if run.variants is None else (*run.columns, run.variants)
         for shares, table in self._tables if len(run.series) else ():
             (positions, series, ts, value, *variants), counts = deal(columns, table)

@@ -126,7 +126,7 @@ class Partition:
     def follow_policy(self, world: World) -> None:
         """Votes on the kinds of action that it changes are void, even those still on their way."""
         changed, position = world.changed_kinds(self.seen.world), self._clock.position
-        self.seen = self.seen.after_edit(world, position, self._clock.time)
+        self.seen.follow_policy(world, position)
         self._edited_at = {
             k: position if k in changed else self._edited_at.get(k, 0) for k in world.policy.actions
         }

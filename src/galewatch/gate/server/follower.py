@@ -23,7 +23,6 @@ from galewatch.gate.server.suspects import Suspects
 from galewatch.log.attestations import Attestation
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry, Kind
-from galewatch.policy.world import World
 
 BREATH_S = 0.001
 """Between passes over a backlog. A request or a read of the log takes several turns of the loop, and must
@@ -55,7 +54,7 @@ class Follower:
         """False from the moment at which the gate's state may be wrong."""
         self._sealer = Sealer(fold, files, repair, self.bell, self._attest)
         self._demand, self._demanded = Bell(), 0
-        self._backlog = asyncio.Queue[tuple[Pass, World, asyncio.Future[Samples | None] | None]](2)
+        self._backlog = asyncio.Queue[tuple[Pass, asyncio.Future[Samples | None] | None]](2)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -75,11 +74,9 @@ class Follower:
             self.bell.ring()
             self._suspects.note(range(self._gate.clock.index + 1, fold.read_index + 1))
             for one in cut:
-                world, alone = self._gate.world, fold.is_alone(one.entries[0].index)
-                unpack = partial(_samples_or_none, one.entries, world)
-                await self._backlog.put(
-                    (one, world, None if alone else passes.begin(unpack, _count(one.entries)))
-                )
+                alone = fold.is_alone(one.entries[0].index)
+                unpack = partial(_samples_or_none, one.entries)
+                await self._backlog.put((one, None if alone else passes.begin(unpack, _count(one.entries))))
             if passes.reached_the_tail(entries):
                 await (asyncio.sleep(passes.LINGER_S) if passes.is_long(_count(entries)) else self._linger())
 
@@ -89,11 +86,11 @@ class Follower:
 
     async def _keep_applying(self) -> NoReturn:
         while True:
-            one, world, unpacking = await self._backlog.get()
+            one, unpacking = await self._backlog.get()
             samples = await unpacking if unpacking else None
             while self.feeds.unpacked > UNPACKED_EVENTS_MAX:
                 await self.fed.wait(lambda: self.feeds.unpacked <= UNPACKED_EVENTS_MAX, api.WAIT_S)
-            self._apply(one, samples if world is self._gate.world else None)
+            self._apply(one, samples)
             await asyncio.sleep(BREATH_S if self._backlog.qsize() and len(one.entries) > 1 else 0)
 
     def _apply(self, one: Pass, samples: Samples | None) -> None:
@@ -155,9 +152,9 @@ def _count(entries: list[Entry]) -> int:
     return sum(entry.count for entry in entries)
 
 
-def _samples_or_none(entries: list[Entry], world: World) -> Samples | None:
+def _samples_or_none(entries: list[Entry]) -> Samples | None:
     """A frame that cannot be read is left to the gate, which then fails on it in its turn."""
     try:
-        return Samples.read(entries, world)
+        return Samples.read(entries)
     except Exception:
         return None

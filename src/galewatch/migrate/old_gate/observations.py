@@ -153,7 +153,7 @@ class Observations:
         frames = [Frame(entry) for entry in entries if entry.kind is Kind.EVENTS and entry.count]
         if not frames:
             return lambda _: None
-        samples = Samples.read(entries, self.world)
+        samples = Samples.read(entries).resolved(self.world)
         time = np.repeat([f.entry.time for f in frames], [f.entry.count for f in frames])
         positions, series, value = samples.positions, samples.series, samples.value
         ts = np.where(samples.ts > time + FUTURE_S_MAX, time, samples.ts)
