@@ -14,8 +14,8 @@ from galewatch.gate.controls import Controls
 from galewatch.gate.memory import Answer, Retracted
 from galewatch.gate.pages import Page
 from galewatch.gate.support import Mood
-from galewatch.policy.catalog import Catalog
-from galewatch.policy.schema import Policy, Target
+from galewatch.policy.catalog import Catalog, Naming
+from galewatch.policy.schema import Policy, Signal, Target
 from galewatch.policy.world import Need
 from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Method
@@ -110,14 +110,32 @@ class Settings(msgspec.Struct, frozen=True):
     version: int
     policy: Policy
     policy_text: str
-    catalog: Catalog | None
-    """None if the gateway already has this version."""
+    catalog_version: int
+    """From this one on, the catalog has series for all of the policy's signals."""
 
 
 class Known(msgspec.Struct, frozen=True):
     index: int
     """The answer is None if nothing has changed since this index, unless `version` is out of date."""
     version: int
+
+
+class NamesWanted(msgspec.Struct, frozen=True):
+    index: int
+    version: int
+    """Of the caller's catalog, or -1 if it has none."""
+
+
+class Names(msgspec.Struct, frozen=True):
+    """What takes the caller's catalog to `version`: either names to assign in turn, or a whole catalog."""
+
+    version: int
+    present: bytes
+    """A bit for each series, as `np.packbits` makes them: whether its subject is in the inventory now."""
+    named: list[Naming] = []
+    catalog: Catalog | None = None
+    signals: dict[str, Signal] = {}
+    """The policy's, given with a whole catalog."""
 
 
 class Filter(msgspec.Struct, frozen=True):
@@ -224,6 +242,12 @@ SETTINGS: Method[Known, Settings | None] = Method("settings", Known, Settings | 
 DECISIONS: Method[Read, Decisions] = Method("decisions", Read, Decisions)
 ACTION: Method[ActionLookup, bytes | None] = Method("action", ActionLookup, bytes | None)
 ANSWER: Method[Lookup, Answer | None] = Method("answer", Lookup, Answer | None)
+CHANGED: Method[Lookup, Answer | None] = Method("changed", Lookup, Answer | None)
+"""The answer to a `Change`. Like the acknowledgement of evidence, it waits for no marks."""
+NAMES: Method[NamesWanted, Names] = Method("names", NamesWanted, Names)
+"""It does not wait for news. News costs a round of marks, so ask about once a second."""
+CLOSED_CATALOG: Method[int, bytes | None] = Method("closed_catalog", int, bytes | None)
+"""The JSON of the last `Catalog` of the epoch that held a version. None if that epoch is still open."""
 OVERVIEW: Method[int, Overview] = Method("overview", int, Overview)
 WORLD: Method[int, bytes] = Method("world", int, bytes)
 SERIES: Method[About, list[int]] = Method("series", About, list[int])

@@ -122,14 +122,14 @@ class Backend:
                 # Start from the head, so that a gate that is catching up cannot revive a revoked token.
                 known = known or api.Known(await self.head_index(), -1)
                 settings = await self.gates.ask_any(api.SETTINGS, known, SLOW_S)
+                if settings is not None and settings.version != known.version:
+                    names = await self.gates.ask_any(api.NAMES, api.NamesWanted(settings.index, -1), SLOW_S)
+                    assert names.catalog is not None
+                    self._index = await asyncio.to_thread(SeriesIndex, names.catalog, settings.policy.signals)
             except Unavailable:
                 await asyncio.sleep(0.1)
                 continue
             if settings is not None:
-                if settings.catalog is not None:
-                    self._index = await asyncio.to_thread(
-                        SeriesIndex, settings.catalog, settings.policy.signals
-                    )
                 self._settings, known = settings, api.Known(settings.index, settings.version)
                 self._bell.ring()
 

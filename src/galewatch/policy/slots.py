@@ -10,7 +10,6 @@ from itertools import islice
 
 import msgspec
 import numpy as np
-import zstandard
 
 from galewatch.policy.catalog import SUBJECTS, Catalog, Naming
 from galewatch.policy.schema import Subject
@@ -71,8 +70,8 @@ class Slots:
         return max(SPARE_MIN[of], int(GROWTH * self.catalog.subjects(of)))
 
     def close_epoch(self, freed: list[tuple[Subject, int]]) -> bytes:
-        """Returns the epoch's last catalog."""
-        closed = zstandard.compress(msgspec.msgpack.encode(msgspec.structs.replace(self.catalog, freed={})))
+        """Returns the epoch's last catalog, as JSON."""
+        closed = msgspec.json.encode(msgspec.structs.replace(self.catalog, freed={}))
         for of, slot in freed:
             del self.retired[of, self.name_of(of, slot)]
         self.retired = dict(self.retired)  # Deleting from the front of a dictionary frees nothing.

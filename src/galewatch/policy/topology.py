@@ -44,7 +44,7 @@ class ClosedEpoch(NamedTuple):
     first_version: int
     last_version: int
     catalog: bytes
-    """MessagePack in a zstd frame."""
+    """As JSON."""
 
 
 class Touched(msgspec.Struct):

@@ -1,4 +1,4 @@
-"""Reads decisions and finished actions, from memory or from chunks.
+"""Reads decisions, finished actions and closed catalogs, from memory or from chunks.
 
 Invariant: a reader gets the true rows or `Unavailable`, never a list with a gap.
 """
@@ -71,6 +71,13 @@ class Reader:
             if line := (await self._open(chunk)).by_number.get(number):
                 return line
         return None
+
+    async def closed_catalog(self, version: int) -> bytes | None:
+        """It bypasses the cache, since a catalog is large and the caller keeps it."""
+        catalogs = self._history.catalogs
+        if chunk := next((chunk for chunk in catalogs.chunks if chunk.highest >= version), None):
+            return await self._repair.content(chunk.name)
+        return next((row.json for row in catalogs.recent if row.number >= version), None)
 
     def _skip_chunks(self, after: int, wanted: api.Filter) -> int:
         """Passes over those that lie wholly outside the filter's times."""

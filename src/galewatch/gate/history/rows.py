@@ -1,7 +1,10 @@
-"""The decision history: two sequences of JSON rows, each cut into immutable chunks.
+"""The decision history: sequences of JSON rows, each cut into immutable chunks.
 
 `decisions` is in order of number. `actions` has each action as it ended, in order of ending. Every
 `CHUNK_ROWS` rows become a file of JSON Lines. Later rows are kept in memory, and in each snapshot.
+
+`catalogs` has the last catalog of each closed epoch, which names the events of that epoch's frames. Each is
+large, and a chunk by itself.
 
 Invariant: rows and chunks depend on the log alone, so every member makes the same files.
 """
@@ -20,7 +23,7 @@ _LEVEL = 6
 
 class Row(msgspec.Struct, frozen=True, array_like=True, gc=False):
     number: int
-    """The decision's, for an action too."""
+    """The decision's, for an action too. A catalog's is its version."""
     time: float
     json: bytes
 
@@ -45,12 +48,16 @@ class Rows(msgspec.Struct):
         return Rows(self.kind, self.chunks.copy(), self.recent.copy())
 
     @property
+    def _per_chunk(self) -> int:
+        return 1 if self.kind == "catalogs" else CHUNK_ROWS
+
+    @property
     def has_full_chunk(self) -> bool:
-        return len(self.recent) >= CHUNK_ROWS
+        return len(self.recent) >= self._per_chunk
 
     def write_chunk(self, files: Files) -> Chunk:
         """Blocks. Meanwhile rows may be added, but none removed."""
-        rows = self.recent[:CHUNK_ROWS]
+        rows = self.recent[: self._per_chunk]
         numbers, times = [row.number for row in rows], [row.time for row in rows]
         lines = b"".join(row.json + b"\n" for row in rows)
         name = files.create(self.kind, len(self.chunks), [lines], _LEVEL)
@@ -58,20 +65,21 @@ class Rows(msgspec.Struct):
 
     def add_chunk(self, chunk: Chunk) -> None:
         self.chunks.append(chunk)
-        del self.recent[:CHUNK_ROWS]
+        del self.recent[: self._per_chunk]
 
 
 class History(msgspec.Struct):
     decisions: Rows = msgspec.field(default_factory=lambda: Rows("decisions"))
     actions: Rows = msgspec.field(default_factory=lambda: Rows("actions"))
+    catalogs: Rows = msgspec.field(default_factory=lambda: Rows("catalogs"))
 
     @property
-    def both(self) -> tuple[Rows, Rows]:
-        return self.decisions, self.actions
+    def sequences(self) -> tuple[Rows, ...]:
+        return self.decisions, self.actions, self.catalogs
 
     @property
     def chunk_names(self) -> list[str]:
-        return [chunk.name for rows in self.both for chunk in rows.chunks]
+        return [chunk.name for rows in self.sequences for chunk in rows.chunks]
 
     @property
     def chunked(self) -> int:
@@ -83,17 +91,18 @@ class History(msgspec.Struct):
         return self.chunked + len(self.decisions.recent)
 
     def copy(self) -> "History":
-        return History(self.decisions.copy(), self.actions.copy())
+        return History(*(rows.copy() for rows in self.sequences))
 
     def record(self, output: Output) -> None:
         self.decisions.recent += [Row(made[0].number, made[0].time, made[1]) for made in output.decisions]
         ended = [act for act in output.acts.values() if act.finished is not None]
         ended.sort(key=attrgetter("finished_position", "number"))
         self.actions.recent += [Row(act.number, act.finished or 0, msgspec.json.encode(act)) for act in ended]
+        self.catalogs.recent += [Row(one.last_version, 0.0, one.catalog) for one in output.closed_catalogs]
 
     def write_full_chunks(self, files: Files) -> None:
         """Blocks, and changes this history, so it is for one that nothing else is using."""
-        for rows in self.both:
+        for rows in self.sequences:
             while rows.has_full_chunk:
                 rows.add_chunk(rows.write_chunk(files))
 

@@ -32,6 +32,7 @@ class Confirmer:
         self._digests: Digests = [(index, digest)]
         self._held: deque[int] = deque()
         """The indexes at which there is output that waits for confirmation."""
+        self._asked = 0
         self._unchecked: deque[tuple[int, str]] = deque()
         """Confirmations that the fold has yet to reach."""
         self._note_confirmation()
@@ -49,7 +50,7 @@ class Confirmer:
     def wanted(self) -> int:
         """The last index that this gate has folded and for which some member waits, or 0."""
         by_others = self.attested.wanted if self.attested.wanted <= self._index else 0
-        wanted = max(by_others, self._held[-1] if self._held else 0)
+        wanted = max(by_others, self._asked, self._held[-1] if self._held else 0)
         return wanted if wanted > self.attested.confirmed else 0
 
     def read(self, entries: Iterable[Entry]) -> None:
@@ -76,6 +77,10 @@ class Confirmer:
         """Makes the present state wait for confirmation, for a change that the digest does not cover."""
         if self._index > (self._held[-1] if self._held else self.confirmed):
             self._held.append(self._index)
+
+    def ask_for(self, index: int) -> None:
+        """Gets an entry that has been folded confirmed, for one answer's sake. It holds back no other."""
+        self._asked = max(self._asked, index)
 
     def mark(self) -> Mark | None:
         """None unless some member waits for output that this gate has folded and not yet marked."""

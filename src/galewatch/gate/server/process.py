@@ -243,7 +243,7 @@ class GateProcess:
             running.decisions_released,
             gate.digest,
             self._queries is not None and self._repair.complete,
-            gate.world.catalog.version,
+            gate.world.version,
             seals[-1].position if seals else 0,
             records.RULES,
             troubles,

@@ -1,7 +1,7 @@
 """What a gate that has caught up answers to workers, executors and gateways.
 
-Invariant: but for the workers' evidence and feeds, which only lead to proposals, no answer leaves until
-marks confirm all the output that it could show.
+Invariant: no answer leaves until marks confirm all the output that it could show. Exempt are the workers'
+evidence and feeds, which only lead to proposals, and the answer to a change of the inventory.
 """
 
 import asyncio
@@ -19,6 +19,7 @@ from galewatch.gate.overview import overview
 from galewatch.gate.server.dispatch import Dispatcher
 from galewatch.gate.server.evidence import compress, evidence
 from galewatch.gate.server.follower import Follower
+from galewatch.gate.server.names import RecentNames
 from galewatch.wire.rpc import Method
 
 
@@ -26,7 +27,7 @@ class Queries:
     def __init__(self, name: str, follower: Follower, reader: Reader) -> None:
         self._name, self._follower, self._reader = name, follower, reader
         self._fold, self._gate, self._bell = follower.fold, follower.fold.gate, follower.bell
-        self._dispatcher = Dispatcher(self._gate)
+        self._dispatcher, self._names = Dispatcher(self._gate), RecentNames(self._gate)
         self._ordered_index = self._gate.clock.index
         follower.on_output = self._publish
 
@@ -35,11 +36,15 @@ class Queries:
             return await UNHELD[method](self, request)
         # The gate's state changes in place, so the answer is encoded before the wait.
         encoded = msgspec.Raw(msgspec.msgpack.encode(await HELD[method](self, request)))
-        await self._released(self._gate.clock.index)
+        index = self._gate.clock.index
+        if method in (api.NAMES, api.SERIES):  # A change that was set aside would take its numbers back.
+            await self._confirmed(self._names.changed_index)
+        await self._released(index)
         return encoded
 
     def _publish(self, output: Output) -> None:
         self._dispatcher.publish(output)
+        self._names.publish(output)
         if output.ordered:
             self._ordered_index = self._gate.clock.index
 
@@ -57,6 +62,13 @@ class Queries:
     async def _released(self, index: int) -> None:
         if not await self._wait(lambda: self._fold.confirmer.released >= index):
             raise Unavailable(f"{self._name}'s gate is waiting for another member to confirm its decisions")
+
+    async def _confirmed(self, index: int) -> None:
+        """For what changed with no output. Nothing up to this entry can then be set aside."""
+        self._fold.confirmer.ask_for(index)
+        self._bell.ring()
+        if not await self._wait(lambda: self._fold.confirmer.confirmed >= index):
+            raise Unavailable(f"{self._name}'s gate is waiting for another member to confirm its state")
 
     # Workers
 
@@ -111,7 +123,7 @@ class Queries:
 
     async def _settings(self, known: api.Known) -> api.Settings | None:
         await self._reach(known.index)
-        outdated = known.version != self._gate.world.catalog.version
+        outdated = known.version != self._gate.world.version
         if not await self._wait(lambda: outdated or self._ordered_index > known.index):
             return None
         world, memory = self._gate.world, self._gate.memory
@@ -119,10 +131,10 @@ class Queries:
             self._gate.clock.index,
             memory.controls,
             [worker.machine for worker in memory.roster.workers.values()],
-            world.catalog.version,
+            world.version,
             world.policy,
             memory.policy_text,
-            world.catalog if world.catalog.version != known.version else None,
+            world.catalog.version,
         )
 
     async def _decisions(self, read: api.Read) -> api.Decisions:
@@ -141,14 +153,24 @@ class Queries:
         return await self._reader.finished_action(lookup.number)
 
     async def _answer(self, lookup: api.Lookup) -> Answer | None:
+        answer = await self._logged_answer(lookup)
+        await self._confirmed(lookup.index)  # Even a refusal must not be set aside later.
+        return answer
+
+    async def _logged_answer(self, lookup: api.Lookup) -> Answer | None:
         await self._reach(lookup.index)
         if lookup.index in self._fold.attested.set_aside:
             cause = "the gates failed on this order, so it was set aside and all actions were stopped"
             return Answer(error="invalid", message=cause)
-        if self._fold.confirmer.confirmed < lookup.index:  # Even a refusal must not be set aside later.
-            self._fold.confirmer.hold()
-            self._bell.ring()
         return self._gate.memory.answers.get(lookup.number)
+
+    async def _names_after(self, wanted: api.NamesWanted) -> api.Names:
+        await self._reach(wanted.index)
+        return self._names.after(wanted.version)
+
+    async def _closed_catalog(self, version: int) -> bytes | None:
+        """Any version that a frame can name has been confirmed, and later entries only add names to it."""
+        return await self._reader.closed_catalog(version)
 
     async def _overview(self, index: int) -> api.Overview:
         await self._reach(index)
@@ -178,6 +200,7 @@ HELD: _Table = {
     api.SETTINGS: Queries._settings,
     api.ACTION: Queries._action,
     api.ANSWER: Queries._answer,
+    api.NAMES: Queries._names_after,
     api.OVERVIEW: Queries._overview,
     api.WORLD: Queries._world,
     api.SERIES: Queries._series,
@@ -189,5 +212,7 @@ UNHELD: _Table = {
     api.OPEN_FEED: Queries._open_feed,
     api.PULL_FEED: Queries._pull_feed,
     api.REACH: Queries._reach,
+    api.CHANGED: Queries._logged_answer,
+    api.CLOSED_CATALOG: Queries._closed_catalog,
     api.DECISIONS: Queries._decisions,  # It reads only those that have been released.
 }

@@ -48,12 +48,14 @@ class Sealer:
             raise Diverged(f"three members sealed {seals[-1].snapshot}, and this one made {ours.snapshot}")
 
     async def run(self) -> NoReturn:
-        both = self._fold.history.both
+        sequences = self._fold.history.sequences
         while True:
-            await self._bell.wait(lambda: self._candidate or any(r.has_full_chunk for r in both), RETRY_S)
+            await self._bell.wait(
+                lambda: self._candidate or any(r.has_full_chunk for r in sequences), RETRY_S
+            )
             candidate, self._candidate = self._candidate, None
             try:
-                for rows in both:
+                for rows in sequences:
                     while rows.has_full_chunk:
                         rows.add_chunk(await asyncio.to_thread(rows.write_chunk, self._files))
                 if candidate:
