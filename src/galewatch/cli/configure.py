@@ -167,7 +167,7 @@ def _apply(
 
     async def put() -> bytes:
         async with connect(cluster, token, PATIENCE_S) as client:
-            query = {"replaces": world.catalog.version}
+            query = {"replaces": world.version}
             return await client.request(
                 "PUT", f"/v1/{what}", query=query, body=text, repeatable=True, expect_s=30
             )

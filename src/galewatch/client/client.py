@@ -70,6 +70,8 @@ class Client:
         self._machines = deque[str]()
         self._usual_wait_s = 0.0
         self._distrusted = False
+        self._idle_patchers: list[tuple[str, int]] = []
+        """Producers with no change in flight, and their next numbers."""
         self.generation: int | None = None
         """The highest that any answer has named."""
 
@@ -161,6 +163,29 @@ class Client:
     async def action(self, action: str) -> Json:
         state: Json = await self.call("GET", f"/v1/actions/{quote(action, safe='')}")
         return state
+
+    async def patch_inventory(self, patch: object, *, producer: str | None = None, seq: int = 0) -> int:
+        """Changes some of the inventory, whole and once, and returns the position at which it did.
+
+        Calls that overlap may take effect in any order. Give `producer` and `seq` to be able to send the same
+        change again after `Unavailable` or a crash.
+        """
+        if producer is not None:
+            query: Query = {"producer": producer, "seq": seq}
+            answer = await self.call("PATCH", "/v1/inventory", patch, query=query, repeatable=True)
+            return int(answer["position"])
+        # One that fails is never used again, since a copy of its request may still be on its way.
+        name, seq = (
+            self._idle_patchers.pop() if self._idle_patchers else (f"python-{secrets.token_hex(8)}", 1)
+        )
+        try:
+            position = await self.patch_inventory(patch, producer=name, seq=seq)
+        except Rejected as error:
+            if error.code != "gap":
+                raise
+            return await self.patch_inventory(patch)  # The cluster was restored, or forgot that producer.
+        self._idle_patchers.append((name, seq + 1))
+        return position
 
     async def series(self, names: Sequence[Mapping[str, str]]) -> list[int]:
         """The lasting numbers of series, named as events name them, for `Producer.send_columns`."""

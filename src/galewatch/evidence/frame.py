@@ -46,6 +46,8 @@ class Rows(msgspec.Struct, frozen=True):
     """The protocol that brought them, unless it was JSON Lines."""
     variants: Integers | None = None
     """Each row's: see `variants.py`. None if all are plain."""
+    epoch: int = 0
+    """The first version of its catalog's epoch."""
 
 
 class _Stored(msgspec.Struct, frozen=True, array_like=True):
@@ -74,6 +76,8 @@ def pack_frame(batches: Sequence[Rows]) -> bytes:
     series = np.concatenate([rows.series for rows in batches])
     if not len(series):
         return b""
+    if len({rows.epoch for rows in batches}) > 1:
+        raise AssertionError("a frame would mix epochs, in which one number means different series")
     ts, value = np.concatenate([r.ts for r in batches]), np.concatenate([r.value for r in batches])
     columns = [pack(column, [len(series)])[0] for column in (series, ts, value)]
     details = [rows.details for rows in batches]

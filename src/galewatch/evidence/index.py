@@ -6,13 +6,14 @@ from itertools import starmap
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from galewatch.evidence.event import EXACT_BELOW, Event, parse_pieces
 from galewatch.evidence.frame import Detail, Rows
 from galewatch.evidence.variants import EARLY
 from galewatch.native.events import ODD, WORDED, SeriesTable
 from galewatch.native.library import Integers
-from galewatch.policy.catalog import STRAY, Catalog, Key
+from galewatch.policy.catalog import STRAY, Catalog, Key, Naming
 from galewatch.policy.schema import Signal
 
 _DOUBLE_MAX = 1e308
@@ -24,15 +25,33 @@ class SeriesIndex:
     def __init__(self, catalog: Catalog, signals: Mapping[str, Signal]) -> None:
         self.catalog = catalog
         self._table = SeriesTable(Event, catalog.size - 1)
+        self.named = np.zeros(catalog.size, np.bool_)
+        """For each series: whether its slot has a name."""
         for series in catalog.named_series():
-            self._table.add(list(_named(zip(*catalog.names_of(series), strict=True))), series)
+            self._add(series)
         self._subjects = {block.signal: block.of for block in catalog.blocks}
         self._subjects |= {name: signal.of for name, signal in signals.items()}
         self._stated = {name for name, signal in signals.items() if signal.role != "sample"}
         superseded = [False] + [block.of != self._subjects[block.signal] for block in catalog.blocks]
         sizes = np.diff(catalog.starts, prepend=0)
-        self._superseded = np.repeat(superseded, sizes) if any(superseded) else None
-        """The series of signals that the policy now declares of another subject. No condition reads them."""
+        self._absent = np.repeat(superseded, sizes) if any(superseded) else None
+        """The series that no condition reads. Their events carry their own names, as strays do."""
+
+    def follow(self, version: int, named: Iterable[Naming], present: NDArray[np.bool_]) -> None:
+        """Catches up with the catalog within one epoch. `present` is the world's, at that version."""
+        catalog, series = self.catalog, list[int]()
+        for naming in named:
+            catalog.assign(naming)
+            series += catalog.series_of(naming.of, naming.slot)
+        if series:
+            self._add(np.array(series, np.int64))
+        catalog.version = version
+        absent = self.named & ~present[: catalog.size]
+        self._absent = absent if absent.any() else None
+
+    def _add(self, series: Integers) -> None:
+        self._table.add(list(_named(zip(*self.catalog.names_of(series), strict=True))), series)
+        self.named[series] = True
 
     def find(self, keys: Iterable[Key]) -> Integers:
         series: Integers = self._table.columns(list(_named(keys)))[0][0]
@@ -58,8 +77,8 @@ class SeriesIndex:
         parts, details, first = [np.empty((3, 0), np.int64)], [], 0
         for events in pieces:
             columns, marked = self._table.columns(events)
-            if self._superseded is not None:
-                columns[3, self._superseded[columns[0]]], marked = ODD, True
+            if self._absent is not None and (absent := self._absent.take(columns[0])).any():
+                columns[3, absent], marked = ODD, True
             if marked:
                 details += self._details(events, columns, first)
             parts.append(columns[:3])
@@ -73,7 +92,8 @@ class SeriesIndex:
         ]:
             variants = np.zeros(first, np.int64)
             variants[early] = EARLY
-        return Rows(whole[0], doubles[1], doubles[2], details, self.catalog.version, source, variants)
+        version, epoch = self.catalog.version, self.catalog.epoch_start
+        return Rows(whole[0], doubles[1], doubles[2], details, version, source, variants, epoch)
 
     def _details(self, events: list[Event], columns: Integers, first: int) -> list[Detail]:
         """What the columns cannot hold. It also corrects the columns of odd events."""

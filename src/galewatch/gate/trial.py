@@ -4,7 +4,7 @@ import logging
 
 from msgspec.structs import replace
 
-from galewatch.errors import InvalidInput
+from galewatch.errors import InvalidInput, Refusal
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.log.entries import Entry, Kind
@@ -23,5 +23,10 @@ def try_out(configure: records.Configure, world: World) -> None:
     except Exception as error:
         log.exception("a gate could not build this configuration")
         raise InvalidInput(f"a gate could not build this, so nothing was applied: {error!r}") from None
-    if (answer := gate.memory.answers[1]).error:
-        raise InvalidInput(answer.message)
+    answer = gate.memory.answers[1]
+    if answer.error:
+        raise (
+            InvalidInput(answer.message)
+            if answer.error == "invalid"
+            else Refusal(answer.error, answer.message)
+        )

@@ -6,29 +6,26 @@ import logging
 from typing import NoReturn
 
 import msgspec
-import zstandard
 
 from galewatch.bell import Bell
 from galewatch.cluster.config import ZONES, Port, Site
 from galewatch.errors import InvalidInput, Refusal, Unavailable
-from galewatch.evidence.index import SeriesIndex
 from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
 from galewatch.gate.memory import Answer
+from galewatch.gateway.names import SLOW_S as SLOW_S
+from galewatch.gateway.names import Names
 from galewatch.gateway.polls import DecisionPolls
 from galewatch.gateway.settings import founding
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Stored
-from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import parse_policy
 from galewatch.wire.machine import MachineClient
-from galewatch.wire.rpc import Link
+from galewatch.wire.rpc import Link, Method
 
 log = logging.getLogger(__name__)
 
-SLOW_S = 60.0
-"""For calls whose cost grows with the inventory."""
 FOUNDING_TURN_S = 1.5
 LOG_PAGES_AT_ONCE = 4
 
@@ -38,13 +35,13 @@ class Backend:
         self.site = site
         self.log = LogClient(site)
         self.gates = GateClient(site, self.log)
+        self.names = Names(self.gates)
         self.decisions = DecisionPolls(self.gates)
         self.replicas = Link(site, site.machine, Port.REPLICAS)
         self.executor = Link(site, site.machine, Port.EXECUTOR)
         self.supervisor = MachineClient(site)
         self.log_readers = asyncio.Semaphore(LOG_PAGES_AT_ONCE)
         self._settings: api.Settings | None = None
-        self._index = SeriesIndex(Catalog(), {})
         self._bell = Bell()
 
     @property
@@ -59,21 +56,18 @@ class Backend:
             )
         return self._settings
 
-    @property
-    def series(self) -> SeriesIndex:
-        return self._index
-
-    async def catalog(self, version: int) -> Catalog:
-        """One that can read a frame packed under `version`."""
-        if not await self._bell.wait(lambda: self._index.catalog.version >= version, api.WAIT_S):
-            raise Unavailable(f"{self.site.machine.name} is still loading the inventory")
-        return self._index.catalog
-
     async def head_index(self) -> int:
         """Reading the gate from this index on makes the read linearizable."""
         return (await self.log.barrier()).index
 
-    async def order(self, order: records.Record, *, resend: bool = False, patience_s: float = 2) -> Answer:
+    async def order(
+        self,
+        order: records.Record,
+        *,
+        resend: bool = False,
+        patience_s: float = 2,
+        answered_by: Method[api.Lookup, Answer | None] = api.ANSWER,
+    ) -> Answer:
         """Logs an operator's record, and returns the gate's answer to it."""
         appended = await self.gates.append(order, resend=resend)
         (stored,) = appended.verdicts
@@ -85,8 +79,9 @@ class Backend:
         answer = None
         while answer is None and asyncio.get_running_loop().time() < deadline:
             with contextlib.suppress(Unavailable):
-                answer = await self.gates.ask_any(api.ANSWER, lookup)
-            await asyncio.sleep(0 if answer else 0.1)
+                answer = await self.gates.ask_any(answered_by, lookup)
+            if answer is None:
+                await asyncio.sleep(0.1)
         if answer is None:
             raise Unavailable(f"the record is at position {stored.first}, but the gate has not answered it")
         if answer.error:
@@ -97,21 +92,13 @@ class Backend:
             )
         return answer
 
-    def configure(
-        self, replaces: int, policy: bytes | None, inventory: bytes | None, author: str
-    ) -> records.Configure:
-        """Validates a policy, an inventory or both, and makes the record that applies them."""
-        packed = (
-            b""
-            if inventory is None
-            else zstandard.compress(msgspec.msgpack.encode(parse_inventory(inventory)))
-        )
+    def configure(self, replaces: int, author: str, policy: bytes | None = None) -> records.Configure:
+        """The record that applies a policy, which this validates. It has no patch yet."""
         return records.Configure(
             replaces,
             self.site.cluster.id[:8],
             parse_policy(policy) if policy is not None else None,
             policy.decode("utf-8-sig", "replace") if policy else "",
-            packed,
             author=author,
         )
 
@@ -122,10 +109,8 @@ class Backend:
                 # Start from the head, so that a gate that is catching up cannot revive a revoked token.
                 known = known or api.Known(await self.head_index(), -1)
                 settings = await self.gates.ask_any(api.SETTINGS, known, SLOW_S)
-                if settings is not None and settings.version != known.version:
-                    names = await self.gates.ask_any(api.NAMES, api.NamesWanted(settings.index, -1), SLOW_S)
-                    assert names.catalog is not None
-                    self._index = await asyncio.to_thread(SeriesIndex, names.catalog, settings.policy.signals)
+                if settings and (self._settings is None or settings.version != self._settings.version):
+                    await self.names.refresh(settings.index)
             except Unavailable:
                 await asyncio.sleep(0.1)
                 continue
@@ -137,7 +122,7 @@ class Backend:
         """Puts the folder's machines, policy and inventory into a new log. Members take turns to try."""
         if self.site.cluster.generation:
             return  # An empty log then means that the recovered one was not copied. It must not act.
-        folder, turn_s = self.site.folder, FOUNDING_TURN_S * self.site.machine.zone
+        turn_s = FOUNDING_TURN_S * self.site.machine.zone
         while not await self._bell.wait(lambda: self._settings, SLOW_S):
             pass
         while self.site.machine.holds_log and not await self._bell.wait(lambda: self.configured, turn_s):
@@ -145,10 +130,13 @@ class Backend:
             with contextlib.suppress(Unavailable, Refusal):
                 await self.gates.ask(api.REACH, await self.head_index())
                 if (await self.gates.ask(api.STATUS, None)).version == 0:
-                    files = (folder / "policy.yaml").read_bytes(), (folder / "inventory.json").read_bytes()
-                    configure = await asyncio.to_thread(self.configure, 0, *files, "init")
-                    machines = self.site.cluster.machines
-                    first = msgspec.structs.replace(
-                        configure, founders=machines, settings=founding(self.site)
-                    )
-                    await self.order(first, patience_s=SLOW_S)
+                    await self.order(await asyncio.to_thread(self._first_record), patience_s=SLOW_S)
+
+    def _first_record(self) -> records.Configure:
+        site = self.site
+        return msgspec.structs.replace(
+            self.configure(0, "init", (site.folder / "policy.yaml").read_bytes()),
+            patch=records.pack_patch(parse_inventory((site.folder / "inventory.json").read_bytes())),
+            founders=site.cluster.machines,
+            settings=founding(site),
+        )

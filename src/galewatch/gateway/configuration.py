@@ -1,24 +1,25 @@
-"""Reads and replaces the policy and the inventory, and hands out what a replay needs.
+"""Reads and changes the policy and the inventory, and hands out what a replay needs.
 
 The two share one version. A replacement names the version that it was made against, so two people cannot
 overwrite each other unseen. Sending what is already in force changes nothing, so a resend is harmless.
+A patch names no version and moves none, or nobody could replace anything in a fleet that keeps changing.
 """
 
 import asyncio
+import contextlib
 import logging
 
 import msgspec
-import zstandard
 from aiohttp import web
 
-from galewatch.errors import InvalidInput, Unavailable
+from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.trial import try_out
 from galewatch.gateway.backend import SLOW_S, Backend
 from galewatch.gateway.controls import settings_at_head
-from galewatch.gateway.http import BACKEND, authorize, json_response, query_number, read_body
+from galewatch.gateway.http import BACKEND, authorize, json_response, numbering, query_number, read_body
 from galewatch.gateway.settings import check_kinds
-from galewatch.policy.inventory import INVENTORY_BYTES_MAX, Inventory
+from galewatch.policy.inventory import INVENTORY_BYTES_MAX, Inventory, Patch, parse_inventory, parse_patch
 from galewatch.policy.parse import POLICY_BYTES_MAX
 from galewatch.policy.world import World
 
@@ -27,6 +28,10 @@ log = logging.getLogger(__name__)
 WORLD = "application/vnd.galewatch.world.v1"
 ENTRIES = "application/vnd.galewatch.entries.v1"
 ENTRIES_POSITIONS_MAX = 1_000_000
+PATCH_BYTES_MAX = 16 << 20
+SMALL_PATCH_BYTES = 256 << 10
+"""A larger one is treated as a whole inventory is: parsed on a thread, and tried on a scratch gate."""
+DIFFERENCES_TRIED = 3
 
 ONE_INVENTORY = web.AppKey("one_inventory", asyncio.Lock)
 """Each can take a few hundred megabytes while it is parsed."""
@@ -46,6 +51,10 @@ class Applied(msgspec.Struct):
     changed: bool
 
 
+class Patched(msgspec.Struct):
+    position: int
+
+
 @routes.get("/v1/policy")
 async def get_policy(request: web.Request) -> web.Response:
     authorize(request, "read")
@@ -57,35 +66,73 @@ async def get_policy(request: web.Request) -> web.Response:
 async def put_policy(request: web.Request) -> web.Response:
     author, backend, replaces = authorize(request, "operate"), request.app[BACKEND], _replaces(request)
     text = await read_body(request, POLICY_BYTES_MAX)
-    configure = await asyncio.to_thread(backend.configure, replaces, text, None, author)
+    configure = await asyncio.to_thread(backend.configure, replaces, author, text)
     settings = await settings_at_head(backend)
     if configure.policy_text == settings.policy_text:
         return json_response(Applied(settings.version, changed=False))
     assert configure.policy
     check_kinds(settings.controls.setting("actuator"), configure.policy)
-    return await _apply(backend, configure, "policy")
+    return await _apply(backend, configure, await _world(backend))
 
 
 @routes.get("/v1/inventory")
 async def get_inventory(request: web.Request) -> web.Response:
     authorize(request, "read")
     async with request.app[ONE_INVENTORY]:
-        _, inventory = await _inventory(request.app[BACKEND])
-        return json_response(msgspec.msgpack.decode(inventory, type=Inventory))
+        world = await _world(request.app[BACKEND])
+        return await asyncio.to_thread(lambda: json_response(world.topology.inventory()))
 
 
 @routes.put("/v1/inventory")
 async def put_inventory(request: web.Request) -> web.Response:
+    """Logs only how it differs from the inventory in force, as one record."""
     author, backend, replaces = authorize(request, "operate"), request.app[BACKEND], _replaces(request)
+    async with _turn(request):
+        inventory = await asyncio.to_thread(parse_inventory, await read_body(request, INVENTORY_BYTES_MAX))
+        for _ in range(DIFFERENCES_TRIED - 1):
+            # A patch that came in between may not go with the difference, which is then taken again.
+            with contextlib.suppress(Refusal):
+                return await _replace(backend, backend.configure(replaces, author), inventory)
+        return await _replace(backend, backend.configure(replaces, author), inventory)
+
+
+async def _replace(backend: Backend, configure: records.Configure, inventory: Inventory) -> web.Response:
+    world = await _world(backend)
+    patch = await asyncio.to_thread(lambda: Patch.between(world.topology.inventory(), inventory))
+    if patch == Patch():
+        return json_response(Applied(world.version, changed=False))
+    packed = await asyncio.to_thread(records.pack_patch, patch)
+    return await _apply(backend, msgspec.structs.replace(configure, patch=packed), world)
+
+
+@routes.patch("/v1/inventory")
+async def patch_inventory(request: web.Request) -> web.Response:
+    author, backend, (producer, seq) = authorize(request, "operate"), request.app[BACKEND], numbering(request)
+    text = await read_body(request, PATCH_BYTES_MAX)
+    if len(text) <= SMALL_PATCH_BYTES:
+        packed, patience_s = records.pack_patch(parse_patch(text)), 2.0
+    else:
+        async with _turn(request):
+            packed, patience_s = await _tried(backend, text), SLOW_S
+    change = records.Change(packed, producer, seq, author=author)
+    answer = await backend.order(
+        change, resend=producer is not None, patience_s=patience_s, answered_by=api.CHANGED
+    )
+    return json_response(Patched(answer.position))
+
+
+async def _tried(backend: Backend, text: bytes) -> bytes:
+    packed = await asyncio.to_thread(lambda: records.pack_patch(parse_patch(text)))
+    # The real gate has the last word on conflicts: it alone knows whether this is a repeat.
+    with contextlib.suppress(Refusal):
+        await asyncio.to_thread(try_out, records.Configure(0, "", patch=packed), await _world(backend))
+    return packed
+
+
+def _turn(request: web.Request) -> asyncio.Lock:
     if request.app[ONE_INVENTORY].locked():
         raise Unavailable("this machine is busy with another inventory")
-    async with request.app[ONE_INVENTORY]:
-        text = await read_body(request, INVENTORY_BYTES_MAX)
-        configure = await asyncio.to_thread(backend.configure, replaces, None, text, author)
-        version, current = await _inventory(backend)
-        if zstandard.decompress(configure.inventory) == bytes(current):
-            return json_response(Applied(version, changed=False))
-        return await _apply(backend, configure, "inventory")
+    return request.app[ONE_INVENTORY]
 
 
 def _replaces(request: web.Request) -> int:
@@ -94,11 +141,11 @@ def _replaces(request: web.Request) -> int:
     return version
 
 
-async def _apply(backend: Backend, configure: records.Configure, what: str) -> web.Response:
-    packed = await _packed_world(backend)
-    await asyncio.to_thread(lambda: try_out(configure, World.unpack(packed)))
+async def _apply(backend: Backend, configure: records.Configure, world: World) -> web.Response:
+    """The trial uses up `world`."""
+    await asyncio.to_thread(try_out, configure, world)
     await backend.order(configure, patience_s=SLOW_S)
-    version = configure.replaces + 1
+    version, what = configure.replaces + 1, "policy" if configure.policy else "inventory"
     log.info("%s replaced the %s", configure.author, what, extra={"version": version})
     return json_response(Applied(version, changed=True))
 
@@ -107,15 +154,8 @@ async def _packed_world(backend: Backend) -> bytes:
     return await backend.gates.ask_any(api.WORLD, await backend.head_index(), SLOW_S)
 
 
-class _Versioned(msgspec.Struct):
-    version: int
-
-
-async def _inventory(backend: Backend) -> tuple[int, msgspec.Raw]:
-    """The version, and the inventory as MessagePack. The rest of the world is skipped, not built."""
-    packed = await asyncio.to_thread(zstandard.decompress, await _packed_world(backend))
-    _, inventory, catalog = msgspec.msgpack.decode(packed, type=tuple[msgspec.Raw, msgspec.Raw, _Versioned])
-    return catalog.version, inventory
+async def _world(backend: Backend) -> World:
+    return await asyncio.to_thread(World.unpack, await _packed_world(backend))
 
 
 # For `galewatch policy test`, which reads the stored form: JSON Lines would be fifty times the size.

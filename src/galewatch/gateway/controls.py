@@ -223,7 +223,9 @@ async def post_hold(request: web.Request) -> web.Response:
 def _type_of(target: str, backend: Backend) -> Target:
     """A hold outlasts its target's place in the inventory."""
     on_hold = {hold.of for hold in backend.settings.controls.holds.values() if hold.target == target}
-    types = [of for of in get_args(Target) if of in on_hold or target in backend.series.catalog.names(of)]
+    types = [
+        of for of in get_args(Target) if of in on_hold or target in backend.names.index.catalog.names(of)
+    ]
     if not types:
         raise InvalidInput(f"target: the inventory has no host, tenant or service {target!r}")
     if len(types) > 1:

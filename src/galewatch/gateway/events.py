@@ -2,6 +2,7 @@
 
 import asyncio
 from itertools import repeat
+from typing import cast
 
 import msgspec
 import numpy as np
@@ -14,7 +15,7 @@ from galewatch.errors import InvalidInput
 from galewatch.evidence.event import FINER_THAN_SECONDS, Event
 from galewatch.evidence.frame import Frame, Rows
 from galewatch.evidence.index import SeriesIndex
-from galewatch.gate.records import FORMAT
+from galewatch.gate.records import FORMAT, unpack_patch
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.http import (
     BACKEND,
@@ -23,6 +24,7 @@ from galewatch.gateway.http import (
     authorize_sender,
     json_response,
     lines_response,
+    numbering,
     query_limit,
     query_number,
     read_body,
@@ -32,7 +34,6 @@ from galewatch.gateway.intake import BODY_BYTES_MAX
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.log.ledger import members_in
 
-PRODUCER_CHARACTERS_MAX = 200
 LOG_LIMIT_MAX = 100_000
 LOG_PAGE_BYTES_MAX = 64 << 20
 
@@ -43,16 +44,12 @@ _lines = msgspec.json.Encoder()
 @routes.post("/v1/events")
 async def post_events(request: web.Request) -> web.Response:
     sender = authorize_sender(request)
-    producer, seq = request.query.get("producer"), query_number(request, "seq", 0, 1)
-    if (producer is None) != (seq == 0):
-        raise InvalidInput("give both producer and seq, or neither")
-    if producer is not None and not (0 < len(producer) <= PRODUCER_CHARACTERS_MAX and producer.isprintable()):
-        raise InvalidInput(f"producer: give 1 to {PRODUCER_CHARACTERS_MAX} printable characters")
+    producer, seq = numbering(request)
     intake = request.app[INTAKE]
     intake.admit(sender, min(request.content_length or 0, BODY_BYTES_MAX))
     body = await read_body(request, BODY_BYTES_MAX)
     with intake.room_for(sender, len(body)):
-        series = request.app[BACKEND].series
+        series = request.app[BACKEND].names.index
         rows = _from_columns(body, series) if request.content_type == COLUMNS else series.rows_of_lines(body)
         if not len(rows.series):
             raise InvalidInput("the body holds no event")
@@ -75,7 +72,7 @@ def _from_columns(body: bytes, index: SeriesIndex) -> Rows:
     ):
         if bad.any():
             raise InvalidInput(f"row {int(bad.argmax()) + 1}: {cause}")
-    return Rows(series, ts, value, [], index.catalog.version)
+    return Rows(series, ts, value, [], index.catalog.version, epoch=index.catalog.epoch_start)
 
 
 class SeriesName(msgspec.Struct, forbid_unknown_fields=True, gc=False):
@@ -90,7 +87,9 @@ async def post_series(request: web.Request) -> web.Response:
     """The lasting number of each series named, for sending columns; 0 for one that is not declared."""
     request.app[INTAKE].admit(authorize_sender(request))
     names = await read_json(request, list[SeriesName], BODY_BYTES_MAX)
-    found = request.app[BACKEND].series.find([(n.signal, n.service, n.host, n.tenant) for n in names])
+    backend = request.app[BACKEND]
+    index = await backend.names.refresh(await backend.head_index())
+    found = index.find([(n.signal, n.service, n.host, n.tenant) for n in names])
     return json_response(found.tolist())
 
 
@@ -113,7 +112,10 @@ async def get_log(request: web.Request) -> web.Response:
     authorize(request, "read")
     backend, position = request.app[BACKEND], query_number(request, "from", 1, 1)
     limit = query_limit(request, 1000, LOG_LIMIT_MAX)
-    stop = min(position + limit, (await backend.log.barrier()).position + 1)
+    head = await backend.log.barrier()
+    stop = min(position + limit, head.position + 1)
+    if position < stop:
+        await backend.names.refresh(head.index)
     page = bytearray()
     async with backend.log_readers:
         while position < stop and len(page) < LOG_PAGE_BYTES_MAX and request.transport:
@@ -135,7 +137,7 @@ async def _render(backend: Backend, entry: Entry, start: int, stop: int) -> byte
     await asyncio.sleep(0)  # Evidence goes on arriving while a long page is made.
     frame = Frame(entry)
     events = frame.events(
-        await backend.catalog(frame.catalog_version), start - entry.first, stop - entry.first
+        await backend.names.catalog(frame.catalog_version), start - entry.first, stop - entry.first
     )
     lines = map(_EventLine, range(start, stop), repeat(entry.time), repeat("event"), events)
     return _lines.encode_lines(lines)
@@ -149,6 +151,8 @@ def _describe(entry: Entry) -> dict[str, object]:
     # Untyped, so that a record of an earlier release reads as it was written.
     fields: dict[str, object] = msgspec.msgpack.decode(entry.payload[len(FORMAT) :])
     fields.pop("digest", None)
-    if isinstance(inventory := fields.pop("inventory", None), bytes):
-        fields["inventory_digest"] = xxhash.xxh3_64_hexdigest(inventory)
+    if isinstance(fields.get("patch"), bytes) and not fields.get("founders"):
+        fields["patch"] = unpack_patch(cast(bytes, fields["patch"]))
+    elif isinstance(whole := fields.pop("patch", fields.pop("inventory", None)), bytes):
+        fields["inventory_digest"] = xxhash.xxh3_64_hexdigest(whole)
     return fields

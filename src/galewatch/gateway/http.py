@@ -24,6 +24,7 @@ BACKEND = web.AppKey("backend", Backend)
 INTAKE = web.AppKey("intake", Intake)
 
 JSON_BYTES_MAX = 64 << 10
+PRODUCER_CHARACTERS_MAX = 200
 MESSAGE_CHARACTERS_MAX = 2000
 """An error may quote its input, which may be megabytes long."""
 
@@ -110,6 +111,16 @@ def query_number(request: web.Request, name: str, default: T, low: float, high: 
         what = "a whole number" if kind is int else "a number"
         raise InvalidInput(f"{name}: {text!r} is not {what} from {low} to {high}")
     return number
+
+
+def numbering(request: web.Request) -> tuple[str | None, int]:
+    """Its producer and number, if it has them."""
+    producer, seq = request.query.get("producer"), query_number(request, "seq", 0, 1)
+    if (producer is None) != (seq == 0):
+        raise InvalidInput("give both producer and seq, or neither")
+    if producer is not None and not (0 < len(producer) <= PRODUCER_CHARACTERS_MAX and producer.isprintable()):
+        raise InvalidInput(f"producer: give 1 to {PRODUCER_CHARACTERS_MAX} printable characters")
+    return producer, seq
 
 
 def query_limit(request: web.Request, default: int, most: int) -> int:

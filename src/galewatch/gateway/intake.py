@@ -114,7 +114,8 @@ class Intake:
                 continue
             if (early_s := not_before - time.monotonic()) > 0:
                 await asyncio.sleep(early_s)
-            if frame := _take_frame([lane.modest, lane.others] if pace.has_room else [lane.modest]):
+            queues = [lane.modest, lane.others] if pace.has_room else [lane.modest]
+            if frame := take_frame(queues):
                 events = sum(waiting.batch.count for waiting in frame)
                 gap_s = max(FRAME_GAP_S * (events < SMALL_FRAME_EVENTS), pace.frame_gap_s)
                 not_before = time.monotonic() + gap_s
@@ -145,12 +146,17 @@ class Intake:
             self._pace.sent(events, index)
 
 
-def _take_frame(queues: list[deque[_Waiting]]) -> list[_Waiting]:
+def take_frame(queues: list[deque[_Waiting]]) -> list[_Waiting]:
+    """All of one epoch, since a frame is read with one catalog."""
     frame: list[_Waiting] = []
     events = size = 0
     for queue in queues:
         while (
-            queue and events < FRAME_EVENTS_MAX and size < FRAME_BYTES_MAX and len(frame) < FRAME_BATCHES_MAX
+            queue
+            and events < FRAME_EVENTS_MAX
+            and size < FRAME_BYTES_MAX
+            and len(frame) < FRAME_BATCHES_MAX
+            and (not frame or queue[0].rows.epoch == frame[0].rows.epoch)
         ):
             frame.append(queue.popleft())
             events, size = events + frame[-1].batch.count, size + frame[-1].size

@@ -23,7 +23,7 @@ from galewatch.gateway.overview import LIST_LIMIT_MAX, OverviewView
 from galewatch.gateway.status import Status
 from galewatch.gateway.telemetry import JSON, PROTOBUF
 from galewatch.ingest import limits
-from galewatch.policy.inventory import INVENTORY_BYTES_MAX, Inventory
+from galewatch.policy.inventory import INVENTORY_BYTES_MAX, Inventory, Patch
 from galewatch.policy.parse import POLICY_BYTES_MAX
 from galewatch.policy.schema import Policy
 
@@ -74,16 +74,17 @@ _REMOTE_WRITE = (Body(media=PROTOBUF, bytes_max=limits.REMOTE_WRITE_BYTES_MAX),)
 _OTLP = Body(media=PROTOBUF, bytes_max=limits.OTLP_BYTES_MAX), Body(bytes_max=limits.OTLP_BYTES_MAX)
 _FROM = "integer", "The first position. The default is 1."
 _REPLACES = {"replaces": ("integer", "The version that this was made against. It must be given.")}
+_NUMBERED = {
+    "producer": ("string", "With seq, makes a resend harmless."),
+    "seq": ("integer", "The producer's number for this request, from 1."),
+}
 
 OPERATIONS = {
     "POST /v1/events": Operation(
         "send",
         "Store a batch of events, whole or not at all",
         (Body(Event, LINES, BODY_BYTES_MAX), Body(Any, COLUMNS, BODY_BYTES_MAX)),
-        query={
-            "producer": ("string", "With seq, makes a resend harmless."),
-            "seq": ("integer", "The producer's number for this batch, from 1."),
-        },
+        query=_NUMBERED,
     ),
     "POST /v1/series": Operation(
         "send",
@@ -161,6 +162,13 @@ OPERATIONS = {
         (Body(Inventory, JSON, INVENTORY_BYTES_MAX),),
         Body(configuration.Applied),
         _REPLACES,
+    ),
+    "PATCH /v1/inventory": Operation(
+        "operate",
+        "Add, replace or remove some hosts, tenants and services",
+        (Body(Patch, JSON, configuration.PATCH_BYTES_MAX),),
+        Body(configuration.Patched),
+        _NUMBERED,
     ),
     "GET /v1/replay/world": _read("The configuration in its stored form", Any, configuration.WORLD),
     "GET /v1/replay/entries": _read("Evidence in its stored form", Any, configuration.ENTRIES, from_=_FROM),

@@ -133,7 +133,7 @@ def _describe(position: int, record: Retract) -> dict[str, object]:
 
 
 async def _account(backend: Backend, position: int, record: Retract) -> dict[str, object]:
-    policy, catalog = backend.settings.policy, await backend.catalog(backend.settings.version)
+    policy, catalog = backend.settings.policy, backend.names.index.catalog
     keys = [key for key in catalog.keys_of(np.array(record.retraction.series)) if key]
     names = {of: {key[at] for key in keys} for at, of in enumerate(("service", "host", "tenant"), 1)}
     following = await _following(backend, record, position)

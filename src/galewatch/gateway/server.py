@@ -66,5 +66,6 @@ async def serve(site: Site) -> None:
         runner, site.machine.host, site.machine.port + Port.HTTP, ssl_context=tls, backlog=4096
     ).start()
     async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(backend.names.keep_current())
         for job in backend.keep_current(), backend.found(), machines.keep_roster(backend), intake.run():
             tasks.create_task(job)

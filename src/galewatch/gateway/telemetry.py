@@ -121,7 +121,7 @@ async def _take(
     del body
     if collected.events:
         with intake.room_for(sender, collected.size):
-            rows = backend.series.rows(collected.events, collected.source, collected.variants)
+            rows = backend.names.index.rows(collected.events, collected.source, collected.variants)
             await intake.store_rows(sender, rows, Batch(len(collected.events)), collected.size)
     noticed = request.app[NOTICED]
     for key, summary in collected.notices.items():

@@ -130,7 +130,9 @@ async def _evidence(backend: Backend, decision: Decision, premise: Premise) -> d
         return sum(leads(found) == premise.get("state") for found in samples[one])
 
     shown = sorted(series, key=agreeing, reverse=True)[:SERIES_SHOWN_MAX]
-    keys = (await backend.catalog(backend.settings.version)).keys_of(np.array(shown, np.int64))
+    keys = (await backend.names.refresh(await backend.head_index())).catalog.keys_of(
+        np.array(shown, np.int64)
+    )
     retracted = await backend.gates.ask_any(api.RETRACTIONS, await backend.head_index())
     return {
         "premise": premise,
