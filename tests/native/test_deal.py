@@ -16,7 +16,7 @@ def test_each_reader_gets_its_rows_in_order(seed):
     random = np.random.default_rng(seed)
     table = np.bitwise_and.reduce(random.integers(0, 2**32, (1 + seed % 6, 50), np.uint32))
     whole = run_of(random.integers(0, 50, 15 * seed), random)
-    dealt, counts = deal(whole, table)
+    dealt, counts = deal(whole, whole[1], table)
     rows = [np.flatnonzero(table[whole[1]] >> reader & 1) for reader in range(READERS_MAX)]
     assert counts == list(map(len, rows))
     for column, source in zip(dealt, whole, strict=True):
@@ -26,4 +26,5 @@ def test_each_reader_gets_its_rows_in_order(seed):
 @pytest.mark.parametrize("series", [-1, 50, 2**62])
 def test_a_series_outside_the_table_is_refused(series):
     with pytest.raises(Malformed, match="beyond the catalog"):
-        deal(run_of(np.array([0] * 40 + [series]), np.random.default_rng(0)), np.ones(50, np.uint32))
+        run = run_of(np.array([0] * 40 + [series]), np.random.default_rng(0))
+        deal(run, run[1], np.ones(50, np.uint32))

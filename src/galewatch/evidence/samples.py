@@ -211,12 +211,13 @@ class Resolver:
 
     def _put_right(self, bounds: tuple[int, int], version: int, world: World) -> None:
         samples, (first, stop) = self.samples, self._strays.searchsorted(bounds)
+        rows = samples.positions.searchsorted(self._strays[first:stop]).tolist() if first < stop else []
         if version < world.catalog.epoch_start:
-            series = samples.series[slice(*samples.positions.searchsorted(bounds))]
-            series[world.catalog.freed_at(series) > version] = STRAY
-        if first < stop:
-            rows = samples.positions.searchsorted(self._strays[first:stop]).tolist()
-            samples.annotate(rows, world.policy.signals)
-            for row in rows:
-                if key := samples.strays.get(samples.positions.item(row)):
-                    samples.series[row] = world.series_named(*key)
+            first, stop = samples.positions.searchsorted(bounds)
+            reused = first + np.flatnonzero(world.catalog.freed_at(samples.series[first:stop]) > version)
+            samples.series[reused] = STRAY
+            rows += reused.tolist()
+        samples.annotate(rows, world.policy.signals)
+        for row in rows:
+            if key := samples.strays.get(samples.positions.item(row)):
+                samples.series[row] = world.series_named(*key)

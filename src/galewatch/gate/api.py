@@ -16,7 +16,7 @@ from galewatch.gate.pages import Page
 from galewatch.gate.support import Mood
 from galewatch.policy.catalog import Catalog, Naming
 from galewatch.policy.schema import Policy, Signal, Target
-from galewatch.policy.world import Need
+from galewatch.policy.world import Edit, Need
 from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Method
 
@@ -34,13 +34,10 @@ def not_folding(machine: str, cause: str) -> Unavailable:
 
 
 class Assignment(msgspec.Struct, frozen=True):
-    version: int
-    world: bytes
-    """Empty if the worker already has this version."""
     groups: list[str]
+    others: list[str]
+    """The groups that are not this worker's. One that is in neither list may yet become so."""
     machines: list[Machine]
-    set_aside: list[int] = []
-    """The indexes of the entries that nobody folds."""
     reasoner: str | None = None
     """The cluster's setting."""
 
@@ -66,37 +63,33 @@ class Update(msgspec.Struct, frozen=True):
     """Empty for a remote worker."""
     standings: dict[str, Standing]
     questions: list[Question]
+    edits: list[Edit] = []
+    """Each takes effect at its position among the samples. Standings and questions are from after all."""
+    groups: list[str] | None = None
+    """The worker's, if they have changed."""
 
 
 class Session(msgspec.Struct, frozen=True):
     worker: str
     session: str
     index: int = 0
-    version: int = 0
     remote: bool = False
     """Its machine has no log member, so it takes its events from a feeder."""
 
 
-class EvidenceWanted(msgspec.Struct, frozen=True):
-    session: Session
-    series: bytes
-    """A bit for each."""
+class Opening(msgspec.Struct, frozen=True):
+    """All that a worker needs at the position where its feed opens."""
 
-
-class Evidence(msgspec.Struct, frozen=True):
-    """What a gate has made of some series' events, up to an entry."""
-
-    index: int
-    position: int
-    time: float
+    world: bytes
+    groups: list[str]
     observed: Observed
+    update: Update
+    """It has no samples, and all standings and questions."""
 
 
-EVIDENCE: Method[EvidenceWanted, bytes] = Method("evidence", EvidenceWanted, bytes)
-"""Answers with `Evidence` as MessagePack in a zstd frame."""
 ASSIGNMENT: Method[Session, Assignment] = Method("assignment", Session, Assignment)
-OPEN_FEED: Method[Session, Update] = Method("open_feed", Session, Update)
-"""The first update has no samples, and all standings and questions."""
+OPEN_FEED: Method[Session, bytes] = Method("open_feed", Session, bytes)
+"""Answers with an `Opening`, as MessagePack in a zstd frame."""
 PULL_FEED: Method[Session, Update] = Method("pull_feed", Session, Update)
 """`index` is that of the last update. If any was lost, the feed is closed."""
 

@@ -30,8 +30,8 @@ COMPARE: Method[View, Comparison | None] = Method("compare", View, Comparison | 
 class Subscription(msgspec.Struct, frozen=True):
     worker: str
     session: str
-    version: int
-    groups: list[str]
+    others: list[str]
+    """The groups that it does not run. It gets the events of any other, since a new group may fall to it."""
     index: int
     """Where to start, unless the feeder is already under way."""
 

@@ -8,12 +8,16 @@ Invariant: memory grows with the inventory, never with the log.
 """
 
 import weakref
+from collections import deque
+from collections.abc import Iterable, Iterator
 from itertools import takewhile
 
 from galewatch.evidence.observations import Observations, Observed, Reading, State
 from galewatch.evidence.releases import Notice, changes
+from galewatch.evidence.samples import Samples
 from galewatch.policy.schema import Premise
-from galewatch.policy.world import Need, World
+from galewatch.policy.topology import Touched
+from galewatch.policy.world import Edit, Need, World
 from galewatch.replica.lineage import Belief, Weigher
 
 
@@ -111,8 +115,35 @@ class Beliefs:
         if self.world.policy.signals[self.world.signal_of(series) or ""].role != "sample":
             self.revised.add(series)
 
+    def absorb(self, runs: Iterable[Samples], edits: Iterable[Edit]) -> Iterator[World | Touched]:
+        """Folds events, and each edit at its place among them. After a policy it yields the world that was
+        replaced, and after a patch what that touched."""
+        waiting = deque(edits)
+        for run in runs:
+            fold_before, end = self.seen.folding(run), run.positions.item(-1) + 1
+            while waiting and waiting[0].position < end:
+                fold_before(waiting[0].position)
+                yield from self._edit(waiting.popleft())
+            fold_before(end)
+        for edit in waiting:
+            yield from self._edit(edit)
+
+    def _edit(self, edit: Edit) -> Iterator[World | Touched]:
+        """The gate has accepted it, so it cannot be refused here."""
+        if edit.policy:
+            old, self.world = self.world, self.world.with_policy(edit.policy)
+            self.seen.follow_policy(self.world, edit.position)
+            self._stir_all()
+            yield old
+        if edit.patch:
+            touched = self.world.apply(edit.patch)
+            self.seen.follow(touched, edit.position, edit.time)
+            yield touched
+
     def restore(self, saved: Observed) -> None:
         self.seen.restore(saved)
-        self.revised.update(self.seen.facts, self.seen.histories.by_series)
+        self._stir_all()
+
+    def _stir_all(self) -> None:
         for series in self.seen.notable():
             self.stirred.update(self.world.needs_reading(series))

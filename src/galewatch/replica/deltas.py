@@ -141,6 +141,8 @@ class Outcome(enum.Enum):
 def graft(beliefs: Beliefs, theirs: Delta, excerpt: Excerpt, position: int) -> Outcome:
     """Settles one disagreement, for beliefs that have reached `position`. Our side is checked as well."""
     ours = Delta.of(beliefs, theirs.series)
+    if excerpt.world is not beliefs.world or not beliefs.world.present[theirs.series]:
+        return Outcome.UNCHECKED
     if excerpt.lacks(ours.cited | theirs.cited) or max(theirs.changed_at, ours.changed_at) > position:
         return Outcome.UNCHECKED
     if max(ours.cited, default=0) > excerpt.prefix:

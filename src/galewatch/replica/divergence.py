@@ -10,6 +10,7 @@ leaves out the series that have changed since, so both sides are compared as the
 
 import random
 from collections import Counter
+from collections.abc import Collection
 from dataclasses import dataclass
 
 import msgspec
@@ -27,9 +28,10 @@ RETAKEN_PER_VIEW = 1000
 
 class View(msgspec.Struct, frozen=True):
     prefix: int
-    catalog_version: int
+    layout: int
+    """A hash of which series can have lasting beliefs, and of the epoch that names them."""
     held: bytes
-    """A bit for each series that can have lasting beliefs."""
+    """A bit for each of those: whether the asker reads it."""
     fingerprints: bytes
 
 
@@ -72,43 +74,49 @@ def settle(beliefs: Beliefs, comparisons: list[Comparison], excerpt: Excerpt, po
 
 
 class Fingerprints:
-    def __init__(self, beliefs: Beliefs, wanted: NDArray[np.bool_]) -> None:
-        self._beliefs, world = beliefs, beliefs.world
-        lasting = [world.series[name] for name, s in world.policy.signals.items() if s.role != "sample"]
-        self._series = np.sort(np.concatenate([np.zeros(0, np.int64), *lasting]))
-        self._held = wanted[self._series]
-        self._prints = np.zeros(len(self._series), "<u4")
-        self._turn = 0
+    def __init__(self, beliefs: Beliefs) -> None:
+        self.beliefs, self._layout, self._turn = beliefs, -1, 0
 
-    def view(self, prefix: int) -> View:
+    def _held(self, groups: Collection[str]) -> NDArray[np.bool_]:
+        """Brings the fingerprints up to date, and says which of them these groups read."""
+        world, seen = self.beliefs.world, self.beliefs.seen
+        lasting = [world.series[name] for name, s in world.policy.signals.items() if s.role != "sample"]
+        series = np.sort(np.concatenate([np.zeros(0, np.int64), *lasting]))
+        if (layout := xxhash.xxh32_intdigest(series.tobytes(), world.catalog.epoch_start)) != self._layout:
+            self._layout, self._series, self._prints = layout, series, np.zeros(len(series), "<u4")
+            self.beliefs.revised.update(seen.facts, seen.histories.by_series)
+        self._retake()
+        return world.series_read_by(groups).take(series)
+
+    def view(self, prefix: int, groups: Collection[str]) -> View:
+        held = self._held(groups)
         turn = self._series[self._turn : self._turn + RETAKEN_PER_VIEW]
         self._turn = self._turn + len(turn) if len(turn) == RETAKEN_PER_VIEW else 0
-        self._beliefs.revised.update(turn.tolist())
+        self.beliefs.revised.update(turn.tolist())
         self._retake()
-        version, held = self._beliefs.world.catalog.version, np.packbits(self._held).tobytes()
-        return View(prefix, version, held, self._prints[self._held].tobytes())
+        return View(prefix, self._layout, np.packbits(held).tobytes(), self._prints[held].tobytes())
 
-    def compare(self, view: View, prefix: int) -> Comparison | None:
+    def compare(self, view: View, prefix: int, groups: Collection[str]) -> Comparison | None:
         """For beliefs that have reached `prefix`. None if they cannot be compared with the view."""
-        if prefix < view.prefix or view.catalog_version != self._beliefs.world.catalog.version:
+        ours = self._held(groups)
+        if prefix < view.prefix or view.layout != self._layout:
             return None
-        self._retake()
-        held = np.unpackbits(np.frombuffer(view.held, np.uint8), count=len(self._held)).view(np.bool_)
-        differ = self._held[held] & (self._prints[held] != np.frombuffer(view.fingerprints, "<u4"))
-        changed_at = self._beliefs.seen.changed_at
+        held = np.unpackbits(np.frombuffer(view.held, np.uint8), count=len(ours)).view(np.bool_)
+        differ = ours[held] & (self._prints[held] != np.frombuffer(view.fingerprints, "<u4"))
+        changed_at = self.beliefs.seen.changed_at
         disputed = [one for one in self._series[held][differ].tolist() if changed_at(one) <= view.prefix]
         sample = random.Random(view.prefix + len(disputed)).sample(disputed, min(len(disputed), DELTAS_MAX))
-        return Comparison(prefix, len(disputed), [Delta.of(self._beliefs, series) for series in sample])
+        return Comparison(prefix, len(disputed), [Delta.of(self.beliefs, series) for series in sample])
 
     def _retake(self) -> None:
-        revised = np.fromiter(self._beliefs.revised, np.int64)
-        self._beliefs.revised.clear()
+        revised = np.fromiter(self.beliefs.revised, np.int64)
+        self.beliefs.revised.clear()
         revised = revised[np.isin(revised, self._series)]
         self._prints[np.searchsorted(self._series, revised)] = list(map(self._take, revised.tolist()))
 
     def _take(self, series: int) -> int:
         """0 for no belief."""
-        delta = Delta.of(self._beliefs, series)
+        delta = Delta.of(self.beliefs, series)
         if delta.notices:
             gist: object = [(one.position, one.ts, one.version, one.failing) for one in delta.notices]
         elif delta.fact.statements or delta.fact.in_doubt:

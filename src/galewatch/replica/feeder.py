@@ -6,7 +6,6 @@ as far as the gate has spoken to it, so whatever ends its session at the gate al
 """
 
 import asyncio
-from collections.abc import Callable
 from functools import partial
 from typing import NoReturn
 
@@ -16,6 +15,7 @@ from galewatch.evidence import passes
 from galewatch.gate import api as gate_api
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry
+from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
 from galewatch.replica import api
 from galewatch.replica.shares import Dealer, Share
@@ -25,8 +25,8 @@ PASSES_AHEAD = 2
 
 
 class Feeder:
-    def __init__(self, log_client: LogClient, world: Callable[[], World | None]) -> None:
-        self._log, self._world = log_client, world
+    def __init__(self, log_client: LogClient) -> None:
+        self._log, self._world, self._world_index = log_client, World.empty(), 0
         self._shares: dict[str, Share] = {}
         self._dealer: Dealer | None = None
         self._read_index = self._dealt_index = 0
@@ -43,20 +43,26 @@ class Feeder:
             tasks.create_task(self._keep_reading())
             tasks.create_task(self._keep_delivering())
 
+    def follow(self, world: World, touched: Touched | None) -> None:
+        """This process's world has taken a patch, or been replaced."""
+        self._world = world
+        if self._dealer and not (touched and self._dealer.follow(touched)):
+            self._seat(self._shares)
+
+    def reached(self, index: int) -> None:
+        """The world has taken every edit up to this entry."""
+        self._world_index = index
+        self._bell.ring()
+
     async def _subscribe(self, wanted: api.Subscription) -> int:
         # One that has been paused must catch up, or lose its old shares, before anyone else waits for it.
         await self._reach(wanted.index)
-        world = self._world()
-        if world is None or world.catalog.version != wanted.version:
-            raise Unavailable("the feeder has another version of the policy and inventory")
-        others = {
-            worker: share
-            for worker, share in self._shares.items()
-            if worker != wanted.worker and share.world.catalog.version == wanted.version
-        }
+        if not await self._bell.wait(lambda: self._world_index >= wanted.index, gate_api.WAIT_S):
+            raise Unavailable("the feeder is catching up with the policy and the inventory")
+        others = {worker: share for worker, share in self._shares.items() if worker != wanted.worker}
         if not others:
             self._read_index = self._dealt_index = wanted.index
-        self._seat(others | {wanted.worker: Share(world, wanted.session, wanted.groups, self._read_index)})
+        self._seat(others | {wanted.worker: Share(wanted.session, wanted.others, self._read_index)})
         return self._read_index
 
     async def _pull(self, pull: api.Pull) -> api.Dealt:
@@ -72,8 +78,7 @@ class Feeder:
             raise Unavailable("the feeder is catching up with the log")
 
     def _seat(self, shares: dict[str, Share]) -> None:
-        worlds = [share.world for share in shares.values()]
-        self._shares, self._dealer = shares, Dealer(worlds[0], shares.values()) if shares else None
+        self._shares, self._dealer = shares, Dealer(self._world, shares.values()) if shares else None
         self._bell.ring()
 
     async def _keep_reading(self) -> NoReturn:
@@ -107,4 +112,4 @@ def _deal(dealer: Dealer, entries: list[Entry]) -> dict[Share, bytes] | None:
     try:
         return dealer.deal(entries)
     except Malformed:
-        return None  # The inventory has grown, which ends every session.
+        return None  # The gates will set it aside, and every worker start again beyond it.

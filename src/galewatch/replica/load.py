@@ -1,5 +1,7 @@
 """Estimates each group's events a second, by which the gate places groups."""
 
+from collections.abc import Container
+
 import numpy as np
 
 from galewatch.evidence.samples import Samples
@@ -12,8 +14,7 @@ ONE_IN = 61
 
 
 class LoadMeter:
-    def __init__(self, world: World, groups: list[str]) -> None:
-        self._world, self._groups = world, set(groups)
+    def __init__(self) -> None:
         self._sampled: list[Integers] = []
         self._skip = 0
         self._since: float | None = None
@@ -23,18 +24,15 @@ class LoadMeter:
             self._sampled.append(samples.series[self._skip :: ONE_IN].copy())
         self._skip = (self._skip - len(samples.series)) % ONE_IN
 
-    def take(self, time: float) -> dict[str, int]:
+    def take(self, world: World, groups: Container[str], time: float) -> dict[str, int]:
         """Nothing, but once in each window."""
         self._since = self._since or time
         if time - self._since < WINDOW_S or not self._sampled:
             return {}
-        world = self._world
         counts = np.bincount(np.concatenate(self._sampled), minlength=world.catalog.size)
         totals = np.zeros(len(world.groups))
         for series, readers in world.readers():
             totals += np.bincount(readers, counts[series], len(world.groups))
         rates = np.rint(totals * ONE_IN / (time - self._since)).tolist()
         self._sampled, self._since = [], time
-        return {
-            group: int(rate) for group, rate in zip(world.groups, rates, strict=True) if group in self._groups
-        }
+        return {group: int(rate) for group, rate in zip(world.groups, rates, strict=True) if group in groups}

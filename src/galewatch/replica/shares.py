@@ -3,7 +3,10 @@
 Invariants:
 - A share holds each of its events after its start exactly once, in order, or it is closed.
 - It gives nothing to a worker that has not read up to that start, whichever requests were lost or late.
-- Dealing touches nothing that changes, so passes may run side by side, on any thread.
+- Dealing reads only its own tables, so passes may run side by side, on any thread.
+
+The feeder's world may be a little ahead of the events or behind them. So the events of a series that it takes
+for absent, or does not know, go to every worker, and each judges them by its own world.
 """
 
 from collections import deque
@@ -15,22 +18,23 @@ from galewatch.errors import Unavailable
 from galewatch.evidence.samples import PackedSamples, Samples, compress
 from galewatch.log.entries import Entry
 from galewatch.native.deal import READERS_MAX, deal
+from galewatch.policy.catalog import STRAY
+from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
 from galewatch.replica.api import Dealt
 
 QUEUED_BYTES_MAX = 64 << 20
 QUEUED_S_MAX = 20.0
-"""A worker that leaves more than either waiting loses its share, and catches up from the log."""
+"""A worker that leaves more than either waiting loses its share, and starts a new session."""
 
 
 class Share:
     """What one worker's session has yet to take."""
 
-    def __init__(self, world: World, session: str, groups: list[str], start: int) -> None:
-        self.world, self.session = world, session
+    def __init__(self, session: str, others: Iterable[str], start: int) -> None:
+        self.session, self.others = session, set(others)
         self.start = start
         """The index after which it lacks nothing."""
-        self.series = np.flatnonzero(world.series_read_by(groups))
         self._passes = deque[tuple[int, float, bytes]]()
         """Each one's last index, its steady time, and its events if it has any."""
         self._bytes = 0
@@ -65,24 +69,64 @@ class Dealer:
     """For one fixed set of shares, at a cost that hardly depends on how many there are."""
 
     def __init__(self, world: World, shares: Iterable[Share]) -> None:
-        self.world, self.shares = world, list(shares)
+        self._world, self.shares, self._signals = world, list(shares), world.policy.signals
+        self._rules = world.reading_rules()
+        self._is_worded = np.append(world.is_deploy, True)
+        """The last place in this and in each table stands for any series that the world lacks."""
         self._tables = []
-        """Some shares, and for each series a bit for each of them."""
+        """Some shares, with a bit for each of them: by group, and by series."""
+        for share in self.shares:
+            share.others.intersection_update(world.groups)  # A group that has gone may return, to anyone.
         for start in range(0, len(self.shares), READERS_MAX):
-            some, table = self.shares[start : start + READERS_MAX], np.zeros(world.catalog.size, np.uint32)
+            some = self.shares[start : start + READERS_MAX]
+            by_group = np.zeros(len(world.groups), np.uint32)
             for bit, share in enumerate(some):
-                table[share.series] |= 1 << bit
-            self._tables.append((some, table))
+                by_group[[group not in share.others for group in world.groups]] |= 1 << bit
+            table = np.where(np.append(world.present, False), 0, _everyone(some)).astype(np.uint32)
+            table[STRAY] = 0
+            for series, groups in world.readers():
+                table[series] |= by_group[groups]
+            self._tables.append((some, by_group, table))
+
+    def follow(self, touched: Touched) -> bool:
+        """Takes a patch of its world. False if a new dealer is needed instead."""
+        if touched.grew or touched.groups_changed or touched.regrouped:
+            return False
+        world = self._world
+        for some, by_group, table in self._tables:
+            for signal, declared in self._signals.items():
+                for slot in touched.left[declared.of]:
+                    table[world.series[signal][slot]] = _everyone(some)
+                for slot in touched.joined[declared.of]:
+                    readers = by_group[self._groups_reading(signal, slot)]
+                    table[world.series[signal][slot]] = np.bitwise_or.reduce(readers)
+        return True
+
+    def _groups_reading(self, signal: str, slot: int) -> list[int]:
+        world, is_instance = self._world, self._signals[signal].of == "instance"
+        return [
+            world.topology.deciders(of)[role].item(
+                world.catalog.instances[of].item(slot) if is_instance else slot
+            )
+            for its, of, role in self._rules
+            if its == signal
+        ]
 
     def deal(self, entries: Sequence[Entry]) -> dict[Share, bytes]:
-        """Leaves out the shares that get nothing. Raises `Malformed` at a later inventory's series."""
-        run, packed = Samples.read(entries).resolved(self.world), dict[Share, PackedSamples]()
+        """Leaves out the shares that get nothing."""
+        run, packed, unknown = Samples.read(entries), dict[Share, PackedSamples](), len(self._is_worded) - 1
+        places = np.minimum(run.series.view(np.uint64), unknown).view(np.int64)
+        strays = np.flatnonzero(places == STRAY)
+        run.annotate([*strays.tolist(), *np.flatnonzero(self._is_worded[places]).tolist()], self._signals)
+        places[strays[np.isin(run.positions[strays], list(run.strays))]] = unknown
         columns = run.columns if run.variants is None else (*run.columns, run.variants)
-        for shares, table in self._tables if len(run.series) else ():
-            (positions, series, ts, value, *variants), counts = deal(columns, table)
-            dealt = Samples(
-                positions, series, ts, value, run.spans, run.versions, next(iter(variants), None), run.strays
-            )
-            pieces = zip(shares, dealt.pack(counts[: len(shares)]), strict=True)
+        for shares, _, table in self._tables if len(run.series) else ():
+            dealt, counts = deal(columns, places, table)
+            rows = run.with_rows(dealt[:4], None if run.variants is None else dealt[4])
+            pieces = zip(shares, rows.pack(counts[: len(shares)]), strict=True)
             packed |= {share: piece for share, piece in pieces if piece.count}
         return dict(zip(packed, compress(list(packed.values())), strict=True))
+
+
+def _everyone(shares: Sequence[Share]) -> int:
+    return (1 << len(shares)) - 1

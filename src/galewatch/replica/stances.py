@@ -9,6 +9,7 @@ Replicas reason ahead of the slot when they can (`foresight.py`), and only as ma
 """
 
 import math
+from collections.abc import Callable, Container
 from dataclasses import dataclass
 
 from galewatch.evidence import premises
@@ -18,7 +19,8 @@ from galewatch.gate import api
 from galewatch.gate.records import Proposal, Report, Withdrawal
 from galewatch.gate.roster import replica_name
 from galewatch.gate.support import VOTE_LASTS_S
-from galewatch.policy.world import Need, split_key
+from galewatch.policy.topology import Touched
+from galewatch.policy.world import Need, World, split_key, target_key
 from galewatch.replica import turns
 from galewatch.replica.beliefs import Beliefs
 from galewatch.replica.foresight import forecast
@@ -50,10 +52,14 @@ class Stance:
 
 
 class Stances:
-    def __init__(self, zone: int, groups: list[str], beliefs: Beliefs) -> None:
-        self._zone, self._groups, self._beliefs, self._world = zone, set(groups), beliefs, beliefs.world
-        self._load = LoadMeter(self._world, groups)
+    def __init__(self, zone: int) -> None:
+        self._zone, self.groups, self.beliefs = zone, set[str](), Beliefs(World.empty(), zone)
+        self.on_edit: Callable[[World, Touched | None], None] = lambda world, touched: None
+        """Called with the world after each patch, and with no `Touched` whenever it has been replaced."""
+        self._load = LoadMeter()
         self._stances: dict[Seat, Stance] = {}
+        self._seconds: dict[Need, str] = {}
+        """The group of each stance that is not the need's owner's."""
         self._standings: dict[str, Standing] = {}
         self._asked: dict[Need, tuple[api.Question, float]] = {}
         """What the gate last said of a need, and when."""
@@ -62,6 +68,8 @@ class Stances:
         self._proposals: dict[Seat, Proposal] = {}
         self._withdrawals: dict[Seat, Withdrawal] = {}
         self.prefix, self._time, self._next_alarm, self._calls_made = 0, 0.0, 0.0, 0
+        self.index = 0
+        """Of the entry that ends the prefix."""
         self.urgent = False
         """Whether the gate is waiting for something that the next report will say."""
         self.calls: dict[Seat, Question | None] = {}
@@ -76,20 +84,63 @@ class Stances:
         """The log time at which a replica's turn next comes, even if nothing else happens."""
         return min(self._alarms.values(), default=math.inf)
 
-    def resume(self, opening: api.Update) -> None:
-        """Starts a session. The beliefs must have been brought up to the opening's position."""
-        self._beliefs.stirred.update(seat.need for seat in self._stances)
+    @property
+    def _world(self) -> World:
+        return self.beliefs.world
+
+    def start_from(self, opening: api.Opening) -> None:
+        """Takes a new session's beliefs. Stances that these still bear out are kept."""
+        old, self.groups = self._world, set(opening.groups)
+        self.beliefs = Beliefs(World.unpack(opening.world), self._zone)
+        self.beliefs.restore(opening.observed)
+        self._follow_policy(old)
         self._standings, self._asked, self._open = {}, {}, set()
         self._proposals = {seat: stance.proposal for seat, stance in self._stances.items() if stance.proposal}
-        self.absorb(opening)
+        self.absorb(opening.update)
         self.urgent = True
+
+    def reconsider(self, kinds: Container[str] | None = None) -> None:
+        """Takes back what was concluded about these kinds of action, or about all."""
+        for seat in [seat for seat in self._stances if kinds is None or seat.need.kind in kinds]:
+            self._withdraw(seat)
+            self.beliefs.stirred.add(seat.need)
+            self.urgent = True
+
+    def _follow_policy(self, old: World) -> None:
+        world = self._world
+        self.reconsider(world.changed_kinds(old))
+        self.beliefs.stirred.update(self._asked, (seat.need for seat in self._stances))
+        for key in self._standings:
+            self.beliefs.stirred.update(world.needs_on(*split_key(key)))
+        self.on_edit(world, None)
+
+    def _follow_patch(self, touched: Touched) -> None:
+        """A need that nobody has had a thought about waits until its evidence moves, or the gate asks."""
+        world = self._world
+        for of, target in touched.targets:
+            if target not in world.targets[of]:
+                self._standings.pop(target_key(of, target), None)
+        for need in world.needs_on_all(touched.targets):
+            if need in self._asked or need in self._seconds or Seat(need) in self._stances:
+                self.beliefs.stirred.add(need)
+                if not world.knows(need):
+                    self._drop(need)
+        self.on_edit(world, touched)
 
     def absorb(self, update: api.Update, events: list[Samples] | None = None) -> None:
         """`events` are the update's, if they came apart from it."""
-        stirred = self._beliefs.stirred
-        for samples in map(Samples.unpack, update.samples) if events is None else events:
-            self._beliefs.seen.fold(samples)
+        stirred = self.beliefs.stirred
+        runs = list(map(Samples.unpack, update.samples)) if events is None else events
+        for change in self.beliefs.absorb(runs, update.edits):
+            if isinstance(change, World):
+                self._follow_policy(change)
+            else:
+                self._follow_patch(change)
+        for samples in runs:
             self._load.count(samples)
+        if update.groups is not None:
+            self.groups = set(update.groups)
+        self.index = update.index
         self.prefix, self._time = update.position, update.time
         for key, standing in update.standings.items():
             self._standings[key] = standing
@@ -107,16 +158,32 @@ class Stances:
             stirred.update(need for need, time in self._alarms.items() if time <= self._time)
         for need in sorted(stirred):
             self._alarms.pop(need, None)
-            if seats := self._seats(need):
+            if not self._world.knows(need):
+                self._drop(need)
+                continue
+            seats = self._seats(need)
+            for seat in self._held(need):
+                if seat not in seats:
+                    self._withdraw(seat)
+            if seats:
                 self._recheck(need, seats)
         stirred.clear()
 
     def _seats(self, need: Need) -> list[Seat]:
-        if not self._world.knows(need):
-            return []
         owner, *seconds = self._world.deciders(need)
-        seats = [Seat(need)] if owner in self._groups else []
-        return seats + [Seat(need, group) for group in seconds if group in self._groups]
+        seats = [Seat(need)] if owner in self.groups else []
+        return seats + [Seat(need, group) for group in seconds if group in self.groups]
+
+    def _held(self, need: Need) -> list[Seat]:
+        """The seats on which it may have a stance, whatever it is entitled to now."""
+        return [Seat(need), Seat(need, self._seconds[need])] if need in self._seconds else [Seat(need)]
+
+    def _drop(self, need: Need) -> None:
+        """Its target or its kind has gone."""
+        for seat in self._held(need):
+            self._withdraw(seat)
+        self._asked.pop(need, None)
+        self._open.discard(need)
 
     def _recheck(self, need: Need, seats: list[Seat]) -> None:
         standing = self._standings.get(self._world.key_of(need), _UNTOUCHED)
@@ -138,7 +205,7 @@ class Stances:
 
     def _prospect(self, need: Need, standing: Standing) -> tuple[Plan, int, turns.Outlook] | None:
         """The action, where its episode began, and how pressing it is. None if it is not worth a call."""
-        seen, time, action = self._beliefs.seen, self._time, self._world.policy.actions[need.kind]
+        seen, time, action = self.beliefs.seen, self._time, self._world.policy.actions[need.kind]
         if standing.unfinished is not None:
             return None
         plan = premises.plan(need.kind, action, standing, premises.notices_for(need, seen), time)
@@ -192,6 +259,8 @@ class Stances:
     def _withdraw(self, seat: Seat) -> None:
         if (old := self._stances.pop(seat, None)) is None:
             return
+        if seat.second:
+            del self._seconds[seat.need]
         if old.proposal:
             self._proposals.pop(seat, None)
             self._withdrawals[seat] = Withdrawal(*seat)
@@ -201,13 +270,15 @@ class Stances:
     def _ask(self, stance: Stance) -> None:
         need, second = seat = stance.seat
         self._stances[seat] = stance
+        if second:
+            self._seconds[need] = second
         self._calls_made += 1
         stance.asking = self.calls[seat] = Question(
             replica_name(second or self._world.owner(need), self._zone),
             seat,
             self._world.policy.actions[need.kind],
             stance.plan.params,
-            self._beliefs.about(need),
+            self.beliefs.about(need),
             self.prefix,
             self._time,
             self._calls_made,
@@ -219,7 +290,7 @@ class Stances:
         if stance is None or stance.asking is not question:
             return
         stance.asking = None
-        self._beliefs.stirred.add(need)
+        self.beliefs.stirred.add(need)
         if conclusion is None:
             return
         stance.proposal = self._proposals[stance.seat] = Proposal(
@@ -233,7 +304,7 @@ class Stances:
             round=self._asked[need][0].round if need in self._asked else 0,
             summary=conclusion.summary,
             trace=conclusion.trace,
-            lineage=self._beliefs.weigher.reasons(question.beliefs),
+            lineage=self.beliefs.weigher.reasons(question.beliefs),
             second=stance.seat.second,
         )
         self.urgent |= need in self._open
@@ -243,4 +314,12 @@ class Stances:
         withdrawals, self._withdrawals = list(self._withdrawals.values()), {}
         proposals = [self._proposals.pop(seat) for seat in list(self._proposals)[:PROPOSALS_PER_REPORT_MAX]]
         self.urgent = bool(self._proposals)
-        return Report(worker, session, seq, self.prefix, withdrawals, proposals, self._load.take(self._time))
+        return Report(
+            worker,
+            session,
+            seq,
+            self.prefix,
+            withdrawals,
+            proposals,
+            self._load.take(self._world, self.groups, self._time),
+        )

@@ -11,7 +11,7 @@ from collections import deque
 
 import msgspec
 
-from galewatch.errors import InvalidInput, Unavailable
+from galewatch.errors import Unavailable
 from galewatch.evidence.samples import Samples
 from galewatch.gate.api import WAIT_S, Update
 from galewatch.replica import api
@@ -50,12 +50,12 @@ class Subscriber:
         wanted = msgspec.structs.replace(self._wanted, index=max(self._wanted.index, self._pulled_index))
         try:
             return await feeder.call(api.SUBSCRIBE, wanted, SUBSCRIBE_S)
-        except (Unavailable, InvalidInput):  # A member of 0.1.0 has no feeder.
+        except Unavailable:
             return None
 
-    def start_after(self, opening: Update) -> None:
-        """The worker has read this far from the log, which must not be short of the share's start."""
-        self._pulled_index, self._pulled_position = opening.index, opening.position
+    def start_after(self, index: int, position: int) -> None:
+        """The worker's beliefs stand there, which must not be short of the share's start."""
+        self._pulled_index, self._pulled_position = index, position
 
     async def events_to(self, update: Update) -> list[Samples]:
         empty_pulls = 0

@@ -8,24 +8,24 @@ takes its share of them from a feeder (`replica/feeder.py`). Feeds advance toget
     deliver   the gate's thread   adds the updates to what each worker has yet to collect
 
 Invariants:
-- A feed's updates hold each change after its opening, and each event once and in order, or it is closed.
+- A feed's updates hold each change, event and edit after its opening, once and in order, or it is closed.
 - Packing touches nothing that changes. One round is delivered before the next is cut.
 """
 
-from collections import defaultdict
 from collections.abc import Callable, Iterable
-from functools import cached_property
+
+from msgspec.structs import replace
 
 from galewatch.evidence.premises import Standing
 from galewatch.evidence.samples import PackedSamples, Samples
 from galewatch.gate.api import Question, Update
 from galewatch.gate.gate import Gate, Output
-from galewatch.policy.world import Need, World, split_key
+from galewatch.policy.world import Edit, Need, World, split_key
 
 QUEUED_EVENTS_MAX = 2_000_000
-"""A worker with more than this many waiting loses its feed, and catches up from the log."""
+"""A worker with more than this many waiting loses its feed, and starts a new session."""
 QUEUED_PIECES_MAX = 5_000
-"""The same, for the packed pieces that hold them."""
+"""The same, for the packed pieces that hold them, and edits."""
 ROUTES_KEPT = 100_000
 
 
@@ -36,13 +36,19 @@ class Feed:
         self.sent_index = self._events = 0
         self._place = 0, 0, 0.0
         self._samples: list[PackedSamples] = []
+        self._edits: list[Edit] = []
+        self._groups: list[str] | None = None
         self._standings: dict[str, Standing] = {}
         self._questions: dict[Need, Question] = {}
 
     @property
     def closed(self) -> bool:
         ended = self._gate.memory.roster.in_session(self._worker, self.session) is None
-        return ended or self._events > QUEUED_EVENTS_MAX or len(self._samples) > QUEUED_PIECES_MAX
+        return (
+            ended
+            or self._events > QUEUED_EVENTS_MAX
+            or len(self._samples) + len(self._edits) > QUEUED_PIECES_MAX
+        )
 
     @property
     def has_news(self) -> bool:
@@ -51,13 +57,23 @@ class Feed:
     def add(self, update: Update) -> None:
         self._place = update.index, update.position, update.time
         self._samples += update.samples
+        self._edits += update.edits
+        self._groups = self._groups if update.groups is None else update.groups
         self._events += sum(piece.count for piece in update.samples)
         self._standings.update(update.standings)
         self._questions.update((question.need, question) for question in update.questions)
 
     def collect(self) -> Update:
         """All that has been delivered, as one update."""
-        update = Update(*self._place, self._samples, self._standings, list(self._questions.values()))
+        update = Update(
+            *self._place,
+            self._samples,
+            self._standings,
+            list(self._questions.values()),
+            self._edits,
+            self._groups,
+        )
+        self._edits, self._groups = [], None
         self._samples, self._events, self._standings, self._questions = [], 0, {}, {}
         self.sent_index = update.index
         return update
@@ -89,21 +105,12 @@ class _Audience:
             needs = (
                 world.needs_on(*split_key(about)) if isinstance(about, str) else filter(world.knows, [about])
             )
-            groups = (group for need in needs for group in world.deciders(need))
+            groups = [group for need in needs for group in world.deciders(need)]
             if len(self._hearers) >= ROUTES_KEPT:
                 self._hearers.clear()
-            hearers = self._hearers[about] = (
-                *{feed for group in groups for feed in self._by_group.get(group, ())},
-            )
+            hearers = tuple(feed for feed in self.feeds if not feed.groups.keys().isdisjoint(groups))
+            self._hearers[about] = hearers
         return hearers
-
-    @cached_property
-    def _by_group(self) -> dict[str, list[Feed]]:
-        by_group = defaultdict(list)
-        for feed in self.feeds:
-            for group in feed.groups:
-                by_group[group].append(feed)
-        return by_group
 
 
 class Feeds:
@@ -115,6 +122,8 @@ class Feeds:
         self._audience = _Audience([], gate.world)
         self._cut_index = gate.clock.index
         self._runs: list[tuple[list[Feed], Samples]] = []
+        self._edits: list[tuple[list[Feed], list[Edit]]] = []
+        self._placements = gate.memory.roster.placements
         self._targets: set[str] = set()
         self._needs: set[Need] = set()
         self.unpacked = 0
@@ -138,8 +147,11 @@ class Feeds:
         return self._feeds.get(worker)
 
     def publish(self, output: Output) -> None:
-        if self._audience.world is not self._gate.world or any(feed.closed for feed in self._feeds.values()):
+        # An edit may give a target other deciders, and a worker other groups.
+        if output.edits or any(feed.closed for feed in self._feeds.values()):
             self._seat({name: feed for name, feed in self._feeds.items() if not feed.closed})
+        if output.edits and self._feeds:
+            self._edits.append((list(self._feeds.values()), output.edits))
         if self._audience.feeds:
             self._targets |= output.targets
             self._needs |= output.needs
@@ -151,7 +163,12 @@ class Feeds:
         """The function that completes the updates may be called on any thread."""
         runs = self._runs
         updates = self._updates(self._feeds.values(), self._audience, self._targets, self._needs)
-        self._cut_index = self._gate.clock.index
+        for feeds, edits in self._edits:
+            for feed in updates.keys() & feeds:
+                updates[feed].edits.extend(edits)
+        if self._placements != (placements := self._gate.memory.roster.placements):
+            updates = {feed: replace(update, groups=list(feed.groups)) for feed, update in updates.items()}
+        self._cut_index, self._placements, self._edits = self._gate.clock.index, placements, []
         self._runs, self._targets, self._needs, self.unpacked = [], set(), set(), 0
 
         def complete() -> Round:
@@ -175,7 +192,7 @@ class Feeds:
     ) -> dict[Feed, Update]:
         """Without their samples."""
         gate, clock = self._gate, self._gate.clock
-        updates = {feed: Update(clock.index, clock.position, clock.time, [], {}, []) for feed in feeds}
+        updates = {feed: Update(clock.index, clock.position, clock.time, [], {}, [], []) for feed in feeds}
         for key in sorted(targets):
             standing = gate.arbiter.targets.standing(key)
             for feed in audience.hearers(key):

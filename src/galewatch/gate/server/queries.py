@@ -1,7 +1,7 @@
 """What a gate that has caught up answers to workers, executors and gateways.
 
 Invariant: no answer leaves until marks confirm all the output that it could show. Exempt are the workers'
-evidence and feeds, which only lead to proposals, and the answer to a change of the inventory.
+feeds, which only lead to proposals, and the answer to a change of the inventory.
 """
 
 import asyncio
@@ -17,9 +17,9 @@ from galewatch.gate.history.reader import Reader
 from galewatch.gate.memory import Answer, Retracted
 from galewatch.gate.overview import overview
 from galewatch.gate.server.dispatch import Dispatcher
-from galewatch.gate.server.evidence import compress, evidence
 from galewatch.gate.server.follower import Follower
 from galewatch.gate.server.names import RecentNames
+from galewatch.gate.server.opening import captured, compress, opening
 from galewatch.wire.rpc import Method
 
 
@@ -79,21 +79,16 @@ class Queries:
 
     async def _assignment(self, session: api.Session) -> api.Assignment:
         await self._check(session)
-        world, memory = self._gate.world, self._gate.memory
-        workers = memory.roster.workers
-        packed = world.pack() if session.version != world.catalog.version else b""
-        machines = [worker.machine for worker in workers.values()]
-        groups, set_aside = list(workers[session.worker].groups), self._fold.attested.set_aside
-        reasoner = memory.controls.setting("reasoner")
-        return api.Assignment(world.catalog.version, packed, groups, machines, set_aside, reasoner)
+        memory = self._gate.memory
+        groups = memory.roster.workers[session.worker].groups
+        others = [group for group in self._gate.world.groups if group not in groups]
+        machines = [worker.machine for worker in memory.roster.workers.values()]
+        return api.Assignment(list(groups), others, machines, memory.controls.setting("reasoner"))
 
-    async def _evidence(self, wanted: api.EvidenceWanted) -> bytes:
-        await self._check(wanted.session)  # An edit would have ended it, so the series are this world's.
-        return await asyncio.to_thread(compress, evidence(self._gate, wanted.series))
-
-    async def _open_feed(self, session: api.Session) -> api.Update:
+    async def _open_feed(self, session: api.Session) -> bytes:
         await self._check(session)
-        return self._follower.feeds.open(session.worker, session.session, session.remote).collect()
+        feed = self._follower.feeds.open(session.worker, session.session, session.remote)
+        return await asyncio.to_thread(compress, captured(opening(self._gate, feed)))
 
     async def _pull_feed(self, session: api.Session) -> api.Update:
         feed = self._follower.feeds.get(session.worker)
@@ -208,7 +203,6 @@ HELD: _Table = {
 }
 """Each answers from the gate's present state, and `Queries.answer` holds that back until it is confirmed."""
 UNHELD: _Table = {
-    api.EVIDENCE: Queries._evidence,
     api.OPEN_FEED: Queries._open_feed,
     api.PULL_FEED: Queries._pull_feed,
     api.REACH: Queries._reach,

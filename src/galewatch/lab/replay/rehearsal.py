@@ -23,12 +23,12 @@ from galewatch.gate.gate import Gate
 from galewatch.gate.memory import Answer
 from galewatch.gate.pages import Page
 from galewatch.gate.server.feed import Feed, Feeds
+from galewatch.gate.server.opening import opening
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import World
-from galewatch.replica.beliefs import Beliefs
 from galewatch.replica.reasoner import SeededReasoner
 from galewatch.replica.stances import REPORT_BUSY_S, Stances
 
@@ -71,8 +71,8 @@ class Rehearsal:
         self._apply()
         for machine in machines:
             feed = self._feeds.open(machine.name, NAME)
-            stances = Stances(machine.zone, gate.world.groups, Beliefs(gate.world, machine.zone))
-            stances.resume(feed.take())
+            stances = Stances(machine.zone)
+            stances.start_from(opening(gate, feed))
             self._replicas[machine.name] = feed, stances
 
     @property

@@ -1,0 +1,24 @@
+"""What a worker's session starts from: the gate's world, and its fold of the series that the worker reads."""
+
+import zstandard
+
+from galewatch.capture import Captures, Parts
+from galewatch.evidence.observations import OBSERVED_BULK
+from galewatch.gate.api import Opening
+from galewatch.gate.gate import Gate
+from galewatch.gate.server.feed import Feed
+
+
+def opening(gate: Gate, feed: Feed) -> Opening:
+    """For a feed that has just been opened."""
+    observed = gate.partition.seen.save(gate.world.series_read_by(feed.groups))
+    return Opening(gate.world.pack(), list(feed.groups), observed, feed.collect())
+
+
+def captured(state: Opening) -> Parts:
+    """To be encoded on another thread while the gate goes on."""
+    return Captures().take(state, ["world", *(f"observed.{name}" for name in OBSERVED_BULK)])
+
+
+def compress(parts: Parts) -> bytes:
+    return zstandard.compress(b"".join(parts), 1)
