@@ -51,6 +51,7 @@ class Walk:
             self.retract: 0.5,
             self.new_policy: 0.7,
             self.new_inventory: 1,
+            self.change: 3,
         }
         self.rng.choices(list(weights), list(weights.values()))[0]()
 
@@ -122,6 +123,12 @@ class Walk:
         if b"reverts_deploy_within_s" not in text:
             text = b"\n".join(line for line in text.split(b"\n") if b"failing_before_deploy" not in line)
         self.rig.configure(text)
+
+    def change(self):
+        rig, rng = self.rig, self.rng
+        if (service := rng.choice(SERVICES)) in rig.gate.world.topology:
+            rig.move(service, *rng.sample(HOSTS, rng.randrange(4)))
+        rig.patch(hosts=[{"id": rng.choice([*HOSTS, f"new{rig.head}"]), "rack": f"r{rng.randrange(2)}"}])
 
     def new_inventory(self):
         inventory = small_inventory(self.rng.choice([10, 11]))

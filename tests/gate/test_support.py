@@ -185,10 +185,10 @@ def test_a_vote_lasts_a_minute_from_when_its_call_began(rig, age_s, outcome):
     assert rig.vote(*DRAIN, ".....")[-1] == outcome
 
 
-def test_no_vote_survives_an_edit(rig):
+def test_no_vote_survives_an_edit_of_its_condition(rig):
     rig.fail("h5")
     rig.vote(*DRAIN, "y")
-    rig.configure(default_policy_text().replace(b"seconds: 30", b"seconds: 31"))
+    rig.configure(default_policy_text().replace(b"above: 10}", b"above: 11}"))
     assert rig.vote(*DRAIN, ".y") == []
 
 
