@@ -778,7 +778,7 @@ def reboot(scene, host, wait_s=5):
     return scene.decide("reboot", host, {"wait_s": wait_s})
 
 
-@breaks(Check.ADMISSIBLE, "before the last such")
+@breaks(Check.ADMISSIBLE, "or the last such")
 def rebooted_again_on_old_samples(scene):
     scene.fail("h0")
     scene.finish(reboot(scene, "h0"))

@@ -83,11 +83,11 @@ class SeriesHistory:
             self.newest, self.silent = max(self.newest, sample.date), False
         return self._insert(sample)
 
-    def deploy(self, position: int, date: float, instead_of: int | None) -> None:
+    def deploy(self, position: int, date: float, instead_of: int | None, surely_resets: bool) -> None:
         """`instead_of` is the position of an earlier notice of the same deploy, which dated it later."""
         deploy = Happened(date, position, "deploy")
         for fold in self._folds.values():
-            fold.note_deploy(position, late=len(self._window) == WINDOW and deploy < self._window[0])
+            fold.note_deploy(position, late=len(self._window) == WINDOW and deploy < self._window[0], surely_resets=surely_resets)
         if instead_of is not None:
             self._happened[:] = [each for each in self._happened if each[1:3] != (instead_of, "deploy")]
         self._insert(deploy)
@@ -140,10 +140,14 @@ class Fold:
         state = self._readings[bisect_left(self._happened, (date, position))].state
         return state | self._doubts_at.get(position, _NO_DOUBT)
 
-    def note_deploy(self, position: int, late: bool) -> None:
+    def note_deploy(self, position: int, late: bool, surely_resets: bool) -> None:
         """`late` is for a notice that is older than the last few samples."""
         self._doubts_at[position] = self._doubts
-        if late and self.condition.reset_by_deploy and self.state is not State.CLEAR:
+        if not self.condition.reset_by_deploy:
+            return
+        if not surely_resets:
+            self.doubt(self.state | (self._readings[-1].says or 0), position)
+        if late and self.state is not State.CLEAR:
             self.doubt(State.CLEAR | State.UNKNOWN, position)
 
     def has_run_since(self, date: float) -> bool:

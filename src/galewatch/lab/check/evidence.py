@@ -79,11 +79,12 @@ class Evidence:
         )
         if not is_news:
             return []
+        resets = not self.versions(subject.id).echoes_rollback(release)
         for name, conditions in self._conditions.items():
             if any(condition.reset_by_deploy for condition in conditions):
                 for number in self._series.about(self.epoch, name, subject):
                     self.history(number)[0].deploy(
-                        notice.position, date, redated.position if redated else None
+                        notice.position, date, redated.position if redated else None, resets
                     )
         return [subject, *(Subject("host", host) for host in self.epoch.fleet.hosts_of[subject.id])]
 
@@ -133,7 +134,7 @@ class Evidence:
             if len(backing) <= too_few:
                 return f"{premise.condition} is {premise.state} on {len(backing)} of its series"
             if since > -math.inf and sum(fold.has_run_since(since) for fold in backing) <= too_few:
-                return f"{premise.condition} rests on samples from before its deploy, or before the last such action finished"
+                return f"{premise.condition} rests on samples from before the deploy or the last such action"
         return None
 
     def onsets(self, kind: Kind, subject: Subject) -> list[int | None]:
@@ -184,7 +185,7 @@ class Evidence:
 
     def _running(self, service: Subject, within_s: float) -> set[Running]:
         def failing_at(release: Release) -> set[bool]:
-            """Where rollbacks rest on several premises, it is left open which of them tell a failing version."""
+            """If rollbacks rest on several premises, it is left open which tell a failing version."""
             rollbacks = (each for each in self.epoch.policy.actions.values() if each.reverts_deploy_within_s)
             premises = (premise for each in rollbacks for premise in each.when if premise.state == "firing")
             return {

@@ -193,9 +193,8 @@ class Replay:
             self._review_soon(self.needs.admissible)
             return
         subject = Subject(order.of, order.target)
-        if not order.held:
-            vetoed = self._world.ledger.of[subject].vetoed
-            vetoed -= {order.kind} if order.kind else set(vetoed)
+        if order.kind and not order.held:
+            self._world.ledger.of[subject].vetoed.discard(order.kind)
         self._review_soon([subject])
 
     def _resolve(self, order: Resolve) -> None:
@@ -341,6 +340,7 @@ class Replay:
             world, (_, service) = self._world, taken.subject
             if (
                 not taken.by_operator
+                and world.ledger.of[taken.subject].counted[-1:] == [taken]
                 and world.epoch.subject_of(taken.action.kind, service)
                 and (latest := world.evidence.versions(service).latest).version == taken.action.params["to"]
                 and (episode := self.needs.episode(taken.action.kind, taken.subject))

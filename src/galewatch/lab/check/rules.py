@@ -84,8 +84,13 @@ class Ledger:
                 case Keep():
                     why = self._keep(rule, subject) if rule.action == kind else None
             if why:
-                # To act on a host that is out of service already costs its services nothing more.
-                yield Conflict(name, rule, why, not isinstance(rule, Keep) or self._in_service(subject.id))
+                yield Conflict(name, rule, why, binding=not self._costs_nothing(rule, subject, time))
+
+    def _costs_nothing(self, rule: Rule, subject: Subject, time: float) -> bool:
+        """Whether the host is out of service already, or counted against this budget for another kind."""
+        if isinstance(rule, Budget):
+            return subject.id in self._users(rule, time)
+        return isinstance(rule, Keep) and not self._in_service(subject.id)
 
     def _hold_down(self, rule: HoldDown, subject: Subject, time: float) -> str | None:
         left_s = max(self.of[subject].finished.values(), default=-math.inf) + rule.seconds - time
@@ -108,7 +113,9 @@ class Ledger:
 
     def _budget(self, rule: Budget, subject: Subject, time: float) -> str | None:
         rack = self.epoch.fleet.rack_of[subject.id] if rule.per == "rack" else None
-        if self.has_room(rule, rack, time) or subject.id in self._users(rule, time):
+        if self.has_room(rule, rack, time):
+            return None
+        if subject.id in (self._users(rule, time) if rule.within_s else self.holding[rule.action]):
             return None
         return f"it is used up in {rack or 'the fleet'}"
 

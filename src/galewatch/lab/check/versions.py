@@ -31,10 +31,7 @@ class Versions:
         return self._releases[-1]
 
     def notice(self, release: Release, sent_ts: float) -> tuple[bool, Release | None]:
-        """Returns whether it tells anything new and, if that is only a known deploy's date, its old one.
-
-        The first notice of a version that a rollback restored resets conditions, as any deploy back to it does.
-        """
+        """Returns whether it tells anything new and, if that is only a known deploy's date, its old one."""
         if (sent_ts, release.version) in self._noticed:
             return False, None
         self._noticed.add((sent_ts, release.version))
@@ -48,6 +45,15 @@ class Versions:
             return True, None
         known, self._releases[at] = self._releases[at], release
         return True, known
+
+    def echoes_rollback(self, release: Release) -> bool:
+        """Whether this notice follows a rollback, and names the version that it restored or the one it left.
+
+        Only one who knows of the rollback can tell which of the two is a deploy, so either may reset conditions.
+        """
+        at = self._releases.index(release)
+        before = self._releases[max(0, at - 2) : at]
+        return before[-1].by == "rollback" and release.version in {each.version for each in before}
 
     def add(self, release: Release) -> None:
         """A rollback, or a version that a new inventory gives."""
