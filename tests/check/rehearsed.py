@@ -23,6 +23,7 @@ from galewatch.lab.fleet.random_policy import edited, part_of, random_inventory,
 from galewatch.lab.replay.rehearsal import ACTION_S, NAME, Rehearsal
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import parse_policy
+from galewatch.replica.beliefs import Beliefs
 from galewatch.replica.stances import Stances
 
 START = 1_799_100_000.0
@@ -79,10 +80,7 @@ class Recorded(Rehearsal):
             )
 
     def edit(self, policy=None, inventory=None):
-        """The replicas then rejoin, with the beliefs that they had."""
-        self._apply()
-        for feed, stances in self._replicas.values():
-            stances.absorb(feed.take())
+        """The replicas then rejoin, and take their beliefs from the gate, as a worker does."""
         version = self._gate.world.catalog.version
         packed = zstandard.compress(msgspec.msgpack.encode(inventory)) if inventory else b""
         self.order(records.Configure(version, NAME, policy and parse_policy(encode(policy)), "", packed))
@@ -90,12 +88,12 @@ class Recorded(Rehearsal):
         self.seen.append(record.Reconfigured(self.time, self.time, version, policy, inventory))
         self.policy, world = policy or self.policy, self._gate.world
         self._series = SeriesIndex(world.catalog, world.policy.signals)
-        position = self.position
-        for zone, (name, (_, old)) in enumerate(self._replicas.items()):
+        for zone, name in enumerate(self._replicas):
             self._record(records.Join(name, NAME))
             self._apply()
-            old._beliefs.follow_edit(world, position, self.time)
-            feed, stances = self._feeds.open(name, NAME), Stances(zone, world.groups, old._beliefs)
+            beliefs = Beliefs(world, zone)
+            beliefs.restore(self._gate.partition.seen.save())
+            feed, stances = self._feeds.open(name, NAME), Stances(zone, world.groups, beliefs)
             stances.resume(feed.take())
             self._replicas[name] = feed, stances
 

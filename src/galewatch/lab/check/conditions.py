@@ -87,7 +87,11 @@ class SeriesHistory:
         """`instead_of` is the position of an earlier notice of the same deploy, which dated it later."""
         deploy = Happened(date, position, "deploy")
         for fold in self._folds.values():
-            fold.note_deploy(position, late=len(self._window) == WINDOW and deploy < self._window[0], surely_resets=surely_resets)
+            fold.note_deploy(
+                position,
+                late=len(self._window) == WINDOW and deploy < self._window[0],
+                surely_resets=surely_resets,
+            )
         if instead_of is not None:
             self._happened[:] = [each for each in self._happened if each[1:3] != (instead_of, "deploy")]
         self._insert(deploy)
@@ -152,12 +156,13 @@ class Fold:
 
     def has_run_since(self, date: float) -> bool:
         """Whether samples from that date on make a whole run for its present state."""
-        samples = 0
-        for at in range(bisect_left(self._happened, (date,)), len(self._happened)):
-            samples += self._happened[at].what == "sample"
+        needed, first = self.condition.samples, bisect_left(self._happened, (date,))
+        for at in range(len(self._happened) - 1, first - 1, -1):
             reading = self._readings[at + 1]
-            if reading.says is self.state and min(reading.run, samples) >= self.condition.samples:
-                return True
+            if reading.onset != self.onset:
+                break
+            if reading.says is self.state and reading.run >= needed:
+                return self._run_to(at)[-1].date >= date
         return False
 
     def doubt(self, states: int, position: int) -> None:
@@ -196,7 +201,10 @@ class Fold:
             return _Reading(says, says, run, self._first_of_run(at))
         return _Reading(last.state, says, run, last.onset)
 
-    def _first_of_run(self, end: int) -> int:
-        """The earliest position among the samples of the run that ends at that place in the history."""
+    def _run_to(self, end: int) -> list[Happened]:
+        """The samples of the run that ends at that place in the history, newest first."""
         samples = (self._happened[at] for at in range(end, -1, -1) if self._happened[at].what == "sample")
-        return min(sample.position for sample in islice(samples, self.condition.samples))
+        return list(islice(samples, self.condition.samples))
+
+    def _first_of_run(self, end: int) -> int:
+        return min(sample.position for sample in self._run_to(end))

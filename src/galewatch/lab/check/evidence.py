@@ -6,6 +6,7 @@ Questions take `surely`. With it they ask what holds in spite of all doubts, and
 import math
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import partial
 
 import numpy as np
 
@@ -14,11 +15,15 @@ from galewatch.lab.check.fleet import Epoch, Subject
 from galewatch.lab.check.log import Log
 from galewatch.lab.check.policy import Condition, Kind, Params, Premise, share_of
 from galewatch.lab.check.scan import Notice
-from galewatch.lab.check.versions import Release, Running, Versions
+from galewatch.lab.check.versions import Release, Versions
 
 JOINS_WITHIN_S = 900.0
 """A fact or a deploy waits this long for its subject to join the inventory."""
 _STATES = {"firing": State.FIRING, "clear": State.CLEAR}
+
+
+def _is(fold: Fold, state: State, surely: bool) -> bool:
+    return fold.possible == state if surely else bool(fold.possible & state)
 
 
 class Evidence:
@@ -124,7 +129,7 @@ class Evidence:
     def _backing(self, premise: Premise, subject: Subject, surely: bool) -> tuple[list[Fold], int]:
         """The series that are as the premise wants them, and how many of those are still too few."""
         folds, wanted = self._folds(premise.condition, subject), _STATES[premise.state]
-        backing = [fold for fold in folds if (fold.possible == wanted if surely else fold.possible & wanted)]
+        backing = [fold for fold in folds if _is(fold, wanted, surely)]
         return backing, share_of(premise.on_more_than, len(folds))
 
     def lacking(self, kind: Kind, subject: Subject, surely: bool, since: float = -math.inf) -> str | None:
@@ -144,15 +149,13 @@ class Evidence:
             min(f.onset for f in backing) if len(backing) > too_few else None for backing, too_few in found
         ]
 
-    def is_gone(self, kind: Kind, subject: Subject) -> bool:
+    def is_gone(self, kind: Kind, subject: Subject, surely: bool) -> bool:
         """Whether some premise is false on all of its series. One that is merely unknown is not."""
-        return any(
-            not any(
-                fold.possible & (_STATES[premise.state] | State.UNKNOWN)
-                for fold in self._folds(premise.condition, subject)
-            )
-            for premise in kind.when
-        )
+        for premise in kind.when:
+            opposite = State.CLEAR if premise.state == "firing" else State.FIRING
+            if all(_is(fold, opposite, surely) for fold in self._folds(premise.condition, subject)):
+                return True
+        return False
 
     # Deploys and facts
 
@@ -171,28 +174,29 @@ class Evidence:
         if kind.reverts_deploy_within_s is None:
             yield declared, {excused}
             return
-        for running in self._running(subject, kind.reverts_deploy_within_s):
+        versions = self.versions(subject.id)
+        for running in versions.running(kind.reverts_deploy_within_s, partial(self._was_failing, subject)):
             replaced = running.replaced_last_good
             if not replaced or time - running.deployed > kind.reverts_deploy_within_s:
                 yield None, {excused}
                 continue
             verdicts = {excused}
-            for premise in kind.when:
-                if any(unless.failing_before_deploy == premise.condition for unless in kind.unless):
-                    was_failing = self._held_before(premise, subject, replaced)
+            for unless in kind.unless:
+                if unless.failing_before_deploy:
+                    was_failing = self._was_failing(subject, replaced, unless.failing_before_deploy)
                     verdicts = {earlier or failing for earlier in verdicts for failing in was_failing}
             yield declared | {"from": running.version, "to": str(running.last_good)}, verdicts
 
-    def _running(self, service: Subject, within_s: float) -> set[Running]:
-        def failing_at(release: Release) -> set[bool]:
-            """If rollbacks rest on several premises, it is left open which tell a failing version."""
-            rollbacks = (each for each in self.epoch.policy.actions.values() if each.reverts_deploy_within_s)
-            premises = (premise for each in rollbacks for premise in each.when if premise.state == "firing")
-            return {
-                held for premise in premises for held in self._held_before(premise, service, release)
-            } or {False}
-
-        return self.versions(service.id).running(within_s, failing_at)
+    def _was_failing(self, service: Subject, release: Release, condition: str | None = None) -> set[bool]:
+        """If rollbacks rest on several premises, it is left open which of them tell a failing version."""
+        return {
+            held
+            for kind in self.epoch.policy.actions.values()
+            if kind.reverts_deploy_within_s
+            for premise in kind.when
+            if premise.state == "firing" and condition in (None, premise.condition)
+            for held in self._held_before(premise, service, release)
+        } or {False}
 
     def _held_before(self, premise: Premise, service: Subject, release: Release) -> set[bool]:
         """Both answers, if an edit or a late notice has left the product too little to tell by."""

@@ -117,6 +117,11 @@ class Policy(_Declared, frozen=True):
     def hold_down_s(self) -> float:
         return max((rule.seconds for rule in self.rules.values() if isinstance(rule, HoldDown)), default=0)
 
+    def clears_unseen(self, premise: Premise) -> bool:
+        """Whether it can become clear with no healthy sample: by a deploy, or as instances come and go."""
+        condition = self.conditions[premise.condition]
+        return condition.reset_by_deploy or self.signals[condition.signal].of == "instance"
+
     def undo_of(self, kind: str) -> str | None:
         return next((name for name, other in self.actions.items() if other.undoes == kind), None)
 

@@ -223,7 +223,7 @@ class Replay:
             kind = world.policy.actions[action.kind]
             objection = None if by_operator else world.evidence.lacking(kind, subject, surely=False)
         elif by_operator:
-            objection = world.pointless(action.kind, subject)
+            objection = world.pointless(action.kind, subject, by_operator)
         else:
             objection = world.objection(action.kind, subject, self._time, surely=False)
             objection = objection or world.too_soon(action.kind, subject, surely=False)

@@ -55,6 +55,8 @@ class Ledger:
         self.of: dict[Subject, Standing] = defaultdict(Standing)
         self.holding: dict[str, dict[str, Taken]] = defaultdict(dict)
         """For each kind, the targets on which it uses up budget. If it has an undo, it is in force there."""
+        self.maybe_over: set[Taken] = set()
+        """Those of them that have no undo, and whose symptom may have gone."""
         self.commits: dict[str, list[Taken]] = defaultdict(list)
         """Of each kind, oldest first, but for those that were cancelled."""
 
@@ -64,9 +66,11 @@ class Ledger:
         for subject, standing in self.of.items():
             if not epoch.fleet.knows(subject):
                 self.of[subject] = Standing(standing.unfinished, vetoed=standing.vetoed)
+        for commits in self.commits.values():
+            commits[:] = [taken for taken in commits if epoch.fleet.knows(taken.subject)]
         for holders in self.holding.values():
             for target in [id_ for id_, taken in holders.items() if not epoch.fleet.knows(taken.subject)]:
-                del holders[target]
+                self.maybe_over.discard(holders.pop(target))
 
     def conflicts(self, kind: str, subject: Subject, params: Params, time: float) -> Iterator[Conflict]:
         for taken in self.of[subject].unfinished:
@@ -84,13 +88,19 @@ class Ledger:
                 case Keep():
                     why = self._keep(rule, subject) if rule.action == kind else None
             if why:
-                yield Conflict(name, rule, why, binding=not self._costs_nothing(rule, subject, time))
+                yield Conflict(name, rule, why, binding=not self._may_pass(rule, subject, time))
 
-    def _costs_nothing(self, rule: Rule, subject: Subject, time: float) -> bool:
-        """Whether the host is out of service already, or counted against this budget for another kind."""
-        if isinstance(rule, Budget):
-            return subject.id in self._users(rule, time)
-        return isinstance(rule, Keep) and not self._in_service(subject.id)
+    def _may_pass(self, rule: Rule, subject: Subject, time: float) -> bool:
+        """Whether the host is out of service already, or counted against this budget for another kind.
+
+        So may any action while it is in doubt whether an earlier one still counts.
+        """
+        if isinstance(rule, Budget) and subject.id in self._users(rule, time):
+            return True
+        if isinstance(rule, Keep) and not self._in_service(subject.id):
+            return True
+        counted = isinstance(rule, Keep) or (isinstance(rule, Budget) and not rule.within_s)
+        return counted and any(taken.subject.type == subject.type for taken in self.maybe_over)
 
     def _hold_down(self, rule: HoldDown, subject: Subject, time: float) -> str | None:
         left_s = max(self.of[subject].finished.values(), default=-math.inf) + rule.seconds - time

@@ -101,6 +101,5 @@ class Sieve:
 
 def _follows_firing(policy: Policy, kind: Kind, clear: Premise) -> bool:
     """Whether its one series must have fired since the action last ran. If not, any sample may matter."""
-    of = policy.signals[policy.conditions[clear.condition].signal].of
-    undone = policy.actions[kind.undoes].when if kind.undoes and of != "instance" else []
+    undone = policy.actions[kind.undoes].when if kind.undoes and not policy.clears_unseen(clear) else []
     return any((premise.condition, premise.state) == (clear.condition, "firing") for premise in undone)

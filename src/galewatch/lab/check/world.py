@@ -52,9 +52,9 @@ class World:
         standing.unfinished.remove(taken)
         if outcome != "cancelled":
             standing.finished[kind] = time
-        else:
+        elif taken in standing.counted:
             ledger.commits[kind].remove(taken)
-            standing.counted = [other for other in standing.counted if other is not taken]
+            standing.counted.remove(taken)
         if ledger.holding[kind].get(subject.id) is taken and (
             declared.undoes or outcome not in ("done", "failed")
         ):
@@ -102,22 +102,25 @@ class World:
             holds = subject.id in holders and not running and not self.policy.undo_of(name)
             holds = holds and not holders[subject.id].failed
             vetoed = name in standing.vetoed and not kind.reverts_deploy_within_s
-            if (holds or vetoed) and self.evidence.is_gone(kind, subject):
+            if holds and self.evidence.is_gone(kind, subject, surely=False):
+                self.ledger.maybe_over.add(holders[subject.id])
+            if (holds or vetoed) and self.evidence.is_gone(kind, subject, surely=True):
                 if vetoed:
                     standing.vetoed.remove(name)
                 if holds:
-                    del holders[subject.id]
+                    self.ledger.maybe_over.discard(holders.pop(subject.id))
                     freed = True
         return freed
 
     # Questions
 
-    def pointless(self, name: str, subject: Subject) -> str | None:
-        """Why not even an operator may take this action, if that is so."""
+    def pointless(self, name: str, subject: Subject, by_operator: bool = False) -> str | None:
+        """Why there is no such action to take, if so. An operator may try again one that failed half-way."""
         undone = self.policy.actions[name].undoes
         if undone and subject.id not in self.ledger.holding[undone]:
             return "there is nothing to undo"
-        if subject.id in self.ledger.holding[name] and self.policy.undo_of(name):
+        holder = self.ledger.holding[name].get(subject.id)
+        if holder and self.policy.undo_of(name) and not (holder.failed and by_operator):
             return "it is already in force"
         return None
 
@@ -139,6 +142,10 @@ class World:
     def too_soon(self, name: str, subject: Subject, surely: bool) -> str | None:
         """Samples from before an action finished, or from before the deploy to roll back, are no grounds."""
         kind, since = self.policy.actions[name], self.ledger.of[subject].finished.get(name, -math.inf)
+        if surely and kind.undoes and any(map(self.policy.clears_unseen, kind.when)):
+            since = max(
+                self.ledger.of[subject].finished.values(), default=since
+            )  # An undo may wait for proof.
         if kind.reverts_deploy_within_s:
             since = max(since, self.evidence.versions(subject.id).latest.date)
         return self.evidence.lacking(kind, subject, surely, since) if since > -math.inf else None
