@@ -12,7 +12,10 @@ from galewatch.lab.simulation.run import Scope
 
 def simulate(
     scope: Annotated[
-        Scope, typer.Argument(help="The log alone, every process, or those while machines change.")
+        Scope,
+        typer.Argument(
+            help="The log alone; or every process, also while machines change or after a disaster."
+        ),
     ],
     first: Annotated[int, typer.Option(min=0, help="The first seed.")] = 0,
     seeds: Annotated[int, typer.Option(min=1, max=10_000_000, help="How many to run.")] = 1,

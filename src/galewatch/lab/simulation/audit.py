@@ -38,6 +38,14 @@ class Audit:
     def head(self) -> Entry:
         return self.entries[-1]
 
+    def rewind(self, index: int) -> None:
+        """After a restore. Whatever follows that entry is history only once it has committed again."""
+        del self.entries[index + 1 :]
+        self.batches = {key: first for key, first in self.batches.items() if first <= self.head.last}
+        self._leaders.clear()
+        self._ever_synced.clear()
+        self._committed_in_term = 0
+
     def inspect(self, host: Host, member: Member) -> None:
         if member.leads:
             self._check_leader(host, member)
@@ -59,7 +67,7 @@ class Audit:
             self._committed_in_term = max(self._committed_in_term, member.state.term)
             self._check_durable(host, self.head)
             for other in self._hosts.values():  # A leader may have been elected before this commit.
-                if other.member is not None and other.member.leads:
+                if other.member is not None and other.member.leads and not other.outsider:
                     self._check_complete(other, other.member)
 
     def compare(self, host: Host, entry: Entry) -> None:

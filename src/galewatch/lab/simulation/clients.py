@@ -37,10 +37,12 @@ INVENTORY = Inventory(
     [Service(f"s{n}", f"g{n % 3}", _TENANTS[n % 4], _HOSTS[n : n + 1 + n % 3], "v0") for n in range(6)],
 )
 _PAGE_ENTRIES = 100_000
+_SAMPLE_GAP_S = 1e-5
+"""Samples of one series with the same time count as one."""
 
 
 class Clients:
-    def __init__(self, stage: Stage, token: str) -> None:
+    def __init__(self, stage: Stage, token: str, producers: str = "ab") -> None:
         self._stage, self._timeline, self._rng = stage, stage.timeline, stage.timeline.rng
         access = Access({f"n{n}": f"http://127.0.0.{n}:{PORT}" for n in range(1, 255)}, token)
         self._access, self._session = access, access.session(TIMEOUT_S)
@@ -54,11 +56,15 @@ class Clients:
         self._seqs: dict[str, int] = {}
         self._versions = itertools.count(1)
         spawn = stage.spawn
-        self._writers = [spawn(self._produce("a")), spawn(self._produce("b")), spawn(self._operate())]
+        self._writers = [*(spawn(self._produce(name)) for name in producers), spawn(self._operate())]
         self._readers = [spawn(self._follow()), spawn(self._probe())]
 
-    async def finish(self) -> list[bytes]:
-        """Waits for actions to end. Then reads decisions, states and the log, each covering the last."""
+    def cancel(self) -> None:
+        for task in *self._writers, *self._readers:
+            task.cancel()
+
+    async def finish(self) -> None:
+        """Waits for actions to end. The last reads of decisions and of states each cover the one before."""
         await asyncio.wait(self._writers)
         for reader in self._readers:
             reader.cancel()
@@ -68,7 +74,7 @@ class Clients:
             states = {action: await self._state(action) for action in self.actions if action not in ended}
             ended.update(action for action, state in states.items() if state in ENDED)
             if set(states.values()) <= {*ENDED, "unknown"} or time.time() > deadline:
-                return await self._read_log()
+                return
             await asyncio.sleep(1)
 
     async def _state(self, action: str) -> str | None:
@@ -120,7 +126,8 @@ class Clients:
         seq = self._seqs[producer] = self._seqs.get(producer, 0) + 1
         # A wrong clock may have dragged log time ahead, and older evidence would count for nothing.
         ts = max(time.time(), self._stage.audit.head.time)
-        body = msgspec.json.Encoder().encode_lines([{"ts": ts, **event} for event in events])
+        stamped = [{"ts": ts + number * _SAMPLE_GAP_S, **event} for number, event in enumerate(events)]
+        body = msgspec.json.Encoder().encode_lines(stamped)
         batch = Batch(producer, seq, time.time(), len(events), batch_digest(body), [])
         self.recorder.seen.append(batch)
         for _ in range(1 + self._timeline.chance(0.1)):
@@ -174,7 +181,7 @@ class Clients:
                 ]
                 tasks.create_task(rng.choice(probes)())
 
-    async def _read_log(self) -> list[bytes]:
+    async def read_log(self) -> list[bytes]:
         pages: list[bytes] = []
 
         async def read(machine: str) -> Call:

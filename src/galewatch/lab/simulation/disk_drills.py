@@ -5,6 +5,7 @@ Each starts from a cluster that is whole, and leaves it whole.
 
 import asyncio
 
+from galewatch.lab.simulation.host import Host
 from galewatch.lab.simulation.log_stage import LogStage
 from galewatch.lab.simulation.nemesis import Nemesis
 from galewatch.lab.simulation.stage import PROGRESS_S
@@ -38,7 +39,7 @@ async def wipe_each_in_turn(stage: LogStage, nemesis: Nemesis) -> None:
 async def fill_all(stage: LogStage, nemesis: Nemesis) -> None:
     """Another program takes all the room on each machine, and all that comes free. A stop must commit."""
     timeline, rng = stage.timeline, stage.timeline.rng
-    full = []
+    full: list[Host] = []
 
     async def keep_full() -> None:
         while True:

@@ -4,7 +4,7 @@ import shutil
 from collections.abc import Callable
 from pathlib import Path
 
-from galewatch.cluster.config import Machine
+from galewatch.cluster.config import Cluster, Machine
 from galewatch.lab.simulation.disk import Drive, SimulatedDisk
 from galewatch.lab.simulation.network import Network
 from galewatch.lab.simulation.process import Process
@@ -24,6 +24,9 @@ class Host:
         network.hosts[name] = network.addresses[address or name] = self
         self.configured: list[Machine] = []
         """The machines in its copy of the cluster's folder."""
+        self.cluster: Cluster | None = None
+        """The rest of that copy."""
+        self.instance = ""
         self.drive = Drive(self.timeline)
         self.disk, self.witness = SimulatedDisk(self.drive), SimulatedDisk(self.drive)
         self.checkpoints: Path | None = None
@@ -37,6 +40,8 @@ class Host:
         self.booted_at = 0.0
         self.clock_error_s = 0.0
         self.stays_down = False
+        self.outsider = False
+        """It is a twin, or was left out of a recovery. What it does is no part of the cluster's history."""
         self._stopping = False
         self.hurt = True
         """Its disk may lack something that it acknowledged, or has yet to be filled."""
@@ -81,11 +86,15 @@ class Host:
                 process.call_soon(program, process)
 
     def kill(self, *roles: str) -> None:
-        for role in roles or list(self.processes):
-            if role in self.processes:
-                self.processes.pop(role).kill()
-            if role == "log":
-                self.member = None
+        """The other processes end with their supervisor."""
+        for role in roles if roles and "machine" not in roles else list(self.processes):
+            self._end(role)
+
+    def _end(self, role: str) -> None:
+        if role in self.processes:
+            self.processes.pop(role).kill()
+        if role == "log":
+            self.member = None
 
     def terminate(self) -> None:
         """SIGTERM to each process. The supervisor then starts none again."""
@@ -94,7 +103,7 @@ class Host:
             if process.on_sigterm:
                 process.call_soon(process.on_sigterm)
             else:
-                self.kill(role)
+                self._end(role)
 
     def lose_power(self) -> None:
         self.powered = False

@@ -59,6 +59,8 @@ class Process:
         self.alive = True
         self.resources: dict[Callable[[], object], None] = {}
         """What closes each thing that the kernel would close at its death."""
+        self.globals: dict[str, Any] = {}
+        """What a module of the product keeps for a whole process."""
         self.on_sigterm: Callable[[], object] | None = None
         self._booted_at = host.booted_at
         self._paused_until = 0.0

@@ -1,7 +1,7 @@
 """The replicas' invariants, against one replica that reads the whole log and never fails.
 
 - Whenever a worker reports a prefix, it believes just what that prefix says, however it was rebuilt.
-- No proposal stands at a prefix that holds a later change to the beliefs behind it.
+- No proposal stands at a prefix that holds a fact which explains its symptom.
 """
 
 import contextlib
@@ -9,7 +9,11 @@ from collections import defaultdict
 from collections.abc import Iterator
 from unittest import mock
 
+import msgspec
+
+from galewatch.evidence import premises
 from galewatch.gate.records import Report, unpack_record
+from galewatch.lab.simulation.process import current
 from galewatch.lab.simulation.timeline import Broken, Timeline
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy.world import Need, World
@@ -26,30 +30,22 @@ Claims = list[tuple[str, tuple[int, int] | None]]
 class ReplicaAudit:
     def __init__(self, timeline: Timeline) -> None:
         self._timeline = timeline
-        self._with_evidence = True
-        self._samples: dict[int, list[tuple[str, Need, float, Claims]]] = defaultdict(list)
+        self._samples: dict[int, list[tuple[str, Need, Claims]]] = defaultdict(list)
         """By prefix: what a worker believed about a need."""
 
-    def excuse_the_past(self) -> None:
-        """After a loss of beliefs. Grafting brings back what is believed, and not every citation."""
+    def forget(self) -> None:
+        """For when history has changed under the replicas, by a restore or by an entry set aside."""
         self._samples.clear()
-        self._with_evidence = False
-
-    def _claims(self, beliefs: Beliefs, need: Need, time: float) -> Claims:
-        within_s = beliefs.world.policy.actions[need.kind].reverts_deploy_within_s
-        if within_s is not None and time - beliefs.seen.releases(need.target)[0].ts > within_s:
-            return []  # Too old to matter, so compaction may have dropped it.
-        return [(one.claim, one.evidence if self._with_evidence else None) for one in beliefs.about(need)]
 
     @contextlib.contextmanager
     def watching(self) -> Iterator[None]:
         report = Stances.report
 
         def sampled(stances: Stances, worker: str, session: str, seq: int) -> Report:
-            if self._timeline.chance(_SAMPLED_SHARE):
-                world, time = stances._world, stances._time
+            if self._timeline.chance(_SAMPLED_SHARE) and not current().host.outsider:
+                world = stances._world
                 self._samples[stances.prefix] += [
-                    (worker, need, time, self._claims(stances._beliefs, need, time))
+                    (worker, need, _claims(stances._beliefs, need))
                     for kind, action in world.policy.actions.items()
                     for target in sorted(world.targets[action.target])
                     if not action.undoes and stances._seats(need := Need(kind, target))
@@ -59,37 +55,41 @@ class ReplicaAudit:
         with mock.patch.object(Stances, "report", sampled):
             yield
 
-    def check(self, entries: list[Entry], world: World) -> None:
+    def check(self, entries: list[Entry], world: World, set_aside: list[int]) -> None:
         standing, memory = _standing_proposals(entries), Memory(world, 0, world.groups)
         for entry in entries[1:]:
-            memory.replay([entry])
-            for worker, need, time, claims in self._samples.pop(entry.last, ()):
+            blank = msgspec.structs.replace(entry, kind=Kind.TICK, payload=b"")
+            memory.replay([blank if entry.index in set_aside else entry])
+            for worker, need, claims in self._samples.pop(entry.last, ()):
                 self._timeline.marks["replicas: beliefs were compared"] += 1
-                if claims != (true := self._claims(memory.beliefs, need, time)):
+                if claims != (true := _claims(memory.beliefs, need)):
                     raise Broken(
                         f"beliefs differ: at {entry.last} {worker} believes {claims}, and not {true}"
                     )
-            for worker, need, basis in standing.pop(entry.last, ()):
-                if basis < (changed_at := memory.beliefs.basis(need)):
+            for worker, need in standing.pop(entry.last, ()):
+                # Until its session ended, a worker may have had events from an entry that was then set aside.
+                if not set_aside and premises.explaining_fact(need, memory.beliefs.seen)[0] is not None:
                     raise Broken(
                         f"a prefix was restamped: {worker} stands by {need} at {entry.last}, "
-                        f"though its beliefs changed at {changed_at}"
+                        "though a fact explains it there"
                     )
 
 
-def _standing_proposals(entries: list[Entry]) -> dict[int, list[tuple[str, Need, int]]]:
-    """By prefix: each proposal that a report stood by there, with its worker and basis."""
-    standing: dict[int, list[tuple[str, Need, int]]] = defaultdict(list)
-    sessions: dict[str, tuple[int, dict[Seat, int]]] = {}
+def _claims(beliefs: Beliefs, need: Need) -> Claims:
+    return [(one.claim, one.evidence) for one in beliefs.about(need)]
+
+
+def _standing_proposals(entries: list[Entry]) -> dict[int, list[tuple[str, Need]]]:
+    """By prefix: each proposal that a report stood by there, with its worker."""
+    standing: dict[int, list[tuple[str, Need]]] = defaultdict(list)
+    sessions: dict[str, tuple[int, dict[Seat, None]]] = {}
     for entry in entries:
         if entry.kind is Kind.RECORD and isinstance(report := unpack_record(entry.payload), Report):
-            seq, bases = sessions.get(report.session, (0, {}))
+            seq, seats = sessions.get(report.session, (0, {}))
             if report.seq > seq:
-                sessions[report.session] = report.seq, bases
+                sessions[report.session] = report.seq, seats
                 for withdrawal in report.withdrawals:
-                    bases.pop(Seat(withdrawal.need, withdrawal.second), None)
-                bases.update((Seat(p.need, p.second), p.basis) for p in report.proposals)
-                standing[report.prefix] += [
-                    (report.worker, seat.need, basis) for seat, basis in bases.items()
-                ]
+                    seats.pop(Seat(withdrawal.need, withdrawal.second), None)
+                seats.update(dict.fromkeys(Seat(p.need, p.second) for p in report.proposals))
+                standing[report.prefix] += [(report.worker, seat.need) for seat in seats]
     return standing

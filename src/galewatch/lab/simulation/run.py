@@ -12,6 +12,7 @@ import xxhash
 
 from galewatch.lab.simulation.branches import counting_branches
 from galewatch.lab.simulation.changes import Changes
+from galewatch.lab.simulation.disasters import Disasters
 from galewatch.lab.simulation.disk_drills import fill_all, wipe_each_in_turn
 from galewatch.lab.simulation.log_stage import LogStage
 from galewatch.lab.simulation.nemesis import RECOVERY_S, Nemesis
@@ -19,6 +20,7 @@ from galewatch.lab.simulation.sandbox import narrating
 from galewatch.lab.simulation.stage import PROGRESS_S, Stage
 from galewatch.lab.simulation.system_stage import SystemStage, system_stage
 from galewatch.lab.simulation.timeline import Broken, Timeline
+from galewatch.log import ranges
 
 _LAST_STORM_S = 5.0
 
@@ -27,6 +29,7 @@ class Scope(enum.StrEnum):
     LOG = "log"
     SYSTEM = "system"
     CHANGES = "changes"
+    DISASTERS = "disasters"
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -77,9 +80,12 @@ async def _tell(stage: Stage, scope: Scope) -> None:
     for machine in stage.configured:
         stage.add_host(machine)
     await stage.open()
-    if scope is Scope.CHANGES:
+    if scope in (Scope.CHANGES, Scope.DISASTERS):
         assert isinstance(stage, SystemStage)
-        await Changes(stage, nemesis).make_some()
+        if scope is Scope.CHANGES:
+            await Changes(stage, nemesis).make_some()
+        else:
+            await Disasters(stage, nemesis).suffer_one()
         stage.storm_s = _LAST_STORM_S
     elif timeline.chance(0.9):
         await nemesis.await_recovery()
@@ -101,7 +107,7 @@ async def _tell(stage: Stage, scope: Scope) -> None:
     index = stage.audit.head.index
     for host in stage.log_hosts:
         host.lose_power()
-        host.programs = {"log": host.programs["log"]}
+        host.programs = {role: run for role, run in host.programs.items() if role in ("machine", "log")}
         host.start()
     for host in stage.log_hosts:
         await _read_back(stage, host.name, index)
@@ -112,8 +118,13 @@ async def _read_back(stage: Stage, name: str, index: int) -> None:
 
     def holds_all() -> bool:
         nonlocal reached
-        while reached < index and (entries := stage.read(host, reached + 1)):
-            reached = entries[-1].index
+        while reached < index:
+            if ranges.contains(stage.lost, reached + 1):
+                reached += 1
+            elif entries := stage.read(host, reached + 1):
+                reached = entries[-1].index
+            else:
+                break
         return reached >= index
 
     await stage.demand(f"{name} should hold all {index} entries", holds_all, stage.timeline.now + PROGRESS_S)

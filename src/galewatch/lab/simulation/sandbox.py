@@ -1,13 +1,15 @@
 """Points the few ways in which the product's processes reach the world at the simulated one.
 
 Sockets, timers and threads go through the event loop, and need nothing here. What is left is the clock,
-chance, aiohttp's own dialling, and the log's disk. Checkpoints stay real files, in a scratch folder.
+chance, aiohttp's own dialling, child processes, and the log's disk.
+ Seals stay real files, in a scratch folder.
 """
 
 import asyncio
 import contextlib
 import logging
 import random
+from collections import UserDict
 from collections.abc import Iterator
 from pathlib import Path
 from types import SimpleNamespace
@@ -17,6 +19,7 @@ from unittest import mock
 import aiohttp
 from aiohttp.client_proto import ResponseHandler
 
+from galewatch.cluster.config import Site
 from galewatch.lab.simulation.audit import Audit
 from galewatch.lab.simulation.disk import SimulatedDisk
 from galewatch.lab.simulation.process import current
@@ -37,6 +40,31 @@ class _Connector(aiohttp.BaseConnector):
         return protocol
 
 
+class _PerProcess(UserDict[str, Any]):
+    def __init__(self) -> None:
+        pass
+
+    def __getattr__(self, name: str) -> dict[str, Any]:
+        if name != "data":
+            raise AttributeError(name)
+        return current().globals
+
+
+async def _oversee(role: str, _: Site) -> None:
+    """The host starts processes. A supervisor only has the last word, and ends one for good."""
+    supervisor = current()
+    try:
+        await asyncio.Future[None]()
+    finally:
+        if supervisor.alive:
+            supervisor.host.programs.pop(role)
+            supervisor.timeline.after(0, supervisor.host.kill, role)
+
+
+async def _no_local_socket(*_: object, **__: object) -> object:
+    return SimpleNamespace(close=lambda: None)
+
+
 @contextlib.contextmanager
 def sandbox(timeline: Timeline, audit: Audit) -> Iterator[None]:
     seed = random.Random.seed
@@ -49,7 +77,7 @@ def sandbox(timeline: Timeline, audit: Audit) -> Iterator[None]:
 
         def take_work(self) -> Work:
             work = super().take_work()
-            if current().alive:
+            if current().alive and not current().host.outsider:
                 audit.inspect(current().host, self)
             return work
 
@@ -67,7 +95,13 @@ def sandbox(timeline: Timeline, audit: Audit) -> Iterator[None]:
         "secrets.token_bytes": timeline.rng.randbytes,
         "random.Random.seed": seed_from_timeline,
         "aiohttp.TCPConnector": _Connector,
+        "random.SystemRandom": random.Random,
+        "os.fsync": lambda _: None,
+        "signal.setitimer": lambda *_: None,
         "os.nice": lambda _: 0,
+        "asyncio.start_unix_server": _no_local_socket,
+        "galewatch.node.children.run": _oversee,
+        "galewatch.wire.instances._live": _PerProcess(),
         "gc.freeze": lambda: None,
         "sys.setswitchinterval": lambda _: None,
         "galewatch.log.server.Folder": open_folder,

@@ -14,6 +14,7 @@ from galewatch.lab.simulation.network import Network
 from galewatch.lab.simulation.timeline import Broken, Timeline
 from galewatch.log import segment
 from galewatch.log.entries import Entry
+from galewatch.log.ranges import Ranges
 from galewatch.log.segment import Segment, Span
 from galewatch.log.settings import Settings
 
@@ -43,6 +44,8 @@ class Stage(abc.ABC):
         """The machines in the operator's copy of the cluster's folder."""
         self.hosts: list[Host] = []
         """The machines that are in service."""
+        self.lost: Ranges = []
+        """The entries that no backup held."""
         rng = timeline.rng
         # Small limits make a short run seal segments, send snapshots and fill windows.
         self.settings = Settings(

@@ -2,24 +2,36 @@
 
 import asyncio
 import contextlib
+import shutil
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
 from unittest import mock
 
-from galewatch.actuators.base import Attempt, Outcome
+import msgspec
+
+from galewatch.actuators.base import Attempt, Reply
 from galewatch.actuators.webhook import Webhook
 from galewatch.cluster.config import ZONES, Machine
 from galewatch.lab.simulation.clients import INVENTORY
 from galewatch.lab.simulation.host import Host
-from galewatch.lab.simulation.process import current
-from galewatch.lab.simulation.stage import Fault
+from galewatch.lab.simulation.process import Process, current
+from galewatch.lab.simulation.stage import PORT, Fault
+from galewatch.lab.simulation.timeline import Broken
 
 if TYPE_CHECKING:
     from galewatch.lab.simulation.system_stage import SystemStage
 
+TARGET_PORTS = PORT, PORT + 1
+"""Two actuators for one fleet, of which neither knows what the other was sent."""
+_WAIT_FOR_A_CALL_S = 10.0
+
 
 def address(machine: Machine) -> str:
     return f"{machine.name}={machine.host}:{machine.port}"
+
+
+def _fail(why: str) -> None:
+    raise Broken(why)
 
 
 class SystemFaults:
@@ -28,6 +40,8 @@ class SystemFaults:
         self.ambush_share = self._rng.choice([0, 0.1, 0.4])
         self.retracts_premises = self._timeline.chance(0.25)
         """Otherwise only evidence that no action reads is retracted."""
+        self._callers: list[Process] = []
+        """The executors that are in a call."""
         self._change: asyncio.Task[object] | None = None
 
     def all(self) -> list[Fault]:
@@ -35,6 +49,8 @@ class SystemFaults:
             self._add_or_remove_machine,
             self._cut_off_the_target,
             self._retract,
+            self._move_the_actuator,
+            self._start_a_twin,
         ]
 
     async def _add_or_remove_machine(self) -> None:
@@ -64,6 +80,42 @@ class SystemFaults:
         await asyncio.sleep(self._timeline.between(0.5, stage.fault_s_max))
         stage.network.cuts -= cut
 
+    async def _move_the_actuator(self) -> None:
+        """In mid-action if one comes soon. Its executor may die too, so that another must settle it."""
+        stage, timeline = self._stage, self._timeline
+        deadline = timeline.now + _WAIT_FOR_A_CALL_S
+        while not self._callers and timeline.now < deadline:
+            await asyncio.sleep(0.05)
+        url = f"http://target:{self._rng.choice(TARGET_PORTS)}"
+        timeline.mark("fault: actuator moved" + " in mid-action" * bool(self._callers), url)
+        if self._callers and timeline.chance(0.5):
+            timeline.after(0, self._callers[0].host.crash, self._callers[0])
+        order = {"name": "actuator", "value": url, "key": f"k{next(timeline.serials)}"}
+        await stage.clients.order("POST", "settings", order)
+
+    async def _start_a_twin(self) -> None:
+        """A copy of a whole machine, at another address. It may or may not know that it has moved."""
+        stage, timeline = self._stage, self._timeline
+        real = self._rng.choice(stage.log_hosts)
+        twin = Host(f"{real}-twin-{next(timeline.serials)}", stage.network)
+        timeline.mark("fault: twin started", twin)
+        machine = stage.machines[real.name]
+        if timeline.chance(0.5):
+            machine = msgspec.structs.replace(machine, host=twin.name)
+        twin.configured = [machine if one.name == real.name else one for one in real.configured]
+        twin.outsider = True
+        stage.equip(twin, machine)
+        twin.disk.restore(real.disk.image())
+        twin.witness.restore(real.witness.image())
+        if stage.data(real).exists():
+            shutil.copytree(stage.data(real), stage.data(twin))
+        twin.start()
+        try:
+            await asyncio.sleep(timeline.between(2, 2 * stage.fault_s_max))
+        finally:
+            twin.stays_down = True
+            timeline.after(0, twin.lose_power)
+
     async def _retract(self) -> None:
         rng, clients = self._rng, self._stage.clients
         host, tenant = rng.choice(INVENTORY.hosts[:8]).id, rng.choice(INVENTORY.tenants[:-1]).id
@@ -89,11 +141,18 @@ class SystemFaults:
         """Freezes or kills executors between the claim and the call, and between the call and the result."""
         execute = Webhook.execute
 
-        async def ambushed(webhook: Webhook, attempt: Attempt) -> Outcome:
+        async def ambushed(webhook: Webhook, attempt: Attempt) -> Reply:
+            process = current()
+            if process.host.outsider:
+                self._timeline.after(0, _fail, f"an outsider acted: {process.host} sent {attempt.id}")
             await self._ambush("before")
-            outcome = await execute(webhook, attempt)
+            self._callers.append(process)
+            try:
+                reply = await execute(webhook, attempt)
+            finally:
+                self._callers.remove(process)
             await self._ambush("after")
-            return outcome
+            return reply
 
         with mock.patch.object(Webhook, "execute", ambushed):
             yield

@@ -6,10 +6,12 @@ Clients see it only through HTTP, and what they saw goes to the same checker tha
 import asyncio
 import contextlib
 import importlib
+import secrets
 import tempfile
 import time
 from collections.abc import Iterator
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from unittest import mock
 
@@ -22,18 +24,20 @@ from galewatch.lab.check import record
 from galewatch.lab.check.judge import judge
 from galewatch.lab.check.promises import Check
 from galewatch.lab.fleet.target import MockTarget, Quirk
+from galewatch.lab.simulation.calls import check_calls
 from galewatch.lab.simulation.clients import CANARY, INVENTORY, Clients
-from galewatch.lab.simulation.gates import GateAudit, check_voters
+from galewatch.lab.simulation.gates import GateAudit, check_voters, entries_set_aside
 from galewatch.lab.simulation.host import Host
 from galewatch.lab.simulation.process import Process
 from galewatch.lab.simulation.replicas import ReplicaAudit
 from galewatch.lab.simulation.sandbox import sandbox
 from galewatch.lab.simulation.stage import PORT, PROGRESS_S, Fault, Stage
-from galewatch.lab.simulation.system_faults import SystemFaults, address
+from galewatch.lab.simulation.system_faults import TARGET_PORTS, SystemFaults, address
 from galewatch.lab.simulation.timeline import EPOCH, Broken, Timeline
 from galewatch.log import server
 from galewatch.log.entries import Kind
 from galewatch.node.children import MODULES
+from galewatch.node.supervisor import Supervisor
 from galewatch.policy.parse import default_policy_text
 from galewatch.replica import worker
 
@@ -46,6 +50,12 @@ _BLIND_TO_RETRACTIONS = {
     Check.NEED_DECIDED.name,
 }
 """The checker counts evidence that was retracted, so these say nothing once a premise has been."""
+_BLIND_TO_SETTING_ASIDE = _BLIND_TO_RETRACTIONS | {
+    check.name
+    for check in Check
+    if check.promise == "P5" or check in (Check.MAJORITY, Check.CONTROLS_CURRENT)
+}
+"""Nor does it know that an entry was skipped, or of the stop that follows."""
 
 
 @contextlib.contextmanager
@@ -73,6 +83,10 @@ def system_stage(timeline: Timeline) -> Iterator["SystemStage"]:
         yield stage
 
 
+def _open(target: MockTarget, process: Process) -> None:
+    process.run(target.__aenter__())
+
+
 class SystemStage(Stage):
     clients: Clients
 
@@ -87,34 +101,68 @@ class SystemStage(Stage):
             ReplicaAudit(timeline),
             SystemFaults(self),
         )
-        self._folder, self._record = folder, folder / "record"
+        self.folder, self._record = folder, folder / "record"
+        self.targets: list[MockTarget] = []
+        self._restored = False
         for _ in range(rng.choice([0, 0, 0, 0, 1, ZONES])):
             self.configured.append(self.new_machine(len(self.configured) % ZONES, holds_log=False))
         median_s, error = timeline.between(0.05, 1), rng.choice([0, 0, 0.05, 0.2])
         reasoner = ReasonerSettings(median_s, 4 * median_s, error, seed=rng.getrandbits(32))
-        self._cluster = Cluster(
+        self.cluster = Cluster(
             1, "simulated", [], "token", "secret", False, reasoner, f"http://target:{PORT}"
         )
         (folder / "policy.yaml").write_bytes(default_policy_text())
         (folder / "inventory.json").write_bytes(msgspec.json.encode(INVENTORY))
 
+    @property
+    def calls_made(self) -> int:
+        return sum(len(target.executes) for target in self.targets)
+
+    def data(self, host: Host) -> Path:
+        return self.folder / "data" / host.name
+
+    def site(self, host: Host, machine: Machine) -> Site:
+        assert host.cluster is not None
+        cluster = msgspec.structs.replace(host.cluster, machines=host.configured)
+        return Site(self.folder, cluster, machine, self.data(host), host.instance)
+
     def equip(self, host: Host, machine: Machine) -> None:
-        data = host.checkpoints = self._folder / "data" / host.name
+        host.checkpoints, host.cluster = self.data(host), self.cluster
 
         def serve(process: Process) -> None:
-            cluster = msgspec.structs.replace(self._cluster, machines=host.configured)
-            site, role = Site(self._folder, cluster, machine, data), process.role
-            data.mkdir(parents=True, exist_ok=True)
-            process.run(self._serve_log(site, host) if role == "log" else _SERVES[role](site))
+            if process.role == "machine":
+                host.instance = secrets.token_hex(8)
+            site = self.site(host, machine)
+            site.data.mkdir(parents=True, exist_ok=True)
+            process.run(self._serve(process.role, site, host))
 
-        for role in ["log", "gate"] * machine.holds_log + ["replicas", "executor", "gateway"]:
+        for role in ["machine", *["log", "gate"] * machine.holds_log, "replicas", "executor", "gateway"]:
             host.programs[role] = serve
 
-    async def _serve_log(self, site: Site, host: Host) -> None:
-        try:
-            await server.serve(site, self.settings)
-        except SystemExit:
-            self.timeline.after(0, host.kill, "log")
+    def leave_out(self, host: Host) -> None:
+        self.hosts.remove(host)
+        host.outsider = True
+
+    def start_over(self, index: int) -> None:
+        """Starts every machine on a history that is the old one as far as that entry, at least."""
+        self._restored = True
+        self.audit.rewind(index)
+        self.gates.forget()
+        self.replicas.forget()
+        self.clients = Clients(self, self.cluster.token, producers="cd")
+        for host in self.hosts:
+            host.start()
+
+    async def _serve(self, role: str, site: Site, host: Host) -> None:
+        if role == "machine":
+            await Supervisor(site).run()
+        elif role == "log":
+            try:
+                await server.serve(site, self.settings)
+            except SystemExit:
+                self.timeline.after(0, host.kill, "log")
+        else:
+            await _SERVES[role](site)
 
     async def open(self) -> None:
         timeline, members = self.timeline, [host.name for host in self.log_hosts]
@@ -122,18 +170,23 @@ class SystemStage(Stage):
         record.start_record(
             self._record, record.Run(1, INVENTORY, "settles" if settles else "cannot_settle", members)
         )
-        target = MockTarget(
-            self._record,
-            port=PORT,
-            settles=settles,
-            accepts_early=timeline.chance(0.3),
-            quirks={quirk: timeline.rng.choice([0, 0.03, 0.15]) for quirk in Quirk},
-            seed=timeline.rng.getrandbits(32),
-        )
+        accepts_early = timeline.chance(0.3)
+        quirks = {quirk: timeline.rng.choice([0, 0.03, 0.15]) for quirk in Quirk}
         host = Host("target", self.network)
-        host.programs["target"] = lambda process: process.run(target.__aenter__())
+        for port in TARGET_PORTS:
+            seed = timeline.rng.getrandbits(32)
+            target = MockTarget(
+                self._record,
+                port=port,
+                settles=settles,
+                accepts_early=accepts_early,
+                quirks=quirks,
+                seed=seed,
+            )
+            self.targets.append(target)
+            host.programs[f"target {port}"] = partial(_open, target)
         host.start()
-        self.clients = Clients(self, self._cluster.token)
+        self.clients = Clients(self, self.cluster.token)
 
     @property
     def takes_orders(self) -> bool:
@@ -154,7 +207,7 @@ class SystemStage(Stage):
         deadline = timeline.now + PROGRESS_S
         surge = [{"tenant": CANARY, "signal": "quota_used", "value": 2}] * 3
         await self.demand_end("an acknowledgement", clients.send(CANARY, surge), deadline)
-        if self._cluster.reasoner.error:
+        if self.cluster.reasoner.error:
             # Replicas that disagree may need all the time that a slot has.
             deadline = timeline.now + PROGRESS_S
 
@@ -168,22 +221,37 @@ class SystemStage(Stage):
     async def close(self) -> None:
         clients, whole_at = self.clients, time.time()
         clients.hosts = self.hosts
-        pages = await self.demand_end("the last reads", clients.finish(), self.timeline.now + _LAST_READS_S)
+        deadline = self.timeline.now + _LAST_READS_S
+        await self.demand_end("the last reads", clients.finish(), deadline)
         targets = record.Record.load(self._record)
+        pages = [] if self._restored else await self.demand_end("the log", clients.read_log(), deadline)
         outages = [record.Fault("storm", EPOCH, whole_at, targets.run.log_machines)]
         if jumps := self.timeline.marks["fault: clock jump"]:
             outages.append(record.Fault("clock", EPOCH, whole_at, [], clocks=jumps))
-        check_voters(self.audit.entries)
-        self._judge(record.Record(targets.run, [*targets.seen, *clients.recorder.seen, *outages], pages))
-        self.replicas.check(self.audit.entries, self.gates.check(self.audit.entries).world)
+        entries = self.audit.entries
+        set_aside = entries_set_aside(entries)
+        check_voters(entries, set_aside)
+        if self._restored:  # The checker judges only one history, from its start.
+            check_calls(targets.all(record.Execute))
+        else:
+            seen = [*targets.seen, *clients.recorder.seen, *outages]
+            self._judge(record.Record(targets.run, seen, pages), bool(set_aside))
+        self.replicas.check(entries, self.gates.check(entries, set_aside).world, set_aside)
         self._count_records()
 
-    def _judge(self, seen: record.Record) -> None:
+    def _judge(self, seen: record.Record, set_aside: bool) -> None:
         marks, verdict, faults = self.timeline.marks, judge(seen), self.faults
+        blind = (
+            _BLIND_TO_SETTING_ASIDE
+            if set_aside
+            else _BLIND_TO_RETRACTIONS
+            if faults.retracts_premises
+            else ()
+        )
         for violation in verdict.violations:
-            if not (faults.retracts_premises and violation.check in _BLIND_TO_RETRACTIONS):
+            if violation.check not in blind:
                 raise Broken(f"{violation.promise} {violation.check}: {violation.evidence}")
-        if verdict.wrong and not (self._cluster.reasoner.error or faults.retracts_premises):
+        if verdict.wrong and not (self.cluster.reasoner.error or blind):
             raise Broken(f"a faultless reasoner acted on a look-alike: decision {verdict.wrong[0]}")
         answers = [answer for batch in seen.all(record.Batch) for answer in batch.answers]
         for call in *answers, *seen.seen:
