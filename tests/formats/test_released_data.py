@@ -3,13 +3,12 @@
 import json
 import shutil
 
-from tests.formats.fixtures import rewrite, started, unpack
-
 from msgspec.structs import replace
 
 from galewatch.cluster.config import PORTS_PER_MACHINE, load_cluster
 from galewatch.lab.bench.ports import free_ports
 from tests.cluster import samples, webhook
+from tests.formats.fixtures import rewrite, started, unpack
 from tests.formats.freeze import BATCH, digest
 
 

@@ -1,14 +1,15 @@
 """The file was saved by 0.4.0's fold, after nine events: three bad `hw_errors` of h0, a good one of h1,
 `burn_in` on h2, a deploy of v2, and three bad `error_rate`s on h0."""
 
+import math
 from pathlib import Path
 
 import msgspec
 import pytest
 
+from galewatch.evidence.facts import Fact, Statement
 from galewatch.evidence.variants import Origin, variant
-from galewatch.gate.clock import Clock
-from galewatch.migrate.evidence import convert
+from galewatch.migrate.evidence import Recovered, convert
 from galewatch.migrate.old_gate.observations import Observed
 from tests.evidence.stage import START, Stage, edited
 
@@ -18,7 +19,8 @@ OLD = msgspec.msgpack.decode(Path(__file__).with_name("observed-0.4.0.msgpack").
 def converted(policy=None):
     stage = Stage(policy)
     stage.head = 9
-    stage.seen.restore(convert(stage.world, OLD, Clock(position=9, time=stage.time), {6: ["service_errors"]}))
+    facts = {stage.series("burn_in", "h2"): Fact((Statement(-math.inf, 5, -math.inf, 1),))}
+    stage.seen.restore(convert(stage.world, OLD, stage.time, Recovered({6: ["service_errors"]}, facts)))
     stage.restart()
     return stage
 

@@ -5,16 +5,16 @@ They kept no samples, so a run that was under way starts afresh, and no action i
 
 import math
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 
 import numpy as np
 
 from galewatch.evidence.conditions import CLEAR, FIRING, LONG_AGO, Machine
-from galewatch.evidence.facts import Fact, Statement
+from galewatch.evidence.facts import Fact
 from galewatch.evidence.observations import Observations, Observed
 from galewatch.evidence.releases import Notice, bounded
 from galewatch.evidence.tracks import Cell, Track
 from galewatch.evidence.variants import UNLABELLED, Origin
-from galewatch.gate.clock import Clock
 from galewatch.migrate.old_gate import observations as old_gate
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.world import World
@@ -25,10 +25,16 @@ class _Unwatched:
         pass
 
 
-def convert(
-    world: World, old: old_gate.Observed, clock: Clock, failing: Mapping[int, Sequence[str]]
-) -> Observed:
-    """`failing` is by a deploy's position: the conditions that were firing just before it."""
+@dataclass
+class Recovered:
+    """What 0.4.0's gate did not keep, and today's needs."""
+
+    failing: Mapping[int, Sequence[str]]
+    """By a deploy's position: the conditions that were firing just before it."""
+    facts: Mapping[int, Fact]
+
+
+def convert(world: World, old: old_gate.Observed, time: float, recovered: Recovered) -> Observed:
     seen = Observations(world, _Unwatched())
     newest, changed = np.frombuffer(old.columns).reshape(-1, 2).T
     for series, (latest, before) in old.deploys.items():
@@ -37,10 +43,10 @@ def convert(
                 Notice(bounded(before.version), -math.inf, before.position),
                 Notice(
                     bounded(latest.version),
-                    min(latest.ts, clock.time),
+                    min(latest.ts, time),
                     latest.position,
                     latest.ts,
-                    tuple(failing.get(latest.position, ())),
+                    tuple(recovered.failing.get(latest.position, ())),
                 ),
             )
     for signal, declared in world.policy.signals.items():
@@ -51,11 +57,8 @@ def convert(
             seen.note(series, at := int(changed[series]))
             if declared.role == "sample":
                 seen.tracks.recovered[series] = at
-            elif series in old.facts:
-                stated = Statement(-math.inf, at, -math.inf, old.facts[series], (at, clock.position))
-                seen.facts[series] = Fact((stated,))
-            elif declared.role == "fact":  # It was retracted, and the gate did not keep what that left.
-                seen.facts[series] = Fact((), (1, at))
+            elif series in recovered.facts:
+                seen.facts[series] = recovered.facts[series]
     for cell in old.cells:
         if cell.state is not CLEAR and seen.tracks.rows_of(cell.series):
             _add_cell(seen, cell)

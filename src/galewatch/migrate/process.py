@@ -13,6 +13,8 @@ from galewatch.gate.history.rows import Row
 from galewatch.gate.server.handover import write_first_seal
 from galewatch.log.client import LogClient
 from galewatch.migrate import history, settings, state
+from galewatch.migrate.evidence import Recovered
+from galewatch.migrate.facts import find_facts
 from galewatch.migrate.failing import find_failing
 from galewatch.migrate.old_gate.actions import Act
 from galewatch.migrate.old_gate.gate import EarlierRules
@@ -43,8 +45,8 @@ async def _convert(site: Site, client: LogClient) -> None:
     asking = asyncio.create_task(settings.ask_everyone(site))
     replayed = await replay(site.data, client)
     old = replayed.gate
-    failing = await find_failing(old, client)
-    gate = state.convert(old, replayed.ended, failing, settings.reconcile(site, await asking))
+    recovered = Recovered(await find_failing(old, client), find_facts(site.data, old))
+    gate = state.convert(replayed, recovered, settings.reconcile(site, await asking))
     decisions = chain(history.decisions(site.data, replayed.stored_decisions), old.decisions)
     seal = write_first_seal(site.data, gate, decisions, _action_rows(list(replayed.ended.values())))
     log.info(

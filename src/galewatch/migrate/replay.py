@@ -33,6 +33,8 @@ class Replayed:
     stored_decisions: int
     """How many are to be read from the stored history. The gate has made the rest again."""
     ended: dict[str, Act]
+    upgraded_at: float
+    """The log time of the first entry after the hand-over."""
 
 
 def is_old(entry: Entry) -> bool:
@@ -41,7 +43,7 @@ def is_old(entry: Entry) -> bool:
 
 
 async def replay(data: Path, client: LogClient) -> Replayed:
-    saved, ended = checkpoint.read(data, Checkpoint), {}
+    saved, ended = checkpoint.read(data, "gate", Checkpoint), {}
     try:
         if saved:
             await _check_in_log(saved.memory.clock, client)
@@ -60,7 +62,7 @@ async def replay(data: Path, client: LogClient) -> Replayed:
             gate.apply(some)
             done += len(some)
         if len(old) < len(entries):
-            return Replayed(gate, began_at, stored_decisions, ended | gate.ended)
+            return Replayed(gate, began_at, stored_decisions, ended | gate.ended, entries[len(old)].time)
 
 
 async def _check_in_log(clock: Clock, client: LogClient) -> None:

@@ -26,6 +26,8 @@ class Settings:
     """What most machines had."""
     disputes: dict[SettingName, str]
     """For each on which they disagree: who had what."""
+    only_actuator: str | None = None
+    """The actuator, if every machine called the same one, whatever its password."""
 
 
 async def ask_everyone(site: Site) -> dict[str, Written]:
@@ -52,6 +54,8 @@ def reconcile(site: Site, answers: dict[str, Written]) -> Settings:
             settings.values[name] = usual
         if len(set(had.values())) > 1:
             settings.disputes[name] = "; ".join(f"{who} has {text or 'none'}" for who, text in had.items())
+        if name == "actuator" and len({credentials.address_of(text) for text in had.values() if text}) == 1:
+            settings.only_actuator = usual or max(had.values())
     return settings
 
 

@@ -14,8 +14,8 @@ from galewatch.gate.partition.partition import PartitionState
 from galewatch.gate.records import Setting
 from galewatch.migrate import evidence
 from galewatch.migrate.bounds import Bounded, within_bounds
-from galewatch.migrate.old_gate.actions import Act
 from galewatch.migrate.old_gate.gate import OldGate
+from galewatch.migrate.replay import Replayed
 from galewatch.migrate.settings import Settings
 from galewatch.migrate.targets import TargetConverter
 from galewatch.policy.world import split_key
@@ -26,10 +26,14 @@ NOWHERE = "unknown"
 _PLACES_SHOWN = 5
 
 
-def convert(old: OldGate, ended: dict[str, Act], failing: dict[int, list[str]], settings: Settings) -> Gate:
-    """`failing` is what `find_failing` gives. Votes and open slots are not kept: the replicas vote again."""
+def convert(replayed: Replayed, recovered: evidence.Recovered, settings: Settings) -> Gate:
+    """Votes and open slots are not kept: the replicas vote again.
+
+    It decides nothing. Every target is due at the first step, when the arbiter has heard the evidence.
+    """
+    old = replayed.gate
     bounded, clock = within_bounds(old.world, old.memory.policy_text), old.clock
-    world, converter = bounded.world, TargetConverter(old, ended, bounded.world)
+    world, converter = bounded.world, TargetConverter(replayed, bounded.world)
     memory = _memory(old, bounded.policy_text)
     for hold, position in converter.vetoes():
         memory.controls.hold(hold, position)
@@ -42,13 +46,12 @@ def convert(old: OldGate, ended: dict[str, Act], failing: dict[int, list[str]], 
     }
     due = {need for series, _ in old.seen.cells for need in world.needs_reading(series)}
     due.update(need for key in targets for need in world.needs_on(*split_key(key)))
-    observed = evidence.convert(world, old.seen.save(), clock, failing)
+    observed = evidence.convert(world, old.seen.save(), clock.time, recovered)
     partition = PartitionState(observed, due=sorted(due), time=clock.time)
     saved = Checkpoint(2, world.packed, memory, partition, ArbiterState(targets, cases))
     gate = Gate(msgspec.msgpack.encode(saved))
     _take_settings(gate, settings)
     _report(gate, old, bounded, settings)
-    gate.arbiter.postpone()
     return gate
 
 
@@ -89,7 +92,7 @@ def _take_settings(gate: Gate, settings: Settings) -> None:
     """0.4.0 did not log where a claim was sent. That is known only if every machine had the same actuator."""
     for name, value in settings.values.items():
         gate.arbiter.orders.obey(Setting(name, value, author=AUTHOR))
-    actuator = None if "actuator" in settings.disputes else settings.values.get("actuator")
+    actuator = settings.only_actuator
     for act in list(gate.arbiter.targets.live.values()):
         if act.state != "pending":
             note = "nobody knows which actuator it was sent to"

@@ -10,8 +10,8 @@ from galewatch.gate.arbiter.targets import Force, Past, TargetState
 from galewatch.gate.clock import Moment
 from galewatch.gate.records import Hold
 from galewatch.migrate.old_gate import actions as old
-from galewatch.migrate.old_gate.gate import OldGate
 from galewatch.migrate.old_gate.premises import symptoms_since
+from galewatch.migrate.replay import Replayed
 from galewatch.policy.world import Need, World, split_key
 
 
@@ -22,16 +22,18 @@ def convert_act(act: old.Act) -> Act:
 
 
 class TargetConverter:
-    def __init__(self, gate: OldGate, ended: dict[str, old.Act], world: World) -> None:
+    def __init__(self, replayed: Replayed, world: World) -> None:
+        gate, ended, self._upgraded_at = replayed.gate, replayed.ended, replayed.upgraded_at
         self._gate, self._clock, self._ended, self._world = gate, gate.clock, ended, world
         self._by_target: dict[str, list[old.Act]] = {}
         for act in sorted(ended.values(), key=lambda act: act.fence):
             self._by_target.setdefault(act.key, []).append(act)
 
     def state(self, key: str, dossier: old.Dossier) -> TargetState:
+        """0.4.0 had no deadlines, so that of an unfinished action counts from the upgrade."""
         live = dossier.unfinished
         return TargetState(
-            unfinished=replace(convert_act(live), waiting_since=self._clock.time) if live else None,
+            unfinished=replace(convert_act(live), waiting_since=self._upgraded_at) if live else None,
             past=self._past(key, dossier),
             in_force=self._in_force(key, dossier),
             rollbacks=self._rollbacks(key, dossier),
