@@ -20,7 +20,7 @@ from tests.cluster import small_inventory
         ),
         ("clears: {below: 1}", "clears: {below: 11}", "conditions.host_faulty.clears: one value could both"),
         ("fires: {above: 10}", "fires: {abve: 10}", "conditions.host_faulty: .*unknown field `abve`"),
-        ("fires: {above: 10}", "fires: {above: .nan}", "conditions.host_faulty.fires: give exactly one"),
+        ("fires: {above: 10}", "fires: {above: .nan}", "conditions.host_faulty: Expected `float`"),
         (
             "host_faulty, is: firing",
             "tenant_surge, is: firing",

@@ -90,9 +90,5 @@ class Aftercare:
                 yield Cause(f"silent under {kind}", summary, {"action": force.action, "target": target})
 
     def _is_spent(self, need: Need, force: Force) -> bool:
-        """An action with no undo counts until its symptom has gone, or for good if it was left half done."""
-        if need.kind in self._world.undos or (
-            force.half_done and self._world.policy.actions[need.kind].target == "host"
-        ):
-            return False
-        return self._cases[need].level.has_gone
+        """An action with no undo counts until its symptom has gone. A half-done one must be resolved."""
+        return need.kind not in self._world.undos and not force.half_done and self._cases[need].level.has_gone
