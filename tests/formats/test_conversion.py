@@ -23,6 +23,7 @@ from galewatch.migrate.failing import find_failing
 from galewatch.migrate.old_gate.gate import EarlierRules
 from galewatch.migrate.old_gate.slots import Slots
 from galewatch.migrate.replay import replay
+from galewatch.migrate.runs import find_runs
 from galewatch.migrate.settings import Settings
 from tests.formats.fixtures import unpack
 
@@ -81,7 +82,9 @@ def replayed(folder, name, log=None):
 def converted(folder, name, log=None):
     done, log = replayed(folder, name, log), log or Log(folder)
     failing = asyncio.run(find_failing(done.gate, log))
-    recovered = Recovered(failing, find_facts(folder / "data" / name, done.gate))
+    recovered = Recovered(
+        failing, find_facts(folder / "data" / name, done.gate), asyncio.run(find_runs(done.gate, log))
+    )
     return Gate(state.convert(done, recovered, ACTUATOR).checkpoint())
 
 
@@ -136,6 +139,19 @@ def test_a_checkpoint_and_the_whole_log_lead_to_the_same_state(folder):
         return gate.memory, gate.arbiter.state, seen.tracks.by_series, seen.save().rows.tobytes()
 
     assert parts(converted(folder, "n1")) == parts(converted(folder, "n4")) == parts(converted(folder, "n5"))
+
+
+def test_every_condition_keeps_its_state_and_its_run(folder):
+    old, gate = replayed(folder, "n1").gate, converted(folder, "n1")
+    seen, time = gate.partition.seen, gate.clock.time
+    cells = [cell for cell in old.seen.cells.values() if gate.world.present[cell.series]]
+    for cell in cells:
+        assert seen.reading(cell.series, cell.condition, time).state == cell.state
+        turning = seen.tracks.track(cell.series, cell.series).cells[cell.condition].now.toward
+        assert turning == (cell.toward if cell.runs else None)
+    (h70,) = gate.world.series_about("hw_errors", "host", "h70")
+    assert time - 60 < seen.run_dated(h70, "host_faulty") < time
+    assert any(cell.runs for cell in cells)
 
 
 def test_a_checkpoint_of_another_history_is_not_used(folder):

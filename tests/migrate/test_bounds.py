@@ -7,9 +7,7 @@ import pytest
 import zstandard
 
 from galewatch.migrate.bounds import within_bounds
-from galewatch.migrate.old_gate.records import unpack_world
-from galewatch.policy.catalog import Catalog
-from galewatch.policy.inventory import parse_inventory
+from galewatch.migrate.old_gate import world as old
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.schema import SECONDS_MAX
 from galewatch.policy.world import World
@@ -21,13 +19,13 @@ LONG = "x" * 2000
 
 def bounded(edit, text=""):
     policy = parse_policy(default_policy_text())
-    inventory = parse_inventory(msgspec.json.encode(small_inventory()))
+    inventory = msgspec.convert(small_inventory(), old.Inventory)
     fields = msgspec.to_builtins(policy)
     edit(fields)
     packed = zstandard.compress(
-        msgspec.msgpack.encode((fields, inventory, Catalog().extended(policy, inventory)))
+        msgspec.msgpack.encode((fields, inventory, old.Catalog().extended(policy, inventory)))
     )
-    found = within_bounds(unpack_world(packed), text)
+    found = within_bounds(old.World.unpack(packed), text)
     assert World.unpack(found.world.packed).policy == found.world.policy
     if found.policy_text:
         assert parse_policy(found.policy_text.encode()) == found.world.policy

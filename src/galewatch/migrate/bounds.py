@@ -1,15 +1,16 @@
 """Brings a world within today's bounds. 0.4.0 took a text of any length, and a number of any size."""
 
 import hashlib
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any
 
 import msgspec
-from msgspec.structs import replace
 
 from galewatch.evidence.releases import bounded
-from galewatch.migrate.old_gate.records import inventory_of
+from galewatch.migrate.old_gate.world import World as OldWorld
 from galewatch.policy import schema
+from galewatch.policy.catalog import Catalog
+from galewatch.policy.inventory import Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.schema import COUNT_MAX, SECONDS_MAX, Policy
 from galewatch.policy.world import World
@@ -30,28 +31,36 @@ Fields = dict[str, Any]
 class Bounded:
     world: World
     policy_text: str
-    lowered: list[str] = field(default_factory=list)
+    lowered: list[str]
     """The places that were cut down to their limit."""
-    dropped: list[str] = field(default_factory=list)
+    dropped: list[str]
     """The parts of the policy that could not be kept."""
 
 
-def within_bounds(old: World, policy_text: str) -> Bounded:
-    found, inventory = Bounded(old, policy_text), inventory_of(old)
+def within_bounds(old: OldWorld, policy_text: str) -> Bounded:
+    lowered: list[str] = []
+    dropped: list[str] = []
     if hashlib.sha256(policy_text.encode()).hexdigest() == OLD_DEFAULT_SHA256:
-        policy, found.policy_text = parse_policy(default_policy_text()), default_policy_text().decode()
+        policy, policy_text = parse_policy(default_policy_text()), default_policy_text().decode()
     else:
-        fields = _lower(msgspec.to_builtins(old.policy), "", found.lowered)
-        _drop_misfits(fields, found.dropped)
+        fields = _lower(msgspec.to_builtins(old.policy), "", lowered)
+        _drop_misfits(fields, dropped)
         policy = msgspec.convert(fields, Policy)
-        if found.lowered or found.dropped:
-            found.policy_text = msgspec.json.format(msgspec.json.encode(policy)).decode()
-    for number, service in enumerate(inventory.services):
-        if (version := bounded(service.version)) != service.version:
-            inventory.services[number] = replace(service, version=version)
-            found.lowered.append(f"the version of {service.id}")
-    found.world = World(policy, inventory, old.catalog)
-    return found
+        if lowered or dropped:
+            policy_text = msgspec.json.format(msgspec.json.encode(policy)).decode()
+    fleet = msgspec.to_builtins(old.inventory)
+    for service in fleet["services"]:
+        if (version := bounded(service["version"])) != service["version"]:
+            service["version"] = version
+            lowered.append(f"the version of {service['id']}")
+    return Bounded(
+        _todays_world(policy, msgspec.convert(fleet, Inventory), old), policy_text, lowered, dropped
+    )
+
+
+def _todays_world(policy: Policy, inventory: Inventory, old: OldWorld) -> World:
+    """Every series keeps its number, by which the log's frames know it."""
+    return World(policy, inventory, msgspec.convert(msgspec.to_builtins(old.catalog), Catalog))
 
 
 def _lower(part: Any, place: str, lowered: list[str]) -> Any:

@@ -1,7 +1,4 @@
-"""From what 0.4.0's checkpoints kept of the evidence to today's fold.
-
-They kept no samples, so a run that was under way starts afresh, and no action is repeated until the next one.
-"""
+"""From what 0.4.0's checkpoints kept of the evidence to today's fold."""
 
 import math
 from collections.abc import Mapping, Sequence
@@ -13,8 +10,10 @@ from galewatch.evidence.conditions import CLEAR, FIRING, LONG_AGO, Machine
 from galewatch.evidence.facts import Fact
 from galewatch.evidence.observations import Observations, Observed
 from galewatch.evidence.releases import Notice, bounded
+from galewatch.evidence.samples import Samples
 from galewatch.evidence.tracks import Cell, Track
 from galewatch.evidence.variants import UNLABELLED, Origin
+from galewatch.log.entries import Entry
 from galewatch.migrate.old_gate import observations as old_gate
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.world import World
@@ -32,6 +31,8 @@ class Recovered:
     failing: Mapping[int, Sequence[str]]
     """By a deploy's position: the conditions that were firing just before it."""
     facts: Mapping[int, Fact]
+    runs: tuple[Sequence[Entry], Sequence[int]] = (), ()
+    """The entries that hold the samples of the latest runs, and those samples' positions."""
 
 
 def convert(world: World, old: old_gate.Observed, time: float, recovered: Recovered) -> Observed:
@@ -62,6 +63,8 @@ def convert(world: World, old: old_gate.Observed, time: float, recovered: Recove
     for cell in old.cells:
         if cell.state is not CLEAR and seen.tracks.rows_of(cell.series):
             _add_cell(seen, cell)
+    samples = Samples.read(recovered.runs[0], world)
+    seen.fold(samples.select(np.isin(samples.positions, recovered.runs[1])))
     return seen.save()
 
 

@@ -9,10 +9,11 @@ import numpy as np
 
 from galewatch.evidence.conditions import CLEAR, FIRING, State, leads_to
 from galewatch.evidence.deploys import rollback_symptoms
-from galewatch.evidence.samples import Samples
+from galewatch.evidence.frame import Frame
 from galewatch.log.client import LogClient
-from galewatch.log.entries import Entry
+from galewatch.log.entries import Entry, Kind
 from galewatch.migrate.old_gate.gate import OldGate
+from galewatch.native.library import new_columns
 from galewatch.policy.schema import Condition, share_of
 from galewatch.policy.world import target_key
 
@@ -57,16 +58,15 @@ async def find_failing(gate: OldGate, client: LogClient) -> dict[int, list[str]]
     while waiting:
         end = min(end, max(question.deploy for question in waiting))
         start = max(1, end - READ_POSITIONS)
-        entries = await _between(client, start, end)
-        samples = Samples.read(entries, gate.world)
+        entries = await between(client, start, end)
+        frames = [Frame(entry) for entry in entries if entry.kind is Kind.EVENTS and entry.count]
+        positions, numbers, _, values = gate.world.columns(frames) if frames else new_columns(0)
         for question in (question for question in waiting if question.deploy > start):
             question.time = question.time or max(e.time for e in entries if e.first <= question.deploy)
-            low, high = samples.positions.searchsorted(
-                [max(start, question.floor), min(end, question.deploy)]
-            )
-            for row in (low + np.flatnonzero(np.isin(samples.series[low:high], list(question.runs))))[::-1]:
-                if (series := samples.series.item(row)) in question.runs:
-                    question.hear(series, samples.value.item(row))
+            low, high = positions.searchsorted([max(start, question.floor), min(end, question.deploy)])
+            for row in (low + np.flatnonzero(np.isin(numbers[low:high], list(question.runs))))[::-1]:
+                if (series := numbers.item(row)) in question.runs:
+                    question.hear(series, values.item(row))
         waiting = [
             question
             for question in waiting
@@ -85,9 +85,12 @@ async def find_failing(gate: OldGate, client: LogClient) -> dict[int, list[str]]
 def _questions(gate: OldGate) -> list[_Question]:
     """Only for the deploys that can still be rolled back, and that the replay did not see."""
     world, seen, questions = gate.world, gate.seen, []
+    within_s = max(
+        (action.reverts_deploy_within_s or 0 for action in world.policy.actions.values()), default=0
+    )
     for series, (latest, before) in seen.deploys.items():
-        is_fresh = latest.ts + world.deploys_matter_s >= gate.clock.time
-        if latest.position in seen.failing or not (is_fresh and world.present[series]):
+        is_fresh = latest.ts + within_s >= gate.clock.time
+        if latest.position in seen.failing or not (is_fresh and world.signal_of(series)):
             continue
         service = world.subject_name(series, "service")
         dossier = gate.actions.dossier(target_key("service", service))
@@ -110,7 +113,7 @@ def _questions(gate: OldGate) -> list[_Question]:
     return [question for question in questions if question.is_open]
 
 
-async def _between(client: LogClient, start: int, end: int) -> list[Entry]:
+async def between(client: LogClient, start: int, end: int) -> list[Entry]:
     entries: list[Entry] = []
     while start <= end:
         entries += await client.entries_at(start, end - start + 1)

@@ -19,6 +19,7 @@ from galewatch.migrate.failing import find_failing
 from galewatch.migrate.old_gate.actions import Act
 from galewatch.migrate.old_gate.gate import EarlierRules
 from galewatch.migrate.replay import replay
+from galewatch.migrate.runs import find_runs
 from galewatch.migrate.start import EARLIER_RULES
 from galewatch.migrate.targets import convert_act
 
@@ -45,7 +46,9 @@ async def _convert(site: Site, client: LogClient) -> None:
     asking = asyncio.create_task(settings.ask_everyone(site))
     replayed = await replay(site.data, client)
     old = replayed.gate
-    recovered = Recovered(await find_failing(old, client), find_facts(site.data, old))
+    recovered = Recovered(
+        await find_failing(old, client), find_facts(site.data, old), await find_runs(old, client)
+    )
     gate = state.convert(replayed, recovered, settings.reconcile(site, await asking))
     decisions = chain(history.decisions(site.data, replayed.stored_decisions), old.decisions)
     seal = write_first_seal(site.data, gate, decisions, _action_rows(list(replayed.ended.values())))

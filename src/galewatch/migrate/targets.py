@@ -76,7 +76,7 @@ class TargetConverter:
     def _rollbacks(self, key: str, dossier: old.Dossier) -> tuple[tuple[Rollback, str | None], ...]:
         """0.4.0 knew the order of deploys and rollbacks, and today's rules need times that give it."""
         service = split_key(key)[1]
-        if not (dossier.restored and self._world.deploy_signal and service in self._world.services):
+        if not (dossier.restored and self._world.deploy_signal and service in self._world.targets["service"]):
             return ()
         latest, before = self._gate.seen.releases(service)
         deployed = min(latest.ts, self._clock.time)

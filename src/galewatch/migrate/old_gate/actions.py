@@ -9,8 +9,9 @@ from galewatch.evidence.premises import AGENT
 from galewatch.gate.clock import Clock
 from galewatch.gate.records import Result
 from galewatch.migrate.old_gate.holdings import Holdings
-from galewatch.policy.schema import Params, Rate, Target
-from galewatch.policy.world import Need, World, split_key, target_key
+from galewatch.migrate.old_gate.world import World
+from galewatch.policy.schema import HoldDown, Params, Rate, Target
+from galewatch.policy.world import Need, split_key, target_key
 
 State = Literal["pending", "claimed", "done", "failed", "cancelled", "unknown", "shadow"]
 Ending = Literal["done", "failed", "cancelled", "shadow"]
@@ -100,7 +101,7 @@ class Actions:
     def __init__(self, dossiers: dict[str, Dossier], clock: Clock, world: World) -> None:
         self.dossiers, self._clock = dossiers, clock
         rules = world.policy.rules.values()
-        self._hold_down_s = world.hold_down_s
+        self._hold_down_s = max((rule.seconds for rule in rules if isinstance(rule, HoldDown)), default=0)
         self._memory_s = max((rule.per_s for rule in rules if isinstance(rule, Rate)), default=0)
         self.live: dict[str, Act] = {}
         self.holdings = Holdings(world)

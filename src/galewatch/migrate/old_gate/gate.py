@@ -31,14 +31,14 @@ from galewatch.migrate.old_gate.records import (
     Report,
     Retract,
     unpack_record,
-    unpack_world,
 )
 from galewatch.migrate.old_gate.retraction import retract
 from galewatch.migrate.old_gate.rules import Rules, wakes
 from galewatch.migrate.old_gate.slots import Slots
 from galewatch.migrate.old_gate.support import Case
 from galewatch.migrate.old_gate.vetoes import Vetoes
-from galewatch.policy.world import Need, World, split_key
+from galewatch.migrate.old_gate.world import World
+from galewatch.policy.world import Need, split_key
 
 log = logging.getLogger(__name__)
 
@@ -81,7 +81,7 @@ class OldGate:
         """These two are what it has put out since the checkpoint."""
         self.failed_at: list[int] = []
         """The positions of the entries on which it raised. 0.4.0 never got past the first."""
-        self._assemble(unpack_world(saved.world) if saved else World.empty(), saved.cases if saved else [])
+        self._assemble(World.unpack(saved.world) if saved else World.empty(), saved.cases if saved else [])
         if saved:
             self.seen.restore(saved.observed)
             self.slots.due.update(saved.due)

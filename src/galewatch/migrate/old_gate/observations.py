@@ -13,10 +13,9 @@ from numpy.typing import NDArray
 from galewatch.evidence.conditions import State, leads_to
 from galewatch.evidence.deploys import rollback_symptoms
 from galewatch.evidence.frame import Frame
-from galewatch.evidence.samples import Samples
 from galewatch.log.entries import Entry, Kind
+from galewatch.migrate.old_gate.world import World
 from galewatch.policy.schema import share_of
-from galewatch.policy.world import World
 
 __all__ = ["Cell", "Deploy", "Observations", "Observed", "State"]
 
@@ -60,9 +59,9 @@ class Watcher(Protocol):
 class Observations:
     def __init__(self, world: World, watcher: Watcher) -> None:
         self.world, self._watcher = world, watcher
-        self.newest = np.full(world.catalog.size, math.nan)
+        self.newest = np.full(world.size, math.nan)
         """The greatest `ts` of each series."""
-        self.changed = np.zeros(world.catalog.size, np.int64)
+        self.changed = np.zeros(world.size, np.int64)
         """The position at which its fact, its deploy or the state of a condition last changed."""
         self.cells: dict[tuple[int, str], Cell] = {}
         self.facts: dict[int, float] = {}
@@ -134,7 +133,7 @@ class Observations:
     def releases(self, service: str) -> tuple[Deploy, Deploy | None]:
         """A service's latest deploy and the one before. The inventory's version is a deploy of long ago."""
         (series,) = self.world.series_about(self.world.deploy_signal or "", "service", service)
-        long_ago = Deploy(0, -math.inf, self.world.services.version_of(service))
+        long_ago = Deploy(0, -math.inf, self.world.services[service].version)
         return self.deploys.get(series) or (long_ago, None)
 
     def silent_series(self, time: float) -> tuple[int, int]:
@@ -153,10 +152,9 @@ class Observations:
         frames = [Frame(entry) for entry in entries if entry.kind is Kind.EVENTS and entry.count]
         if not frames:
             return lambda _: None
-        samples = Samples.read(entries, self.world)
         time = np.repeat([f.entry.time for f in frames], [f.entry.count for f in frames])
-        positions, series, value = samples.positions, samples.series, samples.value
-        ts = np.where(samples.ts > time + FUTURE_S_MAX, time, samples.ts)
+        positions, series, sent_ts, value = self.world.columns(frames)
+        ts = np.where(sent_ts > time + FUTURE_S_MAX, time, sent_ts)
         eventful = self._eventful(series, ts, value, time[-1])
         quiet_positions, quiet_series, quiet_ts = (column[~eventful] for column in (positions, series, ts))
         rows = list(
@@ -180,7 +178,7 @@ class Observations:
         self, series: NDArray[np.int64], ts: NDArray[np.float64], value: NDArray[np.float64], time: float
     ) -> NDArray[np.bool_]:
         """The samples of the series that may do more than stay healthy. They are few, and go one by one."""
-        policy, chosen = self.world.policy, np.zeros(self.world.catalog.size, np.bool_)
+        policy, chosen = self.world.policy, np.zeros(self.world.size, np.bool_)
         low, high = [-math.inf], [math.inf]
         for signal, declared in policy.signals.items():
             fires = [condition.fires for condition in self._conditions[signal].values()]
@@ -247,7 +245,7 @@ class Observations:
         else:
             self.deploys.pop(series, None)
         self.changed[series] = deploy.position
-        for key in self._reset_by(series):
+        for key in self._reset_by(series, service):
             if cell := self.cells.get(key):
                 self.settle(Cell(*key), cell.state, deploy.position)
 
@@ -259,12 +257,12 @@ class Observations:
             ):
                 yield name
 
-    def _reset_by(self, deploy_series: int) -> Iterator[tuple[int, str]]:
+    def _reset_by(self, deploy_series: int, service: str) -> Iterator[tuple[int, str]]:
         """Instances that have left the inventory are reset too."""
         world = self.world
-        service = world.series[world.deploy_signal or ""].searchsorted(deploy_series)
-        instances = np.flatnonzero(world.services.instance_subjects["service"] == service)
+        number = world.series[world.deploy_signal or ""].searchsorted(deploy_series)
+        instances = world.instances_ever[service]
         for name, condition in world.policy.conditions.items():
             if condition.reset_by_deploy:
-                subjects = instances if world.policy.signals[condition.signal].of == "instance" else [service]
+                subjects = instances if world.policy.signals[condition.signal].of == "instance" else [number]
                 yield from ((one, name) for one in world.series[condition.signal][subjects].tolist())

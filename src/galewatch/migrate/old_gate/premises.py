@@ -5,8 +5,9 @@ import msgspec
 from galewatch.evidence.premises import AGENT
 from galewatch.migrate.old_gate.actions import Dossier
 from galewatch.migrate.old_gate.observations import Observations, State
+from galewatch.migrate.old_gate.world import World
 from galewatch.policy.schema import Params, Premise
-from galewatch.policy.world import Need, World
+from galewatch.policy.world import Need
 
 
 class Grounds(msgspec.Struct, frozen=True, gc=False):

@@ -7,9 +7,9 @@ import msgspec
 from galewatch.gate.clock import Clock
 from galewatch.migrate.old_gate.actions import Act, Actions, Past
 from galewatch.migrate.old_gate.controls import Controls
-from galewatch.migrate.old_gate.holdings import related
+from galewatch.migrate.old_gate.world import World
 from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Params, Rate, bears_on, share_of
-from galewatch.policy.world import Need, World, target_key
+from galewatch.policy.world import Need, target_key
 
 FLEET = "the fleet"
 
@@ -33,7 +33,7 @@ def wakes(act: Act, world: World) -> Iterator[str]:
         yield f"{kind} {FLEET}"
         if act.of == "host":
             yield f"{kind} rack {world.rack_of.get(act.target)}"
-            for service in world.named("service", related(world, "host", act.target, "service")):
+            for service in world.related("host", act.target, "service"):
                 yield f"{kind} service {service}"
 
 

@@ -9,8 +9,9 @@ from galewatch.migrate.old_gate.actions import Actions, Veto
 from galewatch.migrate.old_gate.observations import Observations, State
 from galewatch.migrate.old_gate.premises import Grounds, doubt_if_clear, symptoms_since
 from galewatch.migrate.old_gate.rules import Block
+from galewatch.migrate.old_gate.world import World
 from galewatch.policy.schema import Condition, Premise
-from galewatch.policy.world import Need, World, split_key
+from galewatch.policy.world import Need, split_key
 
 
 class Vetoes:
