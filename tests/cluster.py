@@ -38,7 +38,9 @@ def small_inventory(hosts=40):
 
 
 def samples(signal_name, value, count=3, **subject):
-    return [{"ts": time.time(), "signal": signal_name, "value": value, **subject} for _ in range(count)]
+    """Each has its own `ts`. Two readings of the clock can be equal, and would be taken for one sample."""
+    now = time.time()
+    return [{"ts": now + n * 1e-6, "signal": signal_name, "value": value, **subject} for n in range(count)]
 
 
 class Cluster(LocalCluster):
