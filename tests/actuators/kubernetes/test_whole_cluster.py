@@ -2,6 +2,7 @@
 
 import pytest
 
+from galewatch.policy.parse import default_policy_text
 from tests.actuators.kubernetes.scene import held_by_a_budget, pod, pods
 from tests.cluster import running_cluster, samples
 from tests.programs import eventually
@@ -59,3 +60,21 @@ def test_a_stop_ends_the_drain(plane, cluster):
 
     assert_ended_for_good(plane, cluster, drain, ".failed")
     cluster.json("POST", "/v1/resume", {})
+
+
+def test_the_deadline_ends_the_drain_and_a_recovery_undoes_it(plane, cluster):
+    policy = default_policy_text().replace(b"  drain_host:\n", b"  drain_host:\n    timeout_s: 10\n")
+    version = cluster.json("GET", "/v1/policy")["version"]
+    cluster.json("PUT", f"/v1/policy?replaces={version}", policy.replace(b"seconds: 30", b"seconds: 1"))
+    drain = held_drain(plane, cluster, "h35")
+
+    assert_ended_for_good(plane, cluster, drain, ".failed")
+    assert "passed its deadline" in cluster.json("GET", f"/v1/actions/{drain['action']['id']}")["note"]
+    overview = cluster.json("GET", "/v1/overview")
+    assert "failed drain_host h35" in [page["key"] for page in overview["pages"] if not page["resolved"]]
+    assert [force["half_done"] for force in overview["in_force"] if force["target"] == "h35"] == [True]
+    assert plane.is_cordoned("h35")
+
+    cluster.send(samples("hw_errors", 0, host="h35"))
+    assert cluster.ended(cluster.decided("undrain_host", "h35")) == "done"
+    assert not plane.is_cordoned("h35")
