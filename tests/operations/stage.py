@@ -51,6 +51,7 @@ def healthy(host):
 class Target:
     """Honours fences and voids, and never deduplicates.
 
+    It never acts on a target in `refuses`.
     For a target in `loses`, it acts, drops the answer and cannot settle. The first request for one in
     `delays` is held before it is looked at, as if on its way; for one in `stalls`, after it has taken
     effect. Both go on at `proceed.set()`.
@@ -58,7 +59,7 @@ class Target:
 
     def __init__(self):
         self.arrived, self.effects, self.rejected = [], [], []
-        self.loses, self.delays, self.stalls = set(), set(), set()
+        self.loses, self.delays, self.stalls, self.refuses = set(), set(), set(), set()
         self.proceed = threading.Event()
         self._states, self._fences, self._lock = {}, {}, threading.Lock()
 
@@ -69,6 +70,8 @@ class Target:
         target, attempt = order["target"], (order["id"], order["attempt"])
         self.arrived.append(order)
         self._hold(self.delays, target)
+        if target in self.refuses:
+            return 403, "not allowed"
         with self._lock:
             if self._states.get(attempt) == "void" or order["fence"] < self._fences.get(target, 0):
                 self.rejected.append(order)

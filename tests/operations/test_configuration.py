@@ -9,6 +9,7 @@ import pytest
 from galewatch.policy.parse import default_policy_text
 from tests.cluster import samples, small_inventory
 from tests.operations.stage import faulty, galewatch, ok
+from tests.programs import eventually
 
 DEFAULT = default_policy_text().decode()
 WITH_FANS = (
@@ -84,13 +85,17 @@ def test_a_policy_is_tried_on_stored_evidence_and_then_applied(cluster, target, 
     assert galewatch(cluster, "policy", "apply", file(WITH_FANS), typed="n\n").code == 1
     assert (version(cluster), target.kinds("h100")) == (before, [])
 
-    assert f"version {before + 1}" in ok(cluster, "policy", "apply", file(WITH_FANS), typed="y\n")
+    said = ok(cluster, "policy", "apply", file(WITH_FANS), typed="y\n")
     try:
+        assert f"version {before + 1}" in said and "replace_fan is in shadow mode" in said
         assert ok(cluster, "policy", "show") == WITH_FANS
         cluster.send(samples("fan_rpm", 0, host="h101"))
-        assert cluster.ended(cluster.decided("replace_fan", "h101")) == "done"
+        assert cluster.ended(cluster.decided("replace_fan", "h101")) == "shadow"
+        assert target.kinds("h101") == []
+        ok(cluster, "mode", "replace_fan", "live")
+        assert eventually(lambda: target.kinds("h101"), "the real one") == ["replace_fan"]
         own = json.loads(ok(cluster, "act", "replace_fan", "h102", "--param", "fans=2", "--json"))
-        assert own["action"]["params"] == {"fans": 2}
+        assert (own["action"]["params"], cluster.ended(own)) == ({"fans": 2}, "done")
         assert "is a number" in galewatch(cluster, "act", "replace_fan", "h103", "--param", "fans=all").err
         assert "h110" in [force["target"] for force in cluster.json("GET", "/v1/overview")["in_force"]]
     finally:

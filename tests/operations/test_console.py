@@ -1,5 +1,6 @@
 """The console, in a real headless Chromium."""
 
+import json
 import os
 import shutil
 
@@ -9,7 +10,7 @@ from selenium.common.exceptions import StaleElementReferenceException
 from selenium.webdriver.common.by import By
 
 from tests.cluster import samples
-from tests.operations.stage import faulty, ok
+from tests.operations.stage import faulty, healthy, ok
 from tests.programs import eventually
 
 MARKUP = '<img src=x onerror="document.title=1"></script>&amp;'
@@ -40,6 +41,12 @@ class Console:
     def sign_in(self, token):
         self.shows("#sign-in", "Sign in")
         self.all("#token")[0].send_keys(token + "\n")
+
+    def state(self, selector, text):
+        """The colour of the element that has this text."""
+        states = []
+        self.shows(selector, text, lambda element: states.append(element.get_attribute("data-state")))
+        return states[-1]
 
     def confirm(self, reason=""):
         self.all("#reason")[0].send_keys(reason + "\n")
@@ -79,7 +86,7 @@ def test_a_decision_arrives_and_is_explained(console, cluster):
     decision = cluster.decided("drain_host", "h150")
     console.click("#decisions a", "h150")
     console.shows("#decision h2", "drain_host h150")
-    console.shows("#decision .badge", "done")
+    assert console.state("#decision .badge", "done") == "done"
     console.shows("#in-force", "drain_host h150")
     assert [len(console.all(f"circle[data-leads={leads}]")) for leads in ("clear", "firing")] == [4, 3]
     owner = decision["slot"].split("/")[0]
@@ -145,3 +152,105 @@ def test_a_lost_quorum_is_shown_and_recovered_from(console, cluster):
         console.shows("#banners", "This page is out of date")
     console.shows("#health", "n2 is ready")
     cluster.wait_ready()
+
+
+@pytest.mark.parametrize(
+    ("order", "panel", "button", "lift"),
+    [
+        (["stop"], "#banners", "Resume", ["resume"]),
+        (["hold", "h190"], "#controls", "Release", ["release", "h190"]),
+    ],
+)
+@pytest.mark.parametrize("lifted_between", [False, True])
+def test_an_open_dialog_never_lifts_a_newer_order(
+    console, cluster, order, panel, button, lift, lifted_between
+):
+    def in_force():
+        return json.dumps(cluster.json("GET", "/v1/controls"))
+
+    console.sign_in(cluster.access["token"])
+    ok(cluster, *order, "-m", "the old reason")
+    console.shows(panel, "the old reason")
+    console.click("#switch button, #controls button", button)
+    if lifted_between:
+        ok(cluster, *lift)
+    ok(cluster, *order, "-m", "a new reason")
+    console.shows(panel, "a new reason")
+    console.shows("#confirm-title", "the old reason")
+    console.confirm()
+    console.shows("#confirm-error", "Nothing was lifted")
+    assert "a new reason" in in_force()
+
+    console.click("#confirm-back", "Go back")
+    console.click("#switch button, #controls button", button)
+    console.confirm()
+    eventually(lambda: "a new reason" not in in_force(), "the order that was seen to be lifted")
+
+
+@pytest.mark.parametrize("process", ["log", "gate", "executor"])
+def test_a_machine_with_a_hung_process_is_not_green(console, cluster, process):
+    name = next(name for name in ("n4", "n5") if name != cluster.find_leader())
+    console.sign_in(cluster.access["token"])
+    eventually(lambda: console.state(".machine", name) == "ready", "green")
+    with cluster.paused(process, name):
+        console.shows("#banners", f"{name}: No answer from its {process}")
+        assert console.state(".machine", name) == "down"
+    eventually(lambda: console.state(".machine", name) == "ready", "green again")
+    cluster.wait_ready()
+
+
+def test_only_an_action_that_ran_looks_as_if_it_did(console, cluster, target):
+    def looks(decision, words):
+        number = decision["number"]
+        in_feed = console.state(f'#decisions a[href="#{number}"] .badge', words)
+        console.click(f'#decisions a[href="#{number}"]', decision["subject"])
+        console.shows("#decision h2", decision["subject"])
+        assert console.state("#decision > .heading .badge", words) == in_feed
+        return in_feed
+
+    def drain(host):
+        cluster.send(faulty(host))
+        return cluster.decided("drain_host", host)
+
+    console.sign_in(cluster.access["token"])
+    target.refuses.add("h200")
+    assert looks(drain("h200"), "failed") == "failed"
+    try:
+        ok(cluster, "mode", "drain_host", "shadow")
+        assert looks(drain("h210"), "shadow, not run") == "shadow"
+        console.shows("#in-force", "shadow, not run")
+        cluster.send(healthy("h210") + healthy("h200"))
+        ok(cluster, "mode", "drain_host", "approve")
+        waiting = drain("h220")
+        assert looks(waiting, "awaits approval") == "pending"
+        ok(cluster, "cancel", waiting["action"]["id"])
+        assert looks(waiting, "cancelled") == "cancelled"
+        console.shows("#decision .note", "It never ran: admin cancelled it")
+    finally:
+        cluster.send(healthy("h220"))
+        ok(cluster, "mode", "drain_host", "live")
+    assert target.kinds("h200") == target.kinds("h210") == target.kinds("h220") == []
+
+
+def test_an_expired_approval_leaves_a_veto_and_a_resolved_page(console, cluster):
+    def held():
+        return [h.get("kind") for h in cluster.json("GET", "/v1/controls")["holds"] if h["target"] == "h230"]
+
+    console.sign_in(cluster.access["token"])
+    ok(cluster, "mode", "drain_host", "approve", "--expires", 1)
+    try:
+        cluster.send(faulty("h230"))
+        blocked = cluster.decided("drain_host", "h230", "blocked")
+    finally:
+        ok(cluster, "mode", "drain_host", "live")
+    console.click(f'#decisions a[href="#{blocked["number"]}"]', "h230")
+    console.shows("#decision .check", "nobody approved it in time")
+    console.shows("#controls", "Hold on drain_host of h230\nagent: nobody approved it in time\nA veto, until")
+    console.shows("#pages .row", "Approve drain_host of h230\nresolved")
+
+    ok(cluster, "hold", "h230", "-m", "all of it")
+    console.shows("#controls", "all of it")
+    console.shows("#controls .row", "A veto", lambda row: row.find_element(By.TAG_NAME, "button").click())
+    console.confirm()
+    eventually(lambda: held() == [None], "the veto alone to be released")
+    ok(cluster, "release", "h230")

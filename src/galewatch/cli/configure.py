@@ -70,6 +70,10 @@ def apply_policy(
     """Show what a file changes, ask, and apply it to the running cluster."""
     new = parse_policy(text := file.read_bytes())
     _apply("policy", text, lambda world: policy_changes(world.policy, new), yes, cluster, token)
+    controls = msgspec.json.decode(_get(cluster, token, "/v1/controls"))
+    for kind, set_to in controls["modes"].items():
+        if controls["actuator"] and set_to["mode"] == "shadow":
+            say(f"{kind} is in shadow mode, and is not executed until `galewatch mode {kind} live`.")
 
 
 @policy.command("test")

@@ -12,8 +12,8 @@ from typer import Argument, Option
 
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
 from galewatch.cli.local import stop_locally
-from galewatch.cli.output import say, say_json, say_table
-from galewatch.cli.watch import describe_state, say_decision
+from galewatch.cli.output import fate, say, say_json, say_table
+from galewatch.cli.watch import say_decision
 from galewatch.client import Client
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.policy.parse import parse_policy
@@ -167,7 +167,7 @@ def resolve(
 
 def _order_action(cluster: Path, token: str | None, action: str, verb: str, body: dict[str, str]) -> None:
     found = ask(cluster, token, "POST", f"/v1/actions/{quote(action, safe='')}/{verb}", body)
-    say(f"{found['kind']} {found['target']}: {describe_state(found)}")
+    say(f"{found['kind']} {found['target']}: ", fate(found))
 
 
 def act(
@@ -201,6 +201,8 @@ def act(
 
     decision = asyncio.run(run())
     (say_json if json else say_decision)(decision)
+    if decision["action"] and not json:
+        say("Action: ", fate(ask(cluster, token, "GET", f"/v1/actions/{decision['action']['id']}")))
     raise typer.Exit(1 if decision["outcome"] == "blocked" else 0)
 
 

@@ -1,7 +1,8 @@
 """Printing for people and for programs. Ids and reasons are other people's text, and stay text."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from datetime import UTC, datetime
+from typing import Any
 
 import msgspec
 import typer
@@ -10,7 +11,17 @@ from rich.console import Console
 from rich.table import Table
 from rich.text import Text
 
-OUTCOME_STYLES = {"act": "green", "blocked": "yellow", "escalated": "red"}
+OUTCOME_STYLES = {"act": "cyan", "blocked": "yellow", "escalated": "red"}
+"""To act is only a decision, so green is kept for an action that is done."""
+_FATES = {
+    "pending": ("not started", "yellow"),
+    "claimed": ("running", "cyan"),
+    "done": ("done", "green"),
+    "failed": ("failed", "red"),
+    "unknown": ("outcome unknown", "red"),
+    "cancelled": ("cancelled, never ran", "yellow"),
+    "shadow": ("shadow, not executed", "blue"),
+}
 _PIPED_WIDTH = 10_000
 
 
@@ -42,6 +53,16 @@ def say_table(title: str, headings: Sequence[str], rows: Iterable[Sequence[objec
 
 def clock(time: float) -> str:
     return f"{datetime.fromtimestamp(time, UTC):%Y-%m-%d %H:%M:%S}Z"
+
+
+def fate(action: Mapping[str, Any]) -> Text:
+    """What has become of an action."""
+    if action["approve_by"] is not None:
+        return plain(f"awaits approval until {clock(action['approve_by'])}", "yellow")
+    words, style = _FATES[action["state"]]
+    ending = action["state"] == "claimed" and action["abort"] and f"to be aborted: {action['abort']}"
+    notes = "; ".join(filter(None, (ending, action["note"])))
+    return plain(f"{words} ({notes})" if notes else words, style)
 
 
 def _text(value: object) -> Text:

@@ -9,13 +9,14 @@ from rich.filesize import decimal
 from typer import Option
 
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
-from galewatch.cli.output import OUTCOME_STYLES, clock, plain, say, say_json, say_table
+from galewatch.cli.output import OUTCOME_STYLES, clock, fate, plain, say, say_json, say_table
 from galewatch.client.client import Client, HistoryChanged, Json
 from galewatch.errors import Unavailable
 
 STATUS_PATIENCE_S = 4.0
 ROWS_SHOWN = 10
 ROWS_MAX = 100_000
+HOLD_ENDS = {"release": "released", "recovery": "its symptom has gone", "deploy": "the next deploy"}
 
 
 def status(cluster: ClusterOption = HERE, token: TokenOption = None, json: JsonOption = False) -> None:
@@ -103,13 +104,14 @@ def _say_overview(overview: Json) -> None:
     )
     say_table(
         "Holds",
-        ["target", "actions", "by", "reason"],
+        ["target", "actions", "by", "reason", "until"],
         (
             [
                 f"{hold['of']} {hold['target']}",
                 hold.get("kind") or "all",
                 hold["author"],
                 hold.get("reason", ""),
+                HOLD_ENDS[hold.get("until", "release")],
             ]
             for hold in controls["holds"]
         ),
@@ -117,13 +119,18 @@ def _say_overview(overview: Json) -> None:
     say_table(
         f"Unfinished actions: {counts['unfinished']:,}",
         ["id", "action", "target", "state"],
-        ([act["id"], act["kind"], act["target"], describe_state(act)] for act in overview["unfinished"]),
+        ([act["id"], act["kind"], act["target"], fate(act)] for act in overview["unfinished"]),
     )
     say_table(
         f"In force: {counts['in_force']:,}",
         ["id", "action", "target", "by"],
         (
-            [f["action"], f["kind"] + " (shadow)" * f["shadow"], f["target"], f["by"]]
+            [
+                f["action"],
+                f["kind"] + " (shadow)" * f["shadow"] + " (half done)" * f["half_done"],
+                f["target"],
+                f["by"],
+            ]
             for f in overview["in_force"]
         ),
     )
@@ -132,15 +139,15 @@ def _say_overview(overview: Json) -> None:
         ["rule", "scope", "used"],
         ([use["rule"], use["scope"], f"{use['used']} of {use['limit']}"] for use in overview["budgets"]),
     )
-    say_table("Latest pages", ["summary"], ([page["summary"]] for page in overview["pages"]))
+    say_table(
+        "Pages",
+        ["raised", "state", "summary"],
+        ([clock(page["time"]), _page_state(page), page["summary"]] for page in overview["pages"]),
+    )
 
 
-def describe_state(action: Json) -> str:
-    if action["approve_by"] is not None:
-        return f"awaits approval until {clock(action['approve_by'])}"
-    ending = action["state"] == "claimed" and action["abort"] and f"to be aborted: {action['abort']}"
-    notes = "; ".join(filter(None, (ending, action["note"])))
-    return f"{action['state']} ({notes})" if notes else str(action["state"])
+def _page_state(page: Json) -> object:
+    return "resolved" if page["resolved"] else plain("open" if page["delivered"] else "undelivered", "red")
 
 
 def decisions(
@@ -165,7 +172,12 @@ def decisions(
                 )
             found = await client.decisions(start, limit)
             for decision in found:
-                show(decision)
+                if json or not decision["action"]:
+                    show(decision)
+                else:
+                    say_decision(
+                        decision, await client.call("GET", f"/v1/actions/{decision['action']['id']}")
+                    )
             if follow:
                 await _follow(client, found[-1] if found else start, show)
             elif not (found or json):
@@ -184,7 +196,7 @@ async def _follow(client: Client, after: int | Json, show: Callable[[Json], None
             after = changed.after
 
 
-def say_decision(decision: Json) -> None:
+def say_decision(decision: Json, state: Json | None = None) -> None:
     outcome, action = decision["outcome"], decision["action"]
     params = "".join(f" {name}={value}" for name, value in action["params"].items()) if action else ""
     say(
@@ -193,4 +205,5 @@ def say_decision(decision: Json) -> None:
         plain(f"  {decision['kind']} {decision['subject']}{params}", "bold"),
         f"  {decision['by']}: {decision['reason']}",
         plain(f"  [{action['id']}]" if action else "", "dim"),
+        plain("  ") + fate(state) if state else "",
     )

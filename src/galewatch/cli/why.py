@@ -11,6 +11,7 @@ from rich.text import Text
 from rich.tree import Tree
 
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
+from galewatch.cli.output import fate
 from galewatch.client.client import Json
 
 VALUES_SHOWN = 12
@@ -55,14 +56,18 @@ def _explain(found: Json) -> Tree:
     decision = found["decision"]
     tree = Tree(headline(decision))
     tree.add(_text(f"By {decision['by']}: {decision['reason']}"))
+    if found["action"]:
+        tree.add(_text(f"Action {found['action']['id']}: ", "bold") + fate(found["action"]))
     for evidence in found["evidence"]:
         _add_evidence(tree, evidence)
-    checks = tree.add(_text("Checks", "bold"))
+    checks = tree.add(_text("Checks", "bold") + _text("  (rules as the policy words them now)", "dim"))
     for check in found["checks"]:
         verdict = _text("passed ", "green") if check["passed"] else _text("failed ", "red")
         checks.add(verdict + _text(f"{check['name']}: {check['detail']}"))
-    for vote in found["votes"]:
-        _add_vote(tree, vote)
+    if found["votes"]:
+        votes = tree.add(_text("Votes", "bold") + _text("  (one for each replica: its newest answer)", "dim"))
+        for vote in found["votes"]:
+            _add_vote(votes, vote, decision["outcome"] == "act")
     return tree
 
 
@@ -90,8 +95,11 @@ def _add_evidence(tree: Tree, evidence: Json) -> None:
         branch.add(_text(f"and {evidence['series_total'] - len(shown)} more series", "dim"))
 
 
-def _add_vote(tree: Tree, vote: Json) -> None:
-    stance = ("for" if vote["act"] else "against") + ("" if vote["counted"] else ", not counted")
+def _add_vote(tree: Tree, vote: Json, carried: bool) -> None:
+    """A no always counts. An aye does not if its replica lagged, or meant other parameters."""
+    stance = (
+        "against" if not vote["act"] else "for, not counted" if carried and not vote["counted"] else "for"
+    )
     branch = tree.add(_text(f"{vote['replica']} ({stance}): ", "bold") + _text(vote["summary"]))
     trace = branch.add(_text("Trace"))
     for step in vote["trace"]:

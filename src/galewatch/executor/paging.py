@@ -12,9 +12,8 @@ from yarl import URL
 
 from galewatch.actuators import api, credentials
 from galewatch.actuators.pager import Page, Pager
-from galewatch.actuators.peers import Executors
 from galewatch.bell import Bell
-from galewatch.cluster.config import ZONES, Site
+from galewatch.cluster.config import ZONES, Port, Site
 from galewatch.errors import Unavailable
 from galewatch.executor.deliveries import Deliveries, Delivery, Step
 from galewatch.executor.settings import Settings
@@ -24,6 +23,7 @@ from galewatch.gate.client import GateClient
 from galewatch.gate.records import Paged
 from galewatch.log.client import LogClient
 from galewatch.trouble import Trouble
+from galewatch.wire.fanout import Fanout
 
 log = logging.getLogger(__name__)
 
@@ -84,7 +84,7 @@ class Paging:
         self._tell()
 
     async def follow_machine(self, gather: Callable[[], Awaitable[list[Trouble]]]) -> NoReturn:
-        executors = Executors(self._site)
+        executors = Fanout(self._site, Port.EXECUTOR)
         others = [machine for machine in self._site.cluster.machines if machine != self._site.machine]
         while True:
             present = await gather()

@@ -5,13 +5,13 @@ import contextlib
 from typing import NoReturn
 
 from galewatch.actuators import api, credentials
-from galewatch.actuators.peers import Executors
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import Port, Site
 from galewatch.cluster.folder import write_file
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate.records import SettingName
 from galewatch.gate.work import Work
 from galewatch.log.client import LogClient
+from galewatch.wire.fanout import Fanout
 
 TEND_EVERY_S = 1.0
 
@@ -38,7 +38,7 @@ class Settings:
             self.pager = work.settings.get("pager", "")
 
     async def keep_applied(self) -> NoReturn:
-        executors = Executors(self._site)
+        executors = Fanout(self._site, Port.EXECUTOR)
         while True:
             for name in filter(None, map(credentials.name_in, (self.actuator, self.pager))):
                 await self._fetch(name, executors)
@@ -60,7 +60,7 @@ class Settings:
         except OSError as error:
             raise Unavailable(f"{self._site.machine.name} cannot keep the credentials: {error}") from None
 
-    async def _fetch(self, name: str, executors: Executors) -> None:
+    async def _fetch(self, name: str, executors: Fanout) -> None:
         """For a machine that was down when they were handed out, or that joined later."""
         with contextlib.suppress(InvalidInput):
             credentials.read(self._site.folder, name)

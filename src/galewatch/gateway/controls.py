@@ -18,10 +18,10 @@ from typing import Annotated, Any, Literal, TypeVar, get_args
 import msgspec
 from aiohttp import web
 from msgspec import Meta
+from msgspec.structs import replace
 
 from galewatch.actuators.api import KEEP_CREDENTIALS, Credentials
-from galewatch.actuators.peers import Executors
-from galewatch.cluster.config import ZONES, Machine, token_digest
+from galewatch.cluster.config import ZONES, Machine, Port, token_digest
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.controls import FIRST_TOKEN
@@ -33,6 +33,7 @@ from galewatch.gateway.http import BACKEND, authorize, json_response, read_json
 from galewatch.log.entries import Kind
 from galewatch.policy.inventory import Id
 from galewatch.policy.schema import Target
+from galewatch.wire.fanout import Fanout
 
 log = logging.getLogger(__name__)
 
@@ -115,6 +116,7 @@ class ControlsView(msgspec.Struct):
     """Without one, every kind is in shadow mode."""
     stop: records.Stop | None
     holds: list[records.Hold]
+    """Each, like the stop, has its own position as `prefix`. An order with that prefix lifts no newer one."""
     modes: dict[str, KindMode]
 
     @classmethod
@@ -124,7 +126,9 @@ class ControlsView(msgspec.Struct):
             mode, order = controls.mode(kind), controls.modes.get(kind)
             expires_s = order.expires_s if order and mode == "approve" else None
             modes[kind] = KindMode(mode, expires_s, order.author if order else None)
-        return cls(bool(controls.setting("actuator")), controls.stop, list(controls.holds.values()), modes)
+        stop = controls.stop and replace(controls.stop, prefix=controls.set_at.get("stop", 0))
+        holds = [replace(hold, prefix=controls.set_at.get(name, 0)) for name, hold in controls.holds.items()]
+        return cls(bool(controls.setting("actuator")), stop, holds, modes)
 
 
 async def settings_at_head(backend: Backend) -> api.Settings:
@@ -239,7 +243,7 @@ async def post_mode(request: web.Request) -> web.Response:
     order = records.SetMode(given.kind, given.mode, given.expires_s, prefix=prefix, **_signed(request, given))
     # Sent again with its prefix and no key, it would look as if its own first copy had overtaken it.
     in_force = (await settings_at_head(request.app[BACKEND])).controls.modes.get(given.kind)
-    if prefix is None or in_force is None or msgspec.structs.replace(in_force, key=order.key) != order:
+    if prefix is None or in_force is None or replace(in_force, key=order.key) != order:
         await obey(request, order)
     return json_response(ControlsView.of(await settings_at_head(request.app[BACKEND])).modes.get(given.kind))
 
@@ -295,7 +299,7 @@ async def post_setting(request: web.Request) -> web.Response:
 async def _hand_out(backend: Backend, machines: list[Machine], taken: Credentials) -> None:
     """Most members must have the file before the log names it. Any other machine fetches it from them."""
     here = [backend.site.machine]
-    with contextlib.closing(Executors(backend.site)) as executors:
+    with contextlib.closing(Fanout(backend.site, Port.EXECUTOR)) as executors:
         # This machine goes first, since machines that share a folder must not all write the file at once.
         kept = await executors.ask(here, KEEP_CREDENTIALS, taken)
         kept |= await executors.ask(machines if kept else (), KEEP_CREDENTIALS, taken)

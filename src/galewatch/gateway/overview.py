@@ -1,12 +1,20 @@
 """The whole cluster at a glance: what `galewatch status` and the console show."""
 
+import asyncio
+import functools
+
 import msgspec
 from aiohttp import web
 
+from galewatch.actuators import api as executor_api
+from galewatch.cluster.config import Port
 from galewatch.gate import api
+from galewatch.gateway.backend import Backend
 from galewatch.gateway.controls import ControlsView
 from galewatch.gateway.decisions import ActionState
 from galewatch.gateway.http import BACKEND, authorize, json_response, query_number
+from galewatch.log import api as log_api
+from galewatch.wire.fanout import Fanout
 
 LIST_LIMIT_MAX = 100_000
 
@@ -20,6 +28,8 @@ class Counts(msgspec.Struct):
     unknown: int
     unfinished: int
     in_force: int
+    shadows: int
+    """Those among `in_force` that were never executed."""
     open_slots: int
     blocked: int
     silent_series: int
@@ -31,16 +41,25 @@ class Counts(msgspec.Struct):
             unknown=sum(act.state == "unknown" for act in seen.unfinished),
             unfinished=len(seen.unfinished),
             in_force=len(seen.in_force),
+            shadows=sum(force.shadow for force in seen.in_force),
             open_slots=seen.open_slots,
             blocked=seen.blocked,
             silent_series=seen.silent_series,
         )
 
 
+class MachineView(api.WorkerView, frozen=True):
+    problem: str | None
+    """None if it is well."""
+
+
 class PageView(msgspec.Struct):
+    key: str
     summary: str
     details: dict[str, str]
+    time: float
     delivered: bool
+    resolved: bool
 
 
 class OverviewView(msgspec.Struct):
@@ -48,34 +67,67 @@ class OverviewView(msgspec.Struct):
     """Of the policy and inventory."""
     decisions: int
     controls: ControlsView
-    machines: list[api.WorkerView]
+    machines: list[MachineView]
     counts: Counts
     unfinished: list[ActionState]
     """Those that wait for a person come first."""
     in_force: list[api.InForce]
+    """Those left half done come first, and shadows last."""
     budgets: list[api.BudgetUse]
     """Those in use, the fullest first."""
     pages: list[PageView]
-    """Of the last hour, the newest first."""
+    """Those that stand, and then those resolved in the last hour. The newest come first."""
 
 
 @routes.get("/v1/overview")
 async def get_overview(request: web.Request) -> web.Response:
     authorize(request, "read")
     backend, limit = request.app[BACKEND], query_number(request, "limit", 100, 1, LIST_LIMIT_MAX)
-    index = await backend.head_index()
+    index, problems = await asyncio.gather(backend.head_index(), _problems_of_members(backend))
     seen = await backend.gates.ask_any(api.OVERVIEW, index)
     unfinished = sorted(seen.unfinished, key=lambda a: (a.state != "unknown", a.approve_by is None, a.fence))
+    pages = sorted(seen.pages, key=lambda page: (page.resolved, -page.number))
+    in_force = seen.in_force[::-1]
+    in_force.sort(key=lambda force: (force.shadow, not force.half_done))
     return json_response(
         OverviewView(
             version=backend.settings.version,
             decisions=(await backend.gates.ask_any(api.DECISIONS, api.Read(index, 2**62, 1))).total,
             controls=ControlsView.of(backend.settings),
-            machines=seen.workers,
+            machines=[_machine(worker, problems.get(worker.name)) for worker in seen.workers],
             counts=Counts.of(seen),
             unfinished=msgspec.convert(unfinished[:limit], list[ActionState], from_attributes=True),
-            in_force=seen.in_force[::-1][:limit],
+            in_force=in_force[:limit],
             budgets=sorted(seen.budgets, key=lambda use: -use.used / max(use.limit, 1))[:limit],
-            pages=[PageView(page.summary, page.details, page.delivered) for page in seen.pages[::-1][:limit]],
+            pages=msgspec.convert(pages[:limit], list[PageView], from_attributes=True),
         )
     )
+
+
+def _machine(worker: api.WorkerView, problem: str | None) -> MachineView:
+    silence = None if worker.voting else "Its replicas are not voting."
+    return MachineView(**msgspec.structs.asdict(worker), problem=problem or silence)
+
+
+@functools.cache
+def _fanout(backend: Backend, port: Port) -> Fanout:
+    return Fanout(backend.site, port)
+
+
+async def _problems_of_members(backend: Backend) -> dict[str, str]:
+    """The gate cannot tell: a machine whose own log hangs goes on reporting through the others."""
+    members = [machine for machine in backend.settings.machines if machine.holds_log]
+    logs, gates, executors = await asyncio.gather(
+        _fanout(backend, Port.LOG).ask(members, log_api.STATUS, None),
+        _fanout(backend, Port.GATE).ask(members, api.STATUS, None),
+        _fanout(backend, Port.EXECUTOR).ask(members, executor_api.TROUBLES, None),
+    )
+    problems, answers = {}, {"log": set(logs), "gate": set(gates), "executor": set(executors)}
+    for name in (member.name for member in members):
+        if silent := [process for process, answered in answers.items() if name not in answered]:
+            problems[name] = f"No answer from its {' or '.join(silent)}."
+        elif troubles := executors[name].present:
+            problems[name] = troubles[0].summary
+        elif waiting_for := logs[name].waiting_for:
+            problems[name] = f"It waits for {waiting_for}."
+    return problems

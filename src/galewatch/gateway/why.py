@@ -8,12 +8,13 @@ import numpy as np
 from aiohttp import web
 
 from galewatch.evidence.conditions import leads_to
+from galewatch.evidence.premises import AGENT
 from galewatch.gate import api
 from galewatch.gate.clock import LAG_ENTRIES_MAX, LAG_S_MAX
 from galewatch.gate.decisions import Decision, Voter
 from galewatch.gate.records import Proposal, Report, unpack_record
 from galewatch.gateway.backend import Backend
-from galewatch.gateway.decisions import read_decision
+from galewatch.gateway.decisions import read_action, read_decision
 from galewatch.gateway.http import BACKEND, authorize, json_response, query_number
 from galewatch.gateway.scan import Found, scan
 from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Policy, Rule, bears_on
@@ -45,6 +46,7 @@ async def get_why(request: web.Request) -> web.Response:
     return json_response(
         {
             "decision": decision,
+            "action": await read_action(backend, decision.action.id) if decision.action else None,
             "votes": [await _vote(backend, decision, voter) for voter in voters],
             "checks": _checks(decision, backend.settings.policy),
             "evidence": [await _evidence(backend, decision, premise) for premise in premises],
@@ -73,21 +75,35 @@ async def _vote(backend: Backend, decision: Decision, voter: Voter) -> dict[str,
 
 
 def _checks(decision: Decision, policy: Policy) -> list[Check]:
-    """What the gate recorded when it closed the slot, in words. Nothing is evaluated again."""
-    behind = decision.position - 1 - decision.prefix
-    bound = f"within {LAG_ENTRIES_MAX} entries" if behind <= LAG_ENTRIES_MAX else f"under {LAG_S_MAX:g} s"
-    entries = "1 entry" if behind == 1 else f"{behind:,} entries"
-    checks = [Check("fresh", True, f"its prefix was {entries} behind, and so {bound}")]
+    """What the gate recorded when it closed the slot. The present policy supplies only the wording."""
+    checks, by_agent = [], decision.by == AGENT
+    if decision.supporters or not by_agent:
+        behind = decision.position - 1 - decision.prefix
+        bound = f"within {LAG_ENTRIES_MAX} entries" if behind <= LAG_ENTRIES_MAX else f"under {LAG_S_MAX:g} s"
+        entries = "1 entry" if behind == 1 else f"{behind:,} entries"
+        checks.append(Check("fresh", True, f"its prefix was {entries} behind, and so {bound}"))
     if decision.premises:
         checks.append(Check("still true", True, "its premises held at the position where it was decided"))
-    if decision.supporters or decision.outcome == "escalated":
+    if decision.premises and not decision.rule:
         checks.append(Check("supported", decision.outcome == "act", decision.reason))
+    declared = policy.actions.get(decision.kind)
+    # An id with no era is from a release whose gate left look-alikes to the replicas.
+    if by_agent and decision.action and decision.action.id.count("-") > 1 and declared and declared.unless:
+        excuses = "; ".join(caution.because for caution in declared.unless)
+        checks.append(Check("unless", True, f"no declared look-alike applied ({excuses})"))
+    is_overridden = not by_agent and decision.reason.endswith("(hold-down overridden)")
     for name in decision.rules_passed:
         rule = policy.rules.get(name)
-        if rule is None or bears_on(rule, decision.kind):
+        if isinstance(rule, HoldDown) and is_overridden:
+            checks.append(Check(name, False, f"not checked, since {decision.by} overrode it"))
+        elif rule is None or bears_on(rule, decision.kind):
             checks.append(Check(name, True, _describe(rule) if rule else "a rule of an earlier policy"))
-    if decision.rule:
-        checks.append(Check(decision.rule, False, decision.reason))
+    if decision.rule == "unless":
+        detail = f"{decision.reason}. The policy declares this look-alike, and no vote can override it"
+        checks.append(Check("unless", False, detail))
+    elif decision.rule:
+        # The gate's name for a hold on one kind. An approval that expired leaves one too, and is no person.
+        checks.append(Check("hold" if decision.rule == "operator" else decision.rule, False, decision.reason))
     return checks
 
 
@@ -97,10 +113,13 @@ def _describe(rule: Rule) -> str:
     if isinstance(rule, Exclusive):
         return f"no {rule.actions[0]} beside a related {rule.actions[1]}"
     if isinstance(rule, Budget):
-        return f"{rule.action} on at most {rule.share:.0%} of the {rule.per}"
+        floor = f" (or {rule.at_least}, if that is more)" if rule.at_least else ""
+        window = f"in any {rule.within_s:g} s" if rule.within_s else "at once"
+        return f"{rule.action} on at most {rule.share * 100:g}% of the {rule.per}{floor} {window}"
     if isinstance(rule, Keep):
-        return f"{rule.action} leaves each service at least {rule.hosts} of its hosts"
-    return f"the same action at most {rule.times} times in {rule.per_s:g} s"
+        return f"{rule.action} leaves each service at least {rule.hosts} of its hosts in service"
+    same = " with the same parameters" if rule.same_params else ""
+    return f"the same action{same} at most {rule.times} times in {rule.per_s:g} s"
 
 
 async def _evidence(backend: Backend, decision: Decision, premise: Premise) -> dict[str, object]:

@@ -8,7 +8,8 @@ FILES = {
     "index.html": "text/html",
     "console.css": "text/css",
     **dict.fromkeys(
-        ("console.js", "dom.js", "api.js", "overview.js", "decision.js", "plot.js"), "text/javascript"
+        ("console.js", "dom.js", "api.js", "actions.js", "overview.js", "decision.js", "plot.js"),
+        "text/javascript",
     ),
 }
 HEADERS = {

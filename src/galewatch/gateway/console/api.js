@@ -9,16 +9,17 @@ export const token = {
 };
 
 export class Refused extends Error {
-  constructor(status, message) {
+  constructor(status, { error, message }) {
     super(message);
     this.status = status;
+    this.code = error;
   }
 }
 
 async function request(path, options) {
   const headers = { Authorization: `Bearer ${encodeURI(token.get())}`, "Content-Type": "application/json" };
   const response = await fetch(path, { headers, signal: AbortSignal.timeout(PATIENCE_MS), ...options });
-  if (!response.ok) throw new Refused(response.status, (await response.json()).message);
+  if (!response.ok) throw new Refused(response.status, await response.json());
   return response;
 }
 

@@ -1,28 +1,35 @@
 // Signing in, polling, the list of decisions, and sending orders.
 
+import { actionOf, followActions, outcomeBadge } from "./actions.js";
 import { get, getLines, post, token } from "./api.js";
 import { showDecision } from "./decision.js";
-import { badge, byId, clock, html, quiet, show } from "./dom.js";
+import { byId, clock, html, quiet, show } from "./dom.js";
 import { showHealth, showOverview } from "./overview.js";
 
 const POLL_MS = 1000;
 const DECISIONS_KEPT = 500;
 const DECISIONS_SHOWN = 60;
+const OVERTAKEN = "Nothing was lifted: someone has set this again since you opened the dialog. Go back and look.";
 
 let decisions = [];
+let generation = null;
 let wake = () => {};
 
 const chosen = () => Number(/^#([1-9]\d*)$/.exec(location.hash)?.[1]) || null;
 
-function showFeed() {
+function inFeed() {
   const outcome = byId("outcome").value;
-  const listed = decisions.filter((d) => !outcome || d.outcome === outcome).slice(-DECISIONS_SHOWN).reverse();
+  return decisions.filter((d) => !outcome || d.outcome === outcome).slice(-DECISIONS_SHOWN).reverse();
+}
+
+function showFeed() {
+  const listed = inFeed();
   const row = (d) =>
     html("a", { href: `#${d.number}`, "aria-current": d.number === chosen() && "true" },
-      html("strong", {}, d.kind), badge(d.outcome),
+      html("strong", {}, d.kind), outcomeBadge(d, actionOf(d)),
       html("span", { class: "name" }, d.subject), html("time", {}, clock(d.time)));
-  show("decisions", [listed.map((d) => d.number), chosen()], () =>
-    listed.length ? listed.map(row) : quiet(outcome ? "None of the latest has this outcome." : "None yet."));
+  show("decisions", [listed.map((d) => [d.number, actionOf(d)]), chosen()], () =>
+    listed.length ? listed.map(row) : quiet(decisions.length ? "None of the latest has this outcome." : "None yet."));
 }
 
 async function readDecisions(total) {
@@ -34,10 +41,12 @@ async function readDecisions(total) {
   if (!chosen() && decisions.length) {
     location.replace(`#${(decisions.findLast((d) => d.outcome === "act") ?? decisions.at(-1)).number}`);
   }
+  await followActions(inFeed());
   showFeed();
 }
 
 // Asks for a reason, and sends one order. If that fails, the dialog stays open with the cause.
+// `body` is fixed when the dialog opens, so its `prefix` is that of the stop or hold that the person saw.
 function order(title, path, body = {}) {
   byId("confirm-title").textContent = title;
   byId("reason").value = byId("confirm-error").textContent = "";
@@ -45,13 +54,11 @@ function order(title, path, body = {}) {
     event.preventDefault();
     byId("confirm-send").disabled = true;
     try {
-      const lifts = ["/v1/resume", "/v1/release"].includes(path);
-      const prefix = lifts ? (await get("/v1/head")).position : undefined;
-      await post(path, { ...body, prefix, reason: byId("reason").value });
+      await post(path, { ...body, reason: byId("reason").value });
       byId("confirm").close();
     } catch (error) {
-      const certain = error.status < 500;
-      byId("confirm-error").textContent = error.message + (certain ? "" : ". It may or may not have taken effect.");
+      const doubt = error.status < 500 ? "" : ". It may or may not have taken effect.";
+      byId("confirm-error").textContent = error.code === "stale" ? OVERTAKEN : error.message + doubt;
     }
     byId("confirm-send").disabled = false;
     wake();
@@ -66,6 +73,8 @@ async function refresh() {
     if (!token.get()) return showHealth(status, null, null);
     const overview = await get("/v1/overview");
     if (!token.get()) return;
+    // After a restore, the numbers and positions that this page remembers may stand for other things.
+    if (status.ready && (generation ??= status.generation) !== status.generation) return location.reload();
     showHealth(status, overview, null);
     showOverview(status, overview, order);
     showSignedIn(true);

@@ -1,11 +1,11 @@
 // One decision: its evidence, the gate's checks, and each replica's reasoning.
 
+import { isFinished, outcomeBadge, readAction } from "./actions.js";
 import { get } from "./api.js";
 import { badge, clock, html, number, quiet, show } from "./dom.js";
 import { plot } from "./plot.js";
 
 const REPLICAS = ["r1", "r2", "r3", "r4", "r5"];
-const UNFINISHED = ["pending", "claimed", "unknown"];
 
 let current = { number: null };
 
@@ -19,9 +19,8 @@ export async function showDecision(wanted) {
       if (!view.why && !view.trouble) render(view);
       view.why ??= await get(`/v1/decisions/${wanted}/why`);
       const { action } = view.why.decision;
-      if (action && (!view.action || UNFINISHED.includes(view.action.state))) {
-        view.action = await get(`/v1/actions/${encodeURIComponent(action.id)}`);
-      }
+      view.action ??= view.why.action;
+      if (action && !isFinished(view.action)) view.action = await readAction(action.id);
     } catch (error) {
       view.trouble = error.message;
     }
@@ -45,6 +44,7 @@ function render({ number: wanted, why, action, trouble }) {
         html("div", {},
           html("h3", {}, "Replicas"),
           replicas(why),
+          why.votes.length ? quiet("Each replica has one vote: its newest answer.") : null,
           reasonedAhead(why) && quiet("Some began before the premises held, asking what to do if they did."))),
     ];
   });
@@ -55,8 +55,10 @@ function summary(decision, action) {
   return [
     html("div", { class: "heading" },
       html("h2", { class: "name" }, `${decision.kind} ${decision.subject}`, html("span", { class: "quiet" }, params)),
-      badge(decision.outcome), action && badge(action.state)),
-    html("p", {}, `${decision.by}: ${decision.reason}`, action?.note && `; ${action.note}`),
+      outcomeBadge(decision, action)),
+    html("p", {}, `${decision.by}: ${decision.reason}`),
+    action?.abort && !isFinished(action) && html("p", { class: "note" }, `To be aborted: ${action.abort}`),
+    action?.note && html("p", { class: "note" }, `${action.state === "cancelled" ? "It never ran" : "The action"}: ${action.note}`),
     quiet([
       `Decision ${number(decision.number)}`,
       `${clock(decision.time)} UTC`,
@@ -86,24 +88,27 @@ const check = ({ name, passed, detail }) =>
 
 // All five of the group that owns the slot, then those of a second group that voted.
 function replicas({ votes, decision }) {
+  if (decision.by !== "agent") return quiet("A person's own action needs no votes.");
   const owner = decision.slot.slice(0, decision.slot.lastIndexOf("/") + 1);
   const own = REPLICAS.map((name) => owner + name);
   return [
-    ...REPLICAS.map((name) => replica(name, votes.find((vote) => vote.replica === owner + name))),
-    ...votes.filter((vote) => !own.includes(vote.replica)).map((vote) => replica(vote.replica, vote)),
+    ...REPLICAS.map((name) => replica(name, votes.find((vote) => vote.replica === owner + name), decision)),
+    ...votes.filter((vote) => !own.includes(vote.replica)).map((vote) => replica(vote.replica, vote, decision)),
   ];
 }
 
-function replica(name, vote) {
+function replica(name, vote, decision) {
   if (!vote) {
     return html("article", { class: "replica silent" }, html("strong", {}, name), quiet("No vote before the decision."));
   }
-  const basis = `${vote.counted ? "A supporter" : "Not a supporter"}, from position ${number(vote.reasoned_at)}`;
+  // A no always counts. An aye does not if its replica lagged, or meant other parameters.
+  const passedOver = decision.outcome === "act" && vote.act && !vote.counted;
+  const basis = `${passedOver ? "Not counted. Reasoned" : "Reasoned"} from position ${number(vote.reasoned_at)}`;
   const belief = ({ claim, first, last }) => html("li", {}, `${claim} (positions ${number(first)} to ${number(last)})`);
-  return html("article", { class: "replica", "data-state": vote.act ? "act" : "blocked" },
+  return html("article", { class: "replica", "data-state": vote.act ? "for" : "against" },
     html("div", { class: "heading" },
       html("strong", {}, name), html("span", { class: "name" }, vote.summary),
-      vote.act ? badge("act", "for") : badge("blocked", "against")),
+      badge(vote.act ? "for" : "against")),
     html("ol", {}, vote.trace.map((step) => html("li", {}, step))),
     html("details", {}, html("summary", {}, basis), html("ol", {}, vote.lineage.map(belief))));
 }

@@ -4,6 +4,7 @@ import { badge, clock, html, number, quiet, show } from "./dom.js";
 
 const ROWS_SHOWN = 6;
 const RATE_OVER_POLLS = 6;
+const VETO_ENDS = { recovery: "A veto, until its symptom has gone", deploy: "A veto, until the next deploy" };
 
 const heads = [];
 
@@ -11,16 +12,18 @@ export function showHealth(status, overview, trouble) {
   const state = !status ? "down" : status.ready && !trouble ? "ready" : "not ready";
   show("health", [state, status?.node], () => badge(state, status ? `${status.node} is ${state}` : "no answer"));
 
-  const machines = (overview?.machines ?? []).map((m) => [m.name, m.voting, m.groups, m.name === status.leader]);
-  show("machines", machines, () => machines.map(([name, voting, groups, leads]) =>
-    html("span", { class: "machine", "data-state": voting ? "ready" : "down", title: `${number(groups)} replicas` },
-      name, leads && html("small", {}, "leader"), !voting && html("small", {}, "not voting"))));
+  const machines = (overview?.machines ?? []).map((m) => [m.name, m.problem, m.groups, m.name === status.leader]);
+  show("machines", machines, () => machines.map(([name, problem, groups, leads]) =>
+    html("span", { class: "machine", "data-state": problem ? "down" : "ready", title: problem ?? `${number(groups)} replicas` },
+      name, leads && html("small", {}, "leader"), problem && html("small", {}, "unwell"))));
+  const unwell = machines.filter(([, problem]) => problem).map(([name, problem]) => `${name}: ${problem}`);
 
   const { stop, actuator } = overview?.controls ?? { actuator: true };
   const banner = (state, ...text) => html("p", { "data-state": state }, text);
-  show("banners", [trouble, stop, actuator], () => [
+  show("banners", [trouble, stop, actuator, unwell], () => [
     trouble && banner("down", `This page is out of date: ${trouble}. Trying again; any other machine serves it too.`),
     stop && banner("down", `${stop.author} stopped all actions`, stop.reason ? `: ${stop.reason}` : "."),
+    unwell.slice(0, ROWS_SHOWN).map((words) => banner("not ready", words)),
     !actuator && banner("shadow", "Shadow mode: there is no actuator, so nothing is executed."),
   ]);
   document.body.classList.toggle("stale", Boolean(trouble));
@@ -30,8 +33,8 @@ export function showOverview(status, overview, order) {
   const { controls, counts } = overview;
   const button = (label, style, ...asked) => html("button", { class: style, click: () => order(...asked) }, label);
 
-  show("switch", Boolean(controls.stop), (stopped) => stopped
-    ? button("Resume", "primary", "Let actions run again?", "/v1/resume")
+  show("switch", controls.stop, (stop) => stop
+    ? button("Resume", "primary", `Lift this stop? ${signed(stop)}`, "/v1/resume", { prefix: stop.prefix })
     : button("Stop all actions", "danger", "Stop all actions, fleet-wide?", "/v1/stop"));
 
   const figures = [
@@ -39,7 +42,7 @@ export function showOverview(status, overview, order) {
     ["Decisions", overview.decisions],
     ["Being decided", counts.open_slots],
     ["Unfinished actions", counts.unfinished],
-    ["In force", counts.in_force],
+    ["In force", counts.in_force - counts.shadows],
     ["Blocked", counts.blocked],
     ["Silent series", counts.silent_series],
   ];
@@ -58,20 +61,29 @@ export function showOverview(status, overview, order) {
 
   show("in-force", [overview.in_force, counts.in_force], ([forces, total]) => list(forces, total, "Nothing.", (f) => [
     actionLink(f.action, f.kind, f.target),
-    f.shadow ? badge("shadow") : html("span", { class: "quiet" }, f.by),
+    f.shadow ? badge("shadow", "shadow, not run") : f.half_done ? badge("failed", "half done") : html("span", { class: "quiet" }, f.by),
   ]));
 
   show("controls", [controls.modes, controls.holds], ([modes, holds]) => [
     Object.entries(modes).map(([kind, { mode }]) => row(html("span", { class: "name" }, kind), badge(mode))),
-    list(holds, holds.length, "", ({ of, target, author, reason }) => [
-      html("span", { class: "name" }, `Hold on ${target}`, quiet(author, reason && `: ${reason}`)),
-      button("Release", "", `Release the hold on ${target}?`, "/v1/release", { of, target }),
-    ]),
+    list(holds, holds.length, "", (hold) => holdRow(hold, button)),
   ]);
 
-  show("pages", overview.pages.slice(0, ROWS_SHOWN), (latest) => list(latest, 0, "None.", (page) => [
-    html("span", { class: "name" }, page.summary), !page.delivered && badge("pending", "undelivered"),
+  show("pages", overview.pages, (pages) => list(pages, pages.filter((page) => !page.resolved).length, "None.", (page) => [
+    html("span", { class: page.resolved ? "name quiet" : "name" }, page.summary),
+    page.resolved ? badge("resolved") : page.delivered ? badge("failed", "open") : badge("pending", "undelivered"),
   ]));
+}
+
+const signed = ({ author, reason }) => (reason ? `${author}: ${reason}` : author);
+
+function holdRow(hold, button) {
+  const { of, target, kind, prefix, until } = hold;
+  const what = kind ? `${kind} of ${target}` : target;
+  return [
+    html("span", { class: "name" }, `Hold on ${what}`, quiet(signed(hold)), VETO_ENDS[until] && quiet(VETO_ENDS[until])),
+    button("Release", "", `Release the hold on ${what}? ${signed(hold)}`, "/v1/release", { of, target, kind, prefix }),
+  ];
 }
 
 function waitingRow(act, button) {

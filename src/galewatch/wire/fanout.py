@@ -1,4 +1,4 @@
-"""The way to a cluster's executors."""
+"""Asks the same process on many machines at once."""
 
 import asyncio
 import contextlib
@@ -12,9 +12,9 @@ from galewatch.wire.rpc import Link, Method
 PATIENCE_S = 1.0
 
 
-class Executors:
-    def __init__(self, site: Site) -> None:
-        self._site = site
+class Fanout:
+    def __init__(self, site: Site, port: Port) -> None:
+        self._site, self._port = site, port
         self._links: dict[Machine, Link] = {}
 
     async def ask(
@@ -25,7 +25,7 @@ class Executors:
 
         async def ask_one(machine: Machine) -> None:
             if machine not in self._links:
-                self._links[machine] = Link(self._site, self._site.locate(machine), Port.EXECUTOR)
+                self._links[machine] = Link(self._site, self._site.locate(machine), self._port)
             with contextlib.suppress(Unavailable, InvalidInput):
                 answers[machine.name] = await self._links[machine].call(method, request, PATIENCE_S)
 

@@ -1,0 +1,80 @@
+"""`why`, `act`, `decisions` and `status` say what the gate did, and no more."""
+
+import json
+
+from tests.cluster import samples
+from tests.operations.stage import faulty, healthy, ok
+
+
+def checks(cluster, decision):
+    found = cluster.json("GET", f"/v1/decisions/{decision['number']}/why")["checks"]
+    return {check["name"]: (check["passed"], check["detail"]) for check in found}
+
+
+def test_a_rollbacks_budget_has_a_window_and_each_replica_one_vote(cluster):
+    cluster.send([{**samples("deploy", None, 1, service="s240")[0], "text": "v2"}])
+    for host in "h240", "h241":
+        cluster.send(samples("error_rate", 1, service="s240", host=host))
+    decision = cluster.decided("rollback_deploy", "s240")
+    assert cluster.ended(decision) == "done"
+    assert checks(cluster, decision)["rollback_budget"] == (
+        True,
+        "rollback_deploy on at most 10% of the fleet (or 4, if that is more) in any 900 s",
+    )
+    said = ok(cluster, "why", decision["number"])
+    assert f"Action {decision['action']['id']}: done" in said
+    assert [said.count(f"{voter['replica']} (for)") for voter in decision["supporters"]] == [1] * len(
+        decision["supporters"]
+    )
+
+
+def test_a_declared_look_alike_is_the_gates_own_check(cluster):
+    cluster.send(samples("burn_in", 1, 1, host="h250") + faulty("h250"))
+    held_back = checks(cluster, cluster.decided("drain_host", "h250", "no_action"))
+    assert list(held_back) == ["still true", "unless"]
+    assert held_back["unless"][0] is False and "the host is under test" in held_back["unless"][1]
+    cluster.send(samples("burn_in", 0, 1, host="h250"))
+    drained = checks(cluster, cluster.decided("drain_host", "h250"))
+    assert drained["unless"][0] and drained["rack_budget"][1].endswith("at once")
+
+
+def test_a_persons_action_claims_no_check_that_it_skipped(cluster):
+    drain = json.loads(ok(cluster, "act", "drain_host", "h260", "--json"))
+    assert cluster.ended(drain) == "done"
+    undo = json.loads(
+        ok(cluster, "act", "undrain_host", "h260", "--override-hold-down", "-m", "oops", "--json")
+    )
+    assert not {"unless", "supported"} & checks(cluster, drain).keys()
+    assert checks(cluster, undo)["hold_down"] == (False, "not checked, since admin overrode it")
+    assert cluster.ended(undo) == "done"
+    ok(cluster, "release", "h260", "--kind", "drain_host")
+
+
+def test_a_shadow_is_called_one(cluster):
+    ok(cluster, "mode", "throttle_tenant", "shadow")
+    try:
+        said = ok(cluster, "act", "throttle_tenant", "t3")
+        assert "shadow, not executed" in said
+        assert "shadow, not executed" in ok(cluster, "why", said.split()[0])
+        assert "shadow, not executed" in ok(
+            cluster, "decisions", "--after", int(said.split()[0]) - 1, "-n", 1
+        )
+    finally:
+        ok(cluster, "mode", "throttle_tenant", "live")
+
+
+def test_an_expired_approval_is_not_put_down_to_a_person(cluster):
+    ok(cluster, "mode", "drain_host", "approve", "--expires", 1)
+    try:
+        cluster.send(faulty("h270"))
+        blocked = checks(cluster, cluster.decided("drain_host", "h270", "blocked"))
+        assert blocked["hold"] == (
+            False,
+            "drain_host is held back on h270 by agent: nobody approved it in time",
+        )
+        status = " ".join(ok(cluster, "status").split())
+        assert "host h270 drain_host agent nobody approved it in time its symptom has gone" in status
+        assert "resolved Approve drain_host of h270" in status
+    finally:
+        cluster.send(healthy("h270"))
+        ok(cluster, "mode", "drain_host", "live")
