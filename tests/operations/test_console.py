@@ -218,7 +218,9 @@ def test_only_an_action_that_ran_looks_as_if_it_did(console, cluster, target):
     try:
         ok(cluster, "mode", "drain_host", "shadow")
         assert looks(drain("h210"), "shadow, not run") == "shadow"
-        console.shows("#in-force", "shadow, not run")
+        forces = cluster.json("GET", "/v1/overview")["in_force"]
+        assert (forces[-1]["target"], forces[-1]["shadow"]) == ("h210", True)
+        console.shows("#figures .panel", f"{sum(not force['shadow'] for force in forces)}\nIn force")
         cluster.send(healthy("h210") + healthy("h200"))
         ok(cluster, "mode", "drain_host", "approve")
         waiting = drain("h220")

@@ -47,7 +47,6 @@ def test_a_persons_action_claims_no_check_that_it_skipped(cluster):
     assert not {"unless", "supported"} & checks(cluster, drain).keys()
     assert checks(cluster, undo)["hold_down"] == (False, "not checked, since admin overrode it")
     assert cluster.ended(undo) == "done"
-    ok(cluster, "release", "h260", "--kind", "drain_host")
 
 
 def test_a_shadow_is_called_one(cluster):
