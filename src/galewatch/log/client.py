@@ -133,9 +133,8 @@ class LogClient:
     async def connect(self) -> bool:
         """Opens every connection that an append could need, and says whether all members answered."""
         self._router.ask_everyone()
-        links = [
-            self._router.link(name, "writes") for name in self._router.machines.keys() - self._router.former
-        ]
+        router = self._router
+        links = [router.link(name, "writes") for name in router.machines if name not in router.former]
         calls = [link.call(api.VIEW, None, _ANSWER_S) for link in links]
         return all(
             isinstance(view, api.View) for view in await asyncio.gather(*calls, return_exceptions=True)

@@ -6,6 +6,7 @@ An ordinary storm follows.
 
 import asyncio
 import shutil
+from collections.abc import Callable
 from pathlib import Path
 from unittest import mock
 
@@ -197,7 +198,7 @@ class Disasters:
             output = apply(gate, entries, samples)
             if not chosen and entries[0].index > after + 5:
                 decided = {decision.position for decision, *_ in output.decisions}
-                fits = {
+                fits: Callable[[Entry], object] = {
                     "decides": lambda entry: entry.count and entry.first in decided,
                     "events": lambda entry: entry.count and entry.kind is Kind.EVENTS,
                     "record": lambda entry: entry.kind is Kind.RECORD,

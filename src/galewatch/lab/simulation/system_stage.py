@@ -47,6 +47,7 @@ _BLIND_TO_RETRACTIONS = {
     Check.ADMISSIBLE.name,
     Check.ADMISSIBLE_AT_PREFIX.name,
     Check.ADMISSIBLE_AT_CLAIM.name,
+    Check.LOOK_ALIKE.name,
     Check.NEED_DECIDED.name,
 }
 """The checker counts evidence that was retracted, so these say nothing once a premise has been."""
