@@ -23,8 +23,8 @@ def test_no_flipped_bit_and_no_cut_gives_other_content(tmp_path):
     found = []
     for damaged in flipped + [sound[:length] for length in range(len(sound))]:
         path.write_bytes(damaged)
-        read = Files(tmp_path).read(name)
-        found.append(read and read[1])
+        found.append(Files(tmp_path).content(name))
+        assert bool(Files(tmp_path).scrub(name)) == bool(Files(tmp_path).packed(name)) == bool(found[-1])
     assert set(found) <= {None, content}
     assert found.count(None) > 0.9 * len(found)
 
@@ -33,7 +33,7 @@ def test_a_file_under_another_name_is_not_served(tmp_path):
     files = Files(tmp_path)
     one, other = (files.create(kind, 0, [kind.encode()], 1) for kind in ("decisions", "actions"))
     (tmp_path / FOLDER / other).replace(tmp_path / FOLDER / one)
-    assert files.read(one) is None
+    assert files.content(one) is None
     assert one not in files
 
 
@@ -44,9 +44,9 @@ def test_a_first_seal_holds_the_rows_that_it_was_given_and_is_the_same_on_every_
     )
     assert one == other
     files = Files(tmp_path / "a")
-    history, checkpoint = snapshot.parse(files.read(one.snapshot)[1])
+    history, checkpoint = snapshot.parse(files.content(one.snapshot))
     assert (history.total, history.actions.recent) == (8, decisions(5, 2))
-    assert files.read(history.chunk_with_decision(4).name)[1].split() == [r.json for r in decisions(4, 5, 6)]
+    assert files.content(history.chunk_with_decision(4).name).split() == [r.json for r in decisions(4, 5, 6)]
     assert checkpoint == b"".join(Gate().capture())
 
 

@@ -275,6 +275,16 @@ def test_passes_are_cut_at_each_new_period_and_round_entries_that_need_care():
     ]
 
 
+def test_a_backlog_is_folded_in_short_passes():
+    reports = [entry(index, Kind.RECORD) for index in range(1, 41)]
+    frames = [
+        msgspec.structs.replace(entry(41 + n, Kind.EVENTS), first=41 + 30_000 * n, count=30_000)
+        for n in range(5)
+    ]
+    cut = start("a", Log()).read(reports + frames)
+    assert [len(one.entries) for one in cut] == [16, 16, 10, 2, 1]
+
+
 # Seals
 
 

@@ -65,8 +65,8 @@ class Archiver:
             return
         await self._in_thread(KEEP_S, archive.check, [member.name for member in await self._log.members()])
         for name in names:
-            if found := await asyncio.to_thread(self._files.read, name):
-                await self._in_thread(KEEP_S, archive.keep, name, found[0])
+            if packed := await asyncio.to_thread(self._files.packed, name):
+                await self._in_thread(KEEP_S, archive.keep, name, packed)
                 if archive is self._archive:
                     self._archived.add(name)
 

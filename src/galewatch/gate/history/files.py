@@ -8,38 +8,63 @@ Everything here blocks, so call it in a thread.
 
 import contextlib
 import hashlib
+import io
 import logging
 import re
 import threading
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import BinaryIO, TypeVar
 
 import zstandard
 
 from galewatch.capture import Parts
 from galewatch.errors import Malformed
-from galewatch.log.disk import PARTIAL, Folder, read_file
+from galewatch.log.disk import PARTIAL, Folder
 
 log = logging.getLogger(__name__)
 
+T = TypeVar("T")
+
 FOLDER = "seals"
 _NAME = re.compile(r"[a-z]+-(?P<number>\d+)-(?P<hash>[0-9a-f]{64})\.zst", re.ASCII)
-_SYNC_BYTES = 256 << 10
-"""The log may share the disk, and its syncs queue behind ours."""
+_PIECE_BYTES = 256 << 10
+"""Files pass through memory in such pieces. Each is synced, so that the log's syncs never wait for many."""
 
 
 def number_in(name: str) -> int:
     return int(name.split("-")[1])
 
 
-def unpack(name: str, packed: bytes) -> bytes:
-    """Raises `Malformed` unless the bytes are those of the file with this name."""
+def _checked(name: str, packed: BinaryIO) -> Iterator[bytes]:
+    """The content, in pieces. It ends with `Malformed` unless they have the hash that is in the name."""
+    digest = hashlib.sha256()
     try:
-        content = zstandard.ZstdDecompressor().decompressobj().decompress(packed)
+        for piece in zstandard.ZstdDecompressor().read_to_iter(packed, write_size=_PIECE_BYTES):
+            digest.update(piece)
+            yield piece
     except zstandard.ZstdError as error:
         raise Malformed(f"{name} is damaged: {error}") from None
-    if not name.endswith(f"-{hashlib.sha256(content).hexdigest()}.zst"):
+    if not name.endswith(f"-{digest.hexdigest()}.zst"):
         raise Malformed(f"{name} is damaged: its content has another hash")
-    return content
+
+
+def check(name: str, packed: bytes) -> None:
+    """Raises `Malformed` unless the bytes are those of the file with this name."""
+    for _ in _checked(name, io.BytesIO(packed)):
+        pass
+
+
+def unpack(name: str, packed: bytes) -> bytes:
+    content = io.BytesIO()
+    content.writelines(_checked(name, io.BytesIO(packed)))
+    return content.getvalue()
+
+
+def _in_pieces(parts: Parts) -> Iterator[memoryview]:
+    for part in parts:
+        view = memoryview(part).cast("B")
+        yield from (view[at : at + _PIECE_BYTES] for at in range(0, len(view), _PIECE_BYTES))
 
 
 class Files:
@@ -61,13 +86,50 @@ class Files:
         with self._writing:
             self._names = {path.name for path in self._path.glob("*") if _NAME.fullmatch(path.name)}
 
-    def read(self, name: str) -> tuple[bytes, bytes] | None:
-        """The file as it is stored, and its content. None if it is absent or damaged."""
+    def content(self, name: str) -> bytes | None:
+        """None if the file is absent or damaged."""
+        return self._read(name, lambda file: unpack(name, file.read()))
+
+    def packed(self, name: str) -> bytes | None:
+        """The file as it is stored, if it is sound."""
+
+        def checked(file: BinaryIO) -> bytes:
+            check(name, packed := file.read())
+            return packed
+
+        return self._read(name, checked)
+
+    def scrub(self, name: str) -> int:
+        """Returns how many bytes of content it found sound."""
+        return self._read(name, lambda file: sum(map(len, _checked(name, file)))) or 0
+
+    def create(self, kind: str, number: int, content: Parts, level: int) -> str:
+        """Returns the new file's name once it is durable. An `OSError` leaves nothing behind."""
+        digest, stream = hashlib.sha256(), zstandard.ZstdCompressor(level).compressobj()
+
+        def packed() -> Iterator[bytes]:
+            for piece in _in_pieces(content):
+                digest.update(piece)
+                yield stream.compress(piece)
+            yield stream.flush()
+
+        return self._write(packed(), lambda: f"{kind}-{number:012}-{digest.hexdigest()}.zst")
+
+    def copy_in(self, name: str, packed: bytes) -> None:
+        """For bytes that `check` has accepted."""
+        self._write(_in_pieces([packed]), lambda: name)
+
+    def remove(self, name: str) -> None:
+        with self._writing:
+            self._names.discard(name)
+            (self._path / name).unlink(missing_ok=True)
+
+    def _read(self, name: str, read: Callable[[BinaryIO], T]) -> T | None:
         if name not in self:
             return None
         try:
-            packed = read_file(Folder(self._path), name)
-            return packed, unpack(name, packed)
+            with (self._path / name).open("rb") as file:
+                return read(file)
         except FileNotFoundError:
             self._names.discard(name)
         except (Malformed, OSError) as error:
@@ -75,37 +137,23 @@ class Files:
             self._damaged.add(name)
         return None
 
-    def create(self, kind: str, number: int, content: Parts, level: int) -> str:
-        """Returns the new file's name once it is durable. An `OSError` leaves nothing behind."""
-        digest, stream, packed = hashlib.sha256(), zstandard.ZstdCompressor(level).compressobj(), bytearray()
-        for part in content:
-            digest.update(part)
-            packed += stream.compress(part)
-        name = f"{kind}-{number:012}-{digest.hexdigest()}.zst"
-        self._write(name, packed + stream.flush())
-        return name
-
-    def copy_in(self, name: str, packed: bytes) -> None:
-        """For bytes that `unpack` has accepted."""
-        self._write(name, packed)
-
-    def remove(self, name: str) -> None:
-        with self._writing:
-            self._names.discard(name)
-            (self._path / name).unlink(missing_ok=True)
-
-    def _write(self, name: str, packed: bytes | bytearray) -> None:
-        draft = "next" + PARTIAL
+    def _write(self, packed: Parts, name_when_written: Callable[[], str]) -> str:
+        draft, written, synced = "next" + PARTIAL, 0, 0
         with self._writing, contextlib.closing(Folder(self._path)) as folder:
             try:
                 folder.truncate(draft, 0)
-                for offset in range(0, len(packed), _SYNC_BYTES):
-                    folder.write(draft, offset, packed[offset : offset + _SYNC_BYTES])
-                    folder.sync(draft)
-                folder.rename(draft, name)
+                for piece in filter(None, packed):
+                    folder.write(draft, written, bytes(piece))
+                    written += len(piece)
+                    if written - synced >= _PIECE_BYTES:
+                        folder.sync(draft)
+                        synced = written
+                folder.sync(draft)
+                folder.rename(draft, name := name_when_written())
             except OSError:
                 (self._path / draft).unlink(missing_ok=True)
                 raise
             folder.sync_folder()
             self._names.add(name)
             self._damaged.discard(name)
+        return name

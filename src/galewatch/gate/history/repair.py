@@ -11,7 +11,7 @@ from galewatch.errors import Malformed, Unavailable
 from galewatch.gate.client import GateClient
 from galewatch.gate.history import snapshot
 from galewatch.gate.history.archiver import Archiver, snapshots_to_archive
-from galewatch.gate.history.files import Files, number_in, unpack
+from galewatch.gate.history.files import Files, check, number_in, unpack
 from galewatch.gate.history.rows import History
 from galewatch.log.attestations import Seal
 from galewatch.log.client import LogClient
@@ -62,14 +62,14 @@ class Repair:
 
     async def content(self, name: str) -> bytes:
         """From this disk, a peer or the archive. A full disk only means that the copy is not kept."""
-        if found := await asyncio.to_thread(self._files.read, name):
-            return found[1]
-        packed, content = await self._fetch(name)
+        if content := await asyncio.to_thread(self._files.content, name):
+            return content
+        packed = await self._fetch(name)
         try:
             await asyncio.to_thread(self._files.copy_in, name, packed)
         except OSError as error:
             log.warning("%s cannot be kept: %s", name, error)
-        return content
+        return await asyncio.to_thread(unpack, name, packed)
 
     def drop_snapshots(self, before: int, kept: Sequence[Seal] = ()) -> None:
         """Blocks. Later ones stay, since the log may know of seals that the caller does not."""
@@ -105,7 +105,7 @@ class Repair:
         async def fetch_some() -> None:
             for name in waiting:
                 try:
-                    await asyncio.to_thread(self._files.copy_in, name, (await self._fetch(name))[0])
+                    await asyncio.to_thread(self._files.copy_in, name, await self._fetch(name))
                 except Unavailable as error:
                     # An old snapshot is not worth waiting for a member that is down.
                     if isinstance(error, Lost) or name.startswith(snapshot.KIND):
@@ -116,19 +116,20 @@ class Repair:
         await asyncio.gather(*(fetch_some() for _ in range(FETCHES_AT_ONCE)))
         return all(name in self._files or name in self._lost for name in names)
 
-    async def _fetch(self, name: str) -> tuple[bytes, bytes]:
+    async def _fetch(self, name: str) -> bytes:
         silent = []
         for peer in sorted(self._gates.peers(), key=lambda peer: peer != self._lender):
             try:
                 if packed := await self._gates.file_of(peer, name):
-                    content = await asyncio.to_thread(unpack, name, packed)
+                    await asyncio.to_thread(check, name, packed)
                     self._lender = peer
-                    return packed, content
+                    return packed
             except (Unavailable, Malformed):
                 silent.append(peer.name)
         with contextlib.suppress(Unavailable, Malformed):
             packed = await self._archiver.fetch(name)
-            return packed, await asyncio.to_thread(unpack, name, packed)
+            await asyncio.to_thread(check, name, packed)
+            return packed
         if silent:
             raise Unavailable(f"{name} has yet to be fetched: {', '.join(silent)} may have it")
         raise Lost(f"no member holds {name}, and no archive has supplied it")
@@ -142,6 +143,5 @@ class Repair:
         while True:
             await asyncio.sleep(REPAIR_EVERY_S)
             for name in self._files.names():
-                found = await asyncio.to_thread(self._files.read, name)
-                checked_bytes, found = len(found[1]) if found else 0, None
+                checked_bytes = await asyncio.to_thread(self._files.scrub, name)
                 await asyncio.sleep(max(REPAIR_EVERY_S, checked_bytes / SCRUB_BYTES_PER_S))

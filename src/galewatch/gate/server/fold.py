@@ -15,6 +15,8 @@ from galewatch.log.entries import Entry
 
 SEAL_EVERY_S = 10.0
 """Of the log's steady time. All members must agree on it, since it decides where they take snapshots."""
+PASS_POSITIONS_MAX, PASS_RECORDS_MAX = 50_000, 16
+"""Nothing else happens in the process during a pass, and some output waits out two or three for its marks."""
 
 
 class Failed(Restart):
@@ -76,14 +78,17 @@ class Fold:
         return self._cut([entry for entry in entries if ends_at is None or entry.index <= ends_at])
 
     def _cut(self, entries: list[Entry]) -> Iterator[Pass]:
-        start = 0
+        start = held_records = 0
         for end, entry in enumerate(entries, 1):
             period = int(entry.steady // SEAL_EVERY_S)
             seals = period > self._period or entry.index == self.attested.ends_at
             self._period = max(self._period, period)
-            if seals or end == len(entries) or self.is_alone(entry.index) or self.is_alone(entry.index + 1):
+            held_records += entry.holds_record
+            full = held_records == PASS_RECORDS_MAX or entry.last - entries[start].first >= PASS_POSITIONS_MAX
+            alone = self.is_alone(entry.index) or self.is_alone(entry.index + 1)
+            if seals or full or alone or end == len(entries):
                 yield Pass(entries[start:end], self._period if seals else None)
-                start = end
+                start, held_records = end, 0
 
     def is_alone(self, index: int) -> bool:
         return index in self._set_aside or index in self.suspects

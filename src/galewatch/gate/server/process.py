@@ -226,8 +226,7 @@ class GateProcess:
         return self._setback[1] if self._setback else "it is catching up with the log"
 
     async def _file(self, name: str) -> bytes | None:
-        found = await asyncio.to_thread(self._files.read, name)
-        return found[0] if found else None
+        return await asyncio.to_thread(self._files.packed, name)
 
     async def _status(self, _: None) -> api.GateStatus:
         troubles, running = self._troubles(), self._fold
