@@ -186,6 +186,8 @@ class Gate:
     def _tell_arbiter(self, record: records.Record | None) -> None:
         arbiter = self.arbiter
         match record:
+            case records.Report():
+                arbiter.slots.confirm(record.worker, record.prefix)
             case records.Claim() | records.Result():
                 arbiter.hear_executor(record)
             case records.Steps():

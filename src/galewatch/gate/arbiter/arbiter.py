@@ -44,7 +44,7 @@ class Arbiter:
         self._rules = rules = Rules(world, targets, self.holdings, controls, clock)
         self._lifecycle = lifecycle = Lifecycle(world, memory, targets, cases, rules, vetoes, sequence, pages)
         self._aftercare = Aftercare(world, clock, targets, cases)
-        self._slots = Slots(world, clock, memory.roster, cases, targets, rules, lifecycle, sequence, pages)
+        self.slots = Slots(world, clock, memory.roster, cases, targets, rules, lifecycle, sequence, pages)
         self.orders = Orders(world, memory, targets, cases, lifecycle, pages)
         self.requests = Requests(world, clock, targets, cases, rules, vetoes, lifecycle, sequence)
         self._due: set[str] = set()
@@ -104,11 +104,11 @@ class Arbiter:
     def settle(self) -> None:
         """Decides all that can be decided at this position."""
         cases = self.cases
-        cases.due.update(cases.timers.due(self._clock.time), cases.unconfirmed)
+        cases.due.update(cases.timers.due(self._clock.time))
         self.review_targets()
         while due := cases.take_due(self._rules.room):
             for need in due:
-                self._slots.consider(need)
+                self.slots.consider(need)
                 self.review_targets()
 
     def postpone(self) -> None:

@@ -4,6 +4,7 @@ A blocked need costs nothing until its blocker changes. A freed budget then wake
 for, the oldest first. Those keep their places until they act or give up, so the next is not woken in vain.
 """
 
+from collections import defaultdict
 from collections.abc import Callable
 from itertools import islice
 from typing import Literal
@@ -34,8 +35,8 @@ class Case(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """By something that a person should hear of."""
     escalations: int = 0
     review_at: float = 0
-    unconfirmed: bool = False
-    """Its votes are enough, and it waits only for their workers to report a fresh prefix."""
+    awaits: dict[str, int] = {}
+    """Its votes are enough, and it waits only for a fresh prefix from these workers: at least this one."""
     wake_at: float = NEVER
 
 
@@ -49,7 +50,10 @@ class Cases:
         self.asked: set[Need] = set()
         """Needs whose slot or parking the replicas have yet to hear of."""
         self.open = {need for need, case in cases.items() if case.slot}
-        self.unconfirmed = {need for need, case in cases.items() if case.unconfirmed}
+        self._awaiting = defaultdict[str, dict[Need, int]](dict)
+        for need, case in cases.items():
+            for worker, prefix in case.awaits.items():
+                self._awaiting[worker][need] = prefix
         self._queues: dict[str, dict[Need, None]] = {}
         self._woken: set[str] = set()
         for _, need in sorted((case.ticket, need) for need, case in cases.items() if case.queue):
@@ -80,12 +84,18 @@ class Cases:
         if (new.slot is None, new.parked) != (old.slot is None, old.parked):
             self.asked.add(need)
             (self.open.add if new.slot else self.open.discard)(need)
-        (self.unconfirmed.add if new.unconfirmed else self.unconfirmed.discard)(need)
+        for worker in old.awaits:
+            del self._awaiting[worker][need]
+        for worker, prefix in new.awaits.items():
+            self._awaiting[worker][need] = prefix
         if case is None:
             self.by_need.pop(need, None)
         else:
             self.by_need[need] = new
             self.timers.changed(need, old.wake_at)
+
+    def awaiting(self, worker: str, prefix: int) -> list[Need]:
+        return [need for need, least in self._awaiting[worker].items() if least <= prefix]
 
     def wake(self, queues: list[str]) -> None:
         self._woken.update(queues)

@@ -82,6 +82,20 @@ class Slots:
         self._pages.give(f"need {need.kind}\n{need.target}", causes)
         self._cases.put(need, None if case.level.is_quiet else case)
 
+    def confirm(self, worker: str, prefix: int) -> None:
+        """Wakes the cases for which this report may have made a vote current.
+
+        Only those, or a gate that has fallen behind would spend ever more of its time on votes that are stale.
+        """
+        if self._clock.is_fresh(prefix):
+            is_recent, opened_by = self._is_recent(prefix), self._clock.time - PREFIX_PATIENCE_S
+            for need in self._cases.awaiting(worker, prefix):
+                if is_recent or ((slot := self._cases[need].slot) and slot.opened <= opened_by):
+                    self._cases.due.add(need)
+
+    def _is_recent(self, prefix: int) -> bool:
+        return self._clock.age_s(prefix) <= PREFIX_PREFERRED_S
+
     def _grounds(self, need: Need) -> Grounds | None:
         level = self._cases[need].level
         if level.symptoms is None or not self._world.knows(need):
@@ -124,7 +138,8 @@ class Slots:
         open_s = time - case.slot.opened if case.slot else 0.0
         ayes = self._ayes(tally, grounds) if tally else []
         is_enough = tally is not None and tally.carries(ayes)
-        if tally and is_enough and tally.carries(backers := self._current(ayes, case, grounds, open_s)):
+        backers = self._current(ayes, case, grounds, open_s) if is_enough else []
+        if tally and is_enough and tally.carries(backers):
             action = self._lifecycle.commit(need, grounds.plan, AGENT)
             reason = f"the replicas are for it, {len(backers)} to {len(tally.noes)}"
             self._close(need, case, "act", reason, grounds, backers, action)
@@ -144,7 +159,8 @@ class Slots:
             return replace(case, wake_at=soonest(time, case.review_at))
         slot = case.slot or self._sequence.open_slot(self._world.owner(need))
         wake_at = soonest(time, slot.opened + ESCALATE_AFTER_S)
-        return replace(case, slot=slot, rests=None, parked=False, unconfirmed=is_enough, wake_at=wake_at)
+        awaits = {vote.worker: _changed_at(case, grounds) for vote in ayes} if is_enough else {}
+        return replace(case, slot=slot, rests=None, parked=False, awaits=awaits, wake_at=wake_at)
 
     def _ayes(self, tally: Tally, grounds: Grounds) -> list[Vote]:
         """Those for this very action, from replicas that knew of the target's last one and of this deploy."""
@@ -161,12 +177,11 @@ class Slots:
         self, votes: Sequence[Vote], case: Case, grounds: Grounds, open_s: float = NEVER
     ) -> list[Vote]:
         """Those whose worker's prefix is fresh, and includes the last change to the action's grounds."""
-        changed_at = max(*grounds.symptoms.since, case.level.facts_changed_at, grounds.plan.deploy)
-        clock, current = self._clock, []
+        clock, changed_at, current = self._clock, _changed_at(case, grounds), []
         for vote in votes:
             worker = self._roster.in_session(vote.worker, vote.session)
             prefix = worker.prefix if worker else -1
-            is_recent = open_s >= PREFIX_PATIENCE_S or clock.age_s(prefix) <= PREFIX_PREFERRED_S
+            is_recent = open_s >= PREFIX_PATIENCE_S or self._is_recent(prefix)
             if prefix >= max(changed_at, vote.reasoned_at) and clock.is_fresh(prefix) and is_recent:
                 current.append(vote)
         return current
@@ -220,3 +235,7 @@ class Slots:
                 {"deploy": str(planned.params["from"]), "subject": target, "since": planned.deploy}
             )
         return premises
+
+
+def _changed_at(case: Case, grounds: Grounds) -> int:
+    return max(*grounds.symptoms.since, case.level.facts_changed_at, grounds.plan.deploy)
