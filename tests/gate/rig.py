@@ -133,6 +133,7 @@ class Rig:
                 reasoned_at=prefix or self.head,
                 began=self.time - began_s,
                 after=self.gate.arbiter.targets[self.gate.world.key_of(need)].settled_at,
+                dated_from=self.time,
                 round=self.gate.partition.poll(need).round,
                 summary="",
                 trace=[],

@@ -4,6 +4,7 @@ Each seed takes a random policy, and spoils some of its fields with extreme valu
 it meets events, operators' actions and orders that are just as odd.
 """
 
+import contextlib
 import json
 import math
 import random
@@ -43,13 +44,15 @@ def spoiled(rng, document):
 
 
 def as_spoiled_as_is_accepted(rng, document, parse, tries):
+    accepted = parse(msgspec.json.encode(document))
     for _ in range(tries):
-        try:
-            parse(json.dumps(worse := spoiled(rng, document)).replace("Infinity", ".inf").encode())
-            document = worse
-        except InvalidInput:
-            pass
-    return parse(msgspec.json.encode(document))
+        with contextlib.suppress(InvalidInput):
+            text = json.dumps(worse := spoiled(rng, document))
+            accepted, document = (
+                parse(text.replace("Infinity", ".inf").replace("NaN", ".nan").encode()),
+                worse,
+            )
+    return accepted
 
 
 def meddle(rng, cluster, policy, inventory):

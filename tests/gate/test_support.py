@@ -236,3 +236,18 @@ def test_a_vote_counts_again_as_soon_as_its_silent_worker_reports(rig):
     rig.wait(1.55)
     assert rig.vote(*DRAIN, " y") == []
     assert rig.vote(*DRAIN, ".") == ["act"]
+
+
+def test_reports_with_stale_prefixes_cost_nothing_for_the_slots_that_await_fresh_ones(rig, monkeypatch):
+    rig.fail("h5")
+    rig.wait(0)
+    stale = rig.head
+    rig.send("noise", *[0] * 600)
+    rig.wait(2.1)
+    assert rig.vote(*DRAIN, "yyyyy", prefix=stale) == []
+    looks = []
+    monkeypatch.setattr(rig.gate.arbiter.slots, "consider", looks.append)
+    rig.vote(*DRAIN, ".....", prefix=stale)
+    assert looks == []
+    monkeypatch.undo()
+    assert rig.vote(*DRAIN, "..") == ["act"]

@@ -65,6 +65,8 @@ class Proposal(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """The log time at `reasoned_at`."""
     after: int = 0
     """Where the target's last action ended, as the replica had heard."""
+    dated_from: float = 0
+    """The replica took no sample from before this time to call for the action."""
     lineage: list[Reason] = []
     second: str = ""
     """The replica's group, if it is not the need's owner."""

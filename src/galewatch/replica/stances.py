@@ -230,6 +230,7 @@ class Stances:
             reasoned_at=question.reasoned_at,
             began=question.began,
             after=stance.after,
+            dated_from=max(stance.plan.dated_from, 0.0),
             round=self._asked[need][0].round if need in self._asked else 0,
             summary=conclusion.summary,
             trace=conclusion.trace,

@@ -93,7 +93,8 @@ class Arbiter:
                 self._lifecycle.claim(act, step)
             else:
                 self._lifecycle.result(act, step)
-            self._due.add(act.key)
+            if (now := self.targets.live.get(act.id)) and now.state != act.state:
+                self._due.add(act.key)
             self.review_targets()
 
     def review_all(self) -> None:

@@ -85,7 +85,7 @@ class Slots:
     def confirm(self, worker: str, prefix: int) -> None:
         """Wakes the cases for which this report may have made a vote current.
 
-        Only those, or a gate that has fallen behind would spend ever more of its time on votes that are stale.
+        Only those, or a gate that has fallen behind would spend ever more of its time on stale votes.
         """
         if self._clock.is_fresh(prefix):
             is_recent, opened_by = self._is_recent(prefix), self._clock.time - PREFIX_PATIENCE_S

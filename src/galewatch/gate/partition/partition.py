@@ -45,6 +45,9 @@ class Partition:
         self._clock, self._roster = clock, roster
         self.polls = saved.polls if saved else {}
         self._due = set(saved.due if saved else ())
+        """Needs whose evidence must be read again."""
+        self._voted: set[Need] = set()
+        """Needs whose votes must be counted again in this step."""
         self._silent_hosts = set(saved.silent_hosts if saved else ())
         self._sessions = saved.sessions if saved else {}
         self._time = saved.time if saved else 0.0
@@ -99,6 +102,14 @@ class Partition:
                     said.summary[:SUMMARY_CHARACTERS_MAX],
                 )
                 self._vote(said.need, replica, vote)
+                if self._has_seen_more(said):
+                    self._due.add(said.need)
+
+    def _has_seen_more(self, said: Proposal) -> bool:
+        """Whether its replica may have been waiting for quiet samples, of which the fold says nothing."""
+        if symptoms := self.poll(said.need).told.symptoms:
+            return symptoms.dated < said.dated_from
+        return self.seen.world.policy.actions[said.need.kind].undoes is not None
 
     def _replica(self, said: Proposal | Withdrawal, worker: Worker) -> str | None:
         """None unless this worker runs a replica that has a seat on the need."""
@@ -112,7 +123,7 @@ class Partition:
         poll = self.poll(need)
         votes = {name: other for name, other in poll.votes.items() if name != replica}
         self.polls[need] = replace(poll, votes=votes | {replica: vote} if vote else votes)
-        self._due.add(need)
+        self._voted.add(need)
 
     def edit(self, world: World) -> None:
         """No vote survives a new policy or inventory, and every level is worked out again."""
@@ -131,11 +142,12 @@ class Partition:
         self._time = time
         if (sessions := self._roster.sessions(self._clock)) != self._sessions:
             self._sessions = sessions
-            self._due.update(need for need, poll in self.polls.items() if poll.votes)
+            self._voted.update(need for need, poll in self.polls.items() if poll.votes)
         self._due.update(self.timers.due(time))
-        due, self._due = self._with_undos(self._due), set()
-        for need in sorted(due):
-            if level := self._recount(need):
+        due, voted = self._with_undos(self._due), self._voted
+        self._due, self._voted = set(), set()
+        for need in sorted(due | voted):
+            if level := self._recount(need, reads=need in due):
                 batch.levels[need] = level
         if before // HOSTS_EVERY_S != time // HOSTS_EVERY_S:
             batch.silent_hosts = self._hosts_gone_or_back()
@@ -149,14 +161,14 @@ class Partition:
         pairs = (Need(undos[kind], target) for kind, target in needs if kind in undos)
         return {*needs, *(need for need in pairs if need not in self.polls)}
 
-    def _recount(self, need: Need) -> Level | None:
+    def _recount(self, need: Need, reads: bool) -> Level | None:
         """The need's level, if the arbiter should hear of it."""
         old, time = self.poll(need), self._time
         brief = self.seen.world.brief(need)
         if brief is None:
             self.polls.pop(need, None)
             return QUIET
-        level = self._read(need, old.went_at)
+        level = self._read(need, old.went_at) if reads else replace(old.told, tally=None)
         lasting = {name: vote for name, vote in old.votes.items() if time - vote.began < VOTE_LASTS_S}
         poll = replace(old, votes=lasting)
         if level.went_at != old.told.went_at:
@@ -167,14 +179,14 @@ class Partition:
             level = replace(level, tally=tally if level.symptoms else None)
         if (poll.round, poll.mood) != (old.round, old.mood):
             self.asked.add(need)
-        is_news = _differs(level, old.told)
+        is_news = level != old.told
         if level.is_quiet and not lasting:
             self.polls.pop(need, None)
             if poll.round:
                 self.asked.add(need)
             return level if is_news else None
         changes = [poll.review_at, *(vote.began + VOTE_LASTS_S for vote in lasting.values())]
-        if not level.is_quiet:
+        if reads and not level.is_quiet:
             changes += (
                 self.seen.next_silence(one, time) for _, series, _ in brief.premises for one in series
             )
@@ -183,7 +195,7 @@ class Partition:
         wake_at = soonest(time, *changes)
         # A timer that is still to come is early enough. Moving it at each recount would only fill the heap.
         wake_at = min(wake_at, old.wake_at) if old.wake_at > time else wake_at
-        told = QUIET if level.is_quiet else level if is_news else old.told
+        told = QUIET if level.is_quiet else level
         self.polls[need] = replace(poll, told=told, wake_at=wake_at)
         self.timers.changed(need, old.wake_at)
         return level if is_news else None
@@ -215,10 +227,3 @@ class Partition:
             of = seen.world.policy.signals[signal].of
             lost.append((signal, seen.world.subject_name(series, "service" if of == "instance" else of)))
         return Silence(seen.silence(self._time), lost)
-
-
-def _differs(level: Level, told: Level) -> bool:
-    """Every sample of a firing series moves `dated`. That alone is no news."""
-    if level.symptoms and told.symptoms:
-        level = replace(level, symptoms=replace(level.symptoms, dated=told.symptoms.dated))
-    return level != told
