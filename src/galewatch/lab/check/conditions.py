@@ -83,11 +83,15 @@ class SeriesHistory:
             self.newest, self.silent = max(self.newest, sample.date), False
         return self._insert(sample)
 
-    def deploy(self, position: int, date: float, instead_of: int | None) -> None:
+    def deploy(self, position: int, date: float, instead_of: int | None, surely_resets: bool) -> None:
         """`instead_of` is the position of an earlier notice of the same deploy, which dated it later."""
         deploy = Happened(date, position, "deploy")
         for fold in self._folds.values():
-            fold.note_deploy(position, late=len(self._window) == WINDOW and deploy < self._window[0])
+            fold.note_deploy(
+                position,
+                late=len(self._window) == WINDOW and deploy < self._window[0],
+                surely_resets=surely_resets,
+            )
         if instead_of is not None:
             self._happened[:] = [each for each in self._happened if each[1:3] != (instead_of, "deploy")]
         self._insert(deploy)
@@ -140,20 +144,25 @@ class Fold:
         state = self._readings[bisect_left(self._happened, (date, position))].state
         return state | self._doubts_at.get(position, _NO_DOUBT)
 
-    def note_deploy(self, position: int, late: bool) -> None:
+    def note_deploy(self, position: int, late: bool, surely_resets: bool) -> None:
         """`late` is for a notice that is older than the last few samples."""
         self._doubts_at[position] = self._doubts
-        if late and self.condition.reset_by_deploy and self.state is not State.CLEAR:
+        if not self.condition.reset_by_deploy:
+            return
+        if not surely_resets:
+            self.doubt(self.state | (self._readings[-1].says or 0), position)
+        if late and self.state is not State.CLEAR:
             self.doubt(State.CLEAR | State.UNKNOWN, position)
 
     def has_run_since(self, date: float) -> bool:
         """Whether samples from that date on make a whole run for its present state."""
-        samples = 0
-        for at in range(bisect_left(self._happened, (date,)), len(self._happened)):
-            samples += self._happened[at].what == "sample"
+        needed, first = self.condition.samples, bisect_left(self._happened, (date,))
+        for at in range(len(self._happened) - 1, first - 1, -1):
             reading = self._readings[at + 1]
-            if reading.says is self.state and min(reading.run, samples) >= self.condition.samples:
-                return True
+            if reading.onset != self.onset:
+                break
+            if reading.says is self.state and reading.run >= needed:
+                return self._run_to(at)[-1].date >= date
         return False
 
     def doubt(self, states: int, position: int) -> None:
@@ -192,7 +201,10 @@ class Fold:
             return _Reading(says, says, run, self._first_of_run(at))
         return _Reading(last.state, says, run, last.onset)
 
-    def _first_of_run(self, end: int) -> int:
-        """The earliest position among the samples of the run that ends at that place in the history."""
+    def _run_to(self, end: int) -> list[Happened]:
+        """The samples of the run that ends at that place in the history, newest first."""
         samples = (self._happened[at] for at in range(end, -1, -1) if self._happened[at].what == "sample")
-        return min(sample.position for sample in islice(samples, self.condition.samples))
+        return list(islice(samples, self.condition.samples))
+
+    def _first_of_run(self, end: int) -> int:
+        return min(sample.position for sample in self._run_to(end))
