@@ -1,5 +1,7 @@
 """A gate driven by hand: the test plays the log, the five replicas and the executors."""
 
+import copy
+
 import msgspec
 
 from galewatch.cluster.config import Machine
@@ -102,7 +104,7 @@ class Rig:
         self.append(Kind.TICK)
 
     def index(self):
-        return SeriesIndex(self.gate.world.catalog, self.gate.world.policy.signals)
+        return SeriesIndex(copy.deepcopy(self.gate.world.catalog), self.gate.world.policy.signals)
 
     def send(self, signal, *values, index=None, age_s=0.0, text=None, **subject):
         """The samples are a millisecond apart, which passes."""

@@ -115,7 +115,8 @@ def test_a_name_that_is_reused_inherits_only_a_persons_hold(rig):
     rig.result(running, "done")
     assert rig.vote("drain_host", "h25") == ["act"]
     rig.fail("h5", "h25")
-    assert [rig.vote("drain_host", name)[1:] for name in ("h5", "h25")] == [["hold"], ["act"]]
+    assert [rig.vote("drain_host", name)[-1] for name in ("h5", "h25")] == ["hold", "act"]
+    assert rig.outcomes("drain_host", "h25") == ["act", "act"]
 
 
 def test_a_failing_deploy_is_rolled_back_while_its_instances_are_replaced(rig):

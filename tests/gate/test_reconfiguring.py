@@ -6,7 +6,6 @@ import weakref
 from galewatch.evidence.frame import Frame
 from galewatch.policy.parse import default_policy_text
 from galewatch.policy.world import BRIEFS_PER_GROUP, Need
-from tests.cluster import small_inventory
 
 
 def test_a_replaced_world_is_freed_without_the_cycle_collector(rig):
@@ -14,7 +13,7 @@ def test_a_replaced_world_is_freed_without_the_cycle_collector(rig):
     old = weakref.ref(rig.gate.world)
     gc.disable()
     try:
-        rig.configure(inventory=small_inventory())
+        rig.configure(default_policy_text())
         assert old() is None
     finally:
         gc.enable()

@@ -5,7 +5,6 @@ import random
 import msgspec
 import numpy as np
 import pytest
-import zstandard
 
 from galewatch.errors import InvalidInput
 from galewatch.policy import slots
@@ -123,9 +122,7 @@ def test_random_patches_match_a_model_and_every_old_number_keeps_its_name(seed, 
     assert len(epochs) > 3
     for version, series, keys in frames:
         stored = next((e.catalog for e in epochs if e.first_version <= version <= e.last_version), None)
-        catalog = (
-            msgspec.msgpack.decode(zstandard.decompress(stored), type=Catalog) if stored else world.catalog
-        )
+        catalog = msgspec.json.decode(stored, type=Catalog) if stored else world.catalog
         assert catalog.keys_of(series) == keys
         now, freed_at = world.catalog.keys_of(series), world.catalog.freed_at(series)
         assert all(key == now[row] for row, key in enumerate(keys) if freed_at[row] <= version)
