@@ -8,14 +8,12 @@ from galewatch.evidence.event import Event
 from galewatch.evidence.frame import Frame, pack_frame
 from galewatch.evidence.index import SeriesIndex
 from galewatch.log.entries import Batch, Entry, Kind
-from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch.policy.world import World
 from tests.cluster import small_inventory
 
-CATALOG = Catalog().extended(
-    parse_policy(default_policy_text()), msgspec.convert(small_inventory(), Inventory)
-)
+CATALOG = World.of(parse_policy(default_policy_text()), msgspec.convert(small_inventory(), Inventory)).catalog
 INDEX = SeriesIndex(CATALOG, {})
 
 finite = st.floats(allow_nan=False, allow_infinity=False)

@@ -14,7 +14,7 @@ class Gates:
         self.asked += 1
         await asyncio.sleep(0)
         lines = [b"1", b"2"] if read.index > 10 else [b"1"]
-        return api.Decisions(lines, len(lines), max(10, read.index))
+        return api.Decisions(lines, len(lines), max(10, read.index), len(lines))
 
 
 def read_together(gates, indexes):

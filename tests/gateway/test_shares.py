@@ -11,6 +11,7 @@ from galewatch.evidence.frame import Rows
 from galewatch.gateway import pace
 from galewatch.gateway.intake import HELD_BYTES_EACH, HELD_BYTES_MAX, HELD_BYTES_RESERVED, Intake
 from galewatch.gateway.shares import RESERVED_EVENTS, Shares
+from galewatch.gateway.unmatched import Unmatched
 from galewatch.log.entries import Appended, Batch, Stored
 
 FLOOD, MODEST = 1, 2
@@ -65,6 +66,7 @@ class StuckGates:
     configured = False
 
     def __init__(self):
+        self.unmatched = Unmatched()
         self.let_go = asyncio.Event()
         self.log = SimpleNamespace(append=self._append)
         self.gates = SimpleNamespace(await_majority=self._wait, ask_any=self._wait)
@@ -110,7 +112,7 @@ def test_a_flood_cannot_take_the_room_that_a_modest_sender_needs(one_period):
         with intake.room_for(FLOOD, HELD_BYTES_MAX - HELD_BYTES_EACH):
             with pytest.raises(Unavailable, match="overloaded"), intake.room_for(FLOOD, 1):
                 pass
-            with intake.room_for(MODEST, 1 << 20) as grow_to, pytest.raises(Unavailable):
-                grow_to(HELD_BYTES_RESERVED)
+            with intake.room_for(MODEST, 1 << 20), pytest.raises(Unavailable):
+                intake.admit(MODEST, HELD_BYTES_RESERVED)
 
     asyncio.run(scene())

@@ -9,6 +9,7 @@ import pytest
 from galewatch.actuators.api import Troubles
 from galewatch.errors import Unavailable
 from galewatch.gateway import status
+from galewatch.gateway.unmatched import Unmatched
 from galewatch.log.entries import Head, LogStatus
 from galewatch.trouble import Trouble
 from galewatch.wire.machine import MachineStatus
@@ -27,6 +28,7 @@ def read(monkeypatch):
         backend = SimpleNamespace(
             site=SimpleNamespace(machine=SimpleNamespace(name="n1"), cluster=None),
             configured=True,
+            unmatched=Unmatched(),
             settings=SimpleNamespace(controls=SimpleNamespace(generation=0)),
             log=answering(LogStatus(True, "n2", 1, Head(5, 9), log_waits_for, list(log), 4, 1000)),
             gates=answering(SimpleNamespace(decisions=0, history_complete=history_complete, troubles=gate)),

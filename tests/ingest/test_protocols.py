@@ -34,13 +34,13 @@ def snappy(data):
     return bytes(cramjam.snappy.compress_raw(data))
 
 
-def write_request(*series):
+def write_request(*series, start=1):
     """Each series is its name, its labels, and its values a second apart."""
     request = WriteRequest()
     for name, labels, values in series:
         request.timeseries.add(
             labels=[{"name": key, "value": value} for key, value in {"__name__": name, **labels}.items()],
-            samples=[{"timestamp": 1000 * second, "value": value} for second, value in enumerate(values, 1)],
+            samples=[{"timestamp": 1000 * at, "value": value} for at, value in enumerate(values, start)],
         )
     return snappy(request.SerializeToString())
 

@@ -18,7 +18,9 @@ values = st.none() | st.floats(allow_nan=False) | st.integers() | st.sampled_fro
 
 
 def table_of(known):
-    return SeriesTable(Event, (Event(0, *key) for key in known), len(known))
+    table = SeriesTable(Event, len(known))
+    table.add([Event(0, *key) for key in known], np.arange(1, len(known) + 1))
+    return table
 
 
 @given(

@@ -163,3 +163,18 @@ def test_a_host_that_dies_resolves_its_alert_and_is_undrained_only_once_it_is_ba
 
         boot(host, 0)
         stack.cluster.decided("undrain_host", "h21")
+
+
+def test_a_spent_budget_pages(stack):
+    """It comes last, since it leaves no budget for any other drain."""
+    in_force = stack.cluster.json("GET", "/v1/policy")
+    policy = yaml.safe_load(in_force["text"])
+    policy["rules"]["fleet_budget"] |= {"share": 0, "at_least": 0}
+    stack.cluster.json("PUT", f"/v1/policy?replaces={in_force['version']}", yaml.safe_dump(policy).encode())
+
+    post(stack.peers[0], "alerts", [alert("h35", stamp())])
+    assert stack.cluster.decided("drain_host", "h35", "blocked")["rule"] == "fleet_budget"
+    (page,) = eventually(lambda: stack.pages("fleet_budget"), "a page")
+    assert page["labels"]["alertname"] == "GalewatchPage"
+    assert "fleet_budget" in json.dumps(page["annotations"])
+    assert stack.actions("h35") == []

@@ -13,6 +13,7 @@ from galewatch.cli.output import OUTCOME_STYLES, clock, fate, plain, say, say_js
 from galewatch.client.client import Client, HistoryChanged, Json
 from galewatch.errors import Unavailable
 
+UNMATCHED_SHOWN = 5
 STATUS_PATIENCE_S = 4.0
 ROWS_SHOWN = 10
 ROWS_MAX = 100_000
@@ -87,6 +88,12 @@ def _say_machines(machines: list[Json], has_quorum: bool) -> None:
             say(f"{machine['node']}: {trouble['summary']}", style="bold red")
         for warning in machine.get("warnings", ()):
             say(f"{machine['node']}: {warning['summary']}", style="yellow")
+        if (unmatched := machine.get("unmatched")) and unmatched["series"]:
+            counts = f"{unmatched['series']:,} series lately, and {unmatched['events']:,} events in all"
+            say(f"{machine['node']}: telemetry matches nothing in the inventory: {counts}", style="yellow")
+            for example in unmatched["examples"][:UNMATCHED_SHOWN]:
+                names = [f"{of}={example[of]}" for of in ("service", "host", "tenant") if of in example]
+                say(f"    {example['signal']}  {' '.join(names) or 'with no label for its subject'}")
 
 
 def _say_overview(overview: Json) -> None:

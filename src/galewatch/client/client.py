@@ -188,10 +188,11 @@ class Client:
         return position
 
     async def series(self, names: Sequence[Mapping[str, str]]) -> list[int]:
-        """The lasting numbers of series, named as events name them, for `Producer.send_columns`."""
+        """The 64-bit numbers of series, named as events name them, for `Producer.send_columns`."""
         numbers: list[int] = []
         for start in range(0, len(names), 50_000):
-            numbers += await self.call("POST", "/v1/series", names[start : start + 50_000], repeatable=True)
+            some = names[start : start + 50_000]
+            numbers += await self.call("POST", "/v1/series", some, query={"bits": 64}, repeatable=True)
         if 0 in numbers:
             raise InvalidInput(f"the policy and inventory declare no series {dict(names[numbers.index(0)])}")
         return numbers

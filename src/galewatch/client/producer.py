@@ -17,6 +17,8 @@ from galewatch.errors import InvalidInput, Unavailable
 from galewatch.evidence.event import parse_lines
 
 COLUMNS = "application/vnd.galewatch.columns.v1"
+WIDE_COLUMNS = "application/vnd.galewatch.columns.v2"
+"""Series' numbers have 64 bits, and not 32."""
 LINES = "application/x-ndjson"
 BATCH_BYTES = 1 << 20
 LINGER_S = 0.005
@@ -124,11 +126,16 @@ class Producer:
         """The cheapest way in, for both ends. `Client.series` gives the series' numbers."""
         try:
             columns = np.broadcast_arrays(
-                np.asarray(ts, "<f8"), np.asarray(value, "<f8"), np.asarray(series, "<u4")
+                np.asarray(ts, "<f8"), np.asarray(value, "<f8"), np.asarray(series, "<u8")
             )
         except (ValueError, TypeError, OverflowError) as error:
             raise InvalidInput(f"the columns must be numbers, and equally long: {error}") from None
-        return await self.send_batch(Batch(b"".join(column.tobytes() for column in columns), COLUMNS))
+        *doubles, numbers = columns
+        is_wide = numbers.max(initial=0) >= 2**32
+        body = b"".join(
+            column.tobytes() for column in (*doubles, numbers if is_wide else numbers.astype("<u4"))
+        )
+        return await self.send_batch(Batch(body, WIDE_COLUMNS if is_wide else COLUMNS))
 
     async def send_batch(self, batch: Batch) -> Stored:
         self._queue_buffer()
@@ -182,6 +189,8 @@ class Producer:
             if error.code == "gap" and self.next_seq > 1:
                 self._start_afresh(error)
                 return await self._store(batch)
+            if error.code == "stale":  # An earlier copy may have used up this `seq`, before it expired.
+                self._rename()
             return BatchRejected(error.status, error.code, f"{which}: {error}", [batch])
         self.next_seq += 1
         return msgspec.json.decode(answer, type=Stored)
@@ -189,11 +198,14 @@ class Producer:
     def _start_afresh(self, gap: Rejected) -> None:
         """With one batch in flight, a gap means that the log was restored or has forgotten this producer.
 
-        Going back to the number that the log expects could meet a delayed copy of an old batch. The new name
-        follows from the old name and number, so a program that resumes from those repeats nothing.
+        Going back to the number that the log expects could meet a delayed copy of an old batch.
         """
-        suffix = hashlib.sha256(f"{self.name}/{self.next_seq}".encode()).hexdigest()[:16]
-        self.name, self.next_seq = f"{self.name.partition('~')[0][:180]}~{suffix}", 1
+        self._rename()
         log.warning(
             "%s. If the cluster was restored, earlier batches are lost. Going on as %s", gap, self.name
         )
+
+    def _rename(self) -> None:
+        """The new name follows from the old name and number, so resuming from those repeats nothing."""
+        suffix = hashlib.sha256(f"{self.name}/{self.next_seq}".encode()).hexdigest()[:16]
+        self.name, self.next_seq = f"{self.name.partition('~')[0][:180]}~{suffix}", 1

@@ -48,6 +48,8 @@ class Rows(msgspec.Struct, frozen=True):
     """Each row's: see `variants.py`. None if all are plain."""
     epoch: int = 0
     """The first version of its catalog's epoch."""
+    unmatched: Sequence[Key] = ()
+    """Each event of a declared signal whose subject the gateway did not find. No part of the frame."""
 
 
 class _Stored(msgspec.Struct, frozen=True, array_like=True):

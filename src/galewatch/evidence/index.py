@@ -1,7 +1,7 @@
 """From events, which name their series, to `Rows`, which number them."""
 
 from collections.abc import Iterable, Mapping, Sequence
-from functools import partial
+from functools import cached_property, partial
 from itertools import starmap
 
 import msgspec
@@ -12,8 +12,8 @@ from galewatch.evidence.event import EXACT_BELOW, Event, parse_pieces
 from galewatch.evidence.frame import Detail, Rows
 from galewatch.evidence.variants import EARLY
 from galewatch.native.events import ODD, WORDED, SeriesTable
-from galewatch.native.library import Integers
-from galewatch.policy.catalog import STRAY, Catalog, Key, Naming
+from galewatch.native.library import Floats, Integers
+from galewatch.policy.catalog import STRAY, Catalog, Key, Naming, needed_names
 from galewatch.policy.schema import Signal
 
 _DOUBLE_MAX = 1e308
@@ -31,6 +31,7 @@ class SeriesIndex:
             self._add(series)
         self._subjects = {block.signal: block.of for block in catalog.blocks}
         self._subjects |= {name: signal.of for name, signal in signals.items()}
+        self._declared = set(signals)
         self._stated = {name for name, signal in signals.items() if signal.role != "sample"}
         superseded = [False] + [block.of != self._subjects[block.signal] for block in catalog.blocks]
         sizes = np.diff(catalog.starts, prepend=0)
@@ -56,6 +57,30 @@ class SeriesIndex:
     def find(self, keys: Iterable[Key]) -> Integers:
         series: Integers = self._table.columns(list(_named(keys)))[0][0]
         return series
+
+    @cached_property
+    def freed_at(self) -> Integers:
+        """For each series: see `Catalog.freed_at`. It holds for the whole epoch."""
+        catalog = self.catalog
+        return (
+            catalog.freed_at(np.arange(catalog.size)) if catalog.freed else np.zeros(catalog.size, np.int64)
+        )
+
+    def are_absent(self, keys: list[Key]) -> list[bool]:
+        """For each: whether its signal is declared, and its subject is not in the inventory."""
+        absent = self._are_absent(self.find(keys)).tolist() if keys else []
+        return [is_absent and key[0] in self._declared for key, is_absent in zip(keys, absent, strict=True)]
+
+    def _are_absent(self, series: Integers) -> NDArray[np.bool_]:
+        are_strays: NDArray[np.bool_] = series == STRAY
+        return are_strays if self._absent is None else are_strays | self._absent.take(series)
+
+    def rows_of_columns(self, series: Integers, ts: Floats, value: Floats) -> Rows:
+        """Each of the series has a name."""
+        rows = np.flatnonzero(self._are_absent(series))
+        keys = self.catalog.keys_of(series[rows]) if len(rows) else []
+        details = [Detail(row, key=key) for row, key in zip(rows.tolist(), keys, strict=True)]
+        return self._finish(series, ts, value, details, None)
 
     def rows(self, events: list[Event], source: str | None = None, variants: Sequence[int] = ()) -> Rows:
         """`variants` has one for each event, or is empty if all are plain."""
@@ -86,14 +111,22 @@ class SeriesIndex:
             del events
         whole = np.concatenate(parts, axis=1)
         doubles = whole.view(np.float64)
-        variants = None
-        if early := [
-            d.row for d in details if d.key and d.key[0] in self._stated and whole[0, d.row] == STRAY
-        ]:
-            variants = np.zeros(first, np.int64)
-            variants[early] = EARLY
-        version, epoch = self.catalog.version, self.catalog.epoch_start
-        return Rows(whole[0], doubles[1], doubles[2], details, version, source, variants, epoch)
+        return self._finish(whole[0], doubles[1], doubles[2], details, source)
+
+    def _finish(
+        self, series: Integers, ts: Floats, value: Floats, details: list[Detail], source: str | None
+    ) -> Rows:
+        variants, unmatched, catalog = None, [], self.catalog
+        if keys := {d.row: d.key for d in details if d.key and d.key[0] in self._declared}:
+            rows = np.fromiter(keys, np.int64)
+            absent = rows[self._are_absent(series[rows])].tolist()
+            unmatched = [self._needed_names(keys[row]) for row in absent]
+            if early := [row for row in absent if keys[row][0] in self._stated and series[row] == STRAY]:
+                variants = np.zeros(len(series), np.int64)
+                variants[early] = EARLY
+        return Rows(
+            series, ts, value, details, catalog.version, source, variants, catalog.epoch_start, unmatched
+        )
 
     def _details(self, events: list[Event], columns: Integers, first: int) -> list[Detail]:
         """What the columns cannot hold. It also corrects the columns of odd events."""
@@ -107,18 +140,11 @@ class SeriesIndex:
             key = e.signal, e.service, e.host, e.tenant
             details.append(Detail(first + row, e.text, e.labels, key, integer))
         if odd:
-            series[odd] = self.find(self._needed_names(events[row]) for row in odd)
+            series[odd] = self.find(self._needed_names(d.key) for d in details if d.key)
         return details
 
-    def _needed_names(self, event: Event) -> Key:
-        """An event may name more than its signal needs, such as the tenant of a service."""
-        of = self._subjects.get(event.signal)
-        return (
-            event.signal,
-            event.service if of in ("service", "instance") else None,
-            event.host if of in ("host", "instance") else None,
-            event.tenant if of == "tenant" else None,
-        )
+    def _needed_names(self, key: Key) -> Key:
+        return needed_names(key, self._subjects.get(key[0]))
 
 
 def _named(keys: Iterable[Key]) -> Iterable[Event]:

@@ -21,6 +21,8 @@ class Retraction(msgspec.Struct, frozen=True):
     last: int
     last_time: float = math.inf
     """The log time at `last`. Buffers keep few positions, but a sample dated later must have come later."""
+    catalog_version: int = 0
+    """Under which the series have these numbers."""
 
     def covers(self, position: int) -> bool:
         return self.first <= position <= self.last

@@ -131,6 +131,15 @@ class Names(msgspec.Struct, frozen=True):
     """The policy's, given with a whole catalog."""
 
 
+class Aliases(msgspec.Struct, frozen=True):
+    """The hosts and services that were patched up to `position`, or else all. None is one that has left."""
+
+    position: int
+    is_whole: bool
+    hosts: dict[str, tuple[str, ...] | None]
+    services: dict[str, dict[str, str] | None]
+
+
 class Filter(msgspec.Struct, frozen=True):
     target: str | None = None
     kind: str | None = None
@@ -239,6 +248,8 @@ CHANGED: Method[Lookup, Answer | None] = Method("changed", Lookup, Answer | None
 """The answer to a `Change`. Like the acknowledgement of evidence, it waits for no marks."""
 NAMES: Method[NamesWanted, Names] = Method("names", NamesWanted, Names)
 """It does not wait for news. News costs a round of marks, so ask about once a second."""
+ALIASES: Method[int, Aliases] = Method("aliases", int, Aliases)
+"""Since the position of the last answer, or -1."""
 CLOSED_CATALOG: Method[int, bytes | None] = Method("closed_catalog", int, bytes | None)
 """The JSON of the last `Catalog` of the epoch that held a version. None if that epoch is still open."""
 OVERVIEW: Method[int, Overview] = Method("overview", int, Overview)

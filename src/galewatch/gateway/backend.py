@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from typing import NoReturn
 
 import msgspec
@@ -17,6 +18,7 @@ from galewatch.gateway.names import SLOW_S as SLOW_S
 from galewatch.gateway.names import Names
 from galewatch.gateway.polls import DecisionPolls
 from galewatch.gateway.settings import founding
+from galewatch.gateway.unmatched import Unmatched
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Stored
 from galewatch.policy.inventory import parse_inventory
@@ -28,6 +30,8 @@ log = logging.getLogger(__name__)
 
 FOUNDING_TURN_S = 1.5
 LOG_PAGES_AT_ONCE = 4
+WARN_EVERY_S = 60.0
+REVIEW_UNMATCHED_EVERY_S = 1.0
 
 
 class Backend:
@@ -42,6 +46,8 @@ class Backend:
         self.supervisor = MachineClient(site)
         self.log_readers = asyncio.Semaphore(LOG_PAGES_AT_ONCE)
         self._settings: api.Settings | None = None
+        self.unmatched = Unmatched()
+        self._warned_at: dict[str, float] = {}
         self._bell = Bell()
 
     @property
@@ -91,6 +97,26 @@ class Backend:
                 else Refusal(answer.error, answer.message)
             )
         return answer
+
+    async def warn(self, key: str, summary: str) -> None:
+        """Has a person paged. The gate pages once an hour for a key, so there is no need to log each time."""
+        if key not in self._warned_at or time.monotonic() - self._warned_at[key] > WARN_EVERY_S:
+            await self.gates.append(records.Warn(key, summary))
+            self._warned_at[key] = time.monotonic()
+
+    async def watch_unmatched(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(REVIEW_UNMATCHED_EVERY_S)
+            with contextlib.suppress(Unavailable):
+                if self.unmatched.has_suspects:
+                    await self.names.refresh(await self.head_index())
+                patience_s = self.settings.policy.unknown_after_s
+                for example in self.unmatched.review(self.names.index.are_absent, time.time(), patience_s):
+                    await self.warn(
+                        f"unmatched {example.signal}",
+                        f"Telemetry has matched nothing in the inventory for over {patience_s:g} s, so it"
+                        f" leads to no action: {example}. `galewatch status` has more examples",
+                    )
 
     def configure(self, replaces: int, author: str, policy: bytes | None = None) -> records.Configure:
         """The record that applies a policy, which this validates. It has no patch yet."""

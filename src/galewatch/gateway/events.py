@@ -5,18 +5,17 @@ from itertools import repeat
 from typing import cast
 
 import msgspec
-import numpy as np
 import xxhash
 import zstandard
 from aiohttp import web
 
-from galewatch.client.producer import COLUMNS
+from galewatch.client.producer import COLUMNS, WIDE_COLUMNS
 from galewatch.errors import InvalidInput
-from galewatch.evidence.event import FINER_THAN_SECONDS, Event
+from galewatch.evidence.event import Event
 from galewatch.evidence.frame import Frame, Rows
-from galewatch.evidence.index import SeriesIndex
 from galewatch.gate.records import FORMAT, unpack_patch
 from galewatch.gateway.backend import Backend
+from galewatch.gateway.columns import Columns, numbers_of
 from galewatch.gateway.http import (
     BACKEND,
     INTAKE,
@@ -34,6 +33,7 @@ from galewatch.gateway.intake import BODY_BYTES_MAX
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.log.ledger import members_in
 
+NUMBER_BITS = {COLUMNS: 32, WIDE_COLUMNS: 64}
 LOG_LIMIT_MAX = 100_000
 LOG_PAGE_BYTES_MAX = 64 << 20
 
@@ -45,12 +45,14 @@ _lines = msgspec.json.Encoder()
 async def post_events(request: web.Request) -> web.Response:
     sender = authorize_sender(request)
     producer, seq = numbering(request)
-    intake = request.app[INTAKE]
+    backend, intake = request.app[BACKEND], request.app[INTAKE]
     intake.admit(sender, min(request.content_length or 0, BODY_BYTES_MAX))
     body = await read_body(request, BODY_BYTES_MAX)
     with intake.room_for(sender, len(body)):
-        series = request.app[BACKEND].names.index
-        rows = _from_columns(body, series) if request.content_type == COLUMNS else series.rows_of_lines(body)
+        if bits := NUMBER_BITS.get(request.content_type):
+            rows = await _from_columns(backend, Columns(body, bits))
+        else:
+            rows = backend.names.index.rows_of_lines(body)
         if not len(rows.series):
             raise InvalidInput("the body holds no event")
         batch = Batch(len(rows.series), producer, seq, xxhash.xxh3_64_intdigest(body) if producer else 0)
@@ -58,21 +60,11 @@ async def post_events(request: web.Request) -> web.Response:
     return json_response({"first": stored.first, "count": stored.count})
 
 
-def _from_columns(body: bytes, index: SeriesIndex) -> Rows:
-    """All times, then all values, as little-endian doubles; then all series, as 32-bit numbers."""
-    count, rest = divmod(len(body), 20)
-    if rest:
-        raise InvalidInput(f"columns take 20 bytes an event, and the body has {len(body)}")
-    ts, value = np.frombuffer(body, "<f8", 2 * count).reshape(2, count)
-    series = np.frombuffer(body, "<u4", count, 16 * count).astype(np.int64)
-    for cause, bad in (
-        ("its series has no such number", (series < 1) | (series >= index.catalog.size)),
-        ("its ts or value is not finite", ~(np.isfinite(ts) & np.isfinite(value))),
-        ("its ts is not in seconds", (ts >= FINER_THAN_SECONDS[0]) & (ts < FINER_THAN_SECONDS[1])),
-    ):
-        if bad.any():
-            raise InvalidInput(f"row {int(bad.argmax()) + 1}: {cause}")
-    return Rows(series, ts, value, [], index.catalog.version, epoch=index.catalog.epoch_start)
+async def _from_columns(backend: Backend, columns: Columns) -> Rows:
+    try:
+        return columns.rows(backend.names.index)
+    except InvalidInput:  # Another machine may have given out a number that this one has yet to learn.
+        return columns.rows(await backend.names.refresh(await backend.head_index()))
 
 
 class SeriesName(msgspec.Struct, forbid_unknown_fields=True, gc=False):
@@ -84,13 +76,15 @@ class SeriesName(msgspec.Struct, forbid_unknown_fields=True, gc=False):
 
 @routes.post("/v1/series")
 async def post_series(request: web.Request) -> web.Response:
-    """The lasting number of each series named, for sending columns; 0 for one that is not declared."""
+    """The number of each series named, for sending columns; 0 for one that is not declared."""
     request.app[INTAKE].admit(authorize_sender(request))
+    backend, bits = request.app[BACKEND], query_number(request, "bits", 32, 32, 64)
+    if bits not in NUMBER_BITS.values():
+        raise InvalidInput("bits: give 32 or 64")
     names = await read_json(request, list[SeriesName], BODY_BYTES_MAX)
-    backend = request.app[BACKEND]
     index = await backend.names.refresh(await backend.head_index())
-    found = index.find([(n.signal, n.service, n.host, n.tenant) for n in names])
-    return json_response(found.tolist())
+    keys = [(name.signal, name.service, name.host, name.tenant) for name in names]
+    return json_response(numbers_of(keys, index, bits).tolist())
 
 
 @routes.get("/v1/head")
@@ -112,10 +106,7 @@ async def get_log(request: web.Request) -> web.Response:
     authorize(request, "read")
     backend, position = request.app[BACKEND], query_number(request, "from", 1, 1)
     limit = query_limit(request, 1000, LOG_LIMIT_MAX)
-    head = await backend.log.barrier()
-    stop = min(position + limit, head.position + 1)
-    if position < stop:
-        await backend.names.refresh(head.index)
+    stop = min(position + limit, (await backend.log.barrier()).position + 1)
     page = bytearray()
     async with backend.log_readers:
         while position < stop and len(page) < LOG_PAGE_BYTES_MAX and request.transport:
@@ -136,9 +127,7 @@ async def _render(backend: Backend, entry: Entry, start: int, stop: int) -> byte
         return _lines.encode_lines([{"position": entry.first, "time": entry.time, **_describe(entry)}])
     await asyncio.sleep(0)  # Evidence goes on arriving while a long page is made.
     frame = Frame(entry)
-    events = frame.events(
-        await backend.names.catalog(frame.catalog_version), start - entry.first, stop - entry.first
-    )
+    events = frame.events(await backend.names.catalog_of(frame), start - entry.first, stop - entry.first)
     lines = map(_EventLine, range(start, stop), repeat(entry.time), repeat("event"), events)
     return _lines.encode_lines(lines)
 

@@ -90,6 +90,7 @@ class Intake:
         if isinstance(verdict, Refused):
             raise Refusal(verdict.code, verdict.message)
         self.events_stored += verdict.count
+        self._backend.unmatched.suspect(rows.unmatched)
         return verdict
 
     async def run(self) -> None:
@@ -115,7 +116,7 @@ class Intake:
             if (early_s := not_before - time.monotonic()) > 0:
                 await asyncio.sleep(early_s)
             queues = [lane.modest, lane.others] if pace.has_room else [lane.modest]
-            if frame := take_frame(queues):
+            if frame := _take_frame(queues):
                 events = sum(waiting.batch.count for waiting in frame)
                 gap_s = max(FRAME_GAP_S * (events < SMALL_FRAME_EVENTS), pace.frame_gap_s)
                 not_before = time.monotonic() + gap_s
@@ -146,7 +147,7 @@ class Intake:
             self._pace.sent(events, index)
 
 
-def take_frame(queues: list[deque[_Waiting]]) -> list[_Waiting]:
+def _take_frame(queues: list[deque[_Waiting]]) -> list[_Waiting]:
     """All of one epoch, since a frame is read with one catalog."""
     frame: list[_Waiting] = []
     events = size = 0

@@ -123,6 +123,8 @@ def _of_machine(status: Status, events_stored: int) -> Iterator[Metric]:
     yield _gauge("term", "The log's term, which rises with each election.", status.term)
     yield _gauge("head_position", "The last committed position that this machine knows.", status.head)
     yield _counter("events_stored", "Events acknowledged by this gateway.", events_stored)
+    meaning = "Events of a declared signal whose subject is not in the inventory."
+    yield _counter("unmatched_events", meaning, status.unmatched.events)
     if status.fewest_copies is not None:
         meaning = "The disks in touch that hold the rarest acknowledged entry."
         yield _gauge("log_fewest_copies", meaning, status.fewest_copies)

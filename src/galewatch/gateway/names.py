@@ -13,10 +13,12 @@ import msgspec
 import numpy as np
 
 from galewatch.errors import Unavailable
+from galewatch.evidence.frame import Frame
 from galewatch.evidence.index import SeriesIndex
 from galewatch.gate import api
 from galewatch.gate.client import GateClient
-from galewatch.policy.catalog import Catalog
+from galewatch.ingest.subjects import Directory
+from galewatch.policy.catalog import STRAY, Catalog, Key
 
 REFRESH_EVERY_S = 1.0
 SLOW_S = 60.0
@@ -29,6 +31,7 @@ class Names:
     def __init__(self, gates: GateClient) -> None:
         self._gates = gates
         self.index = SeriesIndex(Catalog(), {})
+        self.directory, self._directory_position = Directory(), -1
         self._refreshing = asyncio.Lock()
         self._closed = deque[Catalog](maxlen=CLOSED_KEPT)
 
@@ -47,10 +50,28 @@ class Names:
                 self.index = await asyncio.to_thread(SeriesIndex, news.catalog, news.signals)
             present = np.unpackbits(np.frombuffer(news.present, np.uint8)).view(np.bool_)
             self.index.follow(news.version, news.named, present)
+            aliases = await self._gates.ask_any(api.ALIASES, self._directory_position, SLOW_S)
+            directory = Directory() if aliases.is_whole else self.directory
+            directory.update(aliases.hosts, aliases.services)
+            self.directory, self._directory_position = directory, aliases.position
             return self.index
 
+    async def catalog_of(self, frame: Frame) -> Catalog:
+        """A frame gives the oldest version of its batches, so it may hold names that came after that."""
+        index, version = self.index, frame.catalog_version
+        if version >= index.catalog.epoch_start:
+            series = frame.columns[0][frame.columns[0] != STRAY]
+            is_known = series.max(initial=0) < index.catalog.size and index.named.take(series).all()
+            if version > index.catalog.version or not is_known:
+                await self.refresh(frame.entry.index)
+        return await self.catalog(version)
+
+    async def keys_of(self, series: list[int], version: int) -> list[Key]:
+        catalog = await self.catalog(version)
+        return [key for key in catalog.keys_of(np.array(series, np.int64)) if key]
+
     async def catalog(self, version: int) -> Catalog:
-        """The one that reads a frame of this version. Call `refresh` first, with an index past the frame."""
+        """The one that reads a frame of this version. The copy must be at least that new."""
         if version >= self.index.catalog.epoch_start:
             return self.index.catalog
         for catalog in self._closed:

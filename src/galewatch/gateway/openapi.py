@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
-from galewatch.client.producer import COLUMNS
+from galewatch.client.producer import COLUMNS, WIDE_COLUMNS
 from galewatch.cluster.config import Machine
 from galewatch.evidence.event import Event
 from galewatch.gate.decisions import Decision
@@ -83,7 +83,10 @@ OPERATIONS = {
     "POST /v1/events": Operation(
         "send",
         "Store a batch of events, whole or not at all",
-        (Body(Event, LINES, BODY_BYTES_MAX), Body(Any, COLUMNS, BODY_BYTES_MAX)),
+        (
+            Body(Event, LINES, BODY_BYTES_MAX),
+            *(Body(Any, media, BODY_BYTES_MAX) for media in (COLUMNS, WIDE_COLUMNS)),
+        ),
         query=_NUMBERED,
     ),
     "POST /v1/series": Operation(
@@ -91,6 +94,7 @@ OPERATIONS = {
         "Number series, for sending columns",
         (Body(list[events.SeriesName], JSON, BODY_BYTES_MAX),),
         Body(list[int]),
+        {"bits": ("integer", "64 for columns.v2. The default, 32, gets 409 for a number that was reused.")},
     ),
     "POST /api/v1/write": Operation("send", "Prometheus remote write 1.0", _REMOTE_WRITE, None),
     "POST /v1/metrics": Operation("send", "OTLP metrics", _OTLP),

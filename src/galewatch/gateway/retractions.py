@@ -6,7 +6,6 @@ from contextlib import aclosing
 from typing import Annotated
 
 import msgspec
-import numpy as np
 from aiohttp import web
 
 from galewatch.errors import InvalidInput
@@ -17,9 +16,10 @@ from galewatch.gate.records import Retract, unpack_record
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.decisions import read_decision
 from galewatch.gateway.http import BACKEND, authorize, json_response, read_json
-from galewatch.gateway.scan import scan
+from galewatch.gateway.scan import PARTS, Sought, scan
 from galewatch.gateway.why import read_proposal
 from galewatch.log.entries import Entry
+from galewatch.policy.catalog import Key
 from galewatch.policy.schema import Policy, Target
 
 SERIES_MAX = 2000
@@ -52,13 +52,15 @@ async def post_retraction(request: web.Request) -> web.Response:
             f"{wanted.first} to {last} is not a range of the log, which ends at {head.position}"
         )
     subject = _subject(wanted, backend.settings.policy)
+    await backend.gates.ask_any(api.REACH, head.index)
     series = await backend.gates.ask_any(api.SERIES, api.About(wanted.signal, subject))
     if not series:
         names = " on ".join(f"{of} {name!r}" for of, name in subject.items())
         raise InvalidInput(f"the inventory has no series of {wanted.signal} for {names}")
     if len(series) > SERIES_MAX:
         raise InvalidInput(f"that is {len(series)} series, and one retraction takes at most {SERIES_MAX}")
-    retraction = Retraction(series, wanted.first, last, (await _entry_at(backend, last)).time)
+    version = (await backend.names.refresh(head.index)).catalog.version
+    retraction = Retraction(series, wanted.first, last, (await _entry_at(backend, last)).time, version)
     record = Retract(wanted.signal, subject, retraction, author=author, reason=wanted.reason)
     position = (await backend.order(record, resend=True)).position
     return json_response(await _account(backend, position, record))
@@ -133,10 +135,11 @@ def _describe(position: int, record: Retract) -> dict[str, object]:
 
 
 async def _account(backend: Backend, position: int, record: Retract) -> dict[str, object]:
-    policy, catalog = backend.settings.policy, backend.names.index.catalog
-    keys = [key for key in catalog.keys_of(np.array(record.retraction.series)) if key]
+    await backend.names.refresh(await backend.head_index())
+    policy, retraction = backend.settings.policy, record.retraction
+    keys = await backend.names.keys_of(retraction.series, retraction.catalog_version)
     names = {of: {key[at] for key in keys} for at, of in enumerate(("service", "host", "tenant"), 1)}
-    following = await _following(backend, record, position)
+    following = await _following(backend, record, keys, position)
     relied, searched, complete = [], 0, True
     async for line in _decisions_from(backend, record.retraction.first):
         heading = _headings.decode(line)
@@ -157,12 +160,14 @@ async def _account(backend: Backend, position: int, record: Retract) -> dict[str
     return {**_describe(position, record), "decisions": relied, "complete": complete}
 
 
-async def _following(backend: Backend, record: Retract, end: int) -> list[int]:
+async def _following(backend: Backend, record: Retract, keys: list[Key], end: int) -> list[int]:
     """The positions of a lone series' first samples after the range. A short run of them reaches into it."""
     policy, retraction, positions = backend.settings.policy, record.retraction, list[int]()
     wanted = max((c.samples for c in policy.conditions.values() if c.signal == record.signal), default=1) - 1
-    if wanted and len(retraction.series) == 1:
-        steps = scan(backend.log, retraction.series, retraction.last + 1, end, policy.unknown_after_s)
+    if wanted and len(keys) == 1:
+        names = {part: {name} for part, name in zip(PARTS, keys[0][1:], strict=True) if name}
+        sought = Sought(record.signal, policy.signals[record.signal].of, names)
+        steps = scan(backend, sought, retraction.last + 1, end, policy.unknown_after_s)
         async with backend.log_readers, aclosing(steps):
             async for step in steps:
                 positions += [found.position for found in step]

@@ -47,7 +47,6 @@ ROUTES = [
 async def serve(site: Site) -> None:
     app = web.Application(middlewares=[metrics.measured, as_json_errors, bodies.bounded_answers])
     app.on_response_prepare.append(name_generation)
-    app[telemetry.NOTICED] = {}
     app[bodies.UPLOADS] = Transfers(bodies.UPLOAD_ROOM_BYTES)
     app[bodies.DOWNLOADS] = Transfers(bodies.DOWNLOAD_ROOM_BYTES)
     backend = app[BACKEND] = Backend(site)
@@ -66,6 +65,7 @@ async def serve(site: Site) -> None:
         runner, site.machine.host, site.machine.port + Port.HTTP, ssl_context=tls, backlog=4096
     ).start()
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(backend.names.keep_current())
+        for watch in backend.names.keep_current(), backend.watch_unmatched():
+            tasks.create_task(watch)
         for job in backend.keep_current(), backend.found(), machines.keep_roster(backend), intake.run():
             tasks.create_task(job)

@@ -11,8 +11,9 @@ from galewatch.actuators import api as executor_api
 from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gateway.backend import Backend
-from galewatch.gateway.http import BACKEND, json_response
+from galewatch.gateway.http import BACKEND, authorize, json_response
 from galewatch.gateway.settings import differences
+from galewatch.gateway.unmatched import UnmatchedView
 from galewatch.replica import api as replica_api
 from galewatch.trouble import Trouble
 
@@ -41,11 +42,13 @@ class Status(msgspec.Struct):
     troubles: list[Trouble]
     warnings: list[Trouble]
     """These do not page."""
+    unmatched: UnmatchedView
+    """Telemetry of a declared signal whose subject is not in the inventory."""
     gate: gate_api.GateStatus | None
     replicas: replica_api.WorkerStatus | None
 
 
-async def read_status(backend: Backend) -> Status:
+async def read_status(backend: Backend, with_examples: bool = False) -> Status:
     log = await _or_none(backend.log.status())
     head = log.committed.position if log else 0
     machine, executor, gate, replicas = await asyncio.gather(
@@ -86,6 +89,7 @@ async def read_status(backend: Backend) -> Status:
         archive_moving=log is not None and not log.archives.gathered,
         troubles=list(troubles.values()),
         warnings=differences(backend.site.cluster, controls) if controls else [],
+        unmatched=backend.unmatched.view(with_examples),
         gate=gate,
         replicas=replicas,
     )
@@ -93,7 +97,11 @@ async def read_status(backend: Backend) -> Status:
 
 @routes.get("/v1/status")
 async def get_status(request: web.Request) -> web.Response:
-    return json_response(await read_status(request.app[BACKEND]))
+    try:
+        may_read = bool(authorize(request, "read"))
+    except (web.HTTPError, Unavailable):
+        may_read = False
+    return json_response(await read_status(request.app[BACKEND], with_examples=may_read))
 
 
 async def _or_none(answer: Awaitable[T]) -> T | None:

@@ -18,7 +18,6 @@ from opentelemetry.proto.collector.logs.v1.logs_service_pb2 import ExportLogsSer
 from opentelemetry.proto.collector.metrics.v1.metrics_service_pb2 import ExportMetricsServiceResponse
 
 from galewatch.errors import InvalidInput
-from galewatch.gate.records import Warn
 from galewatch.gateway.bodies import encoding_of, read_body
 from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors, authorize_sender
 from galewatch.ingest.alertmanager import decode_alerts
@@ -26,16 +25,13 @@ from galewatch.ingest.collector import Collected
 from galewatch.ingest.limits import ALERTS_BYTES_MAX, OTLP_BYTES_MAX, REMOTE_WRITE_BYTES_MAX, TooLarge
 from galewatch.ingest.otlp import decode_logs, decode_metrics
 from galewatch.ingest.remote_write import decode_remote_write
+from galewatch.ingest.subjects import Directory
 from galewatch.log.entries import Batch
 from galewatch.policy.schema import Policy
 
 PROTOBUF, JSON = "application/x-protobuf", "application/json"
 DECODE_IN_LINE_BYTES_MAX = 256 << 10
 """A larger body is decoded on a thread, so that it holds up no other request for long."""
-NOTICE_EVERY_S = 60.0
-
-NOTICED = web.AppKey("noticed", dict[str, float])
-"""When this gateway last logged a notice under each key."""
 
 routes = web.RouteTableDef()
 _threads = asyncio.Semaphore(1)  # More would add memory and no speed.
@@ -103,19 +99,20 @@ async def _take(
     request: web.Request,
     sender: int,
     limit: int,
-    decode: Callable[[bytes, Policy], Collected],
+    decode: Callable[[bytes, Policy, Directory], Collected],
 ) -> Collected:
     """Stores those of a request's records that are sound, as one batch."""
     backend, intake = request.app[BACKEND], request.app[INTAKE]
     intake.admit(sender)
     body = await read_body(request, limit)
+    known = backend.settings.policy, backend.names.directory
     with intake.room_for(sender, len(body)):
         try:
             if len(body) <= DECODE_IN_LINE_BYTES_MAX:
-                collected = decode(body, backend.settings.policy)
+                collected = decode(body, *known)
             else:
                 async with _threads:
-                    collected = await asyncio.to_thread(decode, body, backend.settings.policy)
+                    collected = await asyncio.to_thread(decode, body, *known)
         except TooLarge as error:
             raise web.HTTPRequestEntityTooLarge(limit, len(body), text=str(error)) from None
     del body
@@ -123,9 +120,6 @@ async def _take(
         with intake.room_for(sender, collected.size):
             rows = backend.names.index.rows(collected.events, collected.source, collected.variants)
             await intake.store_rows(sender, rows, Batch(len(collected.events)), collected.size)
-    noticed = request.app[NOTICED]
     for key, summary in collected.notices.items():
-        if key not in noticed or time.monotonic() - noticed[key] > NOTICE_EVERY_S:
-            await backend.gates.append(Warn(key, summary))
-            noticed[key] = time.monotonic()
+        await backend.warn(key, summary)
     return collected

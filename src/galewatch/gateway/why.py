@@ -1,10 +1,8 @@
 """Why a decision was made, from the log alone: no replica has to be alive to answer."""
 
-from collections import Counter
 from contextlib import aclosing
 
 import msgspec
-import numpy as np
 from aiohttp import web
 
 from galewatch.evidence.conditions import leads_to
@@ -16,7 +14,8 @@ from galewatch.gate.records import Proposal, Report, unpack_record
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.decisions import read_action, read_decision
 from galewatch.gateway.http import BACKEND, authorize, json_response, query_number
-from galewatch.gateway.scan import Found, scan
+from galewatch.gateway.scan import PARTS, Found, Sought, scan
+from galewatch.policy.catalog import Key
 from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Policy, Rule, bears_on
 
 SERIES_SHOWN_MAX = 8
@@ -131,37 +130,47 @@ async def _evidence(backend: Backend, decision: Decision, premise: Premise) -> d
     signal = condition.signal if condition else None
     if "deploy" in premise:
         signal = next((name for name, s in policy.signals.items() if s.role == "deploy"), None)
-    series: list[int] = []
+    index, samples = await backend.head_index(), dict[Key, list[Found]]()
     if signal and action and since:
-        series = await backend.gates.ask_any(api.SERIES, api.About(signal, {action.target: decision.subject}))
-    samples: dict[int, list[Found]] = {one: [] for one in series}
-    if series:
-        await _collect(backend, samples, since, 1 if condition else since, SAMPLES_BEFORE)
-        for found in samples.values():
-            found.reverse()
-    if series and condition:
-        await _collect(backend, samples, since + 1, decision.position, SAMPLES_AFTER)
+        about, subject = policy.signals[signal].of, {action.target: decision.subject}
+        series = await backend.gates.ask_any(api.SERIES, api.About(signal, subject))
+        catalog = (await backend.names.refresh(index)).catalog
+        present = await backend.names.keys_of(series, catalog.version)
+        sought = Sought(signal, about, {action.target: {decision.subject}})
+        if (about, action.target) == ("instance", "tenant"):
+            sought = Sought(signal, about, {"service": {key[1] or "" for key in present}})
+        before = await _collect(
+            backend, sought, len(present), since, 1 if condition else since, SAMPLES_BEFORE
+        )
+        samples = {key: found[::-1] for key, found in before.items()}
+        if condition:
+            after = await _collect(backend, sought, len(present), since + 1, decision.position, SAMPLES_AFTER)
+            samples |= {key: samples.get(key, []) + found for key, found in after.items()}
+        if samples.keys() <= set(present):  # Otherwise it has moved since, and these may have come later.
+            samples = {key: samples.get(key, []) for key in present}
 
     def leads(found: Found) -> str | None:
         return leads_to(condition, found.reading(policy.unknown_after_s)) if condition else None
 
-    def agreeing(one: int) -> int:
-        return sum(leads(found) == premise.get("state") for found in samples[one])
+    def agreeing(key: Key) -> int:
+        return sum(leads(found) == premise.get("state") for found in samples[key])
 
-    shown = sorted(series, key=agreeing, reverse=True)[:SERIES_SHOWN_MAX]
-    keys = (await backend.names.refresh(await backend.head_index())).catalog.keys_of(
-        np.array(shown, np.int64)
-    )
-    retracted = await backend.gates.ask_any(api.RETRACTIONS, await backend.head_index())
+    shown = sorted(samples, key=agreeing, reverse=True)[:SERIES_SHOWN_MAX]
+    positions = [found.position for key in shown for found in samples[key]]
+    retracted = [
+        (taken, await backend.names.keys_of(taken.series, taken.catalog_version))
+        for taken in (one.retraction for one in await backend.gates.ask_any(api.RETRACTIONS, index))
+        if any(map(taken.covers, positions))
+    ]
     return {
         "premise": premise,
         "signal": signal,
         "fires": condition.fires if condition else None,
         "clears": condition.clears if condition else None,
-        "series_total": len(series),
+        "series_total": len(samples),
         "series": [
             {
-                **dict(zip(("service", "host", "tenant"), key[1:] if key else (), strict=False)),
+                **dict(zip(PARTS, key[1:], strict=True)),
                 "samples": [
                     {
                         "position": found.position,
@@ -169,28 +178,28 @@ async def _evidence(backend: Backend, decision: Decision, premise: Premise) -> d
                         "value": found.value,
                         "text": found.text,
                         "leads": leads(found),
-                        "retracted": any(r.retraction.takes(one, found.position) for r in retracted),
+                        "retracted": any(
+                            one.covers(found.position) and key in keys for one, keys in retracted
+                        ),
                     }
-                    for found in samples[one]
+                    for found in samples[key]
                 ],
             }
-            for one, key in zip(shown, keys, strict=True)
+            for key in shown
         ],
     }
 
 
 async def _collect(
-    backend: Backend, samples: dict[int, list[Found]], start: int, end: int, most: int
-) -> None:
-    counts: Counter[int] = Counter()
-    async with (
-        backend.log_readers,
-        aclosing(scan(backend.log, list(samples), start, end, CONTEXT_S)) as steps,
-    ):
+    backend: Backend, sought: Sought, expected: int, start: int, end: int, most: int
+) -> dict[Key, list[Found]]:
+    """It stops early once the expected number of series have `most` samples each."""
+    samples: dict[Key, list[Found]] = {}
+    async with backend.log_readers, aclosing(scan(backend, sought, start, end, CONTEXT_S)) as steps:
         async for step in steps:
             for found in step:
-                if counts[found.series] < most:
-                    counts[found.series] += 1
-                    samples[found.series].append(found)
-            if counts.total() == most * len(samples):
-                return
+                if len(its := samples.setdefault(found.key, [])) < most:
+                    its.append(found)
+            if sum(map(len, samples.values())) == most * max(expected, len(samples), 1):
+                break
+    return samples

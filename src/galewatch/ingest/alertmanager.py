@@ -14,6 +14,7 @@ from galewatch.errors import InvalidInput
 from galewatch.evidence.variants import Origin
 from galewatch.ingest.collector import Collected, Collector
 from galewatch.ingest.limits import ALERTS_BYTES_MAX, check_size
+from galewatch.ingest.subjects import NOTHING_KNOWN, Directory
 from galewatch.ingest.unicode import parse_json
 from galewatch.policy.schema import Policy
 
@@ -39,14 +40,14 @@ class _Notification(msgspec.Struct, rename="camel"):
 _notification, _alert = msgspec.json.Decoder(_Notification), msgspec.json.Decoder(_Alert)
 
 
-def decode_alerts(body: bytes, policy: Policy) -> Collected:
+def decode_alerts(body: bytes, policy: Policy, directory: Directory = NOTHING_KNOWN) -> Collected:
     check_size(len(body), ALERTS_BYTES_MAX)
     try:
         notification = parse_json(_notification, body)
     except (ValueError, RecursionError) as error:
         raise InvalidInput(f"the body is not an Alertmanager notification: {error}") from None
 
-    collector = Collector("alertmanager", policy)
+    collector = Collector("alertmanager", policy, directory)
     for number, raw in enumerate(notification.alerts, 1):
         try:
             alert = parse_json(_alert, bytes(raw))

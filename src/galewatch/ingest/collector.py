@@ -11,6 +11,7 @@ from math import isfinite
 from galewatch.evidence.event import FINER_THAN_SECONDS, Event
 from galewatch.evidence.variants import Origin, variant
 from galewatch.ingest import limits
+from galewatch.ingest.subjects import Directory, Subjects, first, take
 from galewatch.policy.schema import Policy, Signal
 
 BYTES_AN_EVENT = 150
@@ -48,11 +49,11 @@ class Collected:
 class Collector:
     """Gathers one request's events, named as the policy says."""
 
-    def __init__(self, source: str, policy: Policy, ticks_per_s: int = 1) -> None:
+    def __init__(self, source: str, policy: Policy, directory: Directory, ticks_per_s: int = 1) -> None:
         """Samples' times will be in such ticks."""
         self._ticks_per_s = ticks_per_s
         self._names = policy.labels
-        self._signals = policy.signals
+        self._signals, self._subjects = policy.signals, Subjects(policy.labels, directory)
         self.collected = Collected(source)
 
     def declared(self, name: str) -> Signal | None:
@@ -75,32 +76,18 @@ class Collector:
             return self.reject(name, cause if name else "has no name", sum(1 for _ in samples))
         names, collected = self._names, self.collected
         signal = names.signals.get(name, name)
-        service = host = tenant = kept = None
-        of = declared.of if (declared := self._signals.get(signal)) else None
-        if of == "instance":
-            for key in names.service:
-                if service := labels.get(key):
-                    if host := _take(names.host, labels):
-                        labels.pop(key, None)
-                    break
-            size = len(service) + len(host) if service and host else 0
-        else:
-            subject = _take(getattr(names, of), labels) if of else None
-            size = len(subject or "")
-            if of == "host":
-                host = subject
-            else:
-                service, tenant = (subject, None) if of == "service" else (None, subject)
-        if size:
+        declared, kept = self._signals.get(signal), None
+        service, host, tenant = self._subjects.take(declared.of, labels) if declared else (None, None, None)
+        if size := len(service or "") + len(host or "") + len(tenant or ""):
             # Storing only the subject costs least. A hash of the rest still tells its series apart.
-            replica = _take(names.replica, labels)
+            replica = take(names.replica, labels)
             if name != signal:  # Several metrics or alerts may be one signal.
                 labels["__name__"] = name
             which, room = variant(origin, labels, replica), _ROOM_IF_DECLARED
         else:
             # The policy cannot place this event, so keep all that a person or a later policy would need to.
-            service, host = _first(names.service, labels), _first(names.host, labels)
-            tenant, kept = _first(names.tenant, labels), labels or None
+            service, host = first(names.service, labels), first(names.host, labels)
+            tenant, kept = first(names.tenant, labels), labels or None
             which, room = int(origin), limits.EXPANDED_BYTES_MAX
             size = len(signal) + sum(map(len, labels)) + sum(map(len, labels.values()))
         if text:
@@ -132,22 +119,6 @@ class Collector:
         collected.rejected += count
         if collected.rejected > limits.EVENTS_MAX:
             raise _too_many()
-
-
-def _first(keys: list[str], labels: dict[str, str]) -> str | None:
-    """The value of the first of the keys that has one."""
-    for key in keys:
-        if value := labels.get(key):
-            return value
-    return None
-
-
-def _take(keys: list[str], labels: dict[str, str]) -> str | None:
-    """The same, and removes that label."""
-    for key in keys:
-        if labels.get(key):
-            return labels.pop(key)
-    return None
 
 
 def _too_many() -> limits.TooLarge:

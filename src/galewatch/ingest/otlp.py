@@ -20,6 +20,7 @@ from galewatch.evidence.variants import Origin
 from galewatch.ingest import mirror
 from galewatch.ingest.collector import Collected, Collector
 from galewatch.ingest.limits import LABELS_MAX, OTLP_BYTES_MAX, check_size, check_structure
+from galewatch.ingest.subjects import NOTHING_KNOWN, Directory
 from galewatch.ingest.unicode import parse_json, parse_protobuf
 from galewatch.policy.schema import Policy
 
@@ -29,9 +30,11 @@ _JSON = {shape: mirror.decoder(shape) for shape in (MetricsData, LogsData)}
 _DELTA = AGGREGATION_TEMPORALITY_DELTA, "AGGREGATION_TEMPORALITY_DELTA"
 
 
-def decode_metrics(body: bytes, policy: Policy, *, as_json: bool) -> Collected:
+def decode_metrics(
+    body: bytes, policy: Policy, directory: Directory = NOTHING_KNOWN, *, as_json: bool
+) -> Collected:
     """Gauges and sums keep their names. A histogram or summary becomes `NAME_count` and `NAME_sum`."""
-    collector = Collector("otlp", policy)
+    collector = Collector("otlp", policy, directory)
     for resource in _parse(MetricsData, body, as_json).resource_metrics:
         shared = _labels({}, resource.resource.attributes)
         for scope in resource.scope_metrics:
@@ -79,9 +82,11 @@ def _values(name: str, kind: str, data: Any) -> Iterator[tuple[str, Any, float |
                 yield f"{name}_sum", point, point.sum
 
 
-def decode_logs(body: bytes, policy: Policy, *, as_json: bool, now: float) -> Collected:
+def decode_logs(
+    body: bytes, policy: Policy, directory: Directory = NOTHING_KNOWN, *, as_json: bool, now: float
+) -> Collected:
     """A record's signal is its event name, or `log`. A numeric body is its value, and any other its text."""
-    collector = Collector("otlp", policy)
+    collector = Collector("otlp", policy, directory)
     for resource in _parse(LogsData, body, as_json).resource_logs:
         shared = _labels({}, resource.resource.attributes)
         for scope in resource.scope_logs:

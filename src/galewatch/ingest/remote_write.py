@@ -10,6 +10,7 @@ from galewatch.errors import InvalidInput
 from galewatch.evidence.variants import Origin
 from galewatch.ingest.collector import Collected, Collector
 from galewatch.ingest.limits import EVENTS_MAX, REMOTE_WRITE_BYTES_MAX, TooLarge, check_size
+from galewatch.ingest.subjects import NOTHING_KNOWN, Directory
 from galewatch.ingest.unicode import parse_protobuf
 from galewatch.policy.schema import Policy
 
@@ -44,7 +45,9 @@ _time_and_value = attrgetter("timestamp", "value")
 _ONE_TOO_MANY = slice(EVENTS_MAX + 1)
 
 
-def decode_remote_write(body: bytes, policy: Policy, *, snappy: bool = True) -> Collected:
+def decode_remote_write(
+    body: bytes, policy: Policy, directory: Directory = NOTHING_KNOWN, *, snappy: bool = True
+) -> Collected:
     """`snappy` is false once the body has been decompressed as its Content-Encoding says."""
     try:
         if snappy:
@@ -58,7 +61,11 @@ def decode_remote_write(body: bytes, policy: Policy, *, snappy: bool = True) -> 
     if len(request.timeseries) > EVENTS_MAX:
         raise TooLarge(f"the request holds over {EVENTS_MAX:,} series: send smaller batches")
 
-    collector, rule, scrape = Collector("prometheus", policy, ticks_per_s=1000), Origin.RULE, Origin.SCRAPE
+    collector, rule, scrape = (
+        Collector("prometheus", policy, directory, ticks_per_s=1000),
+        Origin.RULE,
+        Origin.SCRAPE,
+    )
     unmerged = None
     for number, series in enumerate(request.timeseries):
         lists = series.labels

@@ -7,7 +7,7 @@ Slots are reused, or a fleet that never stands still would grow the tables for e
 *epochs*. Within one, a slot has at most one name, so an epoch's last catalog reads every frame of that epoch.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator, Mapping
 from functools import cached_property
 from typing import Any, NamedTuple, get_args
 
@@ -27,6 +27,17 @@ BLANK = -1
 """In place of an instance's service and host. Any other subject's blank slot has an empty name."""
 SUBJECTS: tuple[Subject, ...] = get_args(Subject)
 _NAMED_AT_ONCE = 4096
+
+
+def needed_names(key: Key, of: Subject | None) -> Key:
+    """An event may name more than its signal needs, such as the tenant of a service."""
+    signal, service, host, tenant = key
+    return (
+        signal,
+        service if of in ("service", "instance") else None,
+        host if of in ("host", "instance") else None,
+        tenant if of == "tenant" else None,
+    )
 
 
 class Block(msgspec.Struct, frozen=True, array_like=True):
@@ -140,6 +151,19 @@ class Catalog(msgspec.Struct, dict=True):
             for block, first in zip(self.blocks, self.starts.tolist(), strict=False)
             if block.of == of and block.start <= slot < block.stop
         ]
+
+    def series_among(self, signal: str, of: Subject, names: Mapping[Target, Collection[str]]) -> Numbers:
+        """Those of a signal whose subject has one of these names in each respect, retired or not."""
+        chosen = self.is_named(of)
+        for target, wanted in names.items():
+            matches = np.fromiter(map(wanted.__contains__, self.names(target)), np.bool_)
+            chosen &= matches.take(self.instances[target]) if of == "instance" else matches
+        found = [
+            first + np.flatnonzero(chosen[block.start : block.stop])
+            for block, first in zip(self.blocks, self.starts.tolist(), strict=False)
+            if (block.signal, block.of) == (signal, of)
+        ]
+        return np.concatenate([np.zeros(0, np.int64), *found])
 
     def named_series(self) -> Iterator[Numbers]:
         """All whose slot has a name, some thousands at a time."""

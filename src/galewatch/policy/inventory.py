@@ -14,9 +14,11 @@ INVENTORY_BYTES_MAX = 256 << 20
 Id = Annotated[str, msgspec.Meta(min_length=1, max_length=1024)]
 
 
-class Host(msgspec.Struct, frozen=True, gc=False):
+class Host(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     id: Id
     rack: Id
+    aliases: Annotated[tuple[Id, ...], msgspec.Meta(max_length=64)] = ()
+    """Other names and addresses that telemetry may give it."""
 
 
 class Tenant(msgspec.Struct, frozen=True, gc=False):
@@ -30,6 +32,8 @@ class Service(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     hosts: tuple[Id, ...]
     version: Annotated[str, msgspec.Meta(max_length=1024)]
     depends_on: Annotated[tuple[Id, ...], msgspec.Meta(max_length=1000)] = ()
+    aliases: dict[Id, Id] = {}
+    """What telemetry may call its instances (`namespace/pod`, or `address:port`), each with its host."""
 
 
 class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -128,4 +132,7 @@ def _checked_ids(patch: Patch) -> dict[Target, set[str]]:
             seen.add(item.id)
             if isinstance(item, Service) and len(set(item.hosts)) < len(item.hosts):
                 raise InvalidInput(f"inventory: services[{number}] ({item.id}): it lists a host twice")
+            if isinstance(item, Service) and (away := set(item.aliases.values()).difference(item.hosts)):
+                cause = f"an alias is on {min(away)!r}, which is not one of its hosts"
+                raise InvalidInput(f"inventory: services[{number}] ({item.id}): {cause}")
     return ids

@@ -142,6 +142,20 @@ class Labels(Declared, frozen=True):
     tenant: list[str] = field(default_factory=lambda: ["tenant"])
     replica: list[str] = field(default_factory=lambda: ["prometheus_replica", "__replica__"])
     signals: dict[str, str] = {}
+    node: list[str] = field(default_factory=lambda: ["node", "k8s.node.name", "kubernetes_node"])
+    """This and the next three are read where `service`, `host` or `tenant` is missing."""
+    address: list[str] = field(default_factory=lambda: ["instance"])
+    namespace: list[str] = field(
+        default_factory=lambda: [
+            "exported_namespace",
+            "namespace",
+            "k8s.namespace.name",
+            "kubernetes_namespace",
+        ]
+    )
+    pod: list[str] = field(
+        default_factory=lambda: ["exported_pod", "pod", "k8s.pod.name", "kubernetes_pod_name"]
+    )
 
 
 def bears_on(rule: Rule, kind: str) -> bool:

@@ -6,7 +6,7 @@ Invariant: the same patches give the same slots, whether or not it was stored an
 import sys
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
-from typing import NamedTuple, get_args
+from typing import NamedTuple, TypeVar, get_args
 
 import msgspec
 import numpy as np
@@ -22,6 +22,8 @@ from galewatch.policy.slots import Slots
 TARGETS: tuple[Target, ...] = get_args(Target)
 NO_GROUP = "default"
 """It reasons about hosts and tenants while there is no service."""
+
+Aliases = TypeVar("Aliases")
 
 _COLUMNS: dict[str, Subject] = {
     "group": "service",
@@ -77,6 +79,8 @@ class StoredTopology(msgspec.Struct, frozen=True):
     depends_on: dict[int, tuple[str, ...]]
     groups: list[str]
     columns: dict[str, bytes]
+    host_aliases: dict[str, tuple[str, ...]] = {}
+    service_aliases: dict[str, dict[str, str]] = {}
 
     @classmethod
     def of(cls, catalog: Catalog) -> "StoredTopology":
@@ -95,6 +99,7 @@ class Topology(Mapping[str, Service]):
             list(map(sys.intern, names)) for names in (stored.racks, stored.versions)
         )
         self._depends_on, self.groups = stored.depends_on, stored.groups
+        self._host_aliases, self._service_aliases = stored.host_aliases, stored.service_aliases
         self._group_numbers = {group: number for number, group in enumerate(self.groups)}
         self.columns = {
             name: np.frombuffer(stored.columns.get(name, b""), "<i4").astype(np.int64) for name in _COLUMNS
@@ -112,7 +117,15 @@ class Topology(Mapping[str, Service]):
         retired = [(of, slot) for (of, _), slot in self.slots.retired.items()]
         columns = {name: column.astype("<i4").tobytes() for name, column in self.columns.items()}
         return StoredTopology(
-            self.catalog, retired, self._racks, self._versions, self._depends_on, self.groups, columns
+            self.catalog,
+            retired,
+            self._racks,
+            self._versions,
+            self._depends_on,
+            self.groups,
+            columns,
+            self._host_aliases,
+            self._service_aliases,
         )
 
     def _fit_catalog(self) -> None:
@@ -144,6 +157,13 @@ class Topology(Mapping[str, Service]):
 
     def version_of(self, service: str) -> str:
         return self._versions[self.targets["service"][service]]
+
+    def host_aliases(self, host: str) -> tuple[str, ...] | None:
+        """None if there is no such host."""
+        return self._host_aliases.get(host, ()) if host in self.targets["host"] else None
+
+    def service_aliases(self, service: str) -> dict[str, str] | None:
+        return self._service_aliases.get(service, {}) if service in self else None
 
     def instance(self, service: str, host: str) -> int | None:
         slot, on = self.targets["service"].get(service), self.targets["host"].get(host)
@@ -182,7 +202,8 @@ class Topology(Mapping[str, Service]):
             self.groups[columns["group"].item(slot)],
             catalog.tenants[columns["tenant"].item(slot)],
         )
-        return Service(name, group, tenant, hosts, self._versions[slot], self._depends_on.get(slot, ()))
+        depends_on, aliases = self._depends_on.get(slot, ()), self._service_aliases.get(name, {})
+        return Service(name, group, tenant, hosts, self._versions[slot], depends_on, aliases)
 
     def _ranked(self, service: int) -> list[int]:
         return sorted(self.instances["service"].of(service).tolist(), key=self.columns["rank"].item)
@@ -197,7 +218,8 @@ class Topology(Mapping[str, Service]):
         return len(self.targets["service"])
 
     def inventory(self) -> Inventory:
-        hosts = [Host(self.catalog.hosts[slot], self._racks[slot]) for slot in self.live("host").tolist()]
+        names = map(self.catalog.hosts.__getitem__, self.live("host").tolist())
+        hosts = [Host(name, self.rack_of(name), self._host_aliases.get(name, ())) for name in names]
         tenants = [Tenant(self.catalog.tenants[slot]) for slot in self.live("tenant").tolist()]
         return Inventory(hosts, tenants, list(self.values()))
 
@@ -268,6 +290,9 @@ class Topology(Mapping[str, Service]):
                 if name in self.targets[of]:
                     self._remove(of, name, touched, toggles)
         self._toggle(toggles)
+        _set_aliases(self._host_aliases, {one.id: one.aliases for one in patch.hosts}, patch.remove.hosts)
+        given = {one.id: one.aliases for one in patch.services}
+        _set_aliases(self._service_aliases, given, patch.remove.services)
         if len(self.groups) > groups_before:
             touched.groups_changed = True
             if groups_before == 1:
@@ -402,6 +427,12 @@ class Topology(Mapping[str, Service]):
             for column in columns:
                 column[column != BLANK] = np.searchsorted(used, column[column != BLANK])
             touched.groups_changed = True
+
+
+def _set_aliases(table: dict[str, Aliases], given: dict[str, Aliases], removed: list[str]) -> None:
+    for name in *given, *removed:
+        table.pop(name, None)
+    table.update({name: aliases for name, aliases in given.items() if aliases})
 
 
 class _Toggles:

@@ -16,6 +16,7 @@ from galewatch.gate.gate import Output
 from galewatch.gate.history.reader import Reader
 from galewatch.gate.memory import Answer, Retracted
 from galewatch.gate.overview import overview
+from galewatch.gate.server.aliases import RecentAliases
 from galewatch.gate.server.dispatch import Dispatcher
 from galewatch.gate.server.follower import Follower
 from galewatch.gate.server.names import RecentNames
@@ -28,7 +29,7 @@ class Queries:
         self._name, self._follower, self._reader = name, follower, reader
         self._fold, self._gate, self._bell = follower.fold, follower.fold.gate, follower.bell
         self._dispatcher, self._names = Dispatcher(self._gate), RecentNames(self._gate)
-        self._ordered_index = self._gate.clock.index
+        self._aliases, self._ordered_index = RecentAliases(self._gate), self._gate.clock.index
         follower.on_output = self._publish
 
     async def answer(self, method: Method[Any, Any], request: object) -> object:
@@ -45,6 +46,7 @@ class Queries:
     def _publish(self, output: Output) -> None:
         self._dispatcher.publish(output)
         self._names.publish(output)
+        self._aliases.publish(output)
         if output.ordered:
             self._ordered_index = self._gate.clock.index
 
@@ -163,6 +165,9 @@ class Queries:
         await self._reach(wanted.index)
         return self._names.after(wanted.version)
 
+    async def _aliases_after(self, position: int) -> api.Aliases:
+        return self._aliases.after(position)
+
     async def _closed_catalog(self, version: int) -> bytes | None:
         """Any version that a frame can name has been confirmed, and later entries only add names to it."""
         return await self._reader.closed_catalog(version)
@@ -196,6 +201,7 @@ HELD: _Table = {
     api.ACTION: Queries._action,
     api.ANSWER: Queries._answer,
     api.NAMES: Queries._names_after,
+    api.ALIASES: Queries._aliases_after,
     api.OVERVIEW: Queries._overview,
     api.WORLD: Queries._world,
     api.SERIES: Queries._series,
