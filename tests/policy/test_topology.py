@@ -161,3 +161,9 @@ def test_a_patch_leaves_other_targets_with_their_groups():
 def test_a_wrong_patch_names_its_cause(text, cause):
     with pytest.raises(InvalidInput, match=cause):
         founded().apply(parse_patch(text))
+
+
+def test_a_world_that_is_given_a_catalog_keeps_all_its_numbers():
+    first, inventory = founded(600).catalog, msgspec.convert(small_inventory(600), Inventory)
+    again = World.of(POLICY, inventory, msgspec.msgpack.decode(msgspec.msgpack.encode(first), type=Catalog))
+    assert msgspec.structs.replace(again.catalog, version=first.version) == first

@@ -11,7 +11,8 @@ from itertools import islice
 import msgspec
 import numpy as np
 
-from galewatch.policy.catalog import SUBJECTS, Catalog, Naming
+from galewatch.policy.catalog import BLANK, SUBJECTS, Catalog, Naming
+from galewatch.policy.inventory import Inventory
 from galewatch.policy.schema import Subject
 
 Name = str | tuple[int, int]
@@ -65,6 +66,22 @@ class Slots:
             of: max(count, self._step(of)) if self.catalog.subjects(of) else count
             for of, count in more.items()
         }
+
+    def lacking_for(self, inventory: Inventory) -> dict[Subject, int]:
+        """How many slots to add, with none freed, for a first inventory. Those it revives need none."""
+        slot, services = self.retired.get, inventory.services
+        names: dict[Subject, Iterable[Name]] = {
+            "host": (host.id for host in inventory.hosts),
+            "tenant": (tenant.id for tenant in inventory.tenants),
+            "service": (service.id for service in services),
+            "instance": (
+                (slot(("service", one.id), BLANK), slot(("host", host), BLANK))
+                for one in services
+                for host in one.hosts
+            ),
+        }
+        wanted = {of: sum((of, name) not in self.retired for name in names[of]) for of in SUBJECTS}
+        return {of: lack for of, count in wanted.items() if (lack := count - len(self._blank[of])) > 0}
 
     def _step(self, of: Subject) -> int:
         return max(SPARE_MIN[of], int(GROWTH * self.catalog.subjects(of)))

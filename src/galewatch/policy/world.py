@@ -94,7 +94,9 @@ class World:
         world = cls(Policy(1, {}, {}, {}), Topology(StoredTopology.of(catalog or Catalog()))).with_policy(
             policy
         )
-        world.apply(Patch(inventory.hosts, inventory.tenants, inventory.services))
+        patch = Patch(inventory.hosts, inventory.tenants, inventory.services)
+        world.check(policy, patch)
+        world._apply(patch, [], world.topology.slots.lacking_for(inventory))
         return world
 
     def pack(self) -> bytes:
@@ -131,7 +133,10 @@ class World:
         return World(policy, self.topology, self.version)
 
     def apply(self, patch: Patch) -> Touched:
-        (freed, more), touched = self.check(self.policy, patch), Touched()
+        return self._apply(patch, *self.check(self.policy, patch))
+
+    def _apply(self, patch: Patch, freed: list[tuple[Subject, int]], more: dict[Subject, int]) -> Touched:
+        touched = Touched()
         if freed:
             self.topology.close_epoch(freed, touched)
         if more:
