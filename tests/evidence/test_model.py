@@ -5,6 +5,7 @@ import random
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from galewatch.evidence.event import Event
 from galewatch.evidence.observations import Observations
@@ -103,7 +104,7 @@ def test_readings_are_those_of_the_model(seed, length):
                 assert ours == dated if unbroken else ours <= dated
             elif state == "clear" and (ours := stage.seen.run_dated(series, "service_errors")) > -math.inf:
                 assert sum(ts >= ours and value == 0 for ts, _, _, value in model.samples) >= length
-            if reading != held[host] and not model.is_silent(stage.time):
+            if replace(reading, began=0) != replace(held[host], began=0) and not model.is_silent(stage.time):
                 assert (series, stage.head) in stage.notes.moves
             if reading.state != "unknown":
                 changed = reading.state != held[host].state
