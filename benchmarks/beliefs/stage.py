@@ -12,25 +12,23 @@ from importlib.resources import files
 
 import msgspec
 import numpy as np
-import zstandard
 
 from galewatch.cluster.config import ZONES, Machine, ReasonerSettings
 from galewatch.evidence.event import parse_lines
 from galewatch.evidence.frame import pack_frame
 from galewatch.evidence.index import SeriesIndex
 from galewatch.gate import records
-from galewatch.gate.api import Evidence
 from galewatch.gate.gate import Gate
-from galewatch.gate.server.evidence import evidence
 from galewatch.gate.server.feed import Feeds
+from galewatch.gate.server.opening import opening
 from galewatch.lab.fleet.feed import Feed as Traffic
 from galewatch.lab.fleet.script import Script
 from galewatch.lab.fleet.workload import Workload
 from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.policy.inventory import Patch
 from galewatch.policy.parse import parse_policy
 from galewatch.replica.deltas import Delta, Excerpt
-from galewatch.replica.divergence import Round, settle
-from galewatch.replica.memory import Memory
+from galewatch.replica.divergence import Comparison, Fingerprints, View, settle
 from galewatch.replica.reasoner import SeededReasoner
 from galewatch.replica.stances import Stances
 from galewatch.replica.worker import COMPARE_EVERY_S
@@ -41,13 +39,19 @@ ACTUATOR = "stage"
 
 
 class Replica:
-    def __init__(self, stage: "Stage", zone: int, memory: Memory) -> None:
-        self.name, self.session, self.memory = f"n{zone + 1}", f"at-{stage.gate.clock.index}", memory
+    def __init__(self, stage: "Stage", zone: int) -> None:
+        self.name, self.session = f"n{zone + 1}", "stage"
         self.zone, self.seq, self.reported = zone, itertools.count(1), 0.0
         stage.append(records.Join(self.name, self.session))
-        self.feed = stage.feeds.open(self.name, self.session)
-        self.stances = Stances(zone, memory.groups, memory.beliefs)
-        self.stances.resume(self.feed.take())
+        self.feed, self.stances = stage.feeds.open(self.name, self.session), Stances(zone)
+        self.stances.start_from(opening(stage.gate, self.feed))
+        self._fingerprints = Fingerprints(self.stances.beliefs)
+
+    def view(self) -> View:
+        return self._fingerprints.view(self.stances.prefix, self.stances.groups)
+
+    def compare(self, view: View) -> Comparison | None:
+        return self._fingerprints.compare(view, self.stances.prefix, self.stances.groups)
 
 
 class Stage:
@@ -70,14 +74,16 @@ class Stage:
         self._order, self._rounds = itertools.count(), 0
         self._traffic = Traffic(self.script, np.ones(len(self.script.series.subject_rate), np.bool_), 0)
         policy = parse_policy(files("galewatch.policy").joinpath("default.yaml").read_bytes())
-        inventory = zstandard.compress(msgspec.msgpack.encode(self.script.fleet.inventory()))
+        inventory = records.pack_patch(
+            msgspec.convert(msgspec.to_builtins(self.script.fleet.inventory()), Patch)
+        )
         machines = [Machine(f"n{zone + 1}", "localhost", 0, zone, True) for zone in range(zones)]
         self.append(records.Configure(0, "stage", policy, "", inventory, machines))
         self.append(records.Setting("actuator", ACTUATOR))
         world = self.world = self.gate.world
         self._index = SeriesIndex(world.catalog, world.policy.signals)
         for zone in range(zones):
-            self.replicas.append(Replica(self, zone, Memory(world, zone, world.groups)))
+            self.replicas.append(Replica(self, zone))
 
     def append(self, record: records.Record) -> None:
         self._apply(Kind.RECORD, 1, records.pack_record(record))
@@ -119,9 +125,8 @@ class Stage:
                 self._compare(grafting)
 
     def _absorb(self, replica: Replica) -> None:
-        update, stances, memory = replica.feed.take(), replica.stances, replica.memory
-        stances.absorb(update)
-        memory.index, memory.position, memory.time = update.index, update.position, update.time
+        stances = replica.stances
+        stances.absorb(replica.feed.take())
         calls, stances.calls = stances.calls, {}
         for question in filter(None, calls.values()):
             self.calls += 1
@@ -137,31 +142,17 @@ class Stage:
             self.append(report)
 
     def _compare(self, grafting: bool) -> None:
-        for replica in self.replicas:
-            peers = [peer.memory for peer in self.replicas if peer is not replica]
-            if grafting and peers and self.round(replica.memory, [peers[self._rounds % len(peers)]]).repaired:
-                self.restart(replica.zone, replica.memory)
+        for replica in self.replicas if grafting else ():
+            peers = [peer for peer in self.replicas if peer is not replica]
+            self.round(replica, peers[self._rounds % len(peers)])
 
-    def round(self, memory: Memory, peers: list[Memory]) -> Round:
-        view = memory.view()
-        comparisons = [comparison for peer in peers if (comparison := peer.compare(view))]
-        deltas = [delta for comparison in comparisons for delta in comparison.deltas]
-        deltas += [Delta.of(memory.beliefs, delta.series) for delta in deltas]
-        excerpt = Excerpt(self.world, self.gate.clock.position, [])
+    def round(self, replica: Replica, peer: Replica) -> None:
+        comparison, beliefs = peer.compare(replica.view()), replica.stances.beliefs
+        if comparison is None:
+            return
+        deltas = comparison.deltas + [Delta.of(beliefs, delta.series) for delta in comparison.deltas]
+        excerpt = Excerpt(beliefs.world, self.gate.clock.position, [])
         for position in excerpt.lacks({position for delta in deltas for position in delta.cited}):
             excerpt.add(self.log[bisect_left(self.log, position, key=lambda entry: entry.last)], [position])
-        return settle(memory.beliefs, comparisons, excerpt, memory.position)
-
-    def damaged(self, zone: int) -> Memory:
-        """A memory that stands where the gate does, and has lost every fact."""
-        for replica in self.replicas:
-            self._absorb(replica)
-        memory = Memory(self.world, zone, self.world.groups)
-        given = msgspec.msgpack.decode(b"".join(evidence(self.gate, memory.wanted)), type=Evidence)
-        given.observed.facts.clear()
-        memory.start_from(given)
-        return memory
-
-    def restart(self, zone: int, memory: Memory) -> None:
-        """Call it between steps, when no event has come since the memory's position."""
-        self.replicas[zone] = Replica(self, zone, memory)
+        if settle(beliefs, [comparison], excerpt, replica.stances.prefix).repaired:
+            replica.stances.reconsider()

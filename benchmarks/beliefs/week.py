@@ -53,7 +53,7 @@ def main() -> None:
             stage.run_until(day * DAY_S + (hour + 1) * 3600)
             replica = stage.replicas[0]
             sizes["gate"] += reachable_bytes(stage.gate)
-            sizes["replica"] += reachable_bytes(replica.memory, replica.stances)
+            sizes["replica"] += reachable_bytes(replica.stances)
             sizes["gate_checkpoint"] += len(zstandard.compress(stage.gate.checkpoint(), 1))
             sizes["process"] += psutil.Process().memory_info().rss
         kilobytes = " ".join(f"{name}_kb={size / 24e3:.1f}" for name, size in sizes.items())

@@ -1,8 +1,12 @@
 """What an edit of the policy or the inventory leaves known."""
 
+import numpy as np
 import pytest
 
-from galewatch.evidence import early
+from galewatch.evidence import early, observations
+from galewatch.evidence.variants import Origin, variant
+from galewatch.policy import slots
+from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from tests.evidence.stage import Stage, edited, fleet
 
 
@@ -120,3 +124,52 @@ def test_subjects_that_never_join_take_bounded_room(monkeypatch):
     stage.send("burn_in", 1, host="x" * 2000)
     assert [len(one.events) for one in stage.seen.save().awaited] == [early.EACH_MAX] * 5
     assert len(stage.saved()) < 2000
+
+
+def test_events_that_a_lagging_gateway_could_not_number_count_from_the_change_on():
+    stage = Stage()
+    stage.hardware(50, 50, 50, host="h4")
+    stage.edit(inventory=fleet(hosts=5), lagging=True)
+    assert stage.state("h4") == "clear"
+    stage.hardware(50, 50, 50, host="h4")
+    assert stage.state("h4") == "firing"
+
+
+def replace_every_instance(stage, turn, lagging=False):
+    names = tuple(f"gen{turn}-{place}" for place in range(30))
+    cart = Service("cart", "g", "t", names, "v1")
+    stage.edit(
+        inventory=Inventory([Host(name, "r") for name in names], [Tenant("t")], [cart]), lagging=lagging
+    )
+    return names
+
+
+def test_a_slot_that_has_been_reused_gets_none_of_its_old_subjects_events(monkeypatch):
+    monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 30))
+    stage = Stage()
+    old = replace_every_instance(stage, 0)
+    numbers = [stage.series(host=host) for host in old]
+    for turn in range(1, 20):
+        replace_every_instance(stage, turn, lagging=True)
+        if stage.world.present[numbers].any():
+            break
+    assert stage.world.present[numbers].any()
+    for host in old:
+        stage.hardware(50, 50, 50, host=host, gap_s=0.01)
+    assert not stage.seen.tracks.by_series
+
+
+def test_nothing_grows_while_every_instance_is_replaced(monkeypatch):
+    monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 30))
+    monkeypatch.setattr(observations, "ABANDONED_ROWS_MIN", 50)
+    stage, sizes = Stage(), []
+    for turn in range(20):
+        for host in replace_every_instance(stage, turn):
+            stage.send("burn_in", 1, host=host, gap_s=0)
+            for pod in "ab":
+                stage.errors(
+                    0.5, 0.5, 0.5, hosts=[host], gap_s=0.01, variant=variant(Origin.PLAIN, {"pod": pod})
+                )
+        sizes.append((len(stage.saved()), stage.seen.tracks.table.size))
+    early_on, later = (np.max(some, axis=0) for some in (sizes[:6], sizes[6:]))
+    assert (later <= 1.1 * early_on).all(), sizes

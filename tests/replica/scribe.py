@@ -1,37 +1,47 @@
 """A log in memory, written an event at a time, and replicas that read it."""
 
 from importlib.resources import files
-from types import SimpleNamespace
 
 import msgspec
-import zstandard
 
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import pack_frame
 from galewatch.evidence.index import SeriesIndex
-from galewatch.evidence.observations import Observations
+from galewatch.evidence.observations import Observations, Observed
 from galewatch.evidence.retraction import Retraction, retract
 from galewatch.evidence.samples import Samples
-from galewatch.gate.api import Evidence
-from galewatch.gate.records import Configure, Retract, pack_record
-from galewatch.gate.server.evidence import compress, evidence
+from galewatch.gate.records import Retract, pack_record
 from galewatch.log.entries import Batch, Entry, Kind
-from galewatch.policy.catalog import Catalog
-from galewatch.policy.inventory import parse_inventory
+from galewatch.policy.inventory import Patch, parse_inventory
 from galewatch.policy.parse import parse_policy
 from galewatch.policy.world import Need, World
+from galewatch.replica.beliefs import Beliefs
 from galewatch.replica.deltas import Delta, Excerpt
-from galewatch.replica.divergence import settle
-from galewatch.replica.memory import Memory
+from galewatch.replica.divergence import Fingerprints, settle
 from tests.cluster import small_inventory
 from tests.evidence.stage import Notes
+
+
+class Replica:
+    """Beliefs that start from the gate's fold of the log so far."""
+
+    def __init__(self, log, zone):
+        self.beliefs, self.position = Beliefs(World.unpack(log.world.pack()), zone), log.head
+        self.beliefs.restore(msgspec.msgpack.decode(msgspec.msgpack.encode(log.seen.save()), type=Observed))
+        self._fingerprints = Fingerprints(self.beliefs)
+
+    def view(self):
+        return self._fingerprints.view(self.position, self.beliefs.world.groups)
+
+    def compare(self, view):
+        return self._fingerprints.compare(view, self.position, self.beliefs.world.groups)
 
 
 class Scribe:
     def __init__(self, hosts=40):
         policy = parse_policy(files("galewatch.policy").joinpath("default.yaml").read_bytes())
         inventory = parse_inventory(msgspec.json.encode(small_inventory(hosts)))
-        self.world = World(policy, inventory, Catalog().extended(policy, inventory))
+        self.world = World.of(policy, inventory)
         self._index = SeriesIndex(self.world.catalog, policy.signals)
         self.entries, self.retractions, self.time = [], [], 1e9
         self.seen = Observations(self.world, Notes())
@@ -56,7 +66,7 @@ class Scribe:
         for value in values or [None]:
             rows = self._index.rows([Event(self.time, signal, value=value, text=text, **subject)])
             positions.append(self._append(Kind.EVENTS, pack_frame([rows])))
-            self.seen.fold(Samples.read(self.entries[-1:], self.world))
+            self.seen.fold(Samples.read(self.entries[-1:]))
         return positions
 
     def retract(self, signal, first, last, **subject):
@@ -68,23 +78,18 @@ class Scribe:
         return at
 
     def edit(self, policy=None, inventory=None):
-        """Replicas must start again to take it."""
-        old = self.world
-        policy, inventory = parse_policy(policy) if policy else old.policy, inventory or old.inventory
-        self.world = World(policy, inventory, old.catalog.extended(policy, inventory))
-        self._index = SeriesIndex(self.world.catalog, policy.signals)
-        packed = zstandard.compress(msgspec.msgpack.encode(inventory))
-        edit = Configure(old.catalog.version, "c", policy=policy, inventory=packed)
-        self.seen = self.seen.after_edit(self.world, self._append(Kind.RECORD, pack_record(edit)), self.time)
+        at = self._append(Kind.TICK, b"")
+        if policy:
+            self.world = self.world.with_policy(parse_policy(policy))
+            self.seen.follow_policy(self.world, at)
+        if inventory:
+            self.seen.follow(
+                self.world.apply(Patch.between(self.world.topology.inventory(), inventory)), at, self.time
+            )
+        self._index = SeriesIndex(self.world.catalog, self.world.policy.signals)
 
-    def replica(self, zone=0, groups=None):
-        """One that starts from the gate's fold of the log so far."""
-        memory = Memory(self.world, zone, groups or self.world.groups)
-        clock = SimpleNamespace(index=self.head, position=self.head, time=self.time)
-        gate = SimpleNamespace(world=self.world, clock=clock, partition=SimpleNamespace(seen=self.seen))
-        packed = zstandard.decompress(compress(evidence(gate, memory.wanted)))
-        memory.start_from(msgspec.msgpack.decode(packed, type=Evidence))
-        return memory
+    def replica(self, zone=0):
+        return Replica(self, zone)
 
     def amnesiac(self, zone=1):
         memory = self.replica(zone)
@@ -92,13 +97,8 @@ class Scribe:
         memory.beliefs.seen.histories.by_series.clear()
         return memory
 
-    def catch_up(self, memory):
-        if memory.index < self.head:
-            memory.replay(self.entries[memory.index :])
-        return memory
-
-    def excerpt(self, *deltas):
-        excerpt = Excerpt(self.world, self.head, self.retractions)
+    def excerpt(self, replica, *deltas):
+        excerpt = Excerpt(replica.beliefs.world, self.head, self.retractions)
         for position in excerpt.lacks({position for delta in deltas for position in delta.cited}):
             excerpt.add(self.entries[position - 1], [position])
         return excerpt
@@ -106,7 +106,9 @@ class Scribe:
     def round(self, memory, peer):
         comparison = peer.compare(memory.view())
         ours = [Delta.of(memory.beliefs, delta.series) for delta in comparison.deltas]
-        return settle(memory.beliefs, [comparison], self.excerpt(*comparison.deltas, *ours), memory.position)
+        return settle(
+            memory.beliefs, [comparison], self.excerpt(memory, *comparison.deltas, *ours), memory.position
+        )
 
     def failing_deploy(self, service="s0", hosts=("h0", "h1")):
         """Errors on these instances, then a deploy. Returns the positions of each one's errors."""

@@ -4,7 +4,6 @@ import gc
 import weakref
 
 from galewatch.policy.world import Need
-from galewatch.replica.stances import Stances
 from tests.replica.scribe import Scribe
 
 
@@ -12,14 +11,13 @@ def test_replaced_beliefs_and_listed_reasons_leave_no_cycle():
     scribe = Scribe()
     scribe.failing_deploy()
     memory = scribe.replica()
-    stances = Stances(0, memory.groups, memory.beliefs)
     gc.collect()
     gc.disable()
     try:
         assert memory.beliefs.weigher.reasons(memory.beliefs.about(Need("rollback_deploy", "s0")))
         assert gc.collect() == 0
         seen = weakref.ref(memory.beliefs.seen)
-        del memory, stances
+        del memory
         assert seen() is None
     finally:
         gc.enable()

@@ -65,7 +65,7 @@ def test_a_graft_repairs_forgetting_in_the_receivers_own_weights_and_only_once()
         forgetful.beliefs.lasting(need) == log.replica(1).beliefs.lasting(need) != whole.beliefs.lasting(need)
     )
     assert forgetful.beliefs.seen.notices("s0") == whole.beliefs.seen.notices("s0")
-    assert {graft(forgetful.beliefs, delta, log.excerpt(delta), log.head) for delta in deltas} == {
+    assert {graft(forgetful.beliefs, delta, log.excerpt(forgetful, delta), log.head) for delta in deltas} == {
         Outcome.KEPT
     }
 
@@ -75,9 +75,9 @@ def test_a_graft_repairs_forgetting_in_the_receivers_own_weights_and_only_once()
 )
 def test_beliefs_about_a_service_are_still_repaired_after_the_inventory_changes_it(hosts):
     log = eventful()
-    before, old = log.replica(), log.world
-    changed, *others = old.inventory.services
-    inventory = replace(old.inventory, services=[replace(changed, hosts=hosts), *others])
+    before, old = log.replica(), log.world.topology.inventory()
+    changed, *others = old.services
+    inventory = replace(old, services=[replace(changed, hosts=hosts), *others])
     log.edit(inventory=inventory)
     whole, forgetful = log.replica(), log.amnesiac()
     assert log.round(forgetful, whole).outcomes == {Outcome.GRAFTED: 3}
@@ -103,7 +103,7 @@ def test_a_fact_with_false_or_missing_evidence_is_rejected(forged):
     log = eventful()
     delta, receiver = Delta.of(log.replica().beliefs, log.series("burn_in", host="h0")), log.amnesiac()
     delta = replace(delta, fact=Fact((replace(delta.fact.statements[-1], **forged),)))
-    assert graft(receiver.beliefs, delta, log.excerpt(delta), log.head) is Outcome.REJECTED
+    assert graft(receiver.beliefs, delta, log.excerpt(receiver, delta), log.head) is Outcome.REJECTED
     assert not receiver.beliefs.seen.facts
 
 
@@ -118,17 +118,17 @@ def test_a_deploy_that_the_log_does_not_show_is_rejected():
         replace(true, notices=(latest, first)),
         replace(true, series=log.series("deploy", service="s1")),
     ):
-        assert graft(receiver.beliefs, delta, log.excerpt(delta), log.head) is Outcome.REJECTED
-    assert graft(receiver.beliefs, true, log.excerpt(true), log.head) is Outcome.GRAFTED
+        assert graft(receiver.beliefs, delta, log.excerpt(receiver, delta), log.head) is Outcome.REJECTED
+    assert graft(receiver.beliefs, true, log.excerpt(receiver, true), log.head) is Outcome.GRAFTED
 
 
 def test_retracted_evidence_does_not_come_back_from_a_peer_that_missed_the_retraction():
     log = eventful()
     stale = log.replica(1)
-    stale.index = log.retract("burn_in", 2, 2, host="h0")
+    log.retract("burn_in", 2, 2, host="h0")
     log.say("hw_errors", 0, host="h5")
-    whole = log.replica()
-    assert log.round(whole, log.catch_up(stale)).outcomes == {Outcome.REJECTED: 1}
+    whole, stale.position = log.replica(), log.head
+    assert log.round(whole, stale).outcomes == {Outcome.REJECTED: 1}
     log.round(stale, whole)
     assert held(whole, "fact") == held(stale, "fact") == [0]
 
@@ -146,7 +146,7 @@ def test_a_belief_that_changed_by_itself_is_found_and_replaced():
 
 def test_only_the_replica_that_is_wrong_is_past_the_bound():
     log = Scribe(hosts=DELTAS_MAX + 50)
-    for host in log.world.rack_of:
+    for host in log.world.targets["host"]:
         log.say("burn_in", 1, host=host)
     log.say("hw_errors", 0, host="h5")
     whole, forgetful = log.replica(), log.amnesiac()
@@ -157,7 +157,7 @@ def test_only_the_replica_that_is_wrong_is_past_the_bound():
 def test_a_fact_from_before_its_host_joined_can_be_grafted():
     log = Scribe(hosts=8)
     log.say("burn_in", 1, host="h9")
-    log.edit(inventory=Scribe(hosts=12).world.inventory)
+    log.edit(inventory=Scribe(hosts=12).world.topology.inventory())
     forgetful = log.amnesiac()
     assert log.round(forgetful, log.replica()).repaired == 1
     assert held(forgetful, "fact", target="h9") == [1]

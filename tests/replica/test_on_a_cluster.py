@@ -109,9 +109,9 @@ def test_a_bad_retraction_is_refused_with_its_cause(cluster, body, cause):
 FORGETFUL = """
 import pathlib, sys
 if "replicas" in sys.orig_argv and pathlib.Path(__file__).with_name("forget").exists():
-    from galewatch.replica.memory import Memory
-    start_from = Memory.start_from
-    Memory.start_from = lambda memory, given: (given.observed.facts.clear(), start_from(memory, given))
+    from galewatch.replica.beliefs import Beliefs
+    restore = Beliefs.restore
+    Beliefs.restore = lambda beliefs, saved: (saved.facts.clear(), restore(beliefs, saved))
 """
 
 

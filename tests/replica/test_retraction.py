@@ -4,14 +4,13 @@ from galewatch.policy.world import Need
 from tests.replica.scribe import Scribe, held
 
 
-def test_an_earlier_fact_comes_back_from_before_a_replica_started():
+def test_an_earlier_fact_comes_back():
     log = Scribe()
     log.say("burn_in", 1, host="h0")
     (lie,) = log.say("burn_in", 0, host="h0")
     log.say("burn_in", 0, host="h1")
-    memory = log.replica()
     at = log.retract("burn_in", lie, log.head, host="h0")
-    log.catch_up(memory)
+    memory = log.replica()
     assert (held(memory, "fact"), held(memory, "fact", target="h1")) == ([1], [0])
     assert memory.beliefs.basis(Need("drain_host", "h0")) == at
 
@@ -31,14 +30,3 @@ def test_a_retraction_past_what_is_kept_leaves_a_doubt():
     positions = log.say("burn_in", *[1, 0] * 8, host="h0")
     log.retract("burn_in", positions[1], log.head, host="h0")
     assert (held(log.replica(), "doubt"), held(log.replica(), "fact")) == ([0], [])
-
-
-def test_retracted_samples_stir_the_needs_that_rested_on_them():
-    log = Scribe()
-    first, *_ = log.say("hw_errors", 50, 50, 50, host="h0")
-    memory = log.replica()
-    assert held(memory, "condition") == [1]
-    memory.beliefs.stirred.clear()
-    log.retract("hw_errors", first, first, host="h0")
-    assert held(log.catch_up(memory), "condition") == [0]
-    assert Need("drain_host", "h0") in memory.beliefs.stirred

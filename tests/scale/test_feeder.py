@@ -8,9 +8,10 @@ import msgspec
 import numpy as np
 import pytest
 
-from galewatch.errors import InvalidInput, Unavailable
+from galewatch.errors import Unavailable
 from galewatch.evidence.samples import Samples
 from galewatch.gate import api as gate_api
+from galewatch.policy.world import World
 from galewatch.replica import api
 from galewatch.replica.feeder import Feeder
 from galewatch.replica.subscriber import Subscriber
@@ -30,8 +31,6 @@ class Member:
     async def call(self, method, request, _=None):
         if self.down:
             raise Unavailable("down")
-        if method not in self.handlers:
-            raise InvalidInput("no such method")
         self.pulls += method is api.PULL_SHARE
         return method.reply.decode(msgspec.msgpack.encode(await self.handlers[method](request)))
 
@@ -39,14 +38,19 @@ class Member:
 class Scene(Rig):
     def __init__(self, seed=0, members=1):
         super().__init__()
-        self.random, self.world = random.Random(seed), self.gate.world
+        self.random, self.world = random.Random(seed), World.unpack(self.gate.world.pack())
         self.members = [Member() for _ in range(members)]
 
     def play(self, script):
         async def main():
             async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
                 log = SimpleNamespace(entries=self._read)
-                running = [tasks.create_task(Feeder(log, lambda: self.world).run(m)) for m in self.members]
+                self.feeders = [Feeder(log) for _ in self.members]
+                running = [
+                    tasks.create_task(f.run(m)) for f, m in zip(self.feeders, self.members, strict=True)
+                ]
+                for feeder in self.feeders:
+                    feeder.follow(self.world, None)
                 await asyncio.sleep(0)
                 await script()
                 for task in running:
@@ -59,13 +63,17 @@ class Scene(Rig):
         return self.entries[first - 1 :][: self.random.randint(1, 9)]
 
     def update(self):
+        for feeder in self.feeders:
+            feeder.reached(len(self.entries))
         return gate_api.Update(len(self.entries), self.head, self.time, [], {}, [])
 
     async def subscribe(self, worker, groups, session="s"):
-        wanted = api.Subscription(worker, session, self.gate.world.catalog.version, groups, len(self.entries))
+        others = [group for group in self.world.groups if group not in groups]
+        wanted = api.Subscription(worker, session, others, len(self.entries))
+        self.update()
         subscriber = Subscriber(self.members, wanted)
         assert await subscriber.subscribe() <= len(self.entries)
-        subscriber.start_after(self.update())
+        subscriber.start_after(len(self.entries), self.head)
         return subscriber
 
     def chatter(self):
@@ -106,7 +114,7 @@ def test_each_worker_gets_exactly_its_events_up_to_each_update_whenever_it_joins
             scene.chatter()
             update = scene.update()
             scene.chatter()
-            whole = Samples.read(scene.entries[after : update.index], scene.world)
+            whole = Samples.read(scene.entries[after : update.index]).resolved(scene.world)
             wanted = whole.select(scene.world.series_read_by(groups)[whole.series])
             assert repr(rows(await subscriber.events_to(update))) == repr(rows([wanted]))
             workers[name], compared = (subscriber, groups, update.index), compared + len(wanted.series)
@@ -149,7 +157,7 @@ def test_a_subscription_that_arrives_late_ends_the_share_and_leaves_no_gap():
 
     async def script():
         neighbour, subscriber = [await scene.subscribe(name, scene.world.groups) for name in "ba"]
-        late = api.Subscription("a", "s", 1, scene.world.groups, len(scene.entries))
+        late = api.Subscription("a", "s", [], len(scene.entries))
         scene.fail("h1")
         await neighbour.events_to(scene.update())
         await member.call(api.SUBSCRIBE, late)
@@ -173,21 +181,15 @@ def test_a_worker_leaves_a_feeder_that_answers_and_deals_nothing(monkeypatch):
     scene.play(script)
 
 
-def test_a_larger_inventory_closes_the_shares_until_the_feeder_has_it():
+def test_a_feeder_whose_world_lags_gives_everyone_the_events_that_it_cannot_place():
     scene = Scene()
 
     async def script():
-        subscriber = await scene.subscribe("a", scene.world.groups)
+        subscribers = [await scene.subscribe(name, [group]) for name, group in (("a", "g0"), ("b", "g1"))]
         scene.configure(inventory=small_inventory(80))
         scene.fail("h70")
-        with pytest.raises(Unavailable, match="closed"):
-            await subscriber.events_to(scene.update())
-        with pytest.raises(Unavailable, match="no log member can feed"):
-            await scene.subscribe("a", scene.world.groups)
-        scene.world = scene.gate.world
-        subscriber = await scene.subscribe("a", scene.world.groups)
-        scene.fail("h70")
-        assert len(rows(await subscriber.events_to(scene.update()))) == 3
+        for subscriber in subscribers:
+            assert len(rows(await subscriber.events_to(scene.update()))) == 3
 
     scene.play(script)
 
@@ -198,7 +200,7 @@ def test_a_feeder_that_is_behind_takes_no_newcomer(monkeypatch):
 
     async def script():
         await scene.subscribe("a", scene.world.groups)
-        ahead = api.Subscription("b", "s", 1, scene.world.groups, len(scene.entries) + 1)
+        ahead = api.Subscription("b", "s", [], len(scene.entries) + 1)
         with pytest.raises(Unavailable, match="catching up"):
             await scene.members[0].call(api.SUBSCRIBE, ahead)
 
@@ -225,11 +227,11 @@ def test_gateways_wait_for_a_feeder_only_while_it_has_shares():
 def test_a_worker_borrows_a_feeder_and_goes_home_with_no_event_lost_or_repeated(seed, monkeypatch):
     monkeypatch.setattr("galewatch.replica.subscriber.GO_HOME_EVERY_S", 0)
     scene = Scene(seed, members=3)
-    home, old_release, away = scene.members
+    home, broken, away = scene.members
 
     async def script():
         await scene.subscribe("neighbour", scene.world.groups)
-        home.down, old_release.handlers, start, got = True, {}, len(scene.entries), []
+        home.down, broken.down, start, got = True, True, len(scene.entries), []
         subscriber = await scene.subscribe("a", scene.world.groups)
         going = asyncio.create_task(subscriber.go_home())
         for turn in range(20):
@@ -238,6 +240,8 @@ def test_a_worker_borrows_a_feeder_and_goes_home_with_no_event_lost_or_repeated(
             scene.chatter()
             got += await subscriber.events_to(update)
         assert going.done() and home.pulls and away.pulls
-        assert repr(rows(got)) == repr(rows([Samples.read(scene.entries[start : update.index], scene.world)]))
+        assert repr(rows(got)) == repr(
+            rows([Samples.read(scene.entries[start : update.index]).resolved(scene.world)])
+        )
 
     scene.play(script)

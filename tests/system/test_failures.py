@@ -11,10 +11,9 @@ from galewatch.cluster.config import ReasonerSettings, Site
 from galewatch.gate import api
 from galewatch.gate.client import GateClient
 from galewatch.gate.records import Join
+from galewatch.gate.server.opening import read_opening
 from galewatch.log.client import LogClient
 from galewatch.policy.parse import default_policy_text
-from galewatch.policy.world import World
-from galewatch.replica.memory import Memory
 from galewatch.replica.reasoner import SeededReasoner
 from galewatch.replica.stances import Stances
 from tests.cluster import QUICK, running_cluster, samples, webhook
@@ -58,14 +57,9 @@ class HeldReplica:
         self.gates = GateClient(self.site, self.log)
 
     async def catch_up_and_reason(self):
-        session = api.Session(self.name, "held", (await self.gates.append(Join(self.name, "held"))).index, -1)
-        assignment = await self.gates.ask(api.ASSIGNMENT, session, 30)
-        memory = Memory(World.unpack(assignment.world), self.site.machine.zone, assignment.groups)
-        opening = await self.gates.ask(api.OPEN_FEED, session, 30)
-        while memory.index < opening.index:
-            memory.replay((await self.log.entries(memory.index + 1, 1))[: opening.index - memory.index])
-        self.stances = Stances(self.site.machine.zone, assignment.groups, memory.beliefs)
-        self.stances.resume(opening)
+        session = api.Session(self.name, "held", (await self.gates.append(Join(self.name, "held"))).index)
+        self.stances = Stances(self.site.machine.zone)
+        self.stances.start_from(read_opening(await self.gates.ask(api.OPEN_FEED, session, 30)))
         for question in filter(None, self.stances.calls.values()):
             self.stances.conclude(question, SeededReasoner(QUICK).think(question)[1])
 

@@ -12,8 +12,6 @@ import secrets
 from collections.abc import Callable
 from typing import NoReturn
 
-import msgspec
-import zstandard
 from msgspec.structs import replace
 
 from galewatch.bell import Bell
@@ -22,6 +20,7 @@ from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate.client import GateClient
 from galewatch.gate.records import Join, Report
+from galewatch.gate.server.opening import read_opening
 from galewatch.gate.support import VOTE_LASTS_S
 from galewatch.log.client import LogClient
 from galewatch.replica import api
@@ -48,10 +47,6 @@ REPORT_GAP_S = 0.002
 
 async def serve(site: Site) -> None:
     await Worker(site, open_reasoner).run()
-
-
-def _read_opening(packed: bytes) -> gate_api.Opening:
-    return msgspec.msgpack.decode(zstandard.decompress(packed), type=gate_api.Opening)
 
 
 class Worker:
@@ -116,7 +111,7 @@ class Worker:
             wanted = api.Subscription(session.worker, session.session, assignment.others, session.index)
             subscriber = Subscriber(self._gates.beside_gates(Port.REPLICAS), wanted)
             session = replace(session, index=max(session.index, await subscriber.subscribe()))
-        stances.start_from(_read_opening(await self._gates.ask(gate_api.OPEN_FEED, session, TRANSFER_S)))
+        stances.start_from(read_opening(await self._gates.ask(gate_api.OPEN_FEED, session, TRANSFER_S)))
         if subscriber:
             subscriber.start_after(stances.index, stances.prefix)
             tasks.create_task(subscriber.go_home())

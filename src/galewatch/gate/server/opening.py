@@ -1,5 +1,6 @@
 """What a worker's session starts from: the gate's world, and its fold of the series that the worker reads."""
 
+import msgspec
 import zstandard
 
 from galewatch.capture import Captures, Parts
@@ -22,3 +23,7 @@ def captured(state: Opening) -> Parts:
 
 def compress(parts: Parts) -> bytes:
     return zstandard.compress(b"".join(parts), 1)
+
+
+def read_opening(packed: bytes) -> Opening:
+    return msgspec.msgpack.decode(zstandard.decompress(packed), type=Opening)
