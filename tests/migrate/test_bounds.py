@@ -26,7 +26,7 @@ def bounded(edit, text=""):
         msgspec.msgpack.encode((fields, inventory, old.Catalog().extended(policy, inventory)))
     )
     found = within_bounds(old.World.unpack(packed), text)
-    assert World.unpack(found.world.packed).policy == found.world.policy
+    assert World.unpack(found.world.pack()).policy == found.world.policy
     if found.policy_text:
         assert parse_policy(found.policy_text.encode()) == found.world.policy
     return found

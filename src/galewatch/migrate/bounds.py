@@ -60,7 +60,9 @@ def within_bounds(old: OldWorld, policy_text: str) -> Bounded:
 
 def _todays_world(policy: Policy, inventory: Inventory, old: OldWorld) -> World:
     """Every series keeps its number, by which the log's frames know it."""
-    return World(policy, inventory, msgspec.convert(msgspec.to_builtins(old.catalog), Catalog))
+    world = World.of(policy, inventory, msgspec.convert(msgspec.to_builtins(old.catalog), Catalog))
+    world.version = old.catalog.version
+    return world
 
 
 def _lower(part: Any, place: str, lowered: list[str]) -> Any:

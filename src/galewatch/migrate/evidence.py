@@ -63,7 +63,7 @@ def convert(world: World, old: old_gate.Observed, time: float, recovered: Recove
     for cell in old.cells:
         if cell.state is not CLEAR and seen.tracks.rows_of(cell.series):
             _add_cell(seen, cell)
-    samples = Samples.read(recovered.runs[0], world)
+    samples = Samples.read(recovered.runs[0])
     seen.fold(samples.select(np.isin(samples.positions, recovered.runs[1])))
     return seen.save()
 

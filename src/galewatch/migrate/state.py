@@ -48,7 +48,7 @@ def convert(replayed: Replayed, recovered: evidence.Recovered, settings: Setting
     due.update(need for key in targets for need in world.needs_on(*split_key(key)))
     observed = evidence.convert(world, old.seen.save(), clock.time, recovered)
     partition = PartitionState(observed, due=sorted(due), time=clock.time)
-    saved = Checkpoint(2, world.packed, memory, partition, ArbiterState(targets, cases))
+    saved = Checkpoint(2, world.pack(), memory, partition, ArbiterState(targets, cases))
     gate = Gate(msgspec.msgpack.encode(saved))
     _take_settings(gate, settings)
     _report(gate, old, bounded, settings)
