@@ -16,6 +16,8 @@ from galewatch.errors import Unavailable
 STATUS_PATIENCE_S = 4.0
 ROWS_SHOWN = 10
 ROWS_MAX = 100_000
+FATES_MAX = 200
+"""What became of an action costs a request, so only the last lines of a listing show it."""
 HOLD_ENDS = {"release": "released", "recovery": "its symptom has gone", "deploy": "the next deploy"}
 
 
@@ -171,8 +173,8 @@ def decisions(
                     0, (await client.call("GET", "/v1/overview", query={"limit": 1}))["decisions"] - limit
                 )
             found = await client.decisions(start, limit)
-            for decision in found:
-                if json or not decision["action"]:
+            for later, decision in zip(reversed(range(len(found))), found, strict=True):
+                if json or not decision["action"] or later >= FATES_MAX:
                     show(decision)
                 else:
                     say_decision(

@@ -89,8 +89,8 @@ def _checks(decision: Decision, policy: Policy) -> list[Check]:
     declared = policy.actions.get(decision.kind)
     # An id with no era is from a release whose gate left look-alikes to the replicas.
     if by_agent and decision.action and decision.action.id.count("-") > 1 and declared and declared.unless:
-        excuses = "; ".join(caution.because for caution in declared.unless)
-        checks.append(Check("unless", True, f"no declared look-alike applied ({excuses})"))
+        excuses = " or ".join(f'"{caution.because}"' for caution in declared.unless)
+        checks.append(Check("unless", True, f"nothing showed the look-alike {excuses}"))
     is_overridden = not by_agent and decision.reason.endswith("(hold-down overridden)")
     for name in decision.rules_passed:
         rule = policy.rules.get(name)

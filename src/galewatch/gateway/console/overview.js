@@ -54,7 +54,7 @@ export function showOverview(status, overview, order) {
     list(waiting, total, "Nothing.", (act) => waitingRow(act, button)));
 
   show("budgets", overview.budgets.slice(0, ROWS_SHOWN), (fullest) => list(fullest, 0, "None is in use.", (use) => [
-    html("span", { class: "name", title: use.rule }, use.scope),
+    html("span", { class: "name", title: use.rule }, use.scope.startsWith("rack ") ? use.scope : use.rule),
     html("meter", { value: use.used, max: use.limit, high: use.limit * 0.99, optimum: 0, "aria-label": use.rule }),
     html("span", { class: "quiet" }, `${number(use.used)} of ${number(use.limit)}`),
   ]));
@@ -75,7 +75,8 @@ export function showOverview(status, overview, order) {
   ]));
 }
 
-const signed = ({ author, reason }) => (reason ? `${author}: ${reason}` : author);
+// A veto's reason may begin with its author already.
+const signed = ({ author, reason }) => (!reason ? author : reason.startsWith(`${author} `) ? reason : `${author}: ${reason}`);
 
 function holdRow(hold, button) {
   const { of, target, kind, prefix, until } = hold;
