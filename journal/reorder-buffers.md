@@ -47,6 +47,13 @@ kept its machines for ever, to remember since when it was clear. A wake cost 19.
 two minutes that is every series at once. Now C files the start of the healthy run, the run is final as soon as it is whole,
 and one integer remembers where. The whole fleet takes 5.9 s of CPU, against 4.5 in 0.4.0, and leaves no objects behind.
 
+**Storms.** I had priced quiet samples and forgotten incidents. A profile of a storm at today's size showed the gates
+saturated, with 15% of their time in the fold. Each change of state took seven steps: three for the run, and four for it to
+leave the buffer. Now the track keeps a copy of the buffer as soon as the run is whole, C goes on alone, and the first machine
+catches up from the copy when something next happens. A sample that comes in order no longer replays the buffer. Firing and
+clearing one series went from 396 to 167 µs, and asking for its reading and date from 29 to 8. I had also kept the machines of every
+series that ever fired. They are now dropped 15 minutes after it clears.
+
 **Exact dates.** I expected the date of the newest run to equal that of a model which keeps every sample. The first random
 streams showed otherwise: a late sample that breaks the newest run uncovers one that C has dropped. The fold then gives an
 older date, which can only delay a repeat, and the test asks for that. States agreed with the model on 70 seeds at each of three

@@ -90,6 +90,25 @@ def test_a_healthy_series_that_comes_back_from_silence_leaves_nothing_behind():
     assert (stage.state(), stage.reading().since, stage.seen.tracks.by_series) == ("clear", cleared, {})
 
 
+def test_a_series_that_cleared_long_ago_leaves_nothing_behind():
+    stage = Stage()
+    cleared = stage.hardware(*[50] * 3, *[0] * 3)[-1]
+    for kept in [True] * 8 + [None] * 2 + [False]:
+        stage.hardware(0, gap_s=100)
+        stage.hardware(50, 0, host="h1", gap_s=0)
+        assert kept in (None, stage.series() in stage.seen.tracks.by_series)
+    assert (stage.state(), stage.reading().since) == ("clear", cleared)
+    stage.hardware(50, 50, 50)
+    assert stage.state() == "firing"
+
+
+def test_a_change_of_state_takes_no_more_steps_in_python_than_its_run(monkeypatch):
+    stage, steps, attend = Stage(), [], Observations._attend
+    monkeypatch.setattr(Observations, "_attend", lambda *given: (steps.append(1), attend(*given))[1])
+    stage.hardware(*[0] * 9, *[50] * 9, *[0] * 9)
+    assert (len(steps), stage.state()) == (6, "clear")
+
+
 def test_backfill_neither_fires_nor_clears():
     stage = Stage()
     stage.hardware(0)

@@ -1,11 +1,12 @@
 """The fold against a model that keeps every sample and starts again each time, on seeded random streams."""
 
+import dataclasses
 import math
 import random
 from collections import Counter
-from dataclasses import replace
 
 import pytest
+from msgspec.structs import replace
 
 from galewatch.evidence.event import Event
 from galewatch.evidence.observations import Observations
@@ -104,7 +105,7 @@ def test_readings_are_those_of_the_model(seed, length):
                 assert ours == dated if unbroken else ours <= dated
             elif state == "clear" and (ours := stage.seen.run_dated(series, "service_errors")) > -math.inf:
                 assert sum(ts >= ours and value == 0 for ts, _, _, value in model.samples) >= length
-            if reading != held[host] and not model.is_silent(stage.time):
+            if replace(reading, began=0) != replace(held[host], began=0) and not model.is_silent(stage.time):
                 assert (series, stage.head) in stage.notes.moves
             if reading.state != "unknown":
                 changed = reading.state != held[host].state
@@ -172,5 +173,7 @@ def test_how_samples_are_cut_and_packed_changes_nothing(seed):
     stage.seen = Observations(stage.world, shipped := Notes())
     for cut in cuts:
         piece, whole = whole.split_after(cut)
-        stage.seen.fold(replace(Samples.unpack(piece.pack([len(piece.series)])[0]), strays=piece.strays))
+        stage.seen.fold(
+            dataclasses.replace(Samples.unpack(piece.pack([len(piece.series)])[0]), strays=piece.strays)
+        )
     assert (stage.saved(), shipped.moves) == (expected, moves)

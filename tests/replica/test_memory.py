@@ -28,7 +28,8 @@ def tell(log, rng):
 
 
 def gist(seen):
-    return seen.tracks.by_series, seen.facts, seen.histories.by_series
+    parts = seen.tracks.by_series, seen.facts, seen.histories.by_series
+    return [repr(sorted(part.items())) for part in parts]
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -37,7 +38,7 @@ def test_every_starting_point_ends_in_the_gates_view(seed):
     for _ in range(40):
         replicas.append(log.replica())
         tell(log, rng)
-    assert all(gist(log.seen))
+    assert "[]" not in gist(log.seen)
     for memory in replicas:
         assert gist(log.catch_up(memory).beliefs.seen) == gist(log.seen)
         assert distance(memory, replicas[0]) == 0

@@ -69,7 +69,9 @@ class Deploys:
         for signal in self._reset_signals if resets(history) != resets(old) else ():
             for one in self._world.series_about(signal, "service", service):
                 rows = tracks.rows_of(one) if one in tracks.by_series else []
-                changes = [tracks.work_out(one, row, tracks.track(one, row), position, {}) for row in rows]
+                changes = [
+                    tracks.work_out(one, row, tracks.caught_up(one, row), position, {}) for row in rows
+                ]
                 moved[one] = max(changes, default=Change.NONE)
         return moved
 
@@ -125,7 +127,7 @@ class Deploys:
         """One, if the series was firing on its samples from before the notice."""
         tracks, moment = self._tracks, (notice.ts, notice.position)
         for row in tracks.rows_of(series) if series in tracks.by_series else ():
-            track = tracks.track(series, row)
+            track = tracks.caught_up(series, row)
             if name not in track.cells or tracks.silent_at(row) < notice.ts:
                 continue
             rules = tracks.rules(series, row, self._world.policy.conditions[name])

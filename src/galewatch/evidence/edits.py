@@ -47,8 +47,8 @@ def carry_tracks(old: Tracks, new: Tracks, stays: NDArray[np.bool_], position: i
         changed = {name: one for name, one in conditions.items() if name not in forerunners}
         for series in _to_work_out(new, new.world.series[signal], list(changed.values())):
             afresh += [series] if changed else []
-            for row in new.rows_of(series):
-                track = new.track(series, row)
+            for row, old_row in zip(new.rows_of(series), old.rows_of(series), strict=True):
+                track = old.caught_up(series, old_row)
                 cells = {
                     name: track.cells[was]
                     for name in conditions

@@ -31,6 +31,7 @@ __all__ = ["OBSERVED_BULK", "Observations", "Observed", "Reading", "State", "Wat
 
 T = TypeVar("T")
 
+SWEEP_EVERY_S = 120.0
 _BEYOND_ALL = 2**63 - 1
 
 
@@ -47,6 +48,8 @@ class Observed(msgspec.Struct, frozen=True):
     awaited: list[Awaited]
     marks: memoryview
     """Each series that has changed, where it last did, and where it recovered."""
+    swept: float
+    """The log time at which old tracks were last dropped."""
 
 
 OBSERVED_BULK = "owners", "rows", "runs", "tracks", "facts", "notices", "awaited", "marks"
@@ -68,6 +71,7 @@ class Observations:
         self.facts: dict[int, Fact] = {}
         self._changed = np.zeros(world.catalog.size, np.int64)
         self._waiting = WaitingRoom()
+        self._swept = 0.0
 
     # Conditions
 
@@ -196,6 +200,9 @@ class Observations:
             self.note(series, position, tracks.take(series, cursor.row, cursor.place, evicted, position))
             if deploys := self.deploys.late_sample(series, cursor.row, ts, samples.ts.item(at)):
                 self.note(deploys, position)
+            if time >= self._swept + SWEEP_EVERY_S:
+                self._swept = time
+                tracks.sweep(time)
             return True
         value = samples.value.item(at)
         if why == Stop.STATEMENT:
@@ -290,6 +297,7 @@ class Observations:
             sifted(self.histories.by_series),
             list(self._waiting.awaited.values()),
             self._marks(mask).reshape(-1).view(np.uint8).data,
+            self._swept,
         )
 
     def restore(self, saved: Observed) -> None:
@@ -297,6 +305,7 @@ class Observations:
         owners, rows = np.frombuffer(saved.owners, "<u4"), np.frombuffer(saved.rows, ROW)
         self.tracks.restore(owners, rows, np.frombuffer(saved.runs).reshape(-1, 3), saved.tracks)
         self.facts.update(saved.facts)
+        self._swept = saved.swept
         self.histories.by_series.update(saved.notices)
         self._waiting.awaited.update({awaited.key: awaited for awaited in saved.awaited})
         self._take_marks(np.frombuffer(saved.marks, "<i8").reshape(-1, 3))

@@ -8,12 +8,12 @@ import math
 import msgspec
 import numpy as np
 
-from galewatch.evidence.conditions import CLEAR, FIRING, UNKNOWN, State
+from galewatch.evidence.conditions import CLEAR, FIRING, LONG_AGO, UNKNOWN, State, leads_to
 from galewatch.evidence.tracks import ALWAYS_CLEAR, Cell, Tracks
 from galewatch.evidence.variants import Origin, origin_of
 from galewatch.native.library import Floats, Integers
 from galewatch.native.skim import DEPTH
-from galewatch.policy.schema import Target
+from galewatch.policy.schema import Condition, Target
 
 
 class Reading(msgspec.Struct, frozen=True, gc=False):
@@ -34,9 +34,11 @@ class Reading(msgspec.Struct, frozen=True, gc=False):
 
 
 def reading(tracks: Tracks, series: int, condition: str, time: float) -> Reading:
-    rows = tracks.rows_of(series)
-    recovered = tracks.recovered.item(series)
-    if series not in tracks.by_series:
+    rows, recovered, its = tracks.rows_of(series), tracks.recovered.item(series), tracks.by_series.get(series)
+    lone = its[0].cells.get(condition) if its and len(rows) == 1 else None
+    if lone and not lone.now.toward and lone.since >= recovered and tracks.silent_at(series) >= time:
+        return Reading(lone.now.state, lone.since, lone.began)  # A storm asks this of thousands.
+    if its is None:
         live_or_new = not rows or any(tracks.silent_at(row) >= time for row in rows)
         return Reading(CLEAR, recovered, recovered) if live_or_new else Reading(UNKNOWN)
     cells = {row: tracks.track(series, row).cells.get(condition, ALWAYS_CLEAR) for row in rows}
@@ -87,10 +89,13 @@ def run_dated(tracks: Tracks, series: int, name: str) -> float:
     newest = max(map(tracks.table.heard, rows), default=0.0)
     for row in rows:
         track = tracks.track(series, row)
-        cell, rules = track.cells.get(name, ALWAYS_CLEAR), tracks.rules(series, row, condition)
-        now = cell.base.after(tracks.buffer(row, track), rules, 0)  # With the quiet samples since `cell.now`.
-        now.take_deploys(rules.resets)
-        dated = max(now.dated, cell.now.dated)
+        cell = track.cells.get(name, ALWAYS_CLEAR)
+        reset = (
+            max(tracks.rules(series, row, condition).resets, default=LONG_AGO)
+            if cell is ALWAYS_CLEAR
+            else cell.now.reset
+        )
+        dated = max(cell.now.dated, _newest_run_held(tracks, row, condition, cell.now.state, reset[0]))
         if condition.samples > DEPTH and cell.now.state is CLEAR:
             dated = max(dated, tracks.table.runs.item(row, 2) or -math.inf)
         if tracks.is_resolved(row) and cell.now.state is CLEAR:
@@ -100,6 +105,17 @@ def run_dated(tracks: Tracks, series: int, name: str) -> float:
         elif tracks.silent_at(row) >= newest:
             clear.append(dated)
     return max(firing) if firing else min(clear, default=-math.inf)
+
+
+def _newest_run_held(tracks: Tracks, row: int, condition: Condition, state: State, after: float) -> float:
+    """When the buffer's newest whole run for the state began. C may have filed it since the last step."""
+    length = 0
+    times, values = tracks.table.samples(row)
+    for ts, value in zip(times[::-1], values[::-1], strict=True):
+        length = length + 1 if ts > after and leads_to(condition, value) is state else 0
+        if length == condition.samples:
+            return ts
+    return -math.inf
 
 
 def lost_firing(tracks: Tracks, series: int, time: float) -> bool:

@@ -61,7 +61,7 @@ def retract(seen: Observations, retraction: Retraction, position: int) -> None:
 
 
 def _retract_from(tracks: Tracks, series: int, row: int, retraction: Retraction, position: int) -> Change:
-    track = tracks.track(series, row)
+    track = tracks.caught_up(series, row)
     for place, (ts, at, _) in enumerate(tracks.buffer(row, track)):
         if retraction.covers(at) if at else ts <= retraction.last_time:
             tracks.table.rows["value"][row, place] = math.nan

@@ -5,8 +5,9 @@ which has taken the samples that left the buffer, and a machine `now`, which has
 sample takes its place in the buffer, and `now` is worked out again.
 
 Nearly every sample changes nothing. So each row has a *quiet range* of values, and `native/skim.c` files
-samples by itself until one is outside its range. A row is quiet only while its whole buffer is, so `base` can
-do without the samples that C drops. A variant that is clear, and has not fired, has no `Track` at all.
+samples by itself until one is outside its range. A row is quiet only while its whole buffer is, or its track
+has a copy of the buffer, so `base` can do without the samples that C drops. A variant that is clear, and has
+not fired lately, has no `Track` at all.
 """
 
 import enum
@@ -39,6 +40,8 @@ from galewatch.policy.world import World
 VARIANTS_MAX = 64
 """Of one series. Past it, a bad sample takes the place of a healthy variant, and a good one is dropped."""
 FURTHER_ROWS_MAX = 1 << 20
+CLEARED_KEPT_S = 900.0
+"""For so long, a late notice or a retraction may still ask how a variant fired and cleared."""
 _UNKEPT = (0,) * DEPTH
 
 
@@ -67,16 +70,25 @@ class Track(msgspec.Struct, frozen=True, array_like=True, gc=False):
     positions: tuple[int, ...] = _UNKEPT
     """Of the samples in the buffer, where they are known."""
     quiet: Range = NEVER_QUIET
+    deferred: tuple[Sample, ...] = ()
+    """The buffer as it was when it went quiet, if the `base` machines have yet to take it as it leaves."""
 
     @property
     def fires(self) -> bool:
-        return any(cell.now.state is FIRING for cell in self.cells.values())
+        return FIRING in [cell.now.state for cell in self.cells.values()]
 
 
 def _is_all_it_knows(base: Machine, buffer: list[Sample], condition: Condition) -> bool:
     """Whether the buffer holds every sample since the state was lost, and all of them clear the condition."""
     return base.last_ts == -math.inf and all(
         condition.clears.met_by(v) for ts, _, v in buffer if ts > -math.inf
+    )
+
+
+def _cleared_before(track: Track, ts: float) -> bool:
+    is_quiet = bool(track.cells) and track.quiet != NEVER_QUIET
+    return is_quiet and all(
+        c.now.state is CLEAR and not ts <= c.now.fired[1] < math.inf for c in track.cells.values()
     )
 
 
@@ -123,6 +135,23 @@ class Tracks:
         """Those that have reported."""
         return [] if self.table.variant(series) == UNCLAIMED else self.table.rows_of(series)
 
+    def caught_up(self, series: int, row: int) -> Track:
+        """The track, with `base` machines that have taken all that has left the buffer."""
+        track = self.track(series, row)
+        return self._catch_up(series, row, track, self.table.samples(row)[0]) if track.deferred else track
+
+    def _catch_up(self, series: int, row: int, track: Track, times: Sequence[float]) -> Track:
+        filed = sum(ts > track.deferred[-1][0] for ts in times)
+        left, cells = track.deferred[:filed], {}
+        for name, cell in track.cells.items():
+            rules = self.rules(series, row, self.conditions_of(series)[name])
+            base = cell.base.after(left, rules, cell.since)
+            if filed == DEPTH and base.leads is CLEAR:
+                base.end_run()  # C may have dropped samples that broke it.
+            cells[name] = Cell(base, cell.now, cell.since, cell.began)
+        positions = (*track.positions[filed:], *_UNKEPT[:filed])
+        return Track(track.variant, cells, positions, track.quiet)
+
     def buffer(self, row: int, track: Track) -> list[Sample]:
         times, values = self.table.samples(row)
         return list(zip(times, track.positions, values, strict=True))
@@ -156,6 +185,9 @@ class Tracks:
     def take(self, series: int, row: int, place: int, evicted: tuple[float, float], position: int) -> Change:
         """Follows up a loud sample that has been filed at `place`."""
         track = self.track(series, row)
+        if track.deferred:
+            times = self.table.samples(row)[0]
+            track = self._catch_up(series, row, track, (evicted[0], *times[:place], *times[place + 1 :]))
         known = track.positions
         positions = (*known[1 : place + 1], position, *known[place + 1 :])
         return self.work_out(series, row, track, position, {}, positions, (evicted[0], known[0], evicted[1]))
@@ -174,13 +206,18 @@ class Tracks:
         times, values = self.table.samples(row)
         positions = positions or old.positions
         buffer = list(zip(times, positions, values, strict=True))
+        # A loud row's `now` has taken every sample, so the usual one, which comes last, needs no replay.
+        goes_on = evicted is not None and positions[-1] == position and old.cells and old.quiet == NEVER_QUIET
         cells, states, change, settled = {}, [], Change.NONE, True
         for name, condition in self.conditions_of(series).items():
             cell, rules = old.cells.get(name, ALWAYS_CLEAR), self.rules(series, row, condition)
             base = bases.get(name, cell.base)
             base = base.after([evicted] if evicted else [], rules, position)
-            now = base.after(buffer, rules, position)
-            now.take_deploys(rules.resets)
+            if goes_on and name in old.cells and times[-1] > cell.now.reset[0]:
+                now = cell.now.after(buffer[-1:], rules, position)
+            else:
+                now = base.after(buffer, rules, position)
+                now.take_deploys(rules.resets)
             was, since, began = cell.now, cell.since, cell.began
             if now.state is not was.state:
                 # A late sample may bring back an old state, and `recovered` keeps only one position.
@@ -198,8 +235,12 @@ class Tracks:
         if self._has_long_runs:  # What C counted is kept only while nothing else has happened.
             self.table.runs[row] = 0
         quiet = quiet_range(states, values[-1]) if settled else NEVER_QUIET
-        if not all(map(quiet.admits, values)):
-            self._keep(series, row, Track(old.variant, cells, positions))
+        if not (settled and all(map(quiet.admits, values))):
+            track = Track(old.variant, cells, positions)
+            if self._can_defer(cells):
+                quiet = quiet_range(states, values[-1])._replace(newest_only=True)
+                track = Track(old.variant, cells, positions, quiet, tuple(buffer))
+            self._keep(series, row, track)
             return change
         for name, cell in list(cells.items()):
             if cell.now.state is CLEAR:
@@ -209,9 +250,18 @@ class Tracks:
         self._keep(series, row, Track(old.variant, cells, _UNKEPT, quiet))
         return change
 
+    def _can_defer(self, cells: dict[str, Cell]) -> bool:
+        """Whether a row may go quiet before its last run has left the buffer, which halves a storm's steps.
+
+        One that has not fired goes on until it can drop its track.
+        """
+        machines = [cell.now for cell in cells.values()]
+        is_idle = not any(now.toward or now.owed for now in machines)
+        return is_idle and not self._has_long_runs and any(now.fired[0] < math.inf for now in machines)
+
     def _keep(self, series: int, row: int, track: Track) -> None:
-        others = tuple(one for one in self.by_series.get(series, ()) if one.variant != track.variant)
-        self._keep_all(series, (*others, track) if track.cells else others)
+        others = [one for one in self.by_series.get(series, ()) if one.variant != track.variant]
+        self._keep_all(series, (*others, track) if track.cells else tuple(others))
         self.table.quiet[row] = self.table.number_of(track.quiet)
 
     def _keep_all(self, series: int, tracks: tuple[Track, ...]) -> None:
@@ -219,10 +269,28 @@ class Tracks:
             self.by_series[series] = tracks
         else:
             self.by_series.pop(series, None)
-        if any(track.fires for track in tracks):
-            self.firing.add(series)
-        else:
-            self.firing.discard(series)
+        self.firing.discard(series)
+        for track in tracks:
+            if track.fires:
+                self.firing.add(series)
+
+    def sweep(self, time: float) -> None:
+        """Drops the tracks of variants that cleared long ago, or the fleet would end with one for each."""
+        for series, tracks in list(self.by_series.items()):
+            if series in self.firing or not any(
+                _cleared_before(track, time - CLEARED_KEPT_S) for track in tracks
+            ):
+                continue
+            usual = self._usual[self.world.signal_of(series) or ""]
+            for row in self.rows_of(series):
+                track = self.track(series, row)
+                if _cleared_before(track, time - CLEARED_KEPT_S) and all(
+                    map(usual.admits, self.table.samples(row)[1])
+                ):
+                    self.recovered[series] = max(
+                        self.recovered.item(series), *(c.since for c in track.cells.values())
+                    )
+                    self._keep(series, row, Track(track.variant, {}, _UNKEPT, usual))
 
     def take_over(self, series: int, variant: int) -> bool:
         """Gives a variant the row of one whose labels are not known, if there is one."""

@@ -22,6 +22,7 @@ struct range {
     double low, high, admits_no_value;
     double filled_max;  // A sample that fills more places than this is loud, whatever its value.
     double run_low, run_high, run_length;  // Healthy runs that are longer than the buffer, if any matter.
+    double newest_only;  // A sample that is not later than all the others is loud.
 };
 
 // Such a run in progress, and the start of the last whole one.
@@ -165,7 +166,8 @@ static int64_t skim_span(struct skim *state, int64_t end) {
         const struct range *range = &table.ranges[table.quiet[number]];
         if (range->run_length) count(&table.runs[number], range, ts, value, place == DEPTH - 1);
         const bool within = value == value ? value >= range->low && value <= range->high : range->admits_no_value;
-        if (within && (range->filled_max >= DEPTH || row->ts[DEPTH - 1 - (int)range->filled_max] < -DBL_MAX))
+        if (within && (!range->newest_only || ts > row->ts[DEPTH - 2]) &&
+            (range->filled_max >= DEPTH || row->ts[DEPTH - 1 - (int)range->filled_max] < -DBL_MAX))
             continue;
         state->row = number, state->place = place, why = LOUD;
         state->evicted_ts = evicted_ts, state->evicted_value = evicted_value;

@@ -41,6 +41,8 @@ class Range(NamedTuple):
     run_high: float = 0.0
     run_length: int = 0
     """C dates runs of so many values within those two, since the buffer is too short to show one."""
+    newest_only: bool = False
+    """A sample that is not later than all the others is loud."""
 
     def admits(self, value: float) -> bool:
         return self.low <= value <= self.high or (self.admits_no_value and math.isnan(value))
