@@ -685,6 +685,14 @@ def rolled_back_to_a_version_whose_errors_came_late(scene):
     scene.act("rollback_deploy", "web", BACK)
 
 
+@breaks(Check.ONLY_LOOK_ALIKES)
+def held_back_after_the_burn_in_had_ended(scene):
+    burn_in(scene, 1)
+    burn_in(scene, 0)
+    scene.fail("h0")
+    scene.decide("drain_host", "h0", outcome="no_action", rule="unless")
+
+
 @breaks(Check.ADMISSIBLE_AT_CLAIM, "look-alike")
 def sent_though_a_burn_in_had_begun(scene):
     scene.fail("h0")

@@ -89,6 +89,7 @@ class SeriesHistory:
         for fold in self._folds.values():
             fold.note_deploy(
                 position,
+                date,
                 late=len(self._window) == WINDOW and deploy < self._window[0],
                 surely_resets=surely_resets,
             )
@@ -144,9 +145,11 @@ class Fold:
         state = self._readings[bisect_left(self._happened, (date, position))].state
         return state | self._doubts_at.get(position, _NO_DOUBT)
 
-    def note_deploy(self, position: int, late: bool, surely_resets: bool) -> None:
+    def note_deploy(self, position: int, date: float, late: bool, surely_resets: bool) -> None:
         """`late` is for a notice that is older than the last few samples."""
         self._doubts_at[position] = self._doubts
+        if late and any(each.what == "deploy" and each.date > date for each in self._happened):
+            self._doubts_at = dict.fromkeys(self._doubts_at, sum(State))
         if not self.condition.reset_by_deploy:
             return
         if not surely_resets:
@@ -154,12 +157,17 @@ class Fold:
         if late and self.state is not State.CLEAR:
             self.doubt(State.CLEAR | State.UNKNOWN, position)
 
-    def has_run_since(self, date: float) -> bool:
-        """Whether samples from that date on make a whole run for its present state."""
-        needed, first = self.condition.samples, bisect_left(self._happened, (date,))
-        for at in range(len(self._happened) - 1, first - 1, -1):
+    def has_run_since(self, date: float, surely: bool) -> bool:
+        """Whether samples from that date on make a whole run for its present state.
+
+        The product need not keep track of a healthy series beyond its last few samples.
+        """
+        needed, first, end = self.condition.samples, bisect_left(self._happened, (date,)), len(self._happened)
+        if surely and self.state is State.CLEAR:
+            first = max(first, end - 1) if needed <= WINDOW else end
+        for at in reversed(range(first, end)):
             reading = self._readings[at + 1]
-            if reading.onset != self.onset:
+            if surely and reading.onset != self.onset:
                 break
             if reading.says is self.state and reading.run >= needed:
                 return self._run_to(at)[-1].date >= date

@@ -138,7 +138,7 @@ class Evidence:
             backing, too_few = self._backing(premise, subject, surely)
             if len(backing) <= too_few:
                 return f"{premise.condition} is {premise.state} on {len(backing)} of its series"
-            if since > -math.inf and sum(fold.has_run_since(since) for fold in backing) <= too_few:
+            if since > -math.inf and sum(fold.has_run_since(since, surely) for fold in backing) <= too_few:
                 return f"{premise.condition} rests on samples from before the deploy or the last such action"
         return None
 

@@ -53,6 +53,7 @@ class Check(enum.Enum):
 
     SLOT_CLOSES = "P5", "With a majority connected, a slot closes within 15 s"
     NEED_DECIDED = "P5", "With a majority connected, a required action gets a decision within 15 s"
+    ONLY_LOOK_ALIKES = "P5", "A need is set aside under `unless` only if that clause applies"
     WRITES_RESUME = "P5", "With a majority connected, acknowledgements never stop for 15 s"
     ACTION_ENDS = "P5", "With a majority connected, an action does not stay pending or claimed"
     MINORITY_REFUSES = "P5", "A machine without a quorum answers 503, and is not ready, within 3 s"

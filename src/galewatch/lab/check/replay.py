@@ -210,6 +210,12 @@ class Replay:
         if request is None:
             if subject := epoch.subject_of(decision.kind or "", decision.about or ""):
                 self.needs.decided(decision, subject)
+                if decision.rule == "unless":
+                    self._findings.expect(
+                        Check.ONLY_LOOK_ALIKES,
+                        self._world.look_alike(decision.kind or "", subject, self._time, surely=False),
+                        lambda: f"{decision.label} takes a need for {decision.kind} for a look-alike",
+                    )
         elif decision.outcome == "merged" and (subject := epoch.subject_of(request.kind, request.target)):
             self._world.adopt(request.kind, subject)
             self._review(subject, "unblocked", self._time)
@@ -225,7 +231,7 @@ class Replay:
         elif by_operator:
             objection = world.pointless(action.kind, subject, by_operator)
         else:
-            objection = world.objection(action.kind, subject, self._time, surely=False)
+            objection = world.objection(action.kind, subject, self._time, False, check is Check.ADMISSIBLE)
             objection = objection or world.too_soon(action.kind, subject, surely=False)
             objection = objection or world.wrong_params(action, subject, self._time)
         self._findings.expect(

@@ -25,6 +25,8 @@ class Versions:
     def __init__(self, version: str) -> None:
         self._releases = [Release(-math.inf, 0, version, "inventory")]
         self._noticed: set[tuple[float, str]] = set()
+        self._further: list[Release] = []
+        """Notices of the version that already ran. A late notice of another can yet make one a deploy."""
 
     @property
     def latest(self) -> Release:
@@ -39,9 +41,14 @@ class Versions:
         if self._releases[at - 1].version == release.version and self._releases[at - 1].by != "rollback":
             at -= 1
             if at == 0 or self._releases[at].by != "inventory":
+                self._further.append(release)
                 return False, None
         elif at == len(self._releases) or self._releases[at].version != release.version:
             self._releases.insert(at, release)
+            until = self._releases[at + 1 : at + 2] or [Release(math.inf, 0, "", "notice")]
+            if again := [each for each in self._further if release < each < until[0]]:
+                self._releases.insert(at + 1, min(again))
+                self._further.remove(min(again))
             return True, None
         known, self._releases[at] = self._releases[at], release
         return True, known
@@ -49,7 +56,7 @@ class Versions:
     def echoes_rollback(self, release: Release) -> bool:
         """Whether this notice follows a rollback, and names the version that it restored or the one it left.
 
-        Only one who knows of the rollback can tell which of the two is a deploy, so either may reset conditions.
+        Only one who knows of the rollback can tell which of the two is a deploy, so either may reset.
         """
         at = self._releases.index(release)
         before = self._releases[max(0, at - 2) : at]

@@ -124,14 +124,16 @@ class World:
             return "it is already in force"
         return None
 
-    def objection(self, name: str, subject: Subject, time: float, surely: bool) -> str | None:
+    def objection(
+        self, name: str, subject: Subject, time: float, surely: bool, heed_vetoes: bool = True
+    ) -> str | None:
         """Why the agent may not take this kind of action, apart from `too_soon` and the rules."""
         kind, standing = self.policy.actions[name], self.ledger.of[subject]
         if why := self.pointless(name, subject):
             return why
         if why := self.evidence.lacking(kind, subject, surely):
             return why
-        if name in standing.vetoed or (
+        if (heed_vetoes and name in standing.vetoed) or (
             kind.undoes and self.ledger.holding[kind.undoes][subject.id].by_operator
         ):
             return "it would go against an operator"
