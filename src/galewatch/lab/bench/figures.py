@@ -93,7 +93,7 @@ class Figures(msgspec.Struct, frozen=True):
 
     @property
     def passed(self) -> bool:
-        """A miss is a figure, not a failure: the reasoner's own errors and slowest calls cause a few."""
+        """A miss is a figure, not a failure: the reasoner's own errors and slowest calls can cause one."""
         return not (self.broken or self.decided.unscripted)
 
 

@@ -61,6 +61,7 @@ class SeriesHistory:
         self.silent = False
         self._happened: list[Happened] = []
         self._window: list[Happened] = []
+        self._silence: Happened | None = None
         self._folds = {condition: Fold(condition, self._happened) for condition in conditions}
 
     def __getitem__(self, condition: Condition) -> "Fold":
@@ -81,6 +82,11 @@ class SeriesHistory:
         del window[:-WINDOW]
         if not math.isnan(value):
             self.newest, self.silent = max(self.newest, sample.date), False
+        if self._silence and sample < self._silence:
+            # It was on its way when the series fell silent. The run starts afresh all the same.
+            self._happened.remove(self._silence)
+            self._silence = self._silence._replace(date=sample.date)
+            self._insert(self._silence)
         return self._insert(sample)
 
     def deploy(self, position: int, date: float, instead_of: int | None, surely_resets: bool) -> None:
@@ -103,7 +109,8 @@ class SeriesHistory:
     def fall_silent(self, position: int, date: float) -> None:
         self.silent = True
         self._window.clear()
-        self._insert(Happened(date, position, "silence"))
+        self._silence = Happened(date, position - 1, "silence")
+        self._insert(self._silence)
 
     def _insert(self, happened: Happened) -> bool:
         at = bisect_left(self._happened, happened)

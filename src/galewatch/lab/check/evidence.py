@@ -58,7 +58,7 @@ class Evidence:
 
     def fall_silent(self, number: int, position: int) -> None:
         history, subjects = self.history(number)
-        history.fall_silent(position, self._log.time_at(position) - self.epoch.policy.unknown_after_s)
+        history.fall_silent(position, self._log.time_at(position))
         self.ever_silent.update(subjects)
 
     def notice(self, notice: Notice) -> list[Subject]:

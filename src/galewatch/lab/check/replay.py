@@ -336,8 +336,13 @@ class Replay:
             log, decision, action, position
         ):
             return False
-        set_at, mode = self._controls.modes[action.kind]
-        return self._time - log.time_at(max(set_at, decision.position)) > mode.expires_s
+        # If the time allowed was changed while it waited, either will do.
+        modes = {each.modes.get(action.kind) for each in log.orders.during(decision.position, position)}
+        return any(
+            mode.mode == "approve"
+            and self._time - log.time_at(max(set_at, decision.position)) > mode.expires_s
+            for set_at, mode in filter(None, modes)
+        )
 
     def _watch_rollback(self, taken: Taken, due: float) -> None:
         looked_from = self._log.first_at(due)
