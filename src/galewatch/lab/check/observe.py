@@ -5,9 +5,10 @@ import random
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Collection, Iterator
-from functools import partial
 from pathlib import Path
 from typing import Self, TypeVar
+
+import zstandard
 
 from galewatch.client.access import Access
 from galewatch.errors import Unavailable
@@ -83,8 +84,9 @@ class Observer:
         await self._find_head()
         await self._read_to_end()
         await self._running([*running, *_action_ids(self.decisions[known:])])
-        starts = iter(range(1, await self._find_head() + 1, PAGE_ENTRIES))
-        await asyncio.gather(*(self._download(starts) for _ in range(self._readers)))
+        head = await self._find_head()
+        starts = iter(range(1, head + 1, PAGE_ENTRIES))
+        await asyncio.gather(*(self._download(starts, head) for _ in range(self._readers)))
         self._flush()
 
     async def reread_decisions(self, machine: str) -> None:
@@ -199,15 +201,27 @@ class Observer:
             if read.count < PAGE_ENTRIES:
                 return head
 
-    async def _download(self, starts: Iterator[int]) -> None:
-        async def fetch(start: int, machine: str) -> Call:
-            call, page = await self.client.page(machine, start, PAGE_ENTRIES, PAGE_TIMEOUT_S, packed=True)
-            if page:
-                await asyncio.to_thread(write_page, self._record, start, page)
+    async def _download(self, starts: Iterator[int], head: int) -> None:
+        """A page of long texts comes in several parts, since an answer's bytes are bounded too."""
+        for start in starts:
+            position, stop = start, start + PAGE_ENTRIES
+            while position < min(stop, head + 1) and (count := await self._download_part(position, stop)):
+                position += count
+
+    async def _download_part(self, start: int, stop: int) -> int:
+        """Returns how many entries came."""
+        page = b""
+
+        async def fetch(machine: str) -> Call:
+            nonlocal page
+            call, page = await self.client.page(machine, start, stop - start, PAGE_TIMEOUT_S, packed=True)
             return call
 
-        for start in starts:
-            await self.insist(partial(fetch, start))
+        await self.insist(fetch)
+        if not page:
+            return 0
+        await asyncio.to_thread(write_page, self._record, start, page)
+        return (await asyncio.to_thread(zstandard.decompress, page)).count(b"\n")
 
 
 def _action_ids(decisions: list[Decision]) -> list[str]:

@@ -1,0 +1,71 @@
+# A checker for any policy
+
+## The problem
+
+The checker of 0.4.0 knew the default policy by heart: three signals, five actions, five rules, and seven numbers that a
+chaos run could change. So it could not see that `exclusive` never held between two hosts, or that a budget on an action with
+no undo limited nothing. It also copied the gate's reading of evidence (order of arrival, two deploys kept), and so agreed
+with it where both were wrong.
+
+## What it does now
+
+It has its own structs for the policy language, and its own transcription of the default. For each series it keeps the
+*whole* history in order of date, deploys and silences among the samples, and folds conditions from that. The product keeps four
+samples and a summary. I chose the different method on purpose: a second reorder buffer would have repeated the first one's mistakes.
+
+Whole histories are too much at 14 million events. A vectorised sieve drops a sample only deep inside a stretch of healthy, orderly
+ones. On a storm at the Today row it kept 637,000 of 13.6 million. A property test compares sieve and fold with a
+definition that keeps everything.
+
+The price of the different method is that the product cannot always know what the whole history says. So the checker has *doubts*,
+and asks two questions: may this be done, and must it be? Every doubt is a place where it is weaker, so each is narrow, and ends with
+the series' next run. None arises in the benchmark: on one record of 0.4.0 the old checker found 2,757 required actions and the new one 2,756, with
+the same p50 and p99.
+
+The votes are recounted from the logged reports, and not taken from the decision.
+
+## Cost
+
+| judging one Today storm, on a busy 32-core host | wall | CPU |
+|---|---|---|
+| 0.4.0's checker | 15 s | 70 s |
+| First version of this one | about 60 s | not measured |
+| After the two fixes below | 31 s | 96 s |
+
+The first version reviewed a target at every sample once any action on it had finished (326,000 reviews), and kept sets of states
+as `enum.Flag`, whose `|` was 26 of 190 profiled seconds.
+
+## What random policies found
+
+Each seed is a policy, an inventory of up to nine hosts, and 400 s of flawed telemetry, with a person's orders on odd seeds and edits on every
+third. A seed takes about a second. In the new gate and replicas, on their first day:
+
+- The fold crashed when an edit gave a rule's name to a rule on another type of target, while needs waited under it.
+- Replicas crashed on an action whose host an edit had removed.
+- The deploy system's notice of the version that a rollback restored, which is routine, lost the page that says the rollback did not help.
+- With runs longer than the buffer, an action was taken again on a run that began before it had finished.
+- A half-done action with no undo gave its budget back unless it was on a host.
+
+More disagreements were the checker's fault:
+
+- It let a deploy clear a silent series.
+- It dated a silence at the last sample, which rewrote what had been failing before a deploy. Only a new check saw this: that a need set aside as a
+  look-alike is one. Before it, any decision counted as attention to a need.
+- It required a rollback on samples from before the deploy, where the condition is not reset by one.
+- It sieved out the healthy samples that tell when an undo on several instances may be taken again.
+- It matched votes by call id, which two replicas can share.
+
+The rest were places where the rules are silent, and became doubts: whether a host that is out of service already may be acted on past a budget,
+which of several premises makes a version a failing one, and what the last good version is after a person's revert.
+
+## The benchmark
+
+I expected the new budgets to change the storm. They do not bind there: it has about 700 rollbacks against a limit of 4,000, and 376 throttles in all against
+500 at once. So the workload for a seed is byte for byte 0.4.0's, and the two can be compared. Storm, seed 1, one run each, on a host with a load of about 20:
+
+| | required | p50 | p99 | p99 at peak | calls an action | look-alikes acted on |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 2,756 | 0.05 s | 1.96 s | 2.08 s | 8.9 | 1 of 296 |
+| The new gate, as it first landed | 2,747 | 0.29 s | 2.37 s | 2.69 s | 8.4 | 0 of 296 |
+
+Judged by the new rules, 0.4.0 counted 2,928 votes whose calls began before their episode or too long ago, and took 58 actions without a majority of those heard.
