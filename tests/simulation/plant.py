@@ -17,7 +17,7 @@ from pathlib import Path
 from tests.simulation.planted_bugs import BUGS, Bug
 
 SOURCE = Path(__file__).parents[2] / "src"
-SEEDS_MAX = {"log": 3000, "system": 100, "changes": 100}
+SEEDS_MAX = {"log": 3000, "system": 100, "changes": 100, "disasters": 100}
 
 
 def first_failure(source: Path, scope: str, first: int, seeds: int) -> tuple[int, str] | None:

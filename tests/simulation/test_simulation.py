@@ -6,6 +6,7 @@ from collections import Counter
 
 import pytest
 
+from galewatch.lab.simulation.disasters import Disasters
 from galewatch.lab.simulation.run import Scope, simulate
 from tests.simulation.plant import SOURCE, hunt
 from tests.simulation.planted_bugs import BUGS
@@ -48,6 +49,14 @@ def test_machines_change_while_they_crash():
     outcome = simulate(Scope.CHANGES, 0)
     assert outcome.failure is None
     assert sum(count for mark, count in outcome.marks.items() if mark.startswith("change: ")) >= 3
+
+
+@pytest.mark.parametrize("disaster", Disasters.ALL, ids=lambda disaster: disaster.__name__)
+def test_a_cluster_comes_through_each_disaster(disaster, monkeypatch):
+    monkeypatch.setattr(Disasters, "ALL", [disaster])
+    outcome = simulate(Scope.DISASTERS, 0)
+    assert outcome.failure is None
+    assert any(mark.startswith("disaster: ") for mark in outcome.marks)
 
 
 @pytest.mark.parametrize("scope", [Scope.LOG, Scope.SYSTEM])

@@ -39,7 +39,8 @@ class Health:
             found.append(Trouble("disk_stalled", f"The disk of {state.name} has stopped finishing writes."))
         if lost := self._census.lost:
             summary = (
-                f"No member has entries {describe(lost)} of the log. Restore their segments from a backup."
+                f"No member has entries {describe(lost)} of the log. "
+                "Put their segments back, or run `galewatch recover`."
             )
             found.append(Trouble("history_lost", summary))
         elif state.now - self._enough_copies_at > patience_s:

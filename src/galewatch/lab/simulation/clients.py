@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import itertools
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from typing import Any, TypeVar
 
@@ -42,7 +42,7 @@ _SAMPLE_GAP_S = 1e-5
 
 
 class Clients:
-    def __init__(self, stage: Stage, token: str, producers: str = "ab") -> None:
+    def __init__(self, stage: Stage, token: str, producers: Iterable[str] = "ab") -> None:
         self._stage, self._timeline, self._rng = stage, stage.timeline, stage.timeline.rng
         access = Access({f"n{n}": f"http://127.0.0.{n}:{PORT}" for n in range(1, 255)}, token)
         self._access, self._session = access, access.session(TIMEOUT_S)

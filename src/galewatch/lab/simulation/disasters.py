@@ -24,7 +24,6 @@ from galewatch.lab.simulation.nemesis import RECOVERY_S, Nemesis
 from galewatch.lab.simulation.process import current
 from galewatch.lab.simulation.system_stage import SystemStage
 from galewatch.lab.simulation.timeline import Broken
-from galewatch.log import ranges
 from galewatch.log.entries import Entry, Kind
 from galewatch.recovery import install
 from galewatch.recovery.rebuild import rebuild
@@ -45,15 +44,8 @@ class Disasters:
         await self._nemesis.await_recovery()
         await stage.demand("an acknowledgement", lambda: stage.takes_orders, timeline.now + RECOVERY_S)
         await asyncio.sleep(timeline.between(2, 12))
-        disaster = self._rng.choice(
-            [
-                self._recover_from_backups,
-                self._restore_in_place,
-                self._lose_a_majority,
-                self._fail_on_an_entry,
-            ]
-        )
-        await stage.demand_end(disaster.__name__.strip("_"), disaster(), timeline.now + 4 * RECOVERY_S)
+        disaster = self._rng.choice(self.ALL)
+        await stage.demand_end(disaster.__name__.strip("_"), disaster(self), timeline.now + 4 * RECOVERY_S)
 
     # Lost history
 
@@ -84,6 +76,13 @@ class Disasters:
             shutil.copytree(backup, stage.data(host))
             _load_log(host, stage.data(host))
         stage.start_over(max(Remains.read(backup).ledger().last.index for backup in backups))
+        await self._nemesis.await_recovery()
+        if self._note_losses():
+            self._timeline.mark("disaster: a restore left a hole, so recover was run")
+            self._halt()
+            self._recover(
+                [await self._back_up(host, "again") for host in stage.log_hosts], stage.configured, 0
+            )
         await self._stay_stopped_and_resume()
 
     async def _lose_a_majority(self) -> None:
@@ -119,9 +118,9 @@ class Disasters:
         )
         await self._stay_stopped_and_resume()
 
-    async def _back_up(self, host: Host) -> Path:
+    async def _back_up(self, host: Host, folder: str = "backups") -> Path:
         """As `cp -r` does: one folder after the other, each listed first and then read a file at a time."""
-        backup = self._stage.folder / "backups" / host.name
+        backup = self._stage.folder / folder / host.name
         gap_s = self._timeline.between(0.001, 0.3)
         for part in self._rng.sample(["log", SEALS], 2):
             (backup / part).mkdir(parents=True)
@@ -171,13 +170,17 @@ class Disasters:
                 _load_log(host, stage.data(host))
         stage.start_over(found.ledger.last.index)
 
+    def _note_losses(self) -> bool:
+        member = self._stage.log_hosts[0].member
+        assert member is not None
+        self._stage.lost = member.census.lost
+        return bool(self._stage.lost)
+
     async def _stay_stopped_and_resume(self) -> None:
         stage = self._stage
         calls = stage.calls_made
         await self._nemesis.await_recovery()
-        member = stage.log_hosts[0].member
-        assert member is not None
-        stage.lost = ranges.union(stage.lost, member.census.lost)
+        self._note_losses()
         await asyncio.sleep(self._timeline.between(2, 10))
         if stage.calls_made > calls or not (await stage.clients.order("GET", "controls"))["stop"]:
             raise Broken("the agent went on after a disaster, though nobody had resumed it")
@@ -196,14 +199,14 @@ class Disasters:
 
         def failing_apply(gate: Gate, entries: list[Entry], samples: Samples | None = None) -> Output:
             output = apply(gate, entries, samples)
-            if not chosen and entries[0].index > after + 5:
+            if not chosen:
                 decided = {decision.position for decision, *_ in output.decisions}
                 fits: Callable[[Entry], object] = {
                     "decides": lambda entry: entry.count and entry.first in decided,
                     "events": lambda entry: entry.count and entry.kind is Kind.EVENTS,
                     "record": lambda entry: entry.kind is Kind.RECORD,
                 }[wanted]
-                chosen.extend([entry for entry in entries if fits(entry)][:1])
+                chosen.extend([entry for entry in entries if entry.index > after and fits(entry)][:1])
             if chosen and chosen[0] in entries and current().host in failing:
                 raise RuntimeError("a simulated bug")
             return output
@@ -241,6 +244,8 @@ class Disasters:
             stage.replicas.forget()
             if reporter(entry) is None:
                 await self._stay_stopped_and_resume()
+
+    ALL = _recover_from_backups, _restore_in_place, _lose_a_majority, _fail_on_an_entry
 
 
 def _load_log(host: Host, data: Path) -> None:

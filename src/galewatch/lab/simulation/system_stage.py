@@ -104,7 +104,7 @@ class SystemStage(Stage):
         )
         self.folder, self._record = folder, folder / "record"
         self.targets: list[MockTarget] = []
-        self._restored = False
+        self._restores = 0
         for _ in range(rng.choice([0, 0, 0, 0, 1, ZONES])):
             self.configured.append(self.new_machine(len(self.configured) % ZONES, holds_log=False))
         median_s, error = timeline.between(0.05, 1), rng.choice([0, 0, 0.05, 0.2])
@@ -146,11 +146,11 @@ class SystemStage(Stage):
 
     def start_over(self, index: int) -> None:
         """Starts every machine on a history that is the old one as far as that entry, at least."""
-        self._restored = True
+        self._restores += 1
         self.audit.rewind(index)
         self.gates.forget()
         self.replicas.forget()
-        self.clients = Clients(self, self.cluster.token, producers="cd")
+        self.clients = Clients(self, self.cluster.token, [f"{name}{self._restores}" for name in "ab"])
         for host in self.hosts:
             host.start()
 
@@ -225,14 +225,14 @@ class SystemStage(Stage):
         deadline = self.timeline.now + _LAST_READS_S
         await self.demand_end("the last reads", clients.finish(), deadline)
         targets = record.Record.load(self._record)
-        pages = [] if self._restored else await self.demand_end("the log", clients.read_log(), deadline)
+        pages = [] if self._restores else await self.demand_end("the log", clients.read_log(), deadline)
         outages = [record.Fault("storm", EPOCH, whole_at, targets.run.log_machines)]
         if jumps := self.timeline.marks["fault: clock jump"]:
             outages.append(record.Fault("clock", EPOCH, whole_at, [], clocks=jumps))
         entries = self.audit.entries
         set_aside = entries_set_aside(entries)
         check_voters(entries, set_aside)
-        if self._restored:  # The checker judges only one history, from its start.
+        if self._restores:  # The checker judges only one history, from its start.
             check_calls(targets.all(record.Execute))
         else:
             seen = [*targets.seen, *clients.recorder.seen, *outages]
