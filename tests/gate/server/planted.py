@@ -25,6 +25,7 @@ def plant_in_gate(name):
     from galewatch.log.disk import Folder
 
     fold.SEAL_EVERY_S, rows.CHUNK_ROWS, suspects.CPU_S_MAX = 1.0, 4, 1.0
+    fold.PERIODS_APART_MAX = 1
     upgraded = (HERE / f"upgraded-{name}").exists()
     records.RULES += upgraded
     apply, write, read = Gate.apply, Folder.write, LogClient.entries

@@ -262,13 +262,13 @@ def test_a_long_backlog_is_confirmed_in_marks_of_bounded_size(monkeypatch):
     assert [one.released for one in both] == [20, 20]
 
 
-def test_passes_are_cut_at_each_new_period_and_round_entries_that_need_care():
+def test_passes_are_cut_where_a_seal_is_due_and_round_entries_that_need_care():
     fold = Fold("a", Attested(index=9, set_aside=[3]), ToyGate(), History(), 0, range(8, 9))
-    cut = fold.read([entry(index, steady=2.0 * index) for index in range(1, 10)])
+    cut = fold.read([entry(index, steady=6.0 * index) for index in range(1, 10)])
     assert [(list(one.indexes), one.period) for one in cut] == [
         ([1, 2], None),
         ([3], None),
-        ([4, 5], 1),
+        ([4, 5], 3),
         ([6, 7], None),
         ([8], None),
         ([9], None),
@@ -283,6 +283,19 @@ def test_a_backlog_is_folded_in_short_passes():
     ]
     cut = start("a", Log()).read(reports + frames)
     assert [len(one.entries) for one in cut] == [16, 16, 10, 2, 1]
+
+
+def test_a_busy_log_is_sealed_more_often_and_at_the_same_entries_whichever_seal_a_gate_starts_from():
+    def due(entries, period):
+        fold = Fold("a", Attested(index=99), ToyGate(), History(), period, range(0))
+        return [(one.indexes[-1], one.period) for one in fold.read(entries) if one.period]
+
+    storm = range(17, 23)
+    entries = [entry(n, Kind.RECORD, bytes(300_000 if n in storm else 10), 5.0 * n) for n in range(1, 37)]
+    from_the_start = due(entries, 0)
+    assert [period for _, period in from_the_start] == [3, 6, 9, 10, 11, 14, 17]
+    for at, (index, period) in enumerate(from_the_start, 1):
+        assert due(entries[index:], period) == from_the_start[at:]
 
 
 # Seals

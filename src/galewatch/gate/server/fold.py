@@ -14,7 +14,11 @@ from galewatch.log.attestations import Attested, Seal
 from galewatch.log.entries import Entry
 
 SEAL_EVERY_S = 10.0
-"""Of the log's steady time. All members must agree on it, since it decides where they take snapshots."""
+"""A period, in the log's steady time. This and the next two decide where members take snapshots, so all must
+agree on them."""
+PERIODS_APART_MAX = 3
+WORK_TO_SEAL = 4_000_000
+"""A period opens with a seal if replaying since the last would be this much work. See `_work`."""
 PASS_POSITIONS_MAX, PASS_RECORDS_MAX = 50_000, 16
 """Nothing else happens in the process during a pass, and some output waits out two or three for its marks."""
 
@@ -32,7 +36,7 @@ class Pass(NamedTuple):
 
     entries: list[Entry]
     period: int | None
-    """Given if the last entry opens a new period between seals, or is the last under these rules."""
+    """Given if a seal is due at the last entry."""
 
     @property
     def indexes(self) -> range:
@@ -55,6 +59,7 @@ class Fold:
         self.gate, self.history, self.suspects = gate, history, suspects
         self.confirmer = Confirmer(member, attested, gate.clock.index, gate.digest)
         self.read_index, self._period = gate.clock.index, period
+        self._sealed_period, self._unsealed_work = period, 0
         self._set_aside = frozenset(attested.set_aside)
         self._unreleased: deque[int] = deque()
         """The index at which each decision was made, for those that were held when last asked."""
@@ -80,15 +85,23 @@ class Fold:
     def _cut(self, entries: list[Entry]) -> Iterator[Pass]:
         start = held_records = 0
         for end, entry in enumerate(entries, 1):
-            period = int(entry.steady // SEAL_EVERY_S)
-            seals = period > self._period or entry.index == self.attested.ends_at
-            self._period = max(self._period, period)
+            seals = self._is_seal_due(entry) or entry.index == self.attested.ends_at
             held_records += entry.holds_record
             full = held_records == PASS_RECORDS_MAX or entry.last - entries[start].first >= PASS_POSITIONS_MAX
             alone = self.is_alone(entry.index) or self.is_alone(entry.index + 1)
             if seals or full or alone or end == len(entries):
                 yield Pass(entries[start:end], self._period if seals else None)
                 start, held_records = end, 0
+
+    def _is_seal_due(self, entry: Entry) -> bool:
+        """It depends on the log since the last such entry alone, so gates agree wherever they started."""
+        self._unsealed_work += _work(entry)
+        period = int(entry.steady // SEAL_EVERY_S)
+        opens_period, self._period = period > self._period, max(self._period, period)
+        is_old = period - self._sealed_period >= PERIODS_APART_MAX
+        if due := opens_period and (is_old or self._unsealed_work >= WORK_TO_SEAL):
+            self._sealed_period, self._unsealed_work = period, 0
+        return due
 
     def is_alone(self, index: int) -> bool:
         return index in self._set_aside or index in self.suspects
@@ -122,3 +135,8 @@ class Fold:
         return Candidate(
             Seal(*place, "", rules or records.RULES, hands_over), self.history.copy(), gate.capture()
         )
+
+
+def _work(entry: Entry) -> int:
+    """Roughly what it costs to replay, in plain events. A record's bytes are mostly votes, which are dear."""
+    return entry.count + (10 * len(entry.payload) if entry.holds_record else len(entry.payload) // 8)

@@ -45,7 +45,8 @@ SECOND_TRY_AFTER_S = 0.25
 """Time for the gates that can fold an entry to mark it, before those that cannot say so."""
 FAILED_WAIT_S = 15.0
 """A gate that has logged a failure tries again after this long, if the log has not settled the matter."""
-TROUBLE_AFTER_S = 30.0
+TROUBLE_AFTER_S = 45.0
+"""Longer than a gate that fails alone may have to wait for the next seal."""
 UNSEALED_S_MAX = 600.0
 DIVERGENCES_TO_PAGE = 3
 DIVERGENCES_WITHIN_S = 3600.0
