@@ -16,7 +16,7 @@ from pathlib import Path
 
 import msgspec
 
-from galewatch.errors import Malformed
+from galewatch.errors import Malformed, Unavailable
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.gate.history import snapshot
@@ -58,18 +58,21 @@ async def next_statement(
     """What a member that cannot fold the log should append now, to bring the hand-over closer."""
     if attested.rules is not None and attested.releases.get(member) != records.RULES:
         return Release(member, attested.epoch, records.RULES)
-    seal = _proposed(attested) or (None if attested.seals else _own_first_seal(data))
-    if seal is None or attested.votes.get(member) == seal:
-        return None
-    history, _ = await asyncio.to_thread(snapshot.parse, await repair.content(seal.snapshot))
-    held = await repair.fetch_all(history.chunk_names) and seal.snapshot in files
-    return Vote(member, attested.epoch, seal) if held else None
+    own = None if attested.seals else _own_first_seal(data)
+    for seal in filter(None, (*_proposed(attested), own)):
+        if attested.votes.get(member) == seal:
+            break
+        with contextlib.suppress(Unavailable):  # Its only holder may have died since it voted.
+            history, _ = await asyncio.to_thread(snapshot.parse, await repair.content(seal.snapshot))
+            if await repair.fetch_all(history.chunk_names) and seal.snapshot in files:
+                return Vote(member, attested.epoch, seal)
+    return None
 
 
-def _proposed(attested: Attested) -> Seal | None:
-    """Old gates must agree with each other. Of first seals, the one that was proposed earliest wins."""
+def _proposed(attested: Attested) -> list[Seal]:
+    """Old gates must agree with each other. Of first seals, the earliest that can be fetched wins."""
     votes = [seal for seal in attested.votes.values() if seal.hands_over and seal.rules == records.RULES]
-    return next((seal for seal in votes if not attested.seals or votes.count(seal) > 1), None)
+    return [seal for seal in votes if not attested.seals or votes.count(seal) > 1]
 
 
 def _own_first_seal(data: Path) -> Seal | None:
