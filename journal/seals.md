@@ -21,6 +21,16 @@ The price is that all five gates capture at the same entry, where zones used to 
 the same bytes everywhere. At 10,000 services a capture stops the gate for 4 ms. Then a thread spends 7 ms encoding, 5 ms
 hashing and 25 ms compressing 7.8 MB to 3.3 MB. Loading takes 137 ms.
 
+## How often
+
+At first every 10 s. At Northgale a snapshot is 13 MB, because four recent samples of each series do not compress, so
+that wrote 1.3 MB/s beside the log's 0.4, and took a tenth of the gate's CPU. Yet replaying 10 s of an ordinary log takes
+0.3 s. Now a period opens with a seal only if it is the third since the last, or the log has been busy. "Busy" is counted from
+the entries, so all gates agree. My first weights took workers' routine reports for a storm, and sealed every period.
+
+Holding whole snapshots in memory, to write or scrub them, kept each gate at 280 to 289 MB in a storm. Passing them
+through in pieces of 256 kB gave 194 to 201. That run also had shorter passes, and the first had fallen behind.
+
 ## A backup is never taken at one instant
 
 With only the newest snapshot kept, a log that was copied 20 s before `seals/` names a file that is gone. So the ledger

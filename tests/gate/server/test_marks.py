@@ -291,7 +291,7 @@ def test_a_busy_log_is_sealed_more_often_and_at_the_same_entries_whichever_seal_
         return [(one.indexes[-1], one.period) for one in fold.read(entries) if one.period]
 
     storm = range(17, 23)
-    entries = [entry(n, Kind.RECORD, bytes(300_000 if n in storm else 10), 5.0 * n) for n in range(1, 37)]
+    entries = [entry(n, Kind.RECORD, bytes(4_000_000 if n in storm else 10), 5.0 * n) for n in range(1, 37)]
     from_the_start = due(entries, 0)
     assert [period for _, period in from_the_start] == [3, 6, 9, 10, 11, 14, 17]
     for at, (index, period) in enumerate(from_the_start, 1):

@@ -17,7 +17,7 @@ SEAL_EVERY_S = 10.0
 """A period, in the log's steady time. This and the next two decide where members take snapshots, so all must
 agree on them."""
 PERIODS_APART_MAX = 3
-WORK_TO_SEAL = 4_000_000
+WORK_TO_SEAL = 7_000_000
 """A period opens with a seal if replaying since the last would be this much work. See `_work`."""
 PASS_POSITIONS_MAX, PASS_RECORDS_MAX = 50_000, 16
 """Nothing else happens in the process during a pass, and some output waits out two or three for its marks."""
@@ -138,5 +138,5 @@ class Fold:
 
 
 def _work(entry: Entry) -> int:
-    """Roughly what it costs to replay, in plain events. A record's bytes are mostly votes, which are dear."""
-    return entry.count + (10 * len(entry.payload) if entry.holds_record else len(entry.payload) // 8)
+    """Roughly what it costs to replay, in plain events."""
+    return 1000 + len(entry.payload) if entry.holds_record else entry.count + len(entry.payload) // 8

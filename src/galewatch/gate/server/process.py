@@ -27,7 +27,7 @@ from galewatch.gate.server.confirmer import Diverged, Restart
 from galewatch.gate.server.fold import Failed, Fold
 from galewatch.gate.server.follower import Follower, attest
 from galewatch.gate.server.queries import HELD, UNHELD, Queries
-from galewatch.gate.server.suspects import Suspects
+from galewatch.gate.server.suspects import Suspects, keep_watchdog_fed
 from galewatch.log.attestations import Attested, Failure, Mark, Release
 from galewatch.log.client import LogClient
 from galewatch.trouble import Trouble
@@ -77,7 +77,7 @@ class GateProcess:
         server.on(api.FILE, self._file)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(server.serve(Port.GATE))
-            for job in repair.keep_repairing, repair.keep_scrubbing, repair.keep_archiving:
+            for job in repair.keep_repairing, repair.keep_scrubbing, repair.keep_archiving, keep_watchdog_fed:
                 tasks.create_task(job())
             while True:
                 await self._fold_once()
