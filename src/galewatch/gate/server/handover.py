@@ -38,7 +38,7 @@ def write_first_seal(data: Path, gate: Gate, decisions: Iterable[Row], actions: 
     there, by number from 1, and `actions` those that had ended, as the JSON of an `Act` with its `number`.
     It blocks. Call it before the member's gate starts, or while that waits with no seal.
     """
-    files, history = Files(data), History()
+    files, history = Files(data, draft="first"), History()
     for rows, given in (history.decisions, decisions), (history.actions, actions):
         for row in given:
             if rows is history.decisions and row.number != history.total + 1:
@@ -59,6 +59,8 @@ async def next_statement(
     if attested.rules is not None and attested.releases.get(member) != records.RULES:
         return Release(member, attested.epoch, records.RULES)
     own = None if attested.seals else _own_first_seal(data)
+    if own and own.snapshot not in files:
+        await asyncio.to_thread(files.look_again)  # Another process wrote it.
     for seal in filter(None, (*_proposed(attested), own)):
         if attested.votes.get(member) == seal:
             break
