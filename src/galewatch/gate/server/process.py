@@ -27,7 +27,7 @@ from galewatch.gate.server.confirmer import Diverged, Restart
 from galewatch.gate.server.fold import Failed, Fold
 from galewatch.gate.server.follower import Follower, attest
 from galewatch.gate.server.queries import HELD, UNHELD, Queries
-from galewatch.gate.server.suspects import Suspects
+from galewatch.gate.server.suspects import Suspects, keep_watchdog_fed
 from galewatch.log.attestations import Attested, Failure, Mark, Release
 from galewatch.log.client import LogClient
 from galewatch.trouble import Trouble
@@ -45,7 +45,8 @@ SECOND_TRY_AFTER_S = 0.25
 """Time for the gates that can fold an entry to mark it, before those that cannot say so."""
 FAILED_WAIT_S = 15.0
 """A gate that has logged a failure tries again after this long, if the log has not settled the matter."""
-TROUBLE_AFTER_S = 30.0
+TROUBLE_AFTER_S = 45.0
+"""Longer than a gate that fails alone may have to wait for the next seal."""
 UNSEALED_S_MAX = 600.0
 DIVERGENCES_TO_PAGE = 3
 DIVERGENCES_WITHIN_S = 3600.0
@@ -76,7 +77,7 @@ class GateProcess:
         server.on(api.FILE, self._file)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(server.serve(Port.GATE))
-            for job in repair.keep_repairing, repair.keep_scrubbing, repair.keep_archiving:
+            for job in repair.keep_repairing, repair.keep_scrubbing, repair.keep_archiving, keep_watchdog_fed:
                 tasks.create_task(job())
             while True:
                 await self._fold_once()

@@ -61,6 +61,7 @@ class SeriesHistory:
         self.silent = False
         self._happened: list[Happened] = []
         self._window: list[Happened] = []
+        self._silence: Happened | None = None
         self._folds = {condition: Fold(condition, self._happened) for condition in conditions}
 
     def __getitem__(self, condition: Condition) -> "Fold":
@@ -81,6 +82,11 @@ class SeriesHistory:
         del window[:-WINDOW]
         if not math.isnan(value):
             self.newest, self.silent = max(self.newest, sample.date), False
+        if self._silence and sample < self._silence:
+            # It was on its way when the series fell silent. The run starts afresh all the same.
+            self._happened.remove(self._silence)
+            self._silence = self._silence._replace(date=sample.date)
+            self._insert(self._silence)
         return self._insert(sample)
 
     def deploy(self, position: int, date: float, instead_of: int | None, surely_resets: bool) -> None:
@@ -89,6 +95,7 @@ class SeriesHistory:
         for fold in self._folds.values():
             fold.note_deploy(
                 position,
+                date,
                 late=len(self._window) == WINDOW and deploy < self._window[0],
                 surely_resets=surely_resets,
             )
@@ -102,7 +109,8 @@ class SeriesHistory:
     def fall_silent(self, position: int, date: float) -> None:
         self.silent = True
         self._window.clear()
-        self._insert(Happened(date, position, "silence"))
+        self._silence = Happened(date, position - 1, "silence")
+        self._insert(self._silence)
 
     def _insert(self, happened: Happened) -> bool:
         at = bisect_left(self._happened, happened)
@@ -144,9 +152,11 @@ class Fold:
         state = self._readings[bisect_left(self._happened, (date, position))].state
         return state | self._doubts_at.get(position, _NO_DOUBT)
 
-    def note_deploy(self, position: int, late: bool, surely_resets: bool) -> None:
+    def note_deploy(self, position: int, date: float, late: bool, surely_resets: bool) -> None:
         """`late` is for a notice that is older than the last few samples."""
         self._doubts_at[position] = self._doubts
+        if late and any(each.what == "deploy" and each.date > date for each in self._happened):
+            self._doubts_at = dict.fromkeys(self._doubts_at, sum(State))
         if not self.condition.reset_by_deploy:
             return
         if not surely_resets:
@@ -154,12 +164,17 @@ class Fold:
         if late and self.state is not State.CLEAR:
             self.doubt(State.CLEAR | State.UNKNOWN, position)
 
-    def has_run_since(self, date: float) -> bool:
-        """Whether samples from that date on make a whole run for its present state."""
-        needed, first = self.condition.samples, bisect_left(self._happened, (date,))
-        for at in range(len(self._happened) - 1, first - 1, -1):
+    def has_run_since(self, date: float, surely: bool) -> bool:
+        """Whether samples from that date on make a whole run for its present state.
+
+        The product need not keep track of a healthy series beyond its last few samples.
+        """
+        needed, first, end = self.condition.samples, bisect_left(self._happened, (date,)), len(self._happened)
+        if surely and self.state is State.CLEAR:
+            first = max(first, end - 1) if needed <= WINDOW else end
+        for at in reversed(range(first, end)):
             reading = self._readings[at + 1]
-            if reading.onset != self.onset:
+            if surely and reading.onset != self.onset:
                 break
             if reading.says is self.state and reading.run >= needed:
                 return self._run_to(at)[-1].date >= date

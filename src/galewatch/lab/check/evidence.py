@@ -58,7 +58,7 @@ class Evidence:
 
     def fall_silent(self, number: int, position: int) -> None:
         history, subjects = self.history(number)
-        history.fall_silent(position, self._log.time_at(position) - self.epoch.policy.unknown_after_s)
+        history.fall_silent(position, self._log.time_at(position))
         self.ever_silent.update(subjects)
 
     def notice(self, notice: Notice) -> list[Subject]:
@@ -138,7 +138,7 @@ class Evidence:
             backing, too_few = self._backing(premise, subject, surely)
             if len(backing) <= too_few:
                 return f"{premise.condition} is {premise.state} on {len(backing)} of its series"
-            if since > -math.inf and sum(fold.has_run_since(since) for fold in backing) <= too_few:
+            if since > -math.inf and sum(fold.has_run_since(since, surely) for fold in backing) <= too_few:
                 return f"{premise.condition} rests on samples from before the deploy or the last such action"
         return None
 
