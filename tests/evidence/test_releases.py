@@ -6,7 +6,7 @@ import math
 import pytest
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.releases import NOTICES_MAX, Release, Rollback
+from galewatch.evidence.releases import NOTICES_MAX, Notice, Release, Rollback, current_release
 from tests.evidence.stage import Stage, fleet
 
 FAILING = ("service_errors",)
@@ -167,3 +167,8 @@ def test_a_build_number_may_come_as_the_value():
     stage = Stage()
     stage.send("deploy", 42, service="cart")
     assert versions(stage.release()) == ("42", "v1")
+
+
+def test_a_version_that_was_rolled_back_is_no_good_though_another_was_deployed_meanwhile():
+    notices = [Notice("v0", -math.inf, 0), Notice("v1", 10, 1, 10), Notice("v2", 21, 2, 21)]
+    assert versions(current_release(notices, [Rollback(1, 22, "v0")], 900)) == ("v2", "v0")

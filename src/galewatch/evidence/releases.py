@@ -74,6 +74,10 @@ def current_release(notices: Sequence[Notice], rollbacks: Sequence[Rollback], wi
                 release = Release(
                     event.to, position=release.position, skipped=(*release.skipped, release.version)
                 )
+            elif versions[event.position] == release.last_good:  # It was bad enough to be rolled back.
+                last_good = None if event.to == release.version else event.to
+                skipped = *release.skipped, release.last_good
+                release = replace(release, last_good=last_good, failing_before=(), skipped=skipped)
         elif event.version != release.version:
             release = _replaced(release, event, within_s)
     if release.last_good and release.last_good.startswith(_TOO_LONG):

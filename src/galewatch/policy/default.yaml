@@ -27,6 +27,7 @@ actions:
   undrain_host:
     target: host
     undoes: drain_host
+    second_group: true
     when: [{condition: host_faulty, is: clear}]
   rollback_deploy:
     target: service
@@ -41,6 +42,7 @@ actions:
   unthrottle_tenant:
     target: tenant
     undoes: throttle_tenant
+    second_group: true
     when: [{condition: tenant_surge, is: clear}]
 
 rules:

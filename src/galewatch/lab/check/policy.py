@@ -163,7 +163,9 @@ REFERENCE = Policy(
             [LookAlike("the host is under test", fact="burn_in")],
             second_group=True,
         ),
-        "undrain_host": Kind("host", [Premise("host_faulty", "clear")], undoes="drain_host"),
+        "undrain_host": Kind(
+            "host", [Premise("host_faulty", "clear")], undoes="drain_host", second_group=True
+        ),
         "rollback_deploy": Kind(
             "service",
             [Premise("service_errors", "firing")],
@@ -176,7 +178,9 @@ REFERENCE = Policy(
             [LookAlike("the surge is planned", fact="launch")],
             second_group=True,
         ),
-        "unthrottle_tenant": Kind("tenant", [Premise("tenant_surge", "clear")], undoes="throttle_tenant"),
+        "unthrottle_tenant": Kind(
+            "tenant", [Premise("tenant_surge", "clear")], undoes="throttle_tenant", second_group=True
+        ),
     },
     rules={
         "hold_down": HoldDown(30),
