@@ -1,6 +1,5 @@
 """The fold against a model that keeps every sample and starts again each time, on seeded random streams."""
 
-import dataclasses
 import math
 import random
 from collections import Counter
