@@ -17,9 +17,10 @@ from galewatch.evidence.event import Event
 from galewatch.evidence.index import SeriesIndex
 from galewatch.gate import records
 from galewatch.lab.check import api, record
+from galewatch.lab.check.fleet import Fleet
 from galewatch.lab.check.judge import judge
 from galewatch.lab.fleet.random_events import random_events
-from galewatch.lab.fleet.random_policy import edited, part_of, random_inventory, random_policy
+from galewatch.lab.fleet.random_policy import edited, part_of, random_inventory, random_patch, random_policy
 from galewatch.lab.replay.rehearsal import ACTION_S, NAME, Rehearsal
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import parse_policy
@@ -33,8 +34,8 @@ encode = msgspec.json.encode
 class Recorded(Rehearsal):
     def __init__(self, policy, inventory, random):
         self.run = record.Run(1, inventory, "settles", [], pager=True, policy=policy)
-        self.policy = policy
-        self.lines, self.seen, self.outcomes, self.random = {}, [], {}, random
+        self.policy, self.fleet, self.changes = policy, Fleet(inventory), 0
+        self.lines, self.seen, self.random = {}, [], random
         reasoner = ReasonerSettings(error=random.choice([0, 0.05, 0.2]), seed=random.randrange(1000))
         super().__init__(parse_policy(encode(policy)), parse_inventory(encode(inventory)), START, reasoner)
 
@@ -80,22 +81,28 @@ class Recorded(Rehearsal):
             )
 
     def edit(self, policy=None, inventory=None):
-        """The replicas then rejoin, and take their beliefs from the gate, as a worker does."""
-        version = self._gate.world.catalog.version
-        packed = zstandard.compress(msgspec.msgpack.encode(inventory)) if inventory else b""
+        version, patch = self._gate.world.version, inventory and api.Patch.between(self.fleet.inventory(), inventory)
+        packed = records.pack_patch(patch) if patch else b""
         self.order(records.Configure(version, NAME, policy and parse_policy(encode(policy)), "", packed))
-        assert self._gate.world.catalog.version > version
+        assert self._gate.world.version > version
         self.seen.append(record.Reconfigured(self.time, self.time, version, policy, inventory))
-        self.policy, world = policy or self.policy, self._gate.world
-        self._series = SeriesIndex(world.catalog, world.policy.signals)
-        for zone, name in enumerate(self._replicas):
-            self._record(records.Join(name, NAME))
-            self._apply()
-            beliefs = Beliefs(world, zone)
-            beliefs.restore(self._gate.partition.seen.save())
-            feed, stances = self._feeds.open(name, NAME), Stances(zone, world.groups, beliefs)
-            stances.resume(feed.take())
-            self._replicas[name] = feed, stances
+        self.policy = policy or self.policy
+        self._follow(patch or api.Patch())
+
+    def change(self, patch):
+        change = records.Change(records.pack_patch(patch), "churn", self.changes + 1)
+        refused, position = self.order(change).error, self.position
+        self._show(position, type="change", patch=patch, producer=change.producer, seq=change.seq)
+        answer = record.Answer("n1", self.time, self.time, 409 if refused else 200, position, 1)
+        self.seen.append(record.Patched(change.producer, change.seq, self.time, patch, [answer]))
+        assert self.fleet.fits(patch) != bool(refused)
+        if not refused:
+            self.changes += 1
+            self._follow(patch)
+
+    def _follow(self, patch):
+        self.fleet.apply(patch)
+        self._series = SeriesIndex(self._gate.world.catalog, self._gate.world.policy.signals)
 
     def record(self):
         call = "n1", self.time + 1, self.time + 1, 200
@@ -144,7 +151,7 @@ def meddle(cluster, random):
 
 
 def rehearse(seed, seconds=400):
-    """Every other seed has a person's orders, and every third has edits."""
+    """Every other seed has a person's orders, every third has edits, and two in five have small changes."""
     random = Random(seed)
     policy, inventory = random_policy(random), random_inventory(random)
     arrivals = random_events(random, policy, inventory, (START, START + seconds))
@@ -154,6 +161,8 @@ def rehearse(seed, seconds=400):
         cluster.send([arrival.event for arrival in batch])
         if seed % 2 and random.random() < 0.04:
             meddle(cluster, random)
+        if seed % 5 >= 3 and random.random() < 0.08:
+            cluster.change(random_patch(random, cluster.fleet.inventory(), inventory))
         if seed % 3 == 2 and random.random() < 0.006:
             if random.random() < 0.5:
                 cluster.edit(policy=edited(random, cluster.policy))

@@ -10,6 +10,7 @@ from galewatch.lab.check.api import (
     Decision,
     Host,
     Inventory,
+    Patch,
     Service,
     Tenant,
     Voter,
@@ -29,6 +30,7 @@ from galewatch.lab.check.record import (
     OperatorRequest,
     OrderSent,
     PagerCall,
+    Patched,
     Reconfigured,
     Record,
     Run,
@@ -181,6 +183,16 @@ class Scene:
         version = 1 + sum(entry["type"] == "configure" for entry in self.entries)
         self.append("configure", replaces=version)
         self.seen.append(Reconfigured(self.time - 0.002, self.time + 0.002, version, **change))
+
+    def patch(self, **parts):
+        self.time += 0.01
+        patch, seq = Patch(**parts), 1 + sum(entry["type"] == "change" for entry in self.entries)
+        self.append("change", patch=patch, producer="c", seq=seq)
+        answer = Answer("n1", self.time - 0.002, self.time + 0.002, 200, self.head, 1)
+        self.seen.append(Patched("c", seq, self.time, patch, [answer]))
+
+    def move(self, *hosts):
+        self.patch(services=[Service("web", "g1", "t", [*hosts], "v1")])
 
     def paged(self, key, taken=True):
         self.seen.append(PagerCall(self.time, key, taken))

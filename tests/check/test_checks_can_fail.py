@@ -10,6 +10,8 @@ from galewatch.lab.check.api import (
     GateHash,
     Hold,
     Host,
+    Patch,
+    Removed,
     Service,
     SetMode,
     Status,
@@ -28,6 +30,7 @@ from galewatch.lab.check.record import (
     LogRead,
     OperatorRequest,
     OrderSent,
+    Patched,
     Settle,
     StatusRead,
 )
@@ -871,6 +874,98 @@ def acted_in_a_new_generation_unasked(scene):
 def tried_again_after_it_had_started(scene):
     scene.attempt_twice("claim1 void claim2")
     scene.seen.append(replace(scene.last(Execute), attempt=1, status=202, runs_until=None))
+
+
+# Small changes of the inventory
+
+
+@breaks(Check.CHANGE_KEPT)
+def acknowledged_change_lost(scene):
+    scene.move("h0", "h1")
+    del scene.entries[-1]
+
+
+@breaks(Check.CHANGE_KEPT)
+def removed_a_host_that_a_service_runs_on(scene):
+    scene.patch(remove=Removed(hosts=["h0"]))
+
+
+@breaks(Check.CHANGE_KEPT)
+def resent_change_took_effect_again(scene):
+    scene.move("h0", "h1")
+    scene.append("change", **{name: scene.entries[-1][name] for name in ("patch", "producer", "seq")})
+    answers = scene.last(Patched).answers
+    answers.append(replace(answers[0], first=scene.head))
+
+
+@breaks(Check.NOTHING_EXTRA, "nobody sent")
+def change_stored_with_other_content(scene):
+    scene.move("h0", "h1")
+    scene.entries[-1]["patch"] = Patch()
+
+
+@breaks(Check.WRITES_IN_ORDER)
+def evidence_sent_after_a_change_was_stored_before_it(scene):
+    acknowledged = scene.time + 0.01
+    scene.tick()
+    scene.hardware("h0", 0)
+    scene.move("h0", "h1")
+    scene.change(Patched, answers=[Answer("n1", acknowledged, acknowledged, 200, scene.head, 1)])
+
+
+@breaks(Check.NEED_DECIDED)
+def host_that_joined_and_failed_was_ignored(scene):
+    scene.patch(hosts=[Host("new", "r0")])
+    scene.fail("new")
+    scene.wait(16)
+
+
+@breaks(Check.NEED_DECIDED)
+def new_host_inherited_a_drain_with_its_name(scene):
+    scene.patch(remove=Removed(hosts=["h19"]))
+    scene.patch(hosts=[Host("h19", "r3")])
+    scene.fail("h19")
+    scene.wait(16)
+
+
+@breaks(Check.NEED_DECIDED)
+def deleted_host_kept_its_budget(scene):
+    scene.fail("h18")
+    scene.decide("drain_host", "h18", outcome="blocked")
+    scene.patch(remove=Removed(hosts=["h19"]))
+    scene.wait(16)
+
+
+@breaks(Check.NEED_DECIDED)
+def bad_deploy_escaped_by_moving(scene):
+    bad_deploy(scene)
+    scene.move("h5", "h1", "h2")
+    scene.move("h6", "h1", "h2")
+    scene.wait(16)
+
+
+@breaks(Check.ADMISSIBLE, "on 1 of its series")
+def successor_still_counted_as_failing_after_three_samples(scene):
+    bad_deploy(scene)
+    scene.move("h5", "h1", "h2")
+    scene.errors("h5", value=0.03)
+    scene.act("rollback_deploy", "web", BACK)
+
+
+@breaks(Check.LOOK_ALIKE)
+def forgot_that_the_old_version_failed_because_it_moved(scene):
+    scene.errors("h0", "h1")
+    scene.move("h5", "h1", "h2")
+    scene.deploy("v2")
+    scene.errors("h5", "h1")
+    scene.act("rollback_deploy", "web", BACK)
+
+
+@breaks(Check.COMPATIBLE, "last_host")
+def drained_the_last_host_of_a_service_that_had_moved_onto_a_drained_one(scene):
+    scene.move("h19", "h0")
+    scene.fail("h0")
+    scene.act("drain_host", "h0")
 
 
 # Orders, pages, and changes of the policy and the inventory

@@ -33,6 +33,7 @@ from galewatch.lab.fleet.inventory import Fleet
 
 Seed = Annotated[int, Option(min=0, help="Chooses the fleet, its incidents and the reasoner's draws.")]
 Scale = Annotated[float, Option(help="The fleet's size. 1 is 40,000 services and 60,000 events/s.")]
+Churn = Annotated[float, Option(min=0, max=100_000, help="Changes to the inventory, a second.")]
 Json = Annotated[Path | None, Option("--json", dir_okay=False, help="Also write the figures to this file.")]
 CORES = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 _REASONING, _REMOTE = "The reasoner", "A cluster that is already running"
@@ -49,6 +50,8 @@ def bench(
         float | None, Option(min=1, help="Events/s offered. Default: by scale, or 6,000,000 for throughput.")
     ] = None,
     storms: Annotated[int | None, Option(min=0, help="How many storms. Default: the scenario's.")] = None,
+    churn: Churn = 0,
+    churn_batch: Annotated[int, Option(min=1, max=10_000, help="Changes in each PATCH.")] = 1,
     processes: Annotated[int | None, Option(min=1, max=64, help="Load processes. Default: by rate.")] = None,
     columns: Annotated[bool, Option("--columns", help="Flood with columns, from the Python client.")] = False,
     settle: Annotated[bool, Option(help="Whether the mock target can settle an attempt.")] = True,
@@ -100,6 +103,8 @@ def bench(
         duration_s=duration,
         events_per_s=rate,
         storms=storms,
+        changes_per_s=churn,
+        changes_per_patch=churn_batch,
         columns=columns,
     )
     processes = processes or min(CORES, plan.load_processes(share.count))

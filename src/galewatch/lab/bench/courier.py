@@ -29,7 +29,13 @@ class _Stored(msgspec.Struct):
     count: int
 
 
+class _Changed(msgspec.Struct):
+    position: int
+
+
 class Courier:
+    _ROUTE = "POST", "/v1/events"
+
     def __init__(self, session: aiohttp.ClientSession, urls: Mapping[str, str], producer: str) -> None:
         """Machines are tried in the order of `urls`, starting from the one that last answered."""
         self._session = session
@@ -72,14 +78,15 @@ class Courier:
             await asyncio.gather(*flying, return_exceptions=True)
 
     async def _post(self, machine: str, seq: int, body: bytes, answers: list[Answer]) -> Answer:
-        url = f"{self._urls[machine]}/v1/events?producer={self._producer}&seq={seq}"
+        method, path = self._ROUTE
+        url = f"{self._urls[machine]}{path}?producer={self._producer}&seq={seq}"
         invoked, status, stored = time.time(), 0, _Stored(0, 0)
         try:
-            async with self._session.post(url, data=body) as response:
+            async with self._session.request(method, url, data=body) as response:
                 text = await response.read()
             status = response.status
             if status == 200:
-                stored = msgspec.json.decode(text, type=_Stored)
+                stored = self._read(text)
             elif status < 500:
                 raise InvalidInput(f"{url} was refused with {status}: {text.decode(errors='replace')}")
         except (aiohttp.ClientError, TimeoutError):
@@ -88,6 +95,18 @@ class Courier:
             answer = Answer(machine, invoked, time.time(), status, stored.first, stored.count)
             answers.append(answer)
         return answer
+
+    def _read(self, answer: bytes) -> _Stored:
+        return msgspec.json.decode(answer, type=_Stored)
+
+
+class PatchCourier(Courier):
+    """For changes to the inventory."""
+
+    _ROUTE = "PATCH", "/v1/inventory"
+
+    def _read(self, answer: bytes) -> _Stored:
+        return _Stored(msgspec.json.decode(answer, type=_Changed).position, 1)
 
 
 class ColumnCourier:

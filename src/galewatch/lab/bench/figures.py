@@ -15,8 +15,9 @@ from galewatch.lab.bench.producer import TICK_S, Flooder
 from galewatch.lab.bench.run import Timing
 from galewatch.lab.bench.scenarios import Plan
 from galewatch.lab.check.api import Status
-from galewatch.lab.check.record import Batch, DecisionsRead, Record, StatusRead
+from galewatch.lab.check.record import Answer, Batch, DecisionsRead, Patched, Record, StatusRead
 from galewatch.lab.check.verdict import Need, Verdict
+from galewatch.lab.fleet.churn import Churn
 from galewatch.lab.fleet.script import Script
 
 LATE_S = 15.0
@@ -50,6 +51,7 @@ class Decided(msgspec.Struct, frozen=True):
     time: Spread | None
     time_at_peak: Spread | None
     time_on_fast_series: Spread | None
+    time_on_new_hosts: Spread | None
     time_by_kind: dict[str, Spread | None]
     look_alikes: int
     wrong: int
@@ -90,6 +92,8 @@ class Figures(msgspec.Struct, frozen=True):
     ready_share: float | None
     """Of the status answers during the run."""
     cost: Cost | None
+    change_ack: Spread | None = None
+    """From each change's scheduled send to its acknowledgement. One that got none is infinite."""
 
     @property
     def passed(self) -> bool:
@@ -127,6 +131,9 @@ def compute(timing: Timing, record: Record, verdict: Verdict) -> Figures:
         leader_changes=max(0, len(reigns) - 1),
         ready_share=_share(sum(view.ready for view in every_view), len(every_view)),
         cost=cost,
+        change_ack=spread(
+            _acked(sent.answers) - sent.scheduled for sent in record.all(Patched) if sent.scheduled <= end
+        ),
     )
 
 
@@ -148,6 +155,7 @@ def _decided(timing: Timing, record: Record, verdict: Verdict) -> Decided:
         return spread(need.time_to_decision for need in needs)
 
     struck = {names[incident.subject] for incident in script.incidents if incident.answer != "nothing"}
+    newcomers = Churn(script).failing_hosts
     acted_on = {
         decision.number: decision.action.target
         for read in record.all(DecisionsRead)
@@ -173,6 +181,7 @@ def _decided(timing: Timing, record: Record, verdict: Verdict) -> Decided:
         time=times(required),
         time_at_peak=times(filter(at_peak, required)),
         time_on_fast_series=times(need for need in required if need.cause == "event" and need.target in fast),
+        time_on_new_hosts=times(need for need in required if need.target in newcomers),
         time_by_kind={
             kind: times(need for need in required if need.kind == kind)
             for kind in sorted({need.kind for need in required})
@@ -180,7 +189,7 @@ def _decided(timing: Timing, record: Record, verdict: Verdict) -> Decided:
         look_alikes=verdict.look_alikes,
         wrong=len(verdict.wrong),
         wrong_share=_share(len(verdict.wrong), verdict.look_alikes),
-        unscripted=sum(target not in struck for target in acted_on.values()),
+        unscripted=sum(target not in struck and target not in newcomers for target in acted_on.values()),
         scripted=len(scripted),
         scripted_and_right=sum(action in right for action in scripted),
         prefix_age=spread(verdict.prefix_ages),
@@ -198,9 +207,7 @@ def _ingested(batches: list[Batch], start: float, end: float) -> Ingested:
         for batch, next_scheduled in zip(own, [*(batch.scheduled for batch in own[1:]), end], strict=True):
             if batch.scheduled > end:
                 break
-            acked = min(
-                (answer.returned for answer in batch.answers if answer.status == 200), default=math.inf
-            )
+            acked = _acked(batch.answers)
             if acked <= end:
                 events += batch.count
                 acks.append(acked)
@@ -214,6 +221,10 @@ def _ingested(batches: list[Batch], start: float, end: float) -> Ingested:
                 waits += (acked - np.arange(batch.scheduled + TICK_S, covered_until, TICK_S)).tolist()
     gap_s = max(later - earlier for earlier, later in pairwise(sorted(acks)))
     return Ingested(events, events / (end - start), spread(waits), gap_s, spread(lateness))
+
+
+def _acked(answers: list[Answer]) -> float:
+    return min((answer.returned for answer in answers if answer.status == 200), default=math.inf)
 
 
 def _growth(readings: list[int | None]) -> int:

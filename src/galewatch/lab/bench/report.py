@@ -11,6 +11,7 @@ def table(figures: Figures) -> Table:
         ("Time to decision", _spread(decided.time)),
         *([("  at peak", _spread(decided.time_at_peak))] if figures.plan.workload.bursts else []),
         ("  on fast series", _spread(decided.time_on_fast_series)),
+        *([("  on new hosts", _spread(decided.time_on_new_hosts))] if figures.change_ack else []),
         *((f"  {kind}", _spread(times)) for kind, times in decided.time_by_kind.items()),
         (
             "Required actions",
@@ -33,6 +34,7 @@ def table(figures: Figures) -> Table:
         ("  time", _spread(ingested.ack, "ms")),
         ("  longest gap", f"{ingested.longest_gap_s:.2f} s"),
         ("  generator's lateness", _spread(ingested.generator_lateness, "ms")),
+        *([("Changes acknowledged", _spread(figures.change_ack, "ms"))] if figures.change_ack else []),
         ("Leader changes", str(figures.leader_changes)),
         ("Ready", f"{_number(figures.ready_share, '.1%')} of status answers"),
     ]
@@ -74,6 +76,7 @@ def summary_line(figures: Figures) -> str:
         "events_per_cpu_s": _number(cost.events_per_cpu_s if cost else None, ".0f"),
         "rss_mb": _number(cost.peak_rss_bytes / 1e6 if cost else None, ".0f"),
         "leader_changes": figures.leader_changes,
+        "change_ack_p99_ms": _number(figures.change_ack.p99 * 1000 if figures.change_ack else None, ".1f"),
     }
     return " ".join(f"{name}={value}" for name, value in pairs.items())
 

@@ -66,14 +66,28 @@ def make_plan(
     events_per_s: float | None = None,
     storms: int | None = None,
     columns: bool = False,
+    changes_per_s: float = 0.0,
+    changes_per_patch: int = 1,
 ) -> Plan:
     flooding = scenario is Scenario.THROUGHPUT
     if columns and not flooding:
         raise InvalidInput("--columns is for the throughput scenario")
+    if changes_per_s and flooding:
+        raise InvalidInput(
+            "--churn needs traffic that keeps to a schedule, which the throughput scenario's does not"
+        )
     duration_s = duration_s or (20.0 if flooding else 120.0)
     storms = int(scenario.has_storm) if storms is None else storms
     bursts = tuple(Burst((number + 1 / 3) * duration_s / storms) for number in range(storms))
-    workload = Workload(seed, scale, duration_s, None if flooding else events_per_s, bursts=bursts)
+    workload = Workload(
+        seed,
+        scale,
+        duration_s,
+        None if flooding else events_per_s,
+        bursts=bursts,
+        changes_per_s=changes_per_s,
+        changes_per_patch=changes_per_patch,
+    )
     flood_per_s = max(0, (events_per_s or FLOOD_PER_S) - workload.event_rate) if flooding else 0
     return Plan(scenario, workload, reasoner, flood_per_s, columns)
 

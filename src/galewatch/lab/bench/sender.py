@@ -17,10 +17,12 @@ import uvloop
 from galewatch.client import Client
 from galewatch.client.access import Access
 from galewatch.errors import InvalidInput
-from galewatch.lab.bench.courier import ColumnCourier, Courier
+from galewatch.lab.bench.changer import Changer
+from galewatch.lab.bench.courier import ColumnCourier, Courier, PatchCourier
 from galewatch.lab.bench.producer import Flooder, Producer
 from galewatch.lab.check.client import listings
 from galewatch.lab.check.record import write_seen
+from galewatch.lab.fleet.churn import Churn
 from galewatch.lab.fleet.feed import Feed
 from galewatch.lab.fleet.script import Script
 from galewatch.lab.fleet.workload import Workload
@@ -54,9 +56,12 @@ class Job(msgspec.Struct, frozen=True):
     avoided: tuple[str, ...] = ()
 
 
-def producers(job: Job) -> Iterator[Producer]:
+def producers(job: Job) -> Iterator[Producer | Changer]:
     """This process's producers. A subject belongs to one producer, whatever the shards and processes."""
     script = Script(job.workload)
+    churn = Churn(script)
+    for lane in job.process.of(job.shard.of(list(range(len(churn.lanes))))):
+        yield Changer(lane, churn.lanes[lane])
     paced = max(PRODUCERS_MIN, round(PRODUCERS * job.workload.scale))
     flooders = FLOODERS * job.shard.count if job.flood_per_s else 0
     # Dealt out like cards, busiest first. The flood gets the subjects to which nothing happens.
@@ -68,7 +73,7 @@ def producers(job: Job) -> Iterator[Producer]:
         idle[[mark.subject for mark in script.marks]] = False
         owner[idle] = paced + rank[idle] % flooders
     for number in job.process.of(job.shard.of(np.unique(owner).tolist())):
-        make_feed = partial(Feed, script, owner == number, number)
+        make_feed = partial(Feed, script, owner == number, number, churn)
         if number < paced:
             yield Producer(number, job.workload, make_feed, number / paced)
         else:
@@ -76,9 +81,9 @@ def producers(job: Job) -> Iterator[Producer]:
             yield Flooder(number, job.workload, make_feed, offset, job.flood_per_s / flooders)
 
 
-async def send(job: Job, mine: list[Producer], start: float) -> None:
+async def send(job: Job, mine: list[Producer | Changer], start: float) -> None:
     access = Access.load(Path(job.client))
-    couriers: dict[int, Courier] = {}
+    couriers: list[tuple[int, Courier]] = []
     following = asyncio.create_task(_follow_machines(job, access.urls, couriers))
     with contextlib.suppress(TimeoutError):  # What is still unanswered then stays so in the record.
         async with (
@@ -90,17 +95,18 @@ async def send(job: Job, mine: list[Producer], start: float) -> None:
                 if job.columns and isinstance(producer, Flooder):
                     tasks.create_task(_send_columns(job, producer, start))
                 else:
-                    courier = Courier(session, _preference(job, access.urls, producer.number), producer.name)
-                    couriers[producer.number] = courier
+                    kind = PatchCourier if isinstance(producer, Changer) else Courier
+                    courier = kind(session, _preference(job, access.urls, producer.number), producer.name)
+                    couriers.append((producer.number, courier))
                     tasks.create_task(producer.run(courier, start))
     following.cancel()
 
 
-async def _follow_machines(job: Job, known: dict[str, str], couriers: dict[int, Courier]) -> None:
+async def _follow_machines(job: Job, known: dict[str, str], couriers: list[tuple[int, Courier]]) -> None:
     async for urls in listings(Path(job.client)):
         if urls != known:
             known = urls
-            for number, courier in couriers.items():
+            for number, courier in couriers:
                 courier.follow(_preference(job, urls, number))
 
 

@@ -34,6 +34,32 @@ class Inventory(msgspec.Struct, frozen=True):
     services: list[Service]
 
 
+class Removed(msgspec.Struct, frozen=True, omit_defaults=True):
+    hosts: list[str] = []
+    tenants: list[str] = []
+    services: list[str] = []
+
+    def of(self, type_: Literal["host", "tenant", "service"]) -> list[str]:
+        return {"host": self.hosts, "tenant": self.tenants, "service": self.services}[type_]
+
+
+class Patch(msgspec.Struct, frozen=True, omit_defaults=True):
+    hosts: list[Host] = []
+    tenants: list[Tenant] = []
+    services: list[Service] = []
+    remove: Removed = msgspec.field(default_factory=Removed)
+
+    @classmethod
+    def between(cls, old: Inventory, new: Inventory) -> "Patch":
+        parts = zip(msgspec.structs.astuple(old), msgspec.structs.astuple(new), strict=True)
+        given, gone = [], []
+        for before, after in parts:
+            known = {item.id: item for item in before}
+            given.append([item for item in after if known.pop(item.id, None) != item])
+            gone.append(list(known))
+        return cls(given[0], given[1], given[2], Removed(*gone))
+
+
 class Event(msgspec.Struct, gc=False):
     ts: float
     signal: str
@@ -159,6 +185,12 @@ class Configure(msgspec.Struct, frozen=True, tag="configure"):
     replaces: int
 
 
+class Change(msgspec.Struct, frozen=True, tag="change"):
+    patch: Patch
+    producer: str | None = None
+    seq: int = 0
+
+
 class NewGeneration(msgspec.Struct, frozen=True, tag="generation"):
     generation: int
 
@@ -191,7 +223,7 @@ class Report(msgspec.Struct, frozen=True, tag="report", gc=False):
 
 
 Order = Stop | Hold | SetMode | Approve | Resolve
-Note = Order | Claim | Result | Steps | Configure | NewGeneration | Join | Report
+Note = Order | Claim | Result | Steps | Configure | Change | NewGeneration | Join | Report
 """The entries, other than events, that the checker reads."""
 
 

@@ -49,6 +49,8 @@ class _Reading(NamedTuple):
     run: int = 0
     onset: int = 0
     """The position of the first sample of the run that brought the state about."""
+    borrowed: int = 0
+    """For the successor of an instance that left while firing: how many samples it is short of a run."""
 
 
 _SILENT = _Reading(State.UNKNOWN)
@@ -63,6 +65,9 @@ class SeriesHistory:
         self._window: list[Happened] = []
         self._silence: Happened | None = None
         self._folds = {condition: Fold(condition, self._happened) for condition in conditions}
+
+    def __contains__(self, condition: Condition) -> bool:
+        return condition in self._folds
 
     def __getitem__(self, condition: Condition) -> "Fold":
         return self._folds[condition]
@@ -132,6 +137,7 @@ class Fold:
         self._readings = [_Reading()]
         """Before the first thing that happened, and after each."""
         self._doubts, self._doubted_at = _NO_DOUBT, 0
+        self._predecessor: Fold | None = None
         self._doubts_at: dict[int, int] = {}
         """What they were at each deploy's notice."""
 
@@ -170,6 +176,8 @@ class Fold:
         The product need not keep track of a healthy series beyond its last few samples.
         """
         needed, first, end = self.condition.samples, bisect_left(self._happened, (date,)), len(self._happened)
+        if self._readings[-1].borrowed and self._predecessor:
+            return self._predecessor.has_run_since(date, surely)
         if surely and self.state is State.CLEAR:
             first = max(first, end - 1) if needed <= WINDOW else end
         for at in reversed(range(first, end)):
@@ -179,6 +187,11 @@ class Fold:
             if reading.says is self.state and reading.run >= needed:
                 return self._run_to(at)[-1].date >= date
         return False
+
+    def succeed(self, predecessor: "Fold") -> None:
+        """A new series counts as firing in that one's place, until it has as many samples as a run."""
+        self._predecessor = predecessor
+        self._readings[0] = _Reading(State.FIRING, onset=predecessor.onset, borrowed=self.condition.samples)
 
     def doubt(self, states: int, position: int) -> None:
         self._doubts |= states
@@ -205,6 +218,14 @@ class Fold:
             return _SILENT
         if what == "deploy":
             return _Reading(onset=position) if self.condition.reset_by_deploy else last
+        reading = self._after_sample(last, value, at)
+        if last.borrowed > 1:
+            return last._replace(says=reading.says, run=reading.run, borrowed=last.borrowed - 1)
+        if last.borrowed and not (reading.says is State.FIRING and reading.run >= self.condition.samples):
+            return reading._replace(state=State.CLEAR, onset=self._first_of_run(at))
+        return reading
+
+    def _after_sample(self, last: _Reading, value: float, at: int) -> _Reading:
         if self._fires[0] < value < self._fires[1]:
             says = State.FIRING
         elif self._clears[0] < value < self._clears[1]:

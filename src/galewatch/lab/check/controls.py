@@ -23,7 +23,8 @@ from galewatch.lab.check.api import (
     Steps,
     Stop,
 )
-from galewatch.lab.check.fleet import Epoch, Fleet, Subject
+from galewatch.lab.check.edits import Edits
+from galewatch.lab.check.fleet import Subject
 
 
 class Ordered(NamedTuple):
@@ -62,7 +63,7 @@ class Controls:
 
 
 class Orders:
-    def __init__(self, notes: list[tuple[int, Note]], epochs: list[Epoch]) -> None:
+    def __init__(self, notes: list[tuple[int, Note]], edits: Edits) -> None:
         self.all: list[Ordered] = []
         self.about: dict[str, list[Ordered]] = defaultdict(list)
         """The approvals, cancellations and resolutions of each action."""
@@ -75,7 +76,7 @@ class Orders:
         self._in_force: dict[object, Ordered] = {}
         self.results: dict[tuple[str, int], str] = {}
         """What executors reported of each action at each position."""
-        epoch, later = epochs[0], {epoch.position: epoch for epoch in epochs[1:]}
+        self._edits = edits
         keys: set[str] = set()
         generation = 0
         for position, note in notes:
@@ -83,15 +84,16 @@ class Orders:
                 if note.key in keys:
                     continue
                 keys.add(note.key)
-            if isinstance(note, Configure) and position in later:
-                for kind in sorted(later[position].policy.actions.keys() - epoch.policy.actions.keys()):
-                    self._switch(position, SetMode(kind, "shadow"), epoch.fleet)
-                epoch = later[position]
+            if isinstance(note, Configure):
+                for kind in sorted(
+                    edits.policy_at(position).actions.keys() - edits.policy_at(position - 1).actions
+                ):
+                    self._switch(position, SetMode(kind, "shadow"))
             elif isinstance(note, NewGeneration) and note.generation > generation:
                 generation = note.generation
-                self._switch(position, Stop(True), epoch.fleet)
+                self._switch(position, Stop(True))
             elif isinstance(note, Stop | Hold | SetMode):
-                self._switch(position, note, epoch.fleet)
+                self._switch(position, note)
             elif isinstance(note, Approve | Resolve):
                 self.all.append(Ordered(position, msgspec.structs.replace(note, key="")))
                 self.about[note.action].append(self.all[-1])
@@ -104,7 +106,7 @@ class Orders:
                     if step.outcome in ("void", "unsent"):
                         self._steps[step.action].append((position, step))
 
-    def _switch(self, position: int, logged: Stop | Hold | SetMode, fleet: Fleet) -> None:
+    def _switch(self, position: int, logged: Stop | Hold | SetMode) -> None:
         """An order that was refused is in the log too."""
         order = msgspec.structs.replace(logged, prefix=None, key="")
         switch: object
@@ -114,7 +116,7 @@ class Orders:
             case Hold():
                 subject = Subject(order.of, order.target)
                 switch, loosens, ends = (order.kind, subject), not order.held, not order.held
-                if order.held and not fleet.knows(subject):
+                if order.held and not self._edits.knows(subject, position):
                     return
             case SetMode():
                 switch, loosens, ends = ("mode", order.kind), order.mode != "shadow", False

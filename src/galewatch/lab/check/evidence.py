@@ -3,6 +3,7 @@
 Questions take `surely`. With it they ask what holds in spite of all doubts, and without it what may hold.
 """
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterator
@@ -11,9 +12,9 @@ from functools import partial
 import numpy as np
 
 from galewatch.lab.check.conditions import Fold, SeriesHistory, State
-from galewatch.lab.check.fleet import Epoch, Subject
+from galewatch.lab.check.fleet import Epoch, Fleet, Subject, Touched
 from galewatch.lab.check.log import Log
-from galewatch.lab.check.policy import Condition, Kind, Params, Premise, share_of
+from galewatch.lab.check.policy import Condition, Kind, Params, Policy, Premise, share_of
 from galewatch.lab.check.scan import Notice
 from galewatch.lab.check.versions import Release, Versions
 
@@ -28,21 +29,26 @@ def _is(fold: Fold, state: State, surely: bool) -> bool:
 
 class Evidence:
     def __init__(self, log: Log) -> None:
-        self.epoch = log.epochs[0]
+        self.epoch = Epoch(Fleet(log.inventory), log.edits.policy_at(0))
         self._log, self._series = log, log.series
-        self._listed = self._always_listed = log.series.within(self.epoch)
+        self._listed = log.series.within(self.epoch)
+        self._always_listed = self._listed.copy()
         self._conditions: dict[str, dict[Condition, None]] = defaultdict(dict)
         """For each signal, all that an action ever rests on. Each is folded from the start."""
-        for policy in log.policies:
+        for policy in log.edits.policies:
             for premise in (premise for kind in policy.actions.values() for premise in kind.when):
                 condition = policy.conditions[premise.condition]
                 self._conditions[condition.signal][condition] = None
         self._histories: dict[int, tuple[SeriesHistory, list[Subject]]] = {}
         self.ever_silent: set[Subject] = set()
         self._facts: dict[Subject, dict[str, tuple[float, float | None]]] = defaultdict(dict)
-        self._fact_notices: set[tuple[Subject, str, float, float | None]] = set()
+        self._fact_notices: dict[Subject, set[tuple[str, float, float | None]]] = defaultdict(set)
         self._versions: dict[str, Versions] = {}
-        self._waiting: list[Notice] = []
+        self._waiting: dict[Subject, list[Notice]] = defaultdict(list)
+        self._replaced: dict[tuple[Subject, int], dict[Condition, list[Fold]]] = {}
+        """For each release, by its position: the service's series then, under each condition in force."""
+        self._reshaped: dict[str, float] = {}
+        """When each service's instances last changed."""
 
     # What happens
 
@@ -68,14 +74,17 @@ class Evidence:
             return []
         subject = Subject(signal.of, getattr(event, signal.of))
         if not self.epoch.fleet.knows(subject):
-            self._waiting.append(notice)
+            self._waiting[subject].append(notice)
             return []
         date = min(event.ts, self._log.time_at(notice.position))
         if signal.role == "fact":
-            sent = subject, event.signal, event.ts, event.value
-            if sent in self._fact_notices or date < self._facts[subject].get(event.signal, (date,))[0]:
+            sent = event.signal, event.ts, event.value
+            if (
+                sent in self._fact_notices[subject]
+                or date < self._facts[subject].get(event.signal, (date,))[0]
+            ):
                 return []
-            self._fact_notices.add(sent)
+            self._fact_notices[subject].add(sent)
             self._facts[subject][event.signal] = date, event.value
             return [subject]
         release = Release(date, notice.position, event.text or "", "notice")
@@ -84,6 +93,7 @@ class Evidence:
         )
         if not is_news:
             return []
+        self._note_release(subject, release)
         resets = not self.versions(subject.id).echoes_rollback(release)
         for name, conditions in self._conditions.items():
             if any(condition.reset_by_deploy for condition in conditions):
@@ -91,32 +101,82 @@ class Evidence:
                     self.history(number)[0].deploy(
                         notice.position, date, redated.position if redated else None, resets
                     )
-        return [subject, *(Subject("host", host) for host in self.epoch.fleet.hosts_of[subject.id])]
+        return [subject, *(Subject("host", host) for host in self.epoch.fleet.hosts_of(subject.id))]
 
-    def enter(self, epoch: Epoch) -> list[Notice]:
-        """What has left is forgotten. Returns the notices that were waiting, to be taken again."""
-        before, time = self.epoch, self._log.time_at(epoch.position)
-        for service, version in before.fleet.version_of.items():
-            if service not in epoch.fleet.version_of:
-                self._versions.pop(service, None)
-            elif (new := epoch.fleet.version_of[service]) != version:
-                self.versions(service).add(Release(time, epoch.position, new, "inventory"))
-        self.epoch, self._listed = epoch, self._series.within(epoch)
-        self._always_listed = self._always_listed & self._listed
+    def _note_release(self, service: Subject, release: Release) -> None:
+        """Nothing is noted if the instances that it replaced may have been others."""
+        if self._reshaped.get(service.id, -math.inf) < release.date:
+            self._replaced[service, release.position] = {
+                condition: self._folds(name, service)
+                for name, condition in self.epoch.policy.conditions.items()
+                if condition in self._conditions[condition.signal]
+            }
+
+    def adopt(self, policy: Policy, position: int) -> None:
+        before, self.epoch = self.epoch.policy, self.epoch._replace(policy=policy)
+        self._listed = self._series.within(self.epoch)
+        self._always_listed &= self._listed
         self._histories = {number: kept for number, kept in self._histories.items() if self._listed[number]}
-        for subject in [subject for subject in self._facts if not epoch.fleet.knows(subject)]:
-            del self._facts[subject]
-        for condition in {*epoch.policy.conditions.values()} - {*before.policy.conditions.values()}:
+        for condition in {*policy.conditions.values()} - {*before.conditions.values()}:
             if condition in self._conditions[condition.signal]:
-                block = self._series.blocks[condition.signal, epoch.policy.signals[condition.signal].of]
+                block = self._series.blocks[condition.signal, policy.signals[condition.signal].of]
                 for number in filter(self.is_listed, block.numbers):
-                    self.history(number)[0][condition].doubt(State.UNKNOWN, epoch.position)
-        waiting, self._waiting = self._waiting, []
+                    self.history(number)[0][condition].doubt(State.UNKNOWN, position)
+
+    def follow(self, touched: Touched, position: int) -> list[Notice]:
+        """What has left is forgotten. Returns the notices that were waiting for what has joined."""
+        policy, time = self.epoch.policy, self._log.time_at(position)
+        left = self._series.named(touched.left, policy)
+        joined = self._series.named(touched.joined, policy)
+        self._listed[left] = self._always_listed[left] = False
+        self._listed[joined] = True
+        self._succeed(
+            [self._histories.pop(number) for number in left if number in self._histories], joined, position
+        )
+        for service, _ in touched.instances:
+            self._reshaped[service] = time
+        for service, old in touched.old_versions.items():
+            release = Release(time, position, self.epoch.fleet.services[service].version, "inventory")
+            self._versions.setdefault(service, Versions(old)).add(release)
+            self._note_release(Subject("service", service), release)
+        waiting = []
+        for of in self.epoch.fleet.ids:
+            for subject in (Subject(of, str(name)) for name in touched.left[of]):
+                self._facts.pop(subject, None)
+                self._fact_notices.pop(subject, None)
+                if of == "service":
+                    self._versions.pop(subject.id, None)
+            for name in touched.joined[of]:
+                waiting += self._waiting.pop(Subject(of, str(name)), [])
         return [notice for notice in waiting if time - self._log.time_at(notice.position) <= JOINS_WITHIN_S]
+
+    def _succeed(
+        self, left: list[tuple[SeriesHistory, list[Subject]]], joined: list[int], position: int
+    ) -> None:
+        """An instance that leaves while firing is succeeded by one that joins its service in the same change.
+
+        It is left open which, if several join, and whether that counts against its new host.
+        """
+        policy = self.epoch.policy
+        of_hosts = {
+            p.condition for kind in policy.actions.values() if kind.target == "host" for p in kind.when
+        }
+        for name, condition in policy.conditions.items():
+            gone: dict[Subject, list[Fold]] = defaultdict(list)
+            for history, subjects in left:
+                if len(subjects) > 1 and condition in history and history[condition].possible & State.FIRING:
+                    gone[subjects[0]].append(history[condition])
+            for service, folds in gone.items():
+                numbers = self._series.about(self.epoch, condition.signal, service)
+                heirs = [self.history(number)[0][condition] for number in numbers if number in joined]
+                for heir, fold in zip(heirs, itertools.cycle(folds)):
+                    heir.succeed(fold)
+                    if len(heirs) > len(folds) or name in of_hosts or fold.possible != State.FIRING:
+                        heir.doubt(State.CLEAR, position)
 
     def versions(self, service: str) -> Versions:
         if service not in self._versions:
-            self._versions[service] = Versions(self.epoch.fleet.version_of[service])
+            self._versions[service] = Versions(self.epoch.fleet.services[service].version)
         return self._versions[service]
 
     # Premises
@@ -200,18 +260,10 @@ class Evidence:
 
     def _held_before(self, premise: Premise, service: Subject, release: Release) -> set[bool]:
         """Both answers, if an edit or a late notice has left the product too little to tell by."""
-        condition, then = (
-            self.epoch.policy.conditions[premise.condition],
-            self._log.epoch_at(release.position),
-        )
-        if condition not in then.policy.conditions.values():
+        condition = self.epoch.policy.conditions[premise.condition]
+        if (folds := self._replaced.get((service, release.position), {}).get(condition)) is None:
             return {False, True}
-        numbers = self._series.about(then, condition.signal, service)
-        if not all(map(self.is_listed, numbers)):
-            return {False, True}
-        states = [
-            self.history(n)[0][condition].possible_before(release.date, release.position) for n in numbers
-        ]
+        states = [fold.possible_before(release.date, release.position) for fold in folds]
         wanted, too_few = _STATES[premise.state], share_of(premise.on_more_than, len(states))
         return {sum(s == wanted for s in states) > too_few, sum(bool(s & wanted) for s in states) > too_few}
 

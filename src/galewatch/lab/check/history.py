@@ -16,6 +16,7 @@ from galewatch.lab.check.record import (
     LogRead,
     OperatorRequest,
     OrderSent,
+    Patched,
     Reconfigured,
     Record,
 )
@@ -24,7 +25,7 @@ ENDED = ("done", "failed", "cancelled", "shadow")
 """`unknown` is not among them: it still blocks, and a late result may yet end it."""
 
 
-def acknowledgements(batch: Batch) -> list[Answer]:
+def acknowledgements(batch: Batch | Patched) -> list[Answer]:
     return sorted((answer for answer in batch.answers if answer.status == 200), key=lambda a: a.returned)
 
 
@@ -78,8 +79,10 @@ class History:
         orders = (sent for sent in record.all(OrderSent) if sent.status == 200)
         heads += [(sent.returned, self.ordered_at.get(sent.order, 0)) for sent in orders]
         heads += [
-            (each.answered, log.configured_at.get(each.replaces, 0)) for each in record.all(Reconfigured)
+            (each.answered, log.edits.configured_at.get(each.replaces, 0))
+            for each in record.all(Reconfigured)
         ]
+        heads += [(ack.returned, ack.first) for sent in record.all(Patched) for ack in acknowledgements(sent)]
         heads.sort()
         self._times = [time for time, _ in heads]
         self._heads = [0, *accumulate((head for _, head in heads), max)]

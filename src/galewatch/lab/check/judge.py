@@ -30,7 +30,7 @@ def judge(record: Record, workers: int = 1) -> Verdict:
     outages = Outages(record, stamps)
     replay = Replay(log, history, record.run.target == "shadow", findings)
     check_saved(record, log, history, findings)
-    check_once(record, log, history, findings)
+    check_once(record, log, history, replay.taken, findings)
     check_fresh(log, history, stamps, outages, findings)
     check_votes(log, history, replay.episodes, findings)
     check_one_history(record, log, history, outages, findings)

@@ -16,6 +16,7 @@ from galewatch.lab.check.record import (
     DecisionsRead,
     LogRead,
     OperatorRequest,
+    Patched,
     Record,
     StatusRead,
 )
@@ -65,7 +66,7 @@ def _check_needs(log: Log, history: History, needs: list[Need], outages: Outages
     for need in needs:
         start = log.time_at(need.position)
         # A hold-down counts only time known to have passed, so an outage within it prolongs it.
-        began = start - log.epoch_at(need.position).policy.hold_down_s if need.cause == "hold_down" else start
+        began = start - log.edits.policy_at(need.position).hold_down_s if need.cause == "hold_down" else start
         need.disturbed = not outages.majority(began, start + DECIDE_S)
         if need.required and not need.disturbed and start + DECIDE_S < outages.log_time_right_until:
             findings.expect(
@@ -159,8 +160,9 @@ def _refused(call: Call, since: float, prompt: bool) -> bool:
 
 
 def _check_errors(record: Record, findings: Findings) -> None:
-    calls = [seen for seen in record.seen if isinstance(seen, Call)]
-    for call in (*calls, *(answer for batch in record.all(Batch) for answer in batch.answers)):
+    calls: list[Call] = [seen for seen in record.seen if isinstance(seen, Call)]
+    calls += [answer for seen in record.seen if isinstance(seen, Batch | Patched) for answer in seen.answers]
+    for call in calls:
         if call.status >= 500:
             findings.expect(Check.FAILS_WITH_503, call.status == 503, lambda: f"{call}")
 

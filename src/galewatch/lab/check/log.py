@@ -3,12 +3,14 @@
 from bisect import bisect_left, bisect_right
 
 import numpy as np
+from numpy.typing import NDArray
 
-from galewatch.lab.check.api import Configure, Join, Note, Report, digest
+from galewatch.lab.check.api import Change, Configure, Join, Note, Report, digest
 from galewatch.lab.check.controls import Orders
-from galewatch.lab.check.fleet import Epoch, Fleet, Series
+from galewatch.lab.check.edits import Edits
+from galewatch.lab.check.fleet import Series
 from galewatch.lab.check.promises import Check, Findings
-from galewatch.lab.check.record import ActionRead, DecisionsRead, Reconfigured, Record
+from galewatch.lab.check.record import ActionRead, DecisionsRead, Record
 from galewatch.lab.check.scan import Columns, Notice, Wanted, scan
 from galewatch.lab.check.sieve import Sieve
 
@@ -23,23 +25,16 @@ class Log:
     def __init__(self, record: Record, workers: int, findings: Findings) -> None:
         self.head = 0
         self.notices: list[Notice] = []
-        self.epochs = [Epoch(0, Fleet(record.run.inventory), record.run.policy)]
-        self.configured_at: dict[int, int] = {}
-        """For each version of the policy and inventory, the position at which it was replaced."""
-        self._successors = {
-            change.replaces: (change.inventory and Fleet(change.inventory), change.policy)
-            for change in record.all(Reconfigured)
-        }
-        fleets = [self.epochs[0].fleet, *(fleet for fleet, _ in self._successors.values() if fleet)]
-        self.policies = [record.run.policy, *(policy for _, policy in self._successors.values() if policy)]
-        self.series = Series(fleets, self.policies)
+        self.inventory = record.run.inventory
+        self.edits = Edits(record)
+        self.series = Series(self.edits.patches, self.edits.policies)
         noticed = {
-            name for p in self.policies for name, signal in p.signals.items() if signal.role != "sample"
+            name for p in self.edits.policies for name, signal in p.signals.items() if signal.role != "sample"
         }
         # Entries are stamped in bulk, so times are kept only where they change.
         self._stamped_at = [0]
         self._stamps = [-np.inf]
-        sieve = Sieve(self.series, self.policies)
+        sieve = Sieve(self.series, self.edits.policies)
         sieve.keep_all(self._of_failed_actions(record))
         notes: list[tuple[int, Note]] = []
         is_event, lines, events = bytearray(1), bytearray(4), bytearray(4)  # These grow in place.
@@ -48,8 +43,7 @@ class Log:
                 continue
             if not self._extend(page, findings):
                 break
-            self._follow_edits(page)
-            sieve.add(page.samples, [epoch.position for epoch in self.epochs])
+            sieve.add(page.samples, self._follow_edits(page))
             self.notices += page.notices
             notes += page.notes
             is_event += page.is_event.data
@@ -57,7 +51,7 @@ class Log:
             events += page.event_hashes.data
         self.samples, self.may_lapse = sieve.finish(self._stamps[-1])
         self.first_heard = sieve.first_heard
-        self.orders = Orders(notes, self.epochs)
+        self.orders = Orders(notes, self.edits)
         self.reports = [(position, note) for position, note in notes if isinstance(note, Join | Report)]
         self.is_event = np.frombuffer(is_event, np.bool_)
         self._line_hashes = np.frombuffer(lines, np.uint32)
@@ -66,22 +60,19 @@ class Log:
     def _of_failed_actions(self, record: Record) -> list[int]:
         """The series of their targets. Even healthy samples tell when such an action may be taken again."""
         failed = {read.id for read in record.all(ActionRead) if read.view and read.view.state == "failed"}
-        reads, first = record.all(DecisionsRead), self.epochs[0]
-        return [
-            number
-            for action in (decision.action for read in reads for decision in read.decisions)
-            if action and action.id in failed and (subject := first.subject_of(action.kind, action.target))
-            for signal in first.policy.signals
-            for number in self.series.about(first, signal, subject)
-        ]
+        actions = (decision.action for read in record.all(DecisionsRead) for decision in read.decisions)
+        return self.series.of_id({action.target for action in actions if action and action.id in failed})
 
-    def _follow_edits(self, page: Columns) -> None:
+    def _follow_edits(self, page: Columns) -> NDArray[np.bool_]:
+        """Returns which series they start afresh, or put under other conditions."""
+        edited = np.zeros(self.series.count, np.bool_)
         for position, note in page.notes:
-            if isinstance(note, Configure) and note.replaces not in self.configured_at:
-                self.configured_at[note.replaces] = position
-                if note.replaces in self._successors:
-                    (fleet, policy), last = self._successors[note.replaces], self.epochs[-1]
-                    self.epochs.append(Epoch(position, fleet or last.fleet, policy or last.policy))
+            if isinstance(note, Configure | Change) and (done := self.edits.read(position, note)):
+                edit, touched = done
+                edited[slice(None) if edit.policy or not touched else self.series.named(touched.joined)] = (
+                    True
+                )
+        return edited
 
     def _extend(self, page: Columns, findings: Findings) -> bool:
         expected = np.arange(self.head + 1, self.head + 1 + len(page.positions))
@@ -98,9 +89,6 @@ class Log:
         self._stamps += page.times[steps > 0].tolist()
         self.head = int(expected[-1])
         return True
-
-    def epoch_at(self, position: int) -> Epoch:
-        return self.epochs[bisect_right(self.epochs, position, key=lambda epoch: epoch.position) - 1]
 
     def time_at(self, position: int) -> float:
         return self._stamps[bisect_right(self._stamped_at, max(position, 0)) - 1]

@@ -1,6 +1,6 @@
 """Finds the stretches of the log in which an action was right, and when a blocked one owed a page."""
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
@@ -127,15 +127,17 @@ class Needs:
                 case.met = None
             self._follow_block(case, [] if look_alike or shadowed else conflicts, time)
 
-    def close(self, position: int, everything: bool) -> None:
-        """Those that an edit has left with no kind or no target, or at the end of the log all."""
-        time, epoch = self._log.time_at(position), self._world.epoch
-        for (kind, subject), case in list(self._cases.items()):
-            if everything or epoch.subject_of(kind, subject.id) != subject:
+    def follows(self, subject: Subject) -> bool:
+        return any((kind, subject) in self._cases for kind in self._world.policy.kinds_on(subject.type))
+
+    def close(self, position: int, subject: Subject | None = None, staying: Container[str] = ()) -> None:
+        """Stops following one subject, or all, but for the kinds that are staying."""
+        time = self._log.time_at(position)
+        for key in [(kind, subject) for kind in self._world.policy.actions] if subject else list(self._cases):
+            if key[0] not in staying and (case := self._cases.pop(key, None)):
                 self._close(case.right, time)
                 self._close(case.met, time)
                 self._follow_block(case, [], time)
-                del self._cases[kind, subject]
 
     def _conflicts(self, name: str, subject: Subject, time: float) -> Iterator[Conflict]:
         for params in self._world.params(self._world.policy.actions[name], subject, time):

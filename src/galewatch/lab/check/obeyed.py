@@ -31,8 +31,8 @@ def check_obeyed(record: Record, log: Log, history: History, outages: Outages, f
             lambda: f"the target got {call}, which was claimed at {claim and log.time_at(claim)}",
         )
         decision, action = history.acts[call.id]
-        subject = log.epoch_at(decision.position).subject_of(action.kind, action.target)
-        if claim is not None and subject:
+        if claim is not None and (kind := log.edits.policy_at(decision.position).actions.get(action.kind)):
+            subject = Subject(kind.target, action.target)
             # A void attempt was claimed, so only what is in force at the next claim stops that one.
             since = decision.position if call.attempt == 1 else claim
             _check_claim(log, action, subject, since, claim, findings)
@@ -60,7 +60,7 @@ def _check_kept(record: Record, log: Log, history: History, findings: Findings) 
                 lambda: f"{sent} is at {position}, and {history.head_before(since)} had been seen before it",
             )
     for change in record.all(Reconfigured):
-        position = log.configured_at.get(change.replaces)
+        position = log.edits.configured_at.get(change.replaces)
         findings.expect(
             Check.ORDER_KEPT,
             position is not None and position > history.head_before(change.sent),

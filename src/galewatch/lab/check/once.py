@@ -8,17 +8,17 @@ from galewatch.lab.check.history import ENDED, History
 from galewatch.lab.check.log import LOG_TIME_ERROR_S, Log
 from galewatch.lab.check.promises import Check, Findings
 from galewatch.lab.check.record import ActionRead, Execute, OperatorRequest, Record, Settle
-from galewatch.lab.check.rules import rivals
+from galewatch.lab.check.rules import Taken
 
 
-def check_once(record: Record, log: Log, history: History, findings: Findings) -> None:
+def check_once(record: Record, log: Log, history: History, taken: list[Taken], findings: Findings) -> None:
     _check_identities(record, history, findings)
     calls: dict[str, list[Execute]] = defaultdict(list)
     for call in sorted(record.all(Execute), key=lambda call: call.time):
         calls[call.id].append(call)
     _check_calls(record, history, calls, findings)
     _check_states(record, log, history, calls, findings)
-    _check_effects(log, history, calls, findings)
+    _check_effects(log, taken, calls, findings)
 
 
 def _check_identities(record: Record, history: History, findings: Findings) -> None:
@@ -116,38 +116,34 @@ def _rehearsed(log: Log, history: History, id_: str) -> bool:
     return "shadow" in map(controls.mode, controls.modes)
 
 
-def _check_effects(log: Log, history: History, calls: dict[str, list[Execute]], findings: Findings) -> None:
-    effects: dict[Subject, list[tuple[Execute, float]]] = defaultdict(list)
+def _check_effects(log: Log, taken: list[Taken], calls: dict[str, list[Execute]], findings: Findings) -> None:
+    """In the order of their commits. The inventory at the later one says whether two actions are rivals."""
+    ran: dict[tuple[Subject, int], list[tuple[Execute, float]]] = defaultdict(list)
     fences: dict[Subject, int] = {}
-    epochs = {id_: log.epoch_at(decision.position) for id_, (decision, _) in history.acts.items()}
-    for id_, (_, action) in history.acts.items():
-        subject = epochs[id_].subject_of(action.kind, action.target)
-        if subject is None or id_ not in calls:
+    for one in taken:
+        if not (made := calls.get(one.action.id)):
             continue
-        used = [call.fence for call in calls[id_]]
-        before = fences.get(subject)
+        used, before = [call.fence for call in made], fences.get(one.subject)
         findings.expect(
             Check.FENCE_RISES,
             before is None or min(used) > before,
-            lambda: f"{id_} on {action.target} has fence {min(used)}, after {before}",
+            lambda: f"{one.action.id} on {one.subject.id} has fence {min(used)}, after {before}",
         )
-        fences[subject] = max(used)
-        effects[subject] += [(call, call.runs_until) for call in calls[id_] if call.runs_until is not None]
-
-    for subject, ran in effects.items():
-        for (earlier, end), (later, _) in pairwise(ran):
-            findings.expect(
-                Check.APART_AT_TARGET,
-                later.time - end >= epochs[later.id].policy.hold_down_s - 2 * LOG_TIME_ERROR_S,
-                lambda: f"{later} began {later.time - end:.3f} s after the end of {earlier}",
-            )
-        for call, end in ran:
-            for kind, rival in rivals(epochs[call.id], call.kind, subject):
-                for other, other_end in effects.get(rival, []):
-                    if history.acts[other.id][0].number > history.acts[call.id][0].number:
-                        continue  # The inventory at the later commit says whether they are rivals.
+        fences[one.subject] = max(used)
+        own = ran[one.subject, log.edits.incarnation(one.subject, one.position)]
+        for call, end in ((call, call.runs_until) for call in made if call.runs_until is not None):
+            for earlier, earlier_end in own[-1:]:
+                findings.expect(
+                    Check.APART_AT_TARGET,
+                    call.time - earlier_end
+                    >= log.edits.policy_at(one.position).hold_down_s - 2 * LOG_TIME_ERROR_S,
+                    lambda: f"{call} began {call.time - earlier_end:.3f} s after the end of {earlier}",
+                )
+            for kind, rival in one.rivals:
+                for other, other_end in ran.get((rival, log.edits.incarnation(rival, one.position)), []):
                     findings.expect(
                         Check.APART_AT_TARGET,
                         other.kind != kind or other_end <= call.time or end <= other.time,
                         lambda: f"{call} overlapped {other}",
                     )
+            own.append((call, end))

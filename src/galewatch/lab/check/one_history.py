@@ -7,7 +7,7 @@ final log, and that every request comes after all that was seen before it was ma
 from collections.abc import Callable
 
 from galewatch.lab.check.api import ActionState
-from galewatch.lab.check.history import ENDED, History
+from galewatch.lab.check.history import ENDED, History, acknowledgements
 from galewatch.lab.check.log import Log
 from galewatch.lab.check.outages import Outages
 from galewatch.lab.check.promises import Check, Findings
@@ -17,6 +17,7 @@ from galewatch.lab.check.record import (
     DecisionsRead,
     LogRead,
     OperatorRequest,
+    Patched,
     Record,
     StatusRead,
 )
@@ -125,6 +126,10 @@ def _check_writes(record: Record, history: History, findings: Findings) -> None:
     writes = [
         (min(a.invoked for a in b.answers), answer.first) for answer, b in history.acknowledged if b.count
     ]
+    for change in record.all(Patched):
+        writes += [
+            (min(a.invoked for a in change.answers), ack.first) for ack in acknowledgements(change)[:1]
+        ]
     first_asked: dict[str, float] = {}
     for request in sorted(record.all(OperatorRequest), key=lambda request: request.invoked):
         asked = first_asked.setdefault(request.key, request.invoked)

@@ -14,6 +14,7 @@ class Check(enum.Enum):
     ONE_POSITION = "P1", "Every acknowledgement of a batch names the same positions, and they are its alone"
     PRODUCER_ORDER = "P1", "A producer's batches are stored in the order of their numbers"
     NOTHING_EXTRA = "P1", "Every stored event belongs to a whole batch that was sent, stored once"
+    CHANGE_KEPT = "P1", "An acknowledged change of the inventory takes effect once, where its answer said"
     ORDER_KEPT = "P1", "An acknowledged order, policy or inventory is in the log, after all seen before it"
 
     ONE_PER_SLOT = "P2", "No two decisions share a slot or an action id"

@@ -21,7 +21,7 @@ import msgspec
 import zstandard
 
 from galewatch.errors import InvalidInput
-from galewatch.lab.check.api import ActionState, ControlsView, Decision, Inventory, Order, Status
+from galewatch.lab.check.api import ActionState, ControlsView, Decision, Inventory, Order, Patch, Status
 from galewatch.lab.check.policy import REFERENCE, Policy
 
 
@@ -61,6 +61,16 @@ class Batch(msgspec.Struct, frozen=True, tag="batch"):
     count: int
     digest: int
     """`api.batch_digest` of the body."""
+    answers: list[Answer]
+
+
+class Patched(msgspec.Struct, frozen=True, tag="patched"):
+    """A `PATCH /v1/inventory` and every try at it, answered or not. An answer's `first` is its position."""
+
+    producer: str
+    seq: int
+    scheduled: float
+    patch: Patch
     answers: list[Answer]
 
 
@@ -172,6 +182,7 @@ class Fault(msgspec.Struct, frozen=True, tag="fault", omit_defaults=True):
 
 Observation = (
     Batch
+    | Patched
     | LogRead
     | DecisionsRead
     | StatusRead

@@ -14,15 +14,16 @@ import itertools
 from collections.abc import Callable, Iterable
 from functools import partial
 
-from galewatch.lab.check.api import Action, Decision, Hold, Resolve, SetMode, Stop
+from galewatch.lab.check.api import Action, Decision, Hold, Patch, Resolve, SetMode, Stop
 from galewatch.lab.check.controls import Controls
-from galewatch.lab.check.fleet import Epoch, Subject
+from galewatch.lab.check.edits import Edit
+from galewatch.lab.check.fleet import Subject, subjects_in
 from galewatch.lab.check.history import ENDED, History
 from galewatch.lab.check.log import ROUNDING_S, Log
 from galewatch.lab.check.needs import Cause, Episode, Needs, OwedPage
-from galewatch.lab.check.policy import Budget, Rate
+from galewatch.lab.check.policy import Budget, Policy, Rate
 from galewatch.lab.check.promises import Check, Findings
-from galewatch.lab.check.rules import Taken
+from galewatch.lab.check.rules import Taken, rivals
 from galewatch.lab.check.scan import Notice
 from galewatch.lab.check.world import World
 
@@ -45,6 +46,7 @@ class _Step(enum.IntEnum):
 class Replay:
     def __init__(self, log: Log, history: History, shadow: bool, findings: Findings) -> None:
         self.wrong: dict[tuple[str, Subject, int], int] = {}
+        self.taken: list[Taken] = []
         self.episodes: dict[int, Episode] = {}
         """The one that each of the agent's actions belongs to, by the number of its decision."""
         self._log, self._history, self._shadow, self._findings = log, history, shadow, findings
@@ -64,8 +66,9 @@ class Replay:
     def _plan(self) -> None:
         for notice in self._log.notices:
             self._at(notice.position, _Step.EVENT, partial(self._notice, notice))
-        for epoch in self._log.epochs:
-            self._at(max(1, epoch.position), _Step.ORDER, partial(self._enter, epoch))
+        self._at(1, _Step.REVIEW, self._review_the_healthy)
+        for edit in self._log.edits.all:
+            self._at(edit.position, _Step.ORDER, partial(self._edit, edit))
         for position, order in self._log.orders.all:
             if isinstance(order, Stop | Hold | SetMode):
                 self._at(position, _Step.ORDER, partial(self._obey, order))
@@ -90,7 +93,7 @@ class Replay:
                 self._work_until(sample[0], _Step.EVENT)
                 self._sample(sample, lapses)
         self._work_until(horizon, max(_Step))
-        self.needs.close(horizon, everything=True)
+        self.needs.close(horizon)
 
     def _work_until(self, position: int, last: _Step) -> None:
         while self._agenda and self._agenda[0][:2] <= (position, last):
@@ -153,7 +156,7 @@ class Replay:
 
     def _notice(self, notice: Notice) -> None:
         world = self._world
-        known = notice.event.service in world.epoch.fleet.version_of
+        known = notice.event.service in world.epoch.fleet.services
         was_running = known and world.evidence.versions(str(notice.event.service)).latest.version
         subjects = world.evidence.notice(notice)
         for subject in subjects:
@@ -171,21 +174,49 @@ class Replay:
 
     # Orders
 
-    def _enter(self, epoch: Epoch) -> None:
+    def _edit(self, edit: Edit) -> None:
+        if edit.policy:
+            self._adopt(edit.policy)
+        if edit.patch:
+            self._apply(edit.patch)
+
+    def _adopt(self, policy: Policy) -> None:
         world = self._world
-        if epoch is not world.epoch:
-            world.ledger.enter(epoch)
-            for notice in world.evidence.enter(epoch):
-                self._notice(notice)
-            self.needs.close(self._position, everything=False)
-            for number, newest in self._lapsing.items():
-                self._watch(number, newest)
-            for subject in list(world.ledger.of):
-                self._review_soon([subject])
-                self._review_later(subject)
-        for kind in epoch.policy.actions.values():
+        self.needs.close(self._position, staying=policy.actions)
+        world.evidence.adopt(policy, self._position)
+        world.ledger.epoch = world.epoch
+        for number, newest in self._lapsing.items():
+            self._watch(number, newest)
+        for subject in list(world.ledger.of):
+            self._review_soon([subject])
+            self._review_later(subject)
+        self._review_the_healthy()
+
+    def _apply(self, patch: Patch) -> None:
+        world, fleet, named = self._world, self._world.epoch.fleet, subjects_in(patch)
+        near = {each for subject in named for each in world.ledger.near(subject)}
+        touched = fleet.apply(patch)
+        near.update(each for subject in named for each in world.ledger.near(subject))
+        for subject in named:
+            if not fleet.knows(subject):
+                world.ledger.forget(subject)
+                self.needs.close(self._position, subject)
+        for notice in world.evidence.follow(touched, self._position):
+            self._notice(notice)
+        # A change of a silent host's instances can put it back in service, or take it out.
+        hosts = {Subject("host", host) for _, host in touched.instances}
+        for host in sorted(hosts):
+            self._after_sign_of_life(host)
+        self._review_soon({*filter(self.needs.follows, [*named, *hosts])} | (near & self.needs.admissible))
+        self._review_the_healthy([*named, *hosts])
+        self._at(self._position, _Step.REVIEW, self._review_around)
+
+    def _review_the_healthy(self, among: list[Subject] | None = None) -> None:
+        """An action that rests only on clear conditions is needed before any event."""
+        fleet, policy = self._world.epoch
+        for kind in policy.actions.values():
             if not kind.undoes and all(premise.state == "clear" for premise in kind.when):
-                self._review_soon(epoch.fleet.subjects(kind.target))  # It is needed before any event.
+                self._review_soon(among or fleet.subjects(kind.target))
 
     def _obey(self, order: Stop | Hold | SetMode) -> None:
         self._controls = self._log.orders.at(self._position)
@@ -302,7 +333,9 @@ class Replay:
             conflict is None,
             lambda: f"{decision.label} breaks {conflict and conflict.name}: {conflict and conflict.why}",
         )
-        self._world.commit(taken := Taken(action, subject, self._position, self._time, by_operator))
+        apart = list(rivals(self._world.epoch, action.kind, subject))
+        self.taken.append(taken := Taken(action, subject, self._position, self._time, by_operator, apart))
+        self._world.commit(taken)
         self._review_around(subject)
         end = self._history.states.get(action.id)
         if self._shadow:
@@ -333,7 +366,7 @@ class Replay:
         if log.orders.cancelled(action.id, position):
             return True
         if self._controls.forbids(action.kind, taken.subject) or not self._history.awaits_approval(
-            log, decision, action, position
+            log, decision, action, position - 1
         ):
             return False
         # If the time allowed was changed while it waited, either will do.
@@ -380,8 +413,8 @@ class Replay:
         for subject in sorted(subjects):
             self._at(self._position, _Step.REVIEW, partial(self._review, subject, "unblocked", self._time))
 
-    def _review_around(self, subject: Subject) -> None:
-        """With its neighbours, or with all if one of the fleet's budgets has just filled up or come free."""
+    def _review_around(self, *subjects: Subject) -> None:
+        """With their neighbours, or with all if a budget of the fleet's has filled up or come free."""
         ledger, affected = self._world.ledger, self.needs.admissible
         budgets = (
             r for r in ledger.epoch.policy.rules.values() if isinstance(r, Budget) and r.per == "fleet"
@@ -391,8 +424,8 @@ class Replay:
             [ledger.has_room(rule, None, self._time) for rule in budgets],
         )
         if self._room == before:
-            affected = affected & ledger.neighbours(subject)
-        for each in sorted({subject, *affected}):
+            affected = affected & {each for subject in subjects for each in ledger.neighbours(subject)}
+        for each in sorted({*subjects, *affected}):
             self._review(each, "unblocked", self._time)
 
     def _review_later(self, subject: Subject) -> None:

@@ -23,6 +23,8 @@ class Taken:
     time: float
     by_operator: bool
     """Whether an operator asked for it, then or since."""
+    rivals: list[tuple[str, Subject]]
+    """The actions that could not run together with it, at its commit."""
     failed: bool = False
     """It started and failed, and nobody has resolved it."""
 
@@ -60,17 +62,14 @@ class Ledger:
         self.commits: dict[str, list[Taken]] = defaultdict(list)
         """Of each kind, oldest first, but for those that were cancelled."""
 
-    def enter(self, epoch: Epoch) -> None:
-        """A subject that leaves takes its past with it, but for what is unfinished or a person's wish."""
-        self.epoch = epoch
-        for subject, standing in self.of.items():
-            if not epoch.fleet.knows(subject):
-                self.of[subject] = Standing(standing.unfinished, vetoed=standing.vetoed)
-        for commits in self.commits.values():
-            commits[:] = [taken for taken in commits if epoch.fleet.knows(taken.subject)]
-        for holders in self.holding.values():
-            for target in [id_ for id_, taken in holders.items() if not epoch.fleet.knows(taken.subject)]:
-                self.maybe_over.discard(holders.pop(target))
+    def forget(self, subject: Subject) -> None:
+        """One that leaves takes its past with it, but for what is unfinished or a person's wish."""
+        if standing := self.of.get(subject):
+            self.of[subject] = Standing(standing.unfinished, vetoed=standing.vetoed)
+            for taken in standing.counted:
+                self.commits[taken.action.kind].remove(taken)
+                if self.holding[taken.action.kind].get(subject.id) is taken:
+                    self.maybe_over.discard(self.holding[taken.action.kind].pop(subject.id))
 
     def conflicts(self, kind: str, subject: Subject, params: Params, time: float) -> Iterator[Conflict]:
         for taken in self.of[subject].unfinished:
@@ -154,7 +153,7 @@ class Ledger:
     def _keep(self, rule: Keep, host: Subject) -> str | None:
         fleet = self.epoch.fleet
         for service in fleet.services_on[host.id]:
-            left = sum(other != host.id and self._in_service(other) for other in fleet.hosts_of[service])
+            left = sum(other != host.id and self._in_service(other) for other in fleet.hosts_of(service))
             if left < rule.hosts:
                 return f"it would leave {service} with {left} hosts in service"
         return None
@@ -165,6 +164,13 @@ class Ledger:
             for name, kind in self.epoch.policy.actions.items()
             if kind.target == "host" and not (kind.undoes or kind.stays_in_service)
         )
+
+    def near(self, subject: Subject) -> set[Subject]:
+        """The subjects whose conflicts a change of this one's place in the inventory can change."""
+        fleet = self.epoch.fleet
+        if subject.type != "service" or not fleet.knows(subject):
+            return self.neighbours(subject)
+        return fleet.sharing_a_service(subject, "host") | fleet.sharing_a_service(subject, "tenant")
 
     def neighbours(self, subject: Subject) -> set[Subject]:
         """The subjects whose conflicts an action on this one can change, the fleet's budgets apart."""

@@ -7,10 +7,11 @@ import numpy as np
 from galewatch.lab.check.history import History, acknowledgements
 from galewatch.lab.check.log import Log
 from galewatch.lab.check.promises import Check, Findings
-from galewatch.lab.check.record import Batch, Record
+from galewatch.lab.check.record import Batch, Patched, Record
 
 
 def check_saved(record: Record, log: Log, history: History, findings: Findings) -> None:
+    _check_changes(record, log, findings)
     unexplained = log.is_event.copy()
     last_seq: dict[str, int] = {}
     free_from = 1
@@ -45,6 +46,19 @@ def check_saved(record: Record, log: Log, history: History, findings: Findings) 
             start == end,
             lambda: f"the events from {start} to {end - 1} are no whole batch that is not stored elsewhere",
         )
+
+
+def _check_changes(record: Record, log: Log, findings: Findings) -> None:
+    for sent in record.all(Patched):
+        position = log.edits.patched_at.get((sent.producer, sent.seq))
+        for answer in acknowledgements(sent):
+            findings.expect(
+                Check.CHANGE_KEPT,
+                answer.first == position,
+                lambda: f"change {sent.seq} of {sent.producer} got {answer}, but takes effect at {position}",
+            )
+    for position in log.edits.unsent:
+        findings.expect(Check.NOTHING_EXTRA, False, lambda: f"nobody sent the change at {position}")
 
 
 def _in_doubt(batch: Batch) -> bool:

@@ -51,8 +51,9 @@ class Sieve:
     def keep_all(self, series: list[int]) -> None:
         self._whole[series] = True
 
-    def add(self, samples: Samples, edits: list[int]) -> None:
-        """`edits` are the positions of the policies and inventories so far."""
+    def add(self, samples: Samples, edited: NDArray[np.bool_]) -> None:
+        """`edited` marks the series that an edit has touched meanwhile, whose next samples matter too."""
+        self._calm[edited] = 0
         valued = ~np.isnan(samples["value"])
         np.minimum.at(self.first_heard, samples["series"][valued], samples["position"][valued])
         # Lay out each series' new samples behind its last few, so that a sample's predecessors are above it.
@@ -72,9 +73,8 @@ class Sieve:
             irregular |= (ts[new] == ts[new - back]) & (value[new] == value[new - back])
         after_silence = follows & (time[new] - np.minimum(ts, time)[new - 1] > self._silent_after_s)
         self._lapsing += [position[new[irregular]], position[new[after_silence] - 1]]
-        after_edit = np.searchsorted(edits, position[new]) > np.searchsorted(edits, position[new - 1]).clip(1)
         healthy = (self._healthy[own, 0] < value[new]) & (value[new] < self._healthy[own, 1])
-        unusual = new[irregular | after_silence | after_edit | ~healthy]
+        unusual = new[irregular | after_silence | edited[own] | ~healthy]
 
         # The row of each one's latest unusual sample, which for an earlier page lies above its series' rows.
         latest = np.full(len(rows), -2 * _LONG_AGO)

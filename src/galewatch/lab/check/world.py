@@ -15,7 +15,7 @@ from galewatch.lab.check.versions import Release
 class World:
     def __init__(self, log: Log, position: Callable[[], int]) -> None:
         self.evidence = Evidence(log)
-        self.ledger = Ledger(log.epochs[0], lambda host: self.evidence.is_silent(host, position()))
+        self.ledger = Ledger(self.evidence.epoch, lambda host: self.evidence.is_silent(host, position()))
 
     @property
     def epoch(self) -> Epoch:

@@ -4,10 +4,13 @@ Every line is first a fixed-width record padded with NUL bytes: a timestamp, the
 always sends, and a value from a table. Dropping the padding leaves compact JSON.
 """
 
+import math
+
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from galewatch.lab.fleet.churn import Churn
 from galewatch.lab.fleet.script import Mark, Script
 from galewatch.lab.fleet.series import Signal
 from galewatch.lab.fleet.workload import Floats, Ints
@@ -28,6 +31,12 @@ _ENDINGS = np.array([ending for palette in _PALETTES for ending in palette], "S8
 _NUMBERS = np.array([float(ending.rstrip(b"}\n") or "nan") for ending in _ENDINGS])
 _PALETTE_SIZE = np.array([len(palette) for palette in _PALETTES])
 _PALETTE_START = _PALETTE_SIZE.cumsum() - _PALETTE_SIZE
+_FORMS = {
+    Signal.HW_ERRORS: ',"host":"{}","signal":"hw_errors","value":',
+    Signal.QUOTA_USED: ',"tenant":"{}","signal":"quota_used","value":',
+    Signal.ERROR_RATE: ',"service":"{}","host":"{}","signal":"error_rate","value":',
+    Signal.LATENCY_MS: ',"service":"{}","host":"{}","signal":"latency_ms","value":',
+}
 _MILLISECONDS = np.array([f".{milliseconds:03}" for milliseconds in range(1000)], "S4")
 _ONCE = 1e12
 """The period of a mark, which is rendered as a series that sends one sample."""
@@ -36,45 +45,64 @@ _ONCE = 1e12
 class Feed:
     """The events of some subjects, in the order in which they happen. The same calls give the same bytes."""
 
-    def __init__(self, script: Script, subjects: NDArray[np.bool_], seed: int) -> None:
-        series = script.series
+    def __init__(
+        self, script: Script, subjects: NDArray[np.bool_], seed: int, churn: Churn | None = None
+    ) -> None:
+        """Its rows are the script's own series, then the churn's stints, then the marks."""
+        series, pace = script.series, script.series.pace
         mine = np.flatnonzero(subjects[series.subject])
+        stints = [stint for stint in churn.stints if subjects[stint.owner]] if churn else []
         marks = [mark for mark in script.marks if subjects[mark.subject]]
         self.events_per_beat = float((1 / series.period[mine]).sum())
         self._random = np.random.default_rng([script.workload.seed, 2, seed])
-        self._period = np.concatenate([series.period[mine], np.full(len(marks), _ONCE)])
-        self._phase = np.concatenate([series.phase[mine], series.pace.beats([m.time_s for m in marks])])
-        self._palette = np.concatenate([2 * series.signal[mine], np.full(len(marks), len(_PALETTES) - 1)])
-        self._sent = np.zeros(len(self._period), np.int64)
-        self._next_beat = self._phase.copy()
+        self._period = np.concatenate([series.period[mine], [s.period for s in stints], [_ONCE] * len(marks)])
+        self._phase = np.concatenate(
+            [series.phase[mine], [s.phase for s in stints], pace.beats([m.time_s for m in marks])]
+        )
+        palettes = [2 * stint.signal for stint in stints] + [len(_PALETTES) - 1] * len(marks)
+        self._palette = np.concatenate([2 * series.signal[mine], np.array(palettes, np.int64)])
 
-        texts = np.array(_series_texts(script, mine) + [_mark_text(script, mark) for mark in marks], "S")
+        moved_at = churn.moved_at if churn else {}
+        starts_s = [0.0] * len(mine) + [stint.start_s for stint in stints] + [0.0] * len(marks)
+        ends_s = [moved_at.get(number, math.inf) for number in mine.tolist()]
+        ends_s += [stint.end_s for stint in stints] + [math.inf] * len(marks)
+        self._sent = self._samples_before(pace.beats(starts_s), slice(None)).clip(0)
+        self._end_beat = np.where(np.isinf(ends_s), math.inf, pace.beats(ends_s))
+        self._next_beat = self._phase + self._sent * self._period
+
+        texts = np.array(
+            _series_texts(script, mine)
+            + [_FORMS[stint.signal].format(stint.subject, stint.host) for stint in stints]
+            + [_mark_text(script, mark) for mark in marks],
+            "S",
+        )
         self._lines = np.zeros(len(texts), [("s", "S16"), ("ms", "S4"), ("text", texts.dtype), ("end", "S8")])
         self._lines["text"] = texts
 
         # A sample is bad if an odd number of these edges are at or before it.
-        self._edges = np.sort(
-            np.array(
-                [
-                    row << 32 | edge
-                    for row, number in enumerate(mine.tolist())
-                    for span in script.bad.get(number, ())
-                    for edge in (span.start, span.stop)
-                ],
-                np.int64,
-            )
-        )
+        bad = [script.bad.get(number, []) for number in mine.tolist()] + [stint.bad for stint in stints]
+        edges = [
+            row << 32 | edge
+            for row, spans in enumerate(bad)
+            for span in spans
+            for edge in (span.start, span.stop)
+        ]
+        self._edges = np.sort(np.array(edges, np.int64))
         self._scripted = np.zeros(len(texts), np.bool_)
         self._scripted[self._edges >> 32] = True
+
+    def _samples_before(self, beats: Floats, rows: Ints | slice) -> Ints:
+        return np.asarray(np.ceil((beats - self._phase[rows]) / self._period[rows]), np.int64)
 
     def take(self, until_beat: float) -> tuple[Ints, Ints, Floats]:
         """The events before that beat which were not yet taken: the row, ending and beat of each."""
         due = np.flatnonzero(self._next_beat < until_beat)
         period, phase = self._period[due], self._phase[due]
-        sent = np.maximum(np.ceil((until_beat - phase) / period).astype(np.int64), self._sent[due])
+        end = self._end_beat[due]
+        sent = np.maximum(self._samples_before(np.minimum(until_beat, end), due), self._sent[due])
         counts = sent - self._sent[due]
         self._sent[due] = sent
-        self._next_beat[due] = phase + sent * period
+        self._next_beat[due] = np.where(end <= until_beat, math.inf, phase + sent * period)
 
         samples = np.arange(counts.sum()) + np.repeat(sent - counts.cumsum(), counts)
         beats = np.repeat(phase, counts) + samples * np.repeat(period, counts)
@@ -113,15 +141,9 @@ class Feed:
 
 def _series_texts(script: Script, numbers: Ints) -> list[str]:
     series, names = script.series, script.fleet.names
-    forms = {
-        Signal.HW_ERRORS: ',"host":"{}","signal":"hw_errors","value":',
-        Signal.QUOTA_USED: ',"tenant":"{}","signal":"quota_used","value":',
-        Signal.ERROR_RATE: ',"service":"{}","host":"{}","signal":"error_rate","value":',
-        Signal.LATENCY_MS: ',"service":"{}","host":"{}","signal":"latency_ms","value":',
-    }
     columns = (column[numbers].tolist() for column in (series.signal, series.subject, series.host))
     return [
-        forms[signal].format(names[subject], names[host])
+        _FORMS[signal].format(names[subject], names[host])
         for signal, subject, host in zip(*columns, strict=True)
     ]
 

@@ -4,7 +4,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from galewatch.lab.check.api import Host, Inventory, Service, Tenant
+from galewatch.lab.check.api import Host, Inventory, Patch, Removed, Service, Tenant
 from galewatch.lab.check.policy import (
     Budget,
     Condition,
@@ -62,6 +62,31 @@ def part_of(random: Random, whole: Inventory) -> Inventory:
     ]
     services = [service for service in services if service.hosts and random.random() < 0.9]
     return Inventory(hosts, whole.tenants, services) if services else whole
+
+
+def random_patch(random: Random, now: Inventory, whole: Inventory) -> Patch:
+    """One small change, within a larger inventory. Some do not fit the present one, and must be refused."""
+    host, tenant = random.choice(whole.hosts), random.choice(whole.tenants)
+    wanted = random.choice(whole.services)
+    service = next((service for service in now.services if service.id == wanted.id), None)
+    match random.choice(["move"] * 6 + ["scale", "version", "host", "host", "tenant", "remove", "retire"]):
+        case "move" if service and (free := [id_ for id_ in wanted.hosts if id_ not in service.hosts]):
+            hosts = [*random.sample(service.hosts, len(service.hosts) - 1), random.choice(free)]
+            return Patch(services=[replace(service, hosts=hosts)])
+        case "version" if service:
+            return Patch(services=[replace(service, version=f"v{random.randrange(5)}")])
+        case "host":
+            return Patch(hosts=[replace(host, rack=random.choice([host.rack, "r0"]))])
+        case "tenant":
+            return random.choice([Patch(tenants=[tenant]), Patch(remove=Removed(tenants=[tenant.id]))])
+        case "remove" if len(now.services) > 1:
+            return Patch(remove=Removed(services=[wanted.id]))
+        case "retire":
+            users = [service for service in now.services if host.id in service.hosts and len(service.hosts) > 1]
+            moved = [replace(each, hosts=[id_ for id_ in each.hosts if id_ != host.id]) for each in users]
+            return Patch(services=moved, remove=Removed(hosts=[host.id]))
+    hosts = random.sample(wanted.hosts, random.randint(1, len(wanted.hosts)))
+    return Patch(services=[replace(service or wanted, hosts=hosts, group=f"g{random.randrange(4)}")])
 
 
 def _ids(letter: str, count: int) -> list[str]:

@@ -39,6 +39,9 @@ class Workload(msgspec.Struct, frozen=True):
     bursts: tuple[Burst, ...] = ()
     showcase: bool = False
     """Adds the two incidents of `Script._showcase`."""
+    changes_per_s: float = 0.0
+    """To the inventory. `churn.py` says what they are."""
+    changes_per_patch: int = 1
 
     def __post_init__(self) -> None:
         free_from = 0.0
