@@ -9,7 +9,6 @@ from itertools import groupby
 from random import Random
 
 import msgspec
-import zstandard
 from msgspec.structs import replace
 
 from galewatch.cluster.config import ReasonerSettings
@@ -24,8 +23,6 @@ from galewatch.lab.fleet.random_policy import edited, part_of, random_inventory,
 from galewatch.lab.replay.rehearsal import ACTION_S, NAME, Rehearsal
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import parse_policy
-from galewatch.replica.beliefs import Beliefs
-from galewatch.replica.stances import Stances
 
 START = 1_799_100_000.0
 encode = msgspec.json.encode
@@ -81,7 +78,10 @@ class Recorded(Rehearsal):
             )
 
     def edit(self, policy=None, inventory=None):
-        version, patch = self._gate.world.version, inventory and api.Patch.between(self.fleet.inventory(), inventory)
+        version, patch = (
+            self._gate.world.version,
+            inventory and api.Patch.between(self.fleet.inventory(), inventory),
+        )
         packed = records.pack_patch(patch) if patch else b""
         self.order(records.Configure(version, NAME, policy and parse_policy(encode(policy)), "", packed))
         assert self._gate.world.version > version
@@ -91,7 +91,7 @@ class Recorded(Rehearsal):
 
     def change(self, patch):
         change = records.Change(records.pack_patch(patch), "churn", self.changes + 1)
-        refused, position = self.order(change).error, self.position
+        position, refused = self.position + 1, self.order(change).error
         self._show(position, type="change", patch=patch, producer=change.producer, seq=change.seq)
         answer = record.Answer("n1", self.time, self.time, 409 if refused else 200, position, 1)
         self.seen.append(record.Patched(change.producer, change.seq, self.time, patch, [answer]))

@@ -59,7 +59,9 @@ class Edits:
         if (put := self._puts.get(note.replaces)) is None:
             return None
         return Edit(
-            position, put.policy, Patch.between(self._fleet.inventory(), put.inventory) if put.inventory else None
+            position,
+            put.policy,
+            Patch.between(self._fleet.inventory(), put.inventory) if put.inventory else None,
         )
 
     def _patch(self, position: int, note: Change) -> Edit | None:

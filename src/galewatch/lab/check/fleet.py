@@ -79,11 +79,11 @@ class Fleet:
         for of, items in _items(patch).items():
             joined[of] += [item.id for item in items if item.id not in self.ids[of]]
             left[of] += [id_ for id_ in dict.fromkeys(patch.remove.of(of)) if id_ in self.ids[of]]
-        for host in patch.hosts:
-            self._unrack(host.id)
-            self.rack_of[host.id] = host.rack
-            self.hosts_in[host.rack].add(host.id)
-            self.services_on.setdefault(host.id, [])
+        for given in patch.hosts:
+            self._unrack(given.id)
+            self.rack_of[given.id] = given.rack
+            self.hosts_in[given.rack].add(given.id)
+            self.services_on.setdefault(given.id, [])
         for tenant in patch.tenants:
             self.services_for.setdefault(tenant.id, [])
         for id_, new in (

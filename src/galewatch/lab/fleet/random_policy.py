@@ -82,7 +82,9 @@ def random_patch(random: Random, now: Inventory, whole: Inventory) -> Patch:
         case "remove" if len(now.services) > 1:
             return Patch(remove=Removed(services=[wanted.id]))
         case "retire":
-            users = [service for service in now.services if host.id in service.hosts and len(service.hosts) > 1]
+            users = [
+                service for service in now.services if host.id in service.hosts and len(service.hosts) > 1
+            ]
             moved = [replace(each, hosts=[id_ for id_ in each.hosts if id_ != host.id]) for each in users]
             return Patch(services=moved, remove=Removed(hosts=[host.id]))
     hosts = random.sample(wanted.hosts, random.randint(1, len(wanted.hosts)))
