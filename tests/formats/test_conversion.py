@@ -11,10 +11,14 @@ import zstandard
 from msgspec.structs import replace
 
 from galewatch.cluster.config import Site
-from galewatch.errors import InvalidInput
+from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate.gate import Gate
+from galewatch.gate.history.files import Files
 from galewatch.gate.records import Approve, Claim, Stop, pack_record
+from galewatch.gate.server.handover import next_statement, write_first_seal
 from galewatch.log import records as log_records
+from galewatch.log.attestations import Attested
+from galewatch.log.disk import PARTIAL
 from galewatch.log.entries import Entry, Head, Kind
 from galewatch.migrate import history, start, state
 from galewatch.migrate.evidence import Recovered
@@ -85,7 +89,9 @@ def converted(folder, name, log=None):
     recovered = Recovered(
         failing, find_facts(folder / "data" / name, done.gate), asyncio.run(find_runs(done.gate, log))
     )
-    return Gate(state.convert(done, recovered, ACTUATOR).checkpoint())
+    gate = state.convert(done, recovered)
+    state.take_settings(gate, ACTUATOR)
+    return Gate(gate.checkpoint())
 
 
 def lose(part):
@@ -136,7 +142,8 @@ def test_a_checkpoint_and_the_whole_log_lead_to_the_same_state(folder):
         seen = gate.partition.seen
         failing = [seen.notices(service)[-1].failing for service in ("s24", "s25")]
         assert failing == [("service_errors",), ()]
-        return gate.memory, gate.arbiter.state, seen.tracks.by_series, seen.save().rows.tobytes()
+        tracks = msgspec.msgpack.encode(sorted(seen.tracks.by_series.items()))  # They hold NaNs.
+        return gate.memory, gate.arbiter.state, tracks, seen.save().rows.tobytes()
 
     assert parts(converted(folder, "n1")) == parts(converted(folder, "n4")) == parts(converted(folder, "n5"))
 
@@ -217,3 +224,22 @@ def test_a_folder_under_earlier_rules_is_refused_with_the_step_to_take(folder):
     path.write_bytes(zstandard.compress(msgspec.msgpack.encode(saved)))
     with pytest.raises(InvalidInput, match=r"version 3 .* on 0\.4\.0, run `galewatch policy apply`"):
         start.check(site)
+
+
+def test_a_member_proposes_its_own_seal_if_the_first_proposer_has_died(tmp_path):
+    class Repair:
+        async def content(self, name):
+            if found := Files(tmp_path).content(name):
+                return found
+            raise Unavailable("n1 may have it")
+
+        async def fetch_all(self, _names):
+            return True
+
+    gates_draft = tmp_path / "seals" / f"next{PARTIAL}"
+    gates_draft.parent.mkdir()
+    gates_draft.write_bytes(b"being copied in")
+    own = write_first_seal(tmp_path, Gate(), [], [])
+    assert gates_draft.read_bytes() == b"being copied in"
+    attested = Attested(votes={"n1": replace(own, snapshot="another")})
+    assert asyncio.run(next_statement("n2", attested, tmp_path, Files(tmp_path), Repair())).seal == own

@@ -3,11 +3,13 @@
     python -m tests.formats.upgrade DIR --release COMMIT [--scale 1] [--members 3]
 
 The release's own load, mock target and checker run throughout. It prints how long decisions took to resume,
-and exits with 1 if a decision changed or the checker objects.
+and exits with 1 if a decision changed or the checker finds an action that ran twice or an event
+that was lost. It judges the rest by the release's own rules, so those findings need reading.
 """
 
 import argparse
 import asyncio
+import json
 import os
 import subprocess
 import sys
@@ -23,6 +25,15 @@ from tests.programs import eventually
 
 GALEWATCH = sys.executable, "-m", "galewatch"
 AFTER_S = 60
+MUST_HOLD = {
+    "BATCH_KEPT",
+    "NOTHING_EXTRA",
+    "RUNS_ONCE",
+    "ATTEMPTS",
+    "ONLY_DECIDED",
+    "FENCE_RISES",
+    "STATE_IS_TRUE",
+}
 
 
 def check_out(release, folder):
@@ -69,6 +80,8 @@ def upgrade(folder, release, scale, seed, members, before_s):
                 cluster.start(name)
             cluster.wait_ready()
             ready_s, first = time.time() - restarted, eventually(new_actions, "a new action")[0]
+            for name in cluster.names[members:]:
+                cluster.start(name)
             write_seen(record, "faults", [Fault("upgrade", killed, time.time(), cluster.names)])
             print(f"Killed after {known} decisions, with {len(under_way)} actions claimed.")
             print(f"Ready after {ready_s:.1f} s. First new action after {first['time'] - restarted:.1f} s.")
@@ -78,7 +91,10 @@ def upgrade(folder, release, scale, seed, members, before_s):
         for name in cluster.running:
             cluster.kill(name)
     with released:
-        return subprocess.call([*GALEWATCH, "check", record])
+        verdict = subprocess.run([*GALEWATCH, "check", record, "--json"], capture_output=True, check=False)
+    broken = json.loads(verdict.stdout)["broken"]
+    print(f"The release's checker counts these as broken: {broken}")
+    return not MUST_HOLD.isdisjoint(broken)
 
 
 if __name__ == "__main__":

@@ -49,7 +49,8 @@ async def _convert(site: Site, client: LogClient) -> None:
     recovered = Recovered(
         await find_failing(old, client), find_facts(site.data, old), await find_runs(old, client)
     )
-    gate = state.convert(replayed, recovered, settings.reconcile(site, await asking))
+    gate = await asyncio.to_thread(state.convert, replayed, recovered)  # Meanwhile, late machines answer.
+    state.take_settings(gate, settings.reconcile(site, await asking))
     decisions = chain(history.decisions(site.data, replayed.stored_decisions), old.decisions)
     seal = write_first_seal(site.data, gate, decisions, _action_rows(list(replayed.ended.values())))
     log.info(

@@ -26,7 +26,7 @@ NOWHERE = "unknown"
 _PLACES_SHOWN = 5
 
 
-def convert(replayed: Replayed, recovered: evidence.Recovered, settings: Settings) -> Gate:
+def convert(replayed: Replayed, recovered: evidence.Recovered) -> Gate:
     """Votes and open slots are not kept: the replicas vote again.
 
     It decides nothing. Every target is due at the first step, when the arbiter has heard the evidence.
@@ -50,8 +50,7 @@ def convert(replayed: Replayed, recovered: evidence.Recovered, settings: Setting
     partition = PartitionState(observed, due=sorted(due), time=clock.time)
     saved = Checkpoint(2, world.pack(), memory, partition, ArbiterState(targets, cases))
     gate = Gate(msgspec.msgpack.encode(saved))
-    _take_settings(gate, settings)
-    _report(gate, old, bounded, settings)
+    _report(gate, old, bounded)
     return gate
 
 
@@ -88,7 +87,7 @@ def _pages(old: OldGate) -> PageState:
     return state
 
 
-def _take_settings(gate: Gate, settings: Settings) -> None:
+def take_settings(gate: Gate, settings: Settings) -> None:
     """0.4.0 did not log where a claim was sent. That is known only if every machine had the same actuator."""
     for name, value in settings.values.items():
         gate.arbiter.orders.obey(Setting(name, value, author=AUTHOR))
@@ -98,22 +97,28 @@ def _take_settings(gate: Gate, settings: Settings) -> None:
             note = "nobody knows which actuator it was sent to"
             lost = replace(act, state="unknown", actuator=NOWHERE, note=note)
             gate.arbiter.targets.put_act(replace(act, actuator=actuator) if actuator else lost)
+    for name, who in settings.disputes.items():
+        _stop(
+            gate,
+            f"the machines' cluster.json files disagree about the {name} ({who}). See `galewatch settings`",
+        )
 
 
-def _report(gate: Gate, old: OldGate, bounded: Bounded, settings: Settings) -> None:
+def _report(gate: Gate, old: OldGate, bounded: Bounded) -> None:
     if bounded.lowered:
         summary = f"The upgrade cut these down to their limits: {_some(bounded.lowered)}. Check the policy"
         gate.arbiter.pages.notify(Cause("upgrade limits", summary, {}))
-    doubts = [
-        f"the machines' cluster.json files disagree about the {name} ({who}). Check `galewatch settings`"
-        for name, who in settings.disputes.items()
-    ]
     if bounded.dropped:
-        doubts.append(f"the policy has lost what is beyond this release's limits: {_some(bounded.dropped)}")
+        _stop(gate, f"the policy has lost what is beyond this release's limits: {_some(bounded.dropped)}")
     if old.failed_at:
-        doubts.append(f"0.4.0's gate fails on the entry at position {old.failed_at[0]}")
-    if doubts:
-        gate.arbiter.orders.stop_unasked("upgrade", "at the upgrade, " + ". Also, ".join(doubts))
+        _stop(gate, f"0.4.0's gate fails on the entry at position {old.failed_at[0]}")
+
+
+def _stop(gate: Gate, cause: str) -> None:
+    """The reason of a stop that already stands is kept."""
+    earlier = gate.memory.controls.stop
+    also = f". It was also stopped by {earlier.author}: {earlier.reason}" if earlier else ""
+    gate.arbiter.orders.stop_unasked("upgrade", f"at the upgrade, {cause}{also}")
 
 
 def _some(places: list[str]) -> str:

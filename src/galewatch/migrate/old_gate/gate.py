@@ -8,6 +8,7 @@ from typing import Literal, cast
 import msgspec
 
 from galewatch.errors import InvalidInput
+from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
 from galewatch.gate.clock import Clock
 from galewatch.gate.history.rows import Row
@@ -218,7 +219,8 @@ class OldGate:
                 self._lifecycle.resolve(order)
             case Retract():
                 retract(self.seen, order.retraction, position)
-                memory.retractions.append(Retracted(position, order.retraction))
+                taken = Retraction(order.retraction.series, order.retraction.first, order.retraction.last)
+                memory.retractions.append(Retracted(position, taken))
                 del memory.retractions[:-RETRACTIONS_MAX]
                 memory.roster.end_sessions()
             case records.Grant():
