@@ -5,7 +5,6 @@ import contextlib
 import hmac
 from collections import Counter
 from dataclasses import dataclass
-from typing import get_args
 
 import msgspec
 
@@ -16,6 +15,7 @@ from galewatch.gate.records import SettingName
 from galewatch.migrate.start import POLL_S, SETTINGS, Written
 from galewatch.wire.link import Link
 
+_NAMES: tuple[SettingName, ...] = "actuator", "pager", "reasoner", "archive"
 PATIENCE_S = 4.0
 """How long a machine may start after the first three, and still have its file compared."""
 
@@ -48,7 +48,7 @@ async def ask_everyone(site: Site) -> dict[str, Written]:
 
 def reconcile(site: Site, answers: dict[str, Written]) -> Settings:
     settings = Settings({}, {})
-    for name in get_args(SettingName):
+    for name in _NAMES:
         had = {machine: _text(site, name, written) for machine, written in answers.items()}
         if usual := Counter(had.values()).most_common(1)[0][0]:
             settings.values[name] = usual
