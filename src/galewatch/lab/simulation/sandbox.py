@@ -104,7 +104,6 @@ def sandbox(timeline: Timeline, audit: Audit) -> Iterator[None]:
         "galewatch.wire.instances._live": _PerProcess(),
         "gc.freeze": lambda: None,
         "sys.setswitchinterval": lambda _: None,
-        "signal.setitimer": lambda *_: None,
         "galewatch.log.server.Folder": open_folder,
         "galewatch.log.server.DiskThread": lambda _: SimpleNamespace(run=current().in_thread),
         "galewatch.log.server.Member": AuditedMember,

@@ -74,6 +74,7 @@ def system_stage(timeline: Timeline) -> Iterator["SystemStage"]:
             stack.enter_context(context)
         # A short run would otherwise seldom make a seal, or leave a worker too far behind to read the log.
         stack.enter_context(mock.patch.object(fold, "SEAL_EVERY_S", rng.choice([1.0, 3.0, 10.0])))
+        stack.enter_context(mock.patch.object(fold, "PERIODS_APART_MAX", rng.choice([1, 1, 3])))
         stack.enter_context(mock.patch.object(worker, "REPLAY_POSITIONS_MAX", rng.choice([50, 1000, 10**6])))
         stack.enter_context(mock.patch.object(worker, "COMPARE_EVERY_S", rng.choice([0.5, 2.0])))
         # Nor would its few events ever be packed, read ahead, or dealt on another thread.
