@@ -195,10 +195,10 @@ BUGS = [
         {"self.memory = saved.memory": "self.memory = msgspec.structs.replace(saved.memory, requests={})"},
     ),
     Bug(
-        "skip the log after loading beliefs",
+        "start a session without the gate's evidence",
         "system",
-        "replica/worker.py",
-        {"        await self._replay(memory, update.index)\n": ""},
+        "replica/stances.py",
+        {"        self.beliefs.restore(opening.observed)\n": ""},
     ),
     Bug(
         "admit whoever gives a member's name",
@@ -251,8 +251,8 @@ BUGS = [
     Bug(
         "show a decision before two marks cover it",
         "disasters",
-        "gate/server/confirmer.py",
-        {"self._held[0] - 1 if self._held else self._index": "self._index"},
+        "gate/server/fold.py",
+        {"self.history.total - len(unreleased)": "self.history.total"},
     ),
     Bug(
         "never set an entry aside",

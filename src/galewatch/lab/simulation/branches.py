@@ -13,9 +13,9 @@ from galewatch.log.rejoin import Rejoin
 from galewatch.log.store import Store
 from galewatch.log.survey import Findings
 from galewatch.log.upkeep import Upkeep
-from galewatch.replica import deltas, memory
-from galewatch.replica.memory import Memory
+from galewatch.replica import deltas
 from galewatch.replica.shares import Share
+from galewatch.replica.stances import Stances
 
 Condition = Callable[..., object]
 
@@ -38,10 +38,10 @@ _BRANCHES: list[tuple[object, str, str, Condition | None]] = [
     (Upkeep, "discard", "log: a sealed segment was found damaged", None),
     (Upkeep, "_stored", "log: a segment was copied from a peer", lambda _, segments, error: not error),
     (Repair, "_fetch", "gate: a sealed file was asked of a peer", None),
-    (Memory, "start_from", "replicas: beliefs started from the gate's fold", None),
+    (Stances, "start_from", "replicas: beliefs started from the gate's fold", None),
     (Share, "take", "replicas: events came from a feeder", None),
     (deltas, "_install", "replicas: a belief was grafted or dropped", None),
-    (memory, "retract", "replicas: a retraction was applied", None),
+    (Stances, "_follow_patch", "replicas: a change of the inventory was followed", None),
 ]
 
 

@@ -37,6 +37,7 @@ class Changes:
 
     async def make_some(self) -> None:
         stage, timeline = self._stage, self._timeline
+        stage.clients.regroups = False
         await stage.demand("an acknowledgement", lambda: stage.takes_orders, timeline.now + RECOVERY_S)
         changes = [self._add, self._remove, self._replace, self._replace, self._heal, self._restart_all]
         for change in self._rng.sample(changes, 3):

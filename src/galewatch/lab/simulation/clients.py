@@ -7,23 +7,27 @@ import asyncio
 import contextlib
 import itertools
 import time
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
 from galewatch.client.access import Access
-from galewatch.lab.check.api import Decision, Host, Inventory, Service, Tenant, batch_digest
+from galewatch.errors import InvalidInput
+from galewatch.lab.check.api import Decision, Host, Inventory, Patch, Service, Tenant, batch_digest
 from galewatch.lab.check.client import TIMEOUT_S, RecordingClient
 from galewatch.lab.check.history import ENDED
 from galewatch.lab.check.live import ACTION_END_S
-from galewatch.lab.check.record import Answer, Batch, Call
+from galewatch.lab.check.record import Answer, Batch, Call, Patched
+from galewatch.lab.fleet.random_policy import random_patch
 from galewatch.lab.simulation.stage import PORT, Stage
 from galewatch.lab.simulation.timeline import Broken
 
 Read = TypeVar("Read", bound=Call)
+Item = TypeVar("Item", bound=Host | Tenant | Service)
 Event = dict[str, Any]
 
 CANARY = "canary"
@@ -36,13 +40,29 @@ INVENTORY = Inventory(
     [Tenant(tenant) for tenant in (*_TENANTS, CANARY)],
     [Service(f"s{n}", f"g{n % 3}", _TENANTS[n % 4], _HOSTS[n : n + 1 + n % 3], "v0") for n in range(6)],
 )
+_ROOM_TO_CHURN = Inventory(
+    INVENTORY.hosts,
+    INVENTORY.tenants,
+    [replace(service, hosts=_HOSTS[n : n + 6]) for n, service in enumerate(INVENTORY.services)],
+)
 _PAGE_ENTRIES = 100_000
 _SAMPLE_GAP_S = 1e-5
 """Samples of one series with the same time count as one."""
 
 
+def _patched(old: Inventory, patch: Patch) -> Inventory:
+    def merged(items: list[Item], given: list[Item], gone: list[str]) -> list[Item]:
+        return [item for item in {item.id: item for item in (*items, *given)}.values() if item.id not in gone]
+
+    return Inventory(
+        merged(old.hosts, patch.hosts, patch.remove.hosts),
+        merged(old.tenants, patch.tenants, patch.remove.tenants),
+        merged(old.services, patch.services, patch.remove.services),
+    )
+
+
 class Clients:
-    def __init__(self, stage: Stage, token: str, producers: Iterable[str] = "ab") -> None:
+    def __init__(self, stage: Stage, token: str, suffix: str = "") -> None:
         self._stage, self._timeline, self._rng = stage, stage.timeline, stage.timeline.rng
         access = Access({f"n{n}": f"http://127.0.0.{n}:{PORT}" for n in range(1, 255)}, token)
         self._access, self._session = access, access.session(TIMEOUT_S)
@@ -51,12 +71,17 @@ class Clients:
         self.hosts = stage.hosts
         """Those that they try."""
         self.troubled = True
+        self.regroups = True
+        """Whether a change of the inventory may add or empty a group."""
+        self._inventory = INVENTORY
         self.head = 0
         """The last position that was acknowledged."""
         self._seqs: dict[str, int] = {}
         self._versions = itertools.count(1)
         spawn = stage.spawn
-        self._writers = [*(spawn(self._produce(name)) for name in producers), spawn(self._operate())]
+        self._writers = [*(spawn(self._produce(name + suffix)) for name in "ab"), spawn(self._operate())]
+        if self._timeline.chance(0.5):
+            self._writers.append(spawn(self._churn("churn" + suffix)))
         self._readers = [spawn(self._follow()), spawn(self._probe())]
 
     def cancel(self) -> None:
@@ -94,7 +119,11 @@ class Clients:
 
     def _incident(self) -> list[Event]:
         rng = self._rng
-        service, host, tenant = rng.choice(INVENTORY.services), rng.choice(_HOSTS[:8]), rng.choice(_TENANTS)
+        service, host, tenant = (
+            rng.choice(self._inventory.services),
+            rng.choice(_HOSTS[:8]),
+            rng.choice(_TENANTS),
+        )
         bad, run = rng.random() < 0.6, rng.choice([1, 3, 3, 3])
         errors = [
             {"service": service.id, "host": one, "signal": "error_rate", "value": 0.1 * bad}
@@ -131,23 +160,51 @@ class Clients:
         batch = Batch(producer, seq, time.time(), len(events), batch_digest(body), [])
         self.recorder.seen.append(batch)
         for _ in range(1 + self._timeline.chance(0.1)):
-            answer = await self.insist(partial(self._post, batch, body))
+            answer = await self.insist(partial(self._deliver, "POST", "events", batch, body))
             if answer.status != 200:
                 raise Broken(f"a good batch was refused: {seq} of {producer} got {answer}")
             self.head = max(self.head, answer.first + answer.count - 1)
 
-    async def _post(self, batch: Batch, body: bytes, machine: str) -> Answer:
-        url = f"{self._access.urls[machine]}/v1/events?producer={batch.producer}&seq={batch.seq}"
+    async def _deliver(
+        self, method: str, path: str, batch: Batch | Patched, body: bytes, machine: str
+    ) -> Answer:
+        url = f"{self._access.urls[machine]}/v1/{path}?producer={batch.producer}&seq={batch.seq}"
         invoked, status, stored = time.time(), 0, dict[str, int]()
         patience = aiohttp.ClientTimeout(self._timeline.between(0.5, 4))
         try:
-            async with self._session.post(url, data=body, timeout=patience) as response:
+            async with self._session.request(method, url, data=body, timeout=patience) as response:
                 stored, status = await response.json() if response.status == 200 else {}, response.status
         except (aiohttp.ClientError, TimeoutError):
             pass
         finally:
-            batch.answers.append(Answer(machine, invoked, time.time(), status, **stored))
+            first, count = (
+                stored.get("first") or stored.get("position", 0),
+                stored.get("count", status == 200),
+            )
+            batch.answers.append(Answer(machine, invoked, time.time(), status, first, int(count)))
         return batch.answers[-1]
+
+    # The inventory
+
+    async def _churn(self, producer: str) -> None:
+        pace_s, seq = self._timeline.between(0.2, 3.0), 1
+        while self.troubled:
+            await asyncio.sleep(self._rng.expovariate(1 / pace_s))
+            patch = random_patch(self._rng, self._inventory, _ROOM_TO_CHURN)
+            if self._is_disruptive(patch):
+                continue
+            self.recorder.seen.append(sent := Patched(producer, seq, time.time(), patch, []))
+            body = msgspec.json.encode(patch)
+            if (await self.insist(partial(self._deliver, "PATCH", "inventory", sent, body))).status == 200:
+                self._timeline.marks["inventory: a change was made"] += 1
+                self._inventory, seq = _patched(self._inventory, patch), seq + 1
+
+    def _is_disruptive(self, patch: Patch) -> bool:
+        """The operator's targets stay, so that a request that is sent again is not refused."""
+        groups = {service.id: service.group for service in INVENTORY.services}
+        regroups = patch.remove.services or any(one.group != groups[one.id] for one in patch.services)
+        gone = patch.remove.tenants or set(patch.remove.hosts) & set(_HOSTS[:8])
+        return bool(gone or (regroups and not self.regroups))
 
     # Readers
 
@@ -196,13 +253,13 @@ class Clients:
 
     # The operator
 
-    async def order(self, method: str, path: str, body: object = None) -> Any:
+    async def order(self, method: str, path: str, body: object = None, may_refuse: bool = False) -> Any:
         """Makes a request that is safe to repeat, until it is answered."""
         while True:
             url = f"{self._access.urls[self._choose_host()]}/v1/{path}"
             with contextlib.suppress(aiohttp.ClientError, TimeoutError):
                 async with self._session.request(method, url, json=body) as response:
-                    if response.status == 200:
+                    if response.status == 200 or (may_refuse and response.status == 400):
                         return await response.json()
                     if response.status != 503:
                         raise Broken(f"an order was refused: {method} {path}: {await response.text()}")
@@ -224,5 +281,9 @@ class Clients:
                 target=target,
                 prefix=self.head // 2 if self._timeline.chance(0.2) else self.head,
             )
-            for _ in range(rng.randint(1, 2)):
-                await self.insist(request)
+            try:
+                for _ in range(rng.randint(1, 2)):
+                    await self.insist(request)
+            except InvalidInput as refusal:
+                if "set aside" not in str(refusal):
+                    raise

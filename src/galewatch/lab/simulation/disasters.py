@@ -178,11 +178,11 @@ class Disasters:
 
     async def _stay_stopped_and_resume(self) -> None:
         stage = self._stage
-        calls = stage.calls_made
+        calls = stage.faults.calls_begun
         await self._nemesis.await_recovery()
         self._note_losses()
         await asyncio.sleep(self._timeline.between(2, 10))
-        if stage.calls_made > calls or not (await stage.clients.order("GET", "controls"))["stop"]:
+        if stage.faults.calls_begun > calls or not (await stage.clients.order("GET", "controls"))["stop"]:
             raise Broken("the agent went on after a disaster, though nobody had resumed it")
         await stage.clients.order("POST", "resume", {})
 

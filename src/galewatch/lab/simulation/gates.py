@@ -53,8 +53,8 @@ class GateAudit:
         with mock.patch.object(Fold, "apply", sampled):
             yield
 
-    def check(self, entries: list[Entry], set_aside: list[int]) -> Gate:
-        """Folds the log again, in other chunks and through checkpoints. Returns the gate at its end."""
+    def check(self, entries: list[Entry], set_aside: list[int]) -> None:
+        """Folds the log again, in other chunks and through checkpoints."""
         gate, rng = Gate(), self._timeline.rng
         for index in [*sorted(self._samples), entries[-1].index]:
             before, captured = gate.checkpoint(), gate.capture()
@@ -75,7 +75,6 @@ class GateAudit:
                     )
             if self._timeline.chance(_SAMPLED_SHARE):
                 gate = Gate(true)
-        return gate
 
 
 def entries_set_aside(entries: list[Entry]) -> list[int]:

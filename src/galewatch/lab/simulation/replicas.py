@@ -1,4 +1,4 @@
-"""The replicas' invariants, against one replica that reads the whole log and never fails.
+"""The replicas' invariants, against one gate that reads the whole log and never fails.
 
 - Whenever a worker reports a prefix, it believes just what that prefix says, however it was rebuilt.
 - No proposal stands at a prefix that holds a fact which explains its symptom.
@@ -9,16 +9,14 @@ from collections import defaultdict
 from collections.abc import Iterator
 from unittest import mock
 
-import msgspec
-
 from galewatch.evidence import premises
+from galewatch.gate.gate import Gate
 from galewatch.gate.records import Report, unpack_record
 from galewatch.lab.simulation.process import current
 from galewatch.lab.simulation.timeline import Broken, Timeline
 from galewatch.log.entries import Entry, Kind
-from galewatch.policy.world import Need, World
+from galewatch.policy.world import Need
 from galewatch.replica.beliefs import Beliefs
-from galewatch.replica.memory import Memory
 from galewatch.replica.reasoner import Seat
 from galewatch.replica.stances import Stances
 
@@ -45,7 +43,7 @@ class ReplicaAudit:
             if self._timeline.chance(_SAMPLED_SHARE) and not current().host.outsider:
                 world = stances._world
                 self._samples[stances.prefix] += [
-                    (worker, need, _claims(stances._beliefs, need))
+                    (worker, need, _claims(stances.beliefs, need))
                     for kind, action in world.policy.actions.items()
                     for target in sorted(world.targets[action.target])
                     if not action.undoes and stances._seats(need := Need(kind, target))
@@ -55,20 +53,27 @@ class ReplicaAudit:
         with mock.patch.object(Stances, "report", sampled):
             yield
 
-    def check(self, entries: list[Entry], world: World, set_aside: list[int]) -> None:
-        standing, memory = _standing_proposals(entries), Memory(world, 0, world.groups)
+    def check(self, entries: list[Entry], set_aside: list[int]) -> None:
+        standing, gate = _standing_proposals(entries), Gate()
         for entry in entries[1:]:
-            blank = msgspec.structs.replace(entry, kind=Kind.TICK, payload=b"")
-            memory.replay([blank if entry.index in set_aside else entry])
+            gate.set_aside(entry) if entry.index in set_aside else gate.apply([entry])
+            if entry.last not in self._samples and not standing.get(entry.last):
+                continue
+            beliefs = Beliefs(gate.world, 0)
+            beliefs.seen = gate.partition.seen
             for worker, need, claims in self._samples.pop(entry.last, ()):
                 self._timeline.marks["replicas: beliefs were compared"] += 1
-                if claims != (true := _claims(memory.beliefs, need)):
+                if claims != (true := _claims(beliefs, need)):
                     raise Broken(
                         f"beliefs differ: at {entry.last} {worker} believes {claims}, and not {true}"
                     )
             for worker, need in standing.pop(entry.last, ()):
                 # Until its session ended, a worker may have had events from an entry that was then set aside.
-                if not set_aside and premises.explaining_fact(need, memory.beliefs.seen)[0] is not None:
+                if (
+                    not set_aside
+                    and gate.world.knows(need)
+                    and premises.explaining_fact(need, beliefs.seen)[0] is not None
+                ):
                     raise Broken(
                         f"a prefix was restamped: {worker} stands by {need} at {entry.last}, "
                         "though a fact explains it there"

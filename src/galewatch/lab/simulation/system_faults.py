@@ -40,6 +40,8 @@ class SystemFaults:
         self.ambush_share = self._rng.choice([0, 0.1, 0.4])
         self.retracts_premises = self._timeline.chance(0.25)
         """Otherwise only evidence that no action reads is retracted."""
+        self.calls_begun = 0
+        """By executors, of which one may then be paused for long before its call goes out."""
         self._callers: list[Process] = []
         """The executors that are in a call."""
         self._change: asyncio.Task[object] | None = None
@@ -134,7 +136,8 @@ class SystemFaults:
                 [rng.randint(1, clients.head), rng.choice([rng.randint(1, clients.head), clients.head])]
             )
             self._timeline.mark("fault: evidence retracted", f"{subject} from {first} to {last}")
-            await clients.order("POST", "retractions", {**subject, "first": first, "last": last})
+            retraction = {**subject, "first": first, "last": last}
+            await clients.order("POST", "retractions", retraction, may_refuse="service" in subject)
 
     @contextlib.contextmanager
     def ambushing(self) -> Iterator[None]:
@@ -145,6 +148,7 @@ class SystemFaults:
             process = current()
             if process.host.outsider:
                 self._timeline.after(0, _fail, f"an outsider acted: {process.host} sent {attempt.id}")
+            self.calls_begun += 1
             await self._ambush("before")
             self._callers.append(process)
             try:

@@ -48,6 +48,7 @@ _BLIND_TO_RETRACTIONS = {
     Check.ADMISSIBLE_AT_PREFIX.name,
     Check.ADMISSIBLE_AT_CLAIM.name,
     Check.LOOK_ALIKE.name,
+    Check.ONLY_LOOK_ALIKES.name,
     Check.NEED_DECIDED.name,
 }
 """The checker counts evidence that was retracted, so these say nothing once a premise has been."""
@@ -72,10 +73,9 @@ def system_stage(timeline: Timeline) -> Iterator["SystemStage"]:
             stage.faults.ambushing(),
         ):
             stack.enter_context(context)
-        # A short run would otherwise seldom make a seal, or leave a worker too far behind to read the log.
+        # A short run would otherwise seldom make a seal, or compare beliefs.
         stack.enter_context(mock.patch.object(fold, "SEAL_EVERY_S", rng.choice([1.0, 3.0, 10.0])))
         stack.enter_context(mock.patch.object(fold, "PERIODS_APART_MAX", rng.choice([1, 1, 3])))
-        stack.enter_context(mock.patch.object(worker, "REPLAY_POSITIONS_MAX", rng.choice([50, 1000, 10**6])))
         stack.enter_context(mock.patch.object(worker, "COMPARE_EVERY_S", rng.choice([0.5, 2.0])))
         # Nor would its few events ever be packed, read ahead, or dealt on another thread.
         stack.enter_context(mock.patch("galewatch.evidence.samples.PACKED_ROWS_MIN", 10))
@@ -104,7 +104,6 @@ class SystemStage(Stage):
             SystemFaults(self),
         )
         self.folder, self._record = folder, folder / "record"
-        self.targets: list[MockTarget] = []
         self._restores = 0
         for _ in range(rng.choice([0, 0, 0, 0, 1, ZONES])):
             self.configured.append(self.new_machine(len(self.configured) % ZONES, holds_log=False))
@@ -115,10 +114,6 @@ class SystemStage(Stage):
         )
         (folder / "policy.yaml").write_bytes(default_policy_text())
         (folder / "inventory.json").write_bytes(msgspec.json.encode(INVENTORY))
-
-    @property
-    def calls_made(self) -> int:
-        return sum(len(target.executes) for target in self.targets)
 
     def data(self, host: Host) -> Path:
         return self.folder / "data" / host.name
@@ -151,7 +146,7 @@ class SystemStage(Stage):
         self.audit.rewind(index)
         self.gates.forget()
         self.replicas.forget()
-        self.clients = Clients(self, self.cluster.token, [f"{name}{self._restores}" for name in "ab"])
+        self.clients = Clients(self, self.cluster.token, suffix=str(self._restores))
         for host in self.hosts:
             host.start()
 
@@ -185,7 +180,6 @@ class SystemStage(Stage):
                 quirks=quirks,
                 seed=seed,
             )
-            self.targets.append(target)
             host.programs[f"target {port}"] = partial(_open, target)
         host.start()
         self.clients = Clients(self, self.cluster.token)
@@ -238,7 +232,8 @@ class SystemStage(Stage):
         else:
             seen = [*targets.seen, *clients.recorder.seen, *outages]
             self._judge(record.Record(targets.run, seen, pages), bool(set_aside))
-        self.replicas.check(entries, self.gates.check(entries, set_aside).world, set_aside)
+        self.gates.check(entries, set_aside)
+        self.replicas.check(entries, set_aside)
         self._count_records()
 
     def _judge(self, seen: record.Record, set_aside: bool) -> None:
