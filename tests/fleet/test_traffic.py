@@ -23,8 +23,8 @@ LIMITS = {
 }
 
 
-def render(script, step_s, until_s):
-    feed = Feed(script, np.ones(len(script.fleet.names), bool), seed=0)
+def render(script, step_s, until_s, churn=None):
+    feed = Feed(script, np.ones(len(script.fleet.names), bool), seed=0, churn=churn)
     pace, body = script.series.pace, []
     for time_s in np.arange(step_s, until_s + step_s / 2, step_s):
         rows, endings, beats = feed.take(float(pace.beats(time_s)))

@@ -32,7 +32,7 @@ def judge(record: Record, workers: int = 1) -> Verdict:
     check_saved(record, log, history, findings)
     check_once(record, log, history, replay.taken, findings)
     check_fresh(log, history, stamps, outages, findings)
-    check_votes(log, history, replay.episodes, findings)
+    check_votes(log, history, replay.checks.episodes, findings)
     check_one_history(record, log, history, outages, findings)
     check_live(record, log, history, replay.needs.all, outages, findings)
     check_obeyed(record, log, history, outages, findings)
@@ -49,5 +49,5 @@ def judge(record: Record, workers: int = 1) -> Verdict:
         prefix_ages=[prefix_age(log, decision) for decision in history.decisions if decision.supporters],
         needs=replay.needs.all,
         look_alikes=len(replay.needs.look_alikes),
-        wrong=sorted(replay.wrong.values()),
+        wrong=sorted(replay.checks.wrong.values()),
     )

@@ -1,4 +1,4 @@
-"""Replays evidence and decisions in log order: judges each action, and finds what was right when.
+"""Replays evidence and decisions in log order: has each action judged, and finds what was right when.
 
 At one position things happen in the order of `_Step`. A need is open exactly while its action is
 admissible, compatible and no look-alike, so every subject is looked at again whenever one of these
@@ -14,13 +14,14 @@ import itertools
 from collections.abc import Callable, Iterable
 from functools import partial
 
+from galewatch.lab.check.actions import ActionChecks
 from galewatch.lab.check.api import Action, Decision, Hold, Patch, Resolve, SetMode, Stop
 from galewatch.lab.check.controls import Controls
 from galewatch.lab.check.edits import Edit
 from galewatch.lab.check.fleet import Subject, subjects_in
 from galewatch.lab.check.history import ENDED, History
 from galewatch.lab.check.log import ROUNDING_S, Log
-from galewatch.lab.check.needs import Cause, Episode, Needs, OwedPage
+from galewatch.lab.check.needs import Cause, Needs, OwedPage
 from galewatch.lab.check.policy import Budget, Policy, Rate
 from galewatch.lab.check.promises import Check, Findings
 from galewatch.lab.check.rules import Taken, rivals
@@ -45,14 +46,14 @@ class _Step(enum.IntEnum):
 
 class Replay:
     def __init__(self, log: Log, history: History, shadow: bool, findings: Findings) -> None:
-        self.wrong: dict[tuple[str, Subject, int], int] = {}
         self.taken: list[Taken] = []
-        self.episodes: dict[int, Episode] = {}
-        """The one that each of the agent's actions belongs to, by the number of its decision."""
-        self._log, self._history, self._shadow, self._findings = log, history, shadow, findings
+        self._log, self._history, self._shadow = log, history, shadow
         self._position = 0
         self._world = World(log, lambda: self._position)
         self.needs = Needs(log, self._world)
+        self.checks = ActionChecks(
+            log, history, self._world, self.needs, shadow, findings, lambda: self._position
+        )
         self._controls = Controls()
         self._agenda: list[tuple[int, _Step, int, Callable[[], object]]] = []
         self._order = itertools.count()
@@ -75,12 +76,12 @@ class Replay:
             elif isinstance(order, Resolve):
                 self._at(position, _Step.ORDER, partial(self._resolve, order))
         for (id_, _), position in self._history.claims.items():
-            self._at(position, _Step.PREFIX, partial(self._claim, *self._history.acts[id_]))
+            self._at(position, _Step.PREFIX, partial(self.checks.claimed, *self._history.acts[id_]))
         for decision in self._history.decisions:
             self._at(decision.position, _Step.DECISION, partial(self._decide, decision))
         for decision, action in self._history.acts.values():
             if decision.number not in self._history.requests:
-                judge = partial(self._admit, Check.ADMISSIBLE_AT_PREFIX, decision, action)
+                judge = partial(self.checks.admissible, Check.ADMISSIBLE_AT_PREFIX, decision, action)
                 self._at(decision.prefix, _Step.PREFIX, judge)
 
     def _run(self, horizon: int) -> None:
@@ -241,98 +242,22 @@ class Replay:
         if request is None:
             if subject := epoch.subject_of(decision.kind or "", decision.about or ""):
                 self.needs.decided(decision, subject)
-                if decision.rule == "unless":
-                    self._findings.expect(
-                        Check.ONLY_LOOK_ALIKES,
-                        self._world.look_alike(decision.kind or "", subject, self._time, surely=False),
-                        lambda: f"{decision.label} takes a need for {decision.kind} for a look-alike",
-                    )
+                self.checks.set_aside(decision, subject)
         elif decision.outcome == "merged" and (subject := epoch.subject_of(request.kind, request.target)):
             self._world.adopt(request.kind, subject)
             self._review(subject, "unblocked", self._time)
 
-    def _admit(self, check: Check, decision: Decision, action: Action) -> Subject | None:
-        world, by_operator = self._world, decision.number in self._history.requests
-        objection: str | None
-        if (subject := world.epoch.subject_of(action.kind, action.target)) is None:
-            objection = "the policy and the inventory have no such action or target"
-        elif self._is_rehearsal(action):
-            kind = world.policy.actions[action.kind]
-            objection = None if by_operator else world.evidence.lacking(kind, subject, surely=False)
-        elif by_operator:
-            objection = world.pointless(action.kind, subject, by_operator)
-        else:
-            objection = world.objection(action.kind, subject, self._time, False, check is Check.ADMISSIBLE)
-            objection = objection or world.too_soon(action.kind, subject, surely=False)
-            objection = objection or world.wrong_params(action, subject, self._time)
-        self._findings.expect(
-            check, objection is None, lambda: f"{decision.label}: at position {self._position} {objection}"
-        )
-        return subject
-
-    def _claim(self, decision: Decision, action: Action) -> None:
-        """An operator who has asked for the same action meanwhile needs no symptom."""
-        world, time = self._world, self._time
-        subject = world.epoch.subject_of(action.kind, action.target)
-        if subject and not self._history.operator_asked(decision, self._position):
-            why = world.evidence.lacking(world.policy.actions[action.kind], subject, surely=False)
-            why = why or world.wrong_params(action, subject, time)
-            if world.look_alike(action.kind, subject, time, surely=True):
-                why = "it had become a look-alike"
-            self._findings.expect(
-                Check.ADMISSIBLE_AT_CLAIM,
-                why is None,
-                lambda: f"{decision.label} was claimed at {self._position} and sent, though {why}",
-            )
-
-    def _is_rehearsal(self, action: Action) -> bool:
-        end = self._history.states.get(action.id)
-        return not self._shadow and end is not None and end.state == "shadow"
-
-    def _check_controls(self, decision: Decision, action: Action, subject: Subject) -> None:
-        controls, kind = self._controls, action.kind
-        forbidden = controls.forbids(kind, subject)
-        self._findings.expect(Check.HELD, forbidden is None, lambda: f"{decision.label}: {forbidden}")
-        # What never ran needs no real undo.
-        undone = self._world.policy.actions[kind].undoes
-        undoes_nothing = bool(
-            undone and subject in self.needs.rehearsed and self._world.pointless(kind, subject)
-        )
-        if not self._shadow and action.id in self._history.states:
-            self._findings.expect(
-                Check.SHADOW,
-                self._is_rehearsal(action) == (controls.mode(kind) == "shadow" or undoes_nothing),
-                lambda: (
-                    f"{decision.label} is {self._history.states[action.id].state}, under {controls.modes}"
-                ),
-            )
-
-    def _check_look_alike(self, decision: Decision, action: Action, subject: Subject) -> None:
-        episode = self.episodes[decision.number] = self.needs.episode(action.kind, subject) or Episode(0, 0)
-        if not self._findings.expect(
-            Check.LOOK_ALIKE,
-            not self._world.look_alike(action.kind, subject, self._time, surely=True),
-            lambda: f"{decision.label} goes against {self._world.policy.actions[action.kind].unless}",
-        ):
-            self.wrong.setdefault((action.kind, subject, episode.onset), decision.number)
-
     def _act(self, decision: Decision, action: Action, by_operator: bool) -> None:
-        if (subject := self._admit(Check.ADMISSIBLE, decision, action)) is None:
+        if (subject := self.checks.admissible(Check.ADMISSIBLE, decision, action)) is None:
             return
-        self._check_controls(decision, action, subject)
+        self.checks.allowed(decision, action, subject)
         if not by_operator:
-            self._check_look_alike(decision, action, subject)
+            self.checks.no_look_alike(decision, action, subject)
             self.needs.met(action.kind, subject, decision, self._history.first_seen[decision.number])
-        if self._is_rehearsal(action):
+        if self.checks.is_rehearsal(action):
             self.needs.rehearsed.add(subject)
             return
-        conflicts = self._world.ledger.conflicts(action.kind, subject, action.params, self._time)
-        conflict = next((conflict for conflict in conflicts if conflict.binding), None)
-        self._findings.expect(
-            Check.COMPATIBLE,
-            conflict is None,
-            lambda: f"{decision.label} breaks {conflict and conflict.name}: {conflict and conflict.why}",
-        )
+        self.checks.compatible(decision, action, subject)
         apart = list(rivals(self._world.epoch, action.kind, subject))
         self.taken.append(taken := Taken(action, subject, self._position, self._time, by_operator, apart))
         self._world.commit(taken)

@@ -90,7 +90,7 @@ class Ledger:
                 yield Conflict(name, rule, why, binding=not self._may_pass(rule, subject, time))
 
     def _may_pass(self, rule: Rule, subject: Subject, time: float) -> bool:
-        """Whether the host is out of service already, or counted against this budget for another kind.
+        """Whether the host is out of service already, or the target counts against this budget already.
 
         So may any action while it is in doubt whether an earlier one still counts.
         """
@@ -122,13 +122,12 @@ class Ledger:
 
     def _budget(self, rule: Budget, subject: Subject, time: float) -> str | None:
         rack = self.epoch.fleet.rack_of[subject.id] if rule.per == "rack" else None
-        if self.has_room(rule, rack, time):
-            return None
-        if subject.id in (self._users(rule, time) if rule.within_s else self.holding[rule.action]):
+        again = rule.within_s or subject.id in self.holding[rule.action]
+        if self.has_room(rule, rack, time, besides=subject.id if again else None):
             return None
         return f"it is used up in {rack or 'the fleet'}"
 
-    def has_room(self, rule: Budget, rack: str | None, time: float) -> bool:
+    def has_room(self, rule: Budget, rack: str | None, time: float, besides: str | None = None) -> bool:
         fleet = self.epoch.fleet
         pool = (
             fleet.ids[self.epoch.policy.actions[rule.action].target] if rack is None else fleet.hosts_in[rack]
@@ -137,7 +136,8 @@ class Ledger:
         if rule.within_s and len(self.commits[rule.action]) < limit:
             return True
         users = self._users(rule, time)
-        return (len(users) if rack is None else sum(host in users for host in pool)) < limit
+        used = len(users) if rack is None else sum(host in users for host in pool)
+        return used - (besides in users) < limit
 
     def _users(self, rule: Budget, time: float) -> Collection[str]:
         """The kinds that `keep` rules name count against one another's budgets."""

@@ -1,0 +1,116 @@
+"""Judges one decision against the world as the replay has it at that moment."""
+
+from collections.abc import Callable
+
+from galewatch.lab.check.api import Action, Decision
+from galewatch.lab.check.fleet import Subject
+from galewatch.lab.check.history import History
+from galewatch.lab.check.log import Log
+from galewatch.lab.check.needs import Episode, Needs
+from galewatch.lab.check.promises import Check, Findings
+from galewatch.lab.check.world import World
+
+
+class ActionChecks:
+    def __init__(
+        self,
+        log: Log,
+        history: History,
+        world: World,
+        needs: Needs,
+        shadow: bool,
+        findings: Findings,
+        position: Callable[[], int],
+    ) -> None:
+        self.wrong: dict[tuple[str, Subject, int], int] = {}
+        """The first decision that acted on each look-alike."""
+        self.episodes: dict[int, Episode] = {}
+        """The one that each of the agent's actions belongs to, by the number of its decision."""
+        self._log, self._history, self._world, self._needs = log, history, world, needs
+        self._shadow, self._findings, self._position = shadow, findings, position
+
+    @property
+    def _time(self) -> float:
+        return self._log.time_at(self._position())
+
+    def admissible(self, check: Check, decision: Decision, action: Action) -> Subject | None:
+        world, by_operator = self._world, decision.number in self._history.requests
+        objection: str | None
+        if (subject := world.epoch.subject_of(action.kind, action.target)) is None:
+            objection = "the policy and the inventory have no such action or target"
+        elif self.is_rehearsal(action):
+            kind = world.policy.actions[action.kind]
+            objection = None if by_operator else world.evidence.lacking(kind, subject, surely=False)
+        elif by_operator:
+            objection = world.pointless(action.kind, subject, by_operator)
+        else:
+            objection = world.objection(action.kind, subject, self._time, False, check is Check.ADMISSIBLE)
+            objection = objection or world.too_soon(action.kind, subject, surely=False)
+            objection = objection or world.wrong_params(action, subject, self._time)
+        self._findings.expect(
+            check, objection is None, lambda: f"{decision.label}: at position {self._position()} {objection}"
+        )
+        return subject
+
+    def claimed(self, decision: Decision, action: Action) -> None:
+        """An operator who has asked for the same action meanwhile needs no symptom."""
+        world, time = self._world, self._time
+        subject = world.epoch.subject_of(action.kind, action.target)
+        if subject and not self._history.operator_asked(decision, self._position()):
+            why = world.evidence.lacking(world.policy.actions[action.kind], subject, surely=False)
+            why = why or world.wrong_params(action, subject, time)
+            if world.look_alike(action.kind, subject, time, surely=True):
+                why = "it had become a look-alike"
+            self._findings.expect(
+                Check.ADMISSIBLE_AT_CLAIM,
+                why is None,
+                lambda: f"{decision.label} was claimed at {self._position()} and sent, though {why}",
+            )
+
+    def is_rehearsal(self, action: Action) -> bool:
+        end = self._history.states.get(action.id)
+        return not self._shadow and end is not None and end.state == "shadow"
+
+    def allowed(self, decision: Decision, action: Action, subject: Subject) -> None:
+        controls, kind = self._log.orders.at(self._position()), action.kind
+        forbidden = controls.forbids(kind, subject)
+        self._findings.expect(Check.HELD, forbidden is None, lambda: f"{decision.label}: {forbidden}")
+        # What never ran needs no real undo.
+        undone = self._world.policy.actions[kind].undoes
+        undoes_nothing = bool(
+            undone and subject in self._needs.rehearsed and self._world.pointless(kind, subject)
+        )
+        if not self._shadow and action.id in self._history.states:
+            self._findings.expect(
+                Check.SHADOW,
+                self.is_rehearsal(action) == (controls.mode(kind) == "shadow" or undoes_nothing),
+                lambda: (
+                    f"{decision.label} is {self._history.states[action.id].state}, under {controls.modes}"
+                ),
+            )
+
+    def no_look_alike(self, decision: Decision, action: Action, subject: Subject) -> None:
+        episode = self.episodes[decision.number] = self._needs.episode(action.kind, subject) or Episode(0, 0)
+        if not self._findings.expect(
+            Check.LOOK_ALIKE,
+            not self._world.look_alike(action.kind, subject, self._time, surely=True),
+            lambda: f"{decision.label} goes against {self._world.policy.actions[action.kind].unless}",
+        ):
+            self.wrong.setdefault((action.kind, subject, episode.onset), decision.number)
+
+    def compatible(self, decision: Decision, action: Action, subject: Subject) -> None:
+        conflicts = self._world.ledger.conflicts(action.kind, subject, action.params, self._time)
+        conflict = next((conflict for conflict in conflicts if conflict.binding), None)
+        self._findings.expect(
+            Check.COMPATIBLE,
+            conflict is None,
+            lambda: f"{decision.label} breaks {conflict and conflict.name}: {conflict and conflict.why}",
+        )
+
+    def set_aside(self, decision: Decision, subject: Subject) -> None:
+        if decision.rule == "unless":
+            self._findings.expect(
+                Check.ONLY_LOOK_ALIKES,
+                self._world.look_alike(decision.kind or "", subject, self._time, surely=False),
+                lambda: f"{decision.label} takes a need for {decision.kind} for a look-alike",
+            )
