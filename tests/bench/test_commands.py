@@ -28,16 +28,28 @@ def last_line(run):
     return dict(pair.split("=") for pair in run.stdout.splitlines()[-1].split())
 
 
-def test_a_local_run_through_a_killed_leader_is_checked_and_measured(tmp_path):
+def test_a_local_run_through_a_killed_leader_and_churn_is_checked_and_measured(tmp_path):
     quick = ("--reasoner-median", 0.2, "--reasoner-p99", 0.8, "--reasoner-error", 0)
     run = galewatch(
-        "bench", "leader-killed", *FLEET, *quick, "--duration", 15, "--json", "out.json", cwd=tmp_path
+        "bench",
+        "leader-killed",
+        *FLEET,
+        *quick,
+        "--duration",
+        15,
+        "--churn",
+        20,
+        "--json",
+        "out.json",
+        cwd=tmp_path,
     )
     line = last_line(run)
     assert (line["promises"], line["missed"]) == ("kept", "0")
     assert int(line["required"]) >= 10
     assert int(line["leader_changes"]) >= 1
     figures = json.loads((tmp_path / "out.json").read_text())
+    assert figures["change_ack"]["count"] > 200
+    assert figures["change_ack"]["max"] is not None, "a change was never acknowledged"
     assert figures["cost"]["cpu_s_by_process"].keys() >= {"log", "gate", "replicas", "executor", "gateway"}
     assert [path.name for path in tmp_path.iterdir()] == ["out.json"]
 

@@ -63,9 +63,13 @@ class World:
             holder.failed = outcome == "failed"
         if outcome == "done" and declared.undoes:
             ledger.holding[declared.undoes].pop(subject.id, None)
-        if outcome == "done" and declared.reverts_deploy_within_s and self._is_about_latest(taken):
+        if outcome == "done" and declared.reverts_deploy_within_s and self.epoch.fleet.knows(subject):
+            versions = self.evidence.versions(subject.id)
             restored = Release(time, taken.position, str(taken.action.params.get("to")), "rollback")
-            self.evidence.versions(subject.id).add(restored)
+            if self._is_about_latest(taken):
+                versions.add(restored)
+            elif versions.latest.by == "inventory":  # Until a notice dates that one, it comes last.
+                versions.add(restored._replace(date=taken.time))
 
     def _is_about_latest(self, rollback: Taken) -> bool:
         """Whether no deploy has come since it was committed."""

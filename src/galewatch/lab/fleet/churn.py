@@ -28,8 +28,8 @@ JOINING_SHARE = 0.05
 """As many leave."""
 JOINING: dict[Target, float] = {"service": 0.6, "host": 0.3, "tenant": 0.1}
 STAYS_S = (30.0, 60.0)
-FAILING_HOSTS_PER_S = 0.2
-"""At scale 1, and at most all that join."""
+FAILING_HOSTS_PER_INCIDENT = 0.02
+"""Of those that join. Tied to the incidents, so that more churn does not mean more to decide."""
 FIRST_SAMPLE_AFTER_S = 0.2
 HOST_PERIOD_S = 1.0
 
@@ -140,7 +140,7 @@ class Churn:
             patch.hosts.append(Host(name, random.choice(self._inventory.hosts).rack))
             places = [(Signal.HW_ERRORS, "")]
             joining_per_s = workload.changes_per_s * JOINING_SHARE * JOINING[of]
-            if random.random() * joining_per_s < FAILING_HOSTS_PER_S * workload.scale:
+            if random.random() * joining_per_s < FAILING_HOSTS_PER_INCIDENT * workload.incident_rate:
                 bad.append(range(2**31))
                 self.failing_hosts.add(name)
         elif of == "tenant":
