@@ -135,6 +135,12 @@ def test_events_that_a_lagging_gateway_could_not_number_count_from_the_change_on
     assert stage.state("h4") == "firing"
 
 
+def test_a_series_that_joins_is_announced_if_a_premise_wants_it_clear():
+    stage = Stage()
+    stage.edit(inventory=fleet(hosts=5, on=["h0", "h4"]))
+    assert stage.notes.moves == [(stage.series(host="h4"), stage.head)]
+
+
 def replace_every_instance(stage, turn, lagging=False):
     names = tuple(f"gen{turn}-{place}" for place in range(30))
     cart = Service("cart", "g", "t", names, "v1")

@@ -130,7 +130,7 @@ def test_a_deploy_made_during_a_rollback_is_what_runs():
 def test_a_notice_dates_a_version_that_the_inventory_learnt_first(ago_s):
     stage = Stage()
     stage.edit(inventory=fleet(version="v2"))
-    assert (versions(stage.release()), stage.release().ts) == (("v2", None), -math.inf)
+    assert (versions(stage.release()), stage.release().ts) == (("v2", "v1"), -math.inf)
     position = stage.deploy("v2", ago_s=ago_s)
     assert stage.release() == Release("v2", stage.time - ago_s, position, "v1")
 
@@ -143,7 +143,14 @@ def test_an_inventory_that_catches_up_or_lags_changes_nothing():
         stage.edit(inventory=fleet(version=version))
         assert stage.release() == deployed
     stage.edit(inventory=fleet(version="v3"))
-    assert versions(stage.release()) == ("v3", None)
+    assert (stage.release().version, stage.release().ts) == ("v3", -math.inf)
+
+
+def test_a_deploy_back_to_what_the_inventory_had_before_is_a_persons_rollback():
+    stage = Stage()
+    stage.edit(inventory=fleet(version="v2"))
+    stage.deploy("v1")
+    assert versions(stage.release()) == ("v1", None)
 
 
 def test_the_history_is_bounded():

@@ -78,6 +78,10 @@ class Observations:
         self.world, self.histories = world, Histories(world)
         self.tracks = Tracks(world, self.histories.resets)
         self.deploys = Deploys(self.histories, self.tracks)
+        premises = [premise for action in world.policy.actions.values() for premise in action.when]
+        self._wanted_clear = {
+            world.policy.conditions[p.condition].signal for p in premises if p.state == "clear"
+        }
         self._changed = np.zeros(world.catalog.size, np.int64)
 
     # Conditions
@@ -296,6 +300,8 @@ class Observations:
         for signal, series in self._series_of(touched.joined):
             if world.policy.signals[signal].role == "sample":
                 self.tracks.expect(series, signal)
+                if signal in self._wanted_clear:  # It starts clear, and no healthy sample will say so.
+                    moved[series] = Change.STATE
         for move in touched.moves if self.tracks.firing else ():
             moved |= dict.fromkeys(edits.pass_on_failures(self.tracks, move, position, time), Change.STATE)
         for signal, series in self._series_of(touched.left):

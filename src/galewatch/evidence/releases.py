@@ -53,6 +53,7 @@ class Rollback(NamedTuple):
 class Release(msgspec.Struct, frozen=True, gc=False):
     version: str
     ts: float = -math.inf
+    """Minus infinity for a deploy of long ago, which no rollback reaches."""
     position: int = 0
     last_good: str | None = None
     """None if the release must never be rolled back."""
@@ -86,9 +87,8 @@ def current_release(notices: Sequence[Notice], rollbacks: Sequence[Rollback], wi
 
 
 def _replaced(old: Release, notice: Notice, within_s: float) -> Release:
-    if notice.sent_ts is None:
-        return Release(notice.version, position=notice.position)
-    new, skipped = Release(notice.version, notice.ts, notice.position), (*old.skipped, old.version)
+    ts = -math.inf if notice.sent_ts is None else notice.ts
+    new, skipped = Release(notice.version, ts, notice.position), (*old.skipped, old.version)
     if notice.version == old.last_good:  # A person's rollback.
         return replace(new, skipped=skipped)
     if old.last_good is not None and notice.failing and notice.ts - old.ts <= within_s:

@@ -120,6 +120,8 @@ class Stances:
         for of, target in touched.targets:
             if target not in world.targets[of]:
                 self._standings.pop(target_key(of, target), None)
+            elif target_key(of, target) in self._standings:  # An undo may now wait for other series.
+                self.beliefs.stirred.update(world.needs_on(of, target))
         for need in world.needs_on_all(touched.targets):
             if need in self._asked or need in self._seconds or Seat(need) in self._stances:
                 self.beliefs.stirred.add(need)
