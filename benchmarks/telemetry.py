@@ -26,6 +26,7 @@ from galewatch.client.access import Access
 from galewatch.evidence.event import parse_lines
 from galewatch.ingest.otlp import decode_metrics
 from galewatch.ingest.remote_write import WriteRequest, decode_remote_write
+from galewatch.ingest.subjects import Directory
 from galewatch.lab.bench.local import LocalCluster, statuses
 from galewatch.lab.bench.usage import measure
 from galewatch.lab.fleet.inventory import Fleet
@@ -108,16 +109,20 @@ def encode(name, start, rate, number):
 def time_decoders():
     policy = parse_policy(default_policy_text())
     batch = list(samples(0, time.time(), 60_000))
+    inventory, known = fleet()[0], Directory()
+    known.update(
+        {host.id: () for host in inventory.hosts}, {service.id: {} for service in inventory.services}
+    )
     otlp_json = json_format.MessageToJson(otlp_message(batch), indent=None).encode()
     for name, body, decode in [
         ("JSON Lines", as_json_lines(batch), parse_lines),
-        ("remote write", as_remote_write(batch), lambda b: decode_remote_write(b, policy)),
+        ("remote write", as_remote_write(batch), lambda b: decode_remote_write(b, policy, known)),
         (
             "OTLP protobuf",
             as_otlp(batch),
-            lambda b: decode_metrics(gzip.decompress(b), policy, as_json=False),
+            lambda b: decode_metrics(gzip.decompress(b), policy, known, as_json=False),
         ),
-        ("OTLP JSON", otlp_json, lambda b: decode_metrics(b, policy, as_json=True)),
+        ("OTLP JSON", otlp_json, lambda b: decode_metrics(b, policy, known, as_json=True)),
     ]:
         costs = []
         for _ in range(31):

@@ -16,6 +16,7 @@ from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.trial import try_out
 from galewatch.gateway.backend import SLOW_S, Backend
+from galewatch.gateway.bursts import Bursts
 from galewatch.gateway.controls import settings_at_head
 from galewatch.gateway.http import BACKEND, authorize, json_response, numbering, query_number, read_body
 from galewatch.gateway.settings import check_kinds
@@ -35,6 +36,7 @@ DIFFERENCES_TRIED = 3
 
 ONE_INVENTORY = web.AppKey("one_inventory", asyncio.Lock)
 """Each can take a few hundred megabytes while it is parsed."""
+BURSTS = web.AppKey("bursts", Bursts)
 
 routes = web.RouteTableDef()
 
@@ -115,6 +117,7 @@ async def patch_inventory(request: web.Request) -> web.Response:
         async with _turn(request):
             packed, patience_s = await _tried(backend, text), SLOW_S
     change = records.Change(packed, producer, seq, author=author)
+    await request.app[BURSTS].turn()
     answer = await backend.order(
         change, resend=producer is not None, patience_s=patience_s, answered_by=api.CHANGED
     )

@@ -78,7 +78,11 @@ class Subjects:
         if of == "host":
             host = take(names.host, labels) or first(names.node, labels) or first(names.address, labels)
             return None, host and self._directory.host(host), None
-        service, placed_on = self._service(labels)
+        service = first(names.service, labels)
+        if of == "instance" and service in self._directory.services and (host := take(names.host, labels)):
+            take(names.service, labels)  # The usual case, and the quickest.
+            return service, self._directory.host(host), None
+        service, placed_on = self._service(service, labels)
         if service and of == "instance":
             host = take(names.host, labels) or first(names.node, labels)
             if not (host := host or placed_on or first(names.address, labels)):
@@ -88,12 +92,9 @@ class Subjects:
         take(names.service, labels)
         return service, None, None
 
-    def _service(self, labels: dict[str, str]) -> tuple[str | None, str | None]:
+    def _service(self, service: str | None, labels: dict[str, str]) -> tuple[str | None, str | None]:
         """Also the host, if an alias says where the instance runs."""
         names, directory = self._names, self._directory
-        service = first(names.service, labels)
-        if service in directory.services and first(names.host, labels):
-            return service, None
         namespace, pod = first(names.namespace, labels), first(names.pod, labels)
         prefix = f"{namespace}/" if namespace else ""
         owner, host = directory.instance_called.get(
