@@ -1,6 +1,6 @@
 """The checker's conditions, with the sieve before them, against a definition that skips and keeps nothing."""
 
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from galewatch.lab.check.judge import judge
@@ -37,6 +37,7 @@ STEP = st.tuples(
 
 
 @settings(max_examples=300, deadline=None)
+@example([("h0", 11, 1, 0, 0), ("h0", 0, 1, 130, 125), ("h0", 11, 2, 0, 0)], 1)
 @given(st.lists(STEP, max_size=20), st.integers(1, 40))
 def test_needs_open_where_the_definition_fires_however_the_log_is_paged(steps, page_entries):
     scene = Scene()

@@ -8,6 +8,7 @@ from galewatch.errors import InvalidInput
 from galewatch.lab.check.api import ActionState, Approve, Hold, Resolve, SetMode, Stop
 from galewatch.lab.check.judge import judge
 from galewatch.lab.check.record import (
+    ActionRead,
     Answer,
     Batch,
     Execute,
@@ -126,6 +127,27 @@ def test_a_host_is_in_service_while_any_of_its_series_reports():
     heard = scene.head
     scene.act("drain_host", "h9")
     assert [need.position for need in kept(scene).needs] == [heard]
+
+
+def test_a_refused_drain_frees_its_budget_even_if_it_ends_later():
+    scene = Scene()
+    scene.fail("h0", "h1")
+    drain = scene.act("drain_host", "h0", state="refused")
+    scene.seen.remove(scene.last(ActionRead))
+    scene.append("result", action=drain.action.id, attempt=1, outcome="unknown")
+    scene.read_action(ActionState(drain.action.id, "failed", 1, scene.time, scene.head))
+    scene.act("drain_host", "h1")
+    kept(scene)
+
+
+def test_a_no_from_a_worker_whose_group_may_have_moved_is_not_counted():
+    scene = Scene()
+    scene.append("join", worker="n6", session="s")
+    scene.fail("h0")
+    for machine in ["n3", "n4", "n5", "n6"]:
+        scene.vote(machine, "drain_host", "h0", act=False)
+    scene.act("drain_host", "h0")
+    kept(scene)
 
 
 def test_a_release_ends_a_veto():

@@ -24,7 +24,8 @@ def test_every_patch_fits_and_every_event_is_about_what_is_there(per_patch):
     joined, left, bad = Counter(), Counter(), Counter()
     for event in map(json.loads, render(script, 0.5, STILL.end_s, churn).splitlines()):
         while changes and changes[-1].time_s < event["ts"] - START:
-            assert fleet.fits(patch := changes.pop().patch)
+            patch = changes.pop().patch
+            assert fleet.fits(patch)
             touched = fleet.apply(patch)
             joined.update((of, name) for of, names in touched.joined.items() for name in names)
             left.update(of for of, names in touched.left.items() for _ in names)
@@ -36,8 +37,8 @@ def test_every_patch_fits_and_every_event_is_about_what_is_there(per_patch):
     assert min(left[of] for of in ("service", "host", "tenant")) >= 3
     assert left["instance"] > 0.8 * 40 * STILL.end_s
     assert any(count > 1 for (of, _), count in joined.items() if of == "host")
-    assert churn.failing_hosts
-    assert all(bad[host] >= 3 for host in churn.failing_hosts)
+    failing = {host for host, count in bad.items() if count and host.startswith("new-")}
+    assert failing and failing == churn.failing_hosts
 
 
 def test_churn_leaves_the_incidents_as_they_were():

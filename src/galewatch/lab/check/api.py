@@ -98,6 +98,7 @@ class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     action: Action | None = None
     premises: list[Any] = []
     supporters: list[Voter] = []
+    others: list[Voter] = []
     rule: Any = None
     kind: str | None = None
     subject: str | None = None

@@ -76,6 +76,8 @@ class Orders:
         self._in_force: dict[object, Ordered] = {}
         self.results: dict[tuple[str, int], str] = {}
         """What executors reported of each action at each position."""
+        self.refused: set[str] = set()
+        """The actions that the target refused. One ends later if another executor was settling it."""
         self._edits = edits
         keys: set[str] = set()
         generation = 0
@@ -103,6 +105,8 @@ class Orders:
                     self._steps[step.action].append((position, step))
                 elif isinstance(step, Result):
                     self.results[step.action, position] = step.outcome
+                    if step.outcome == "refused":
+                        self.refused.add(step.action)
                     if step.outcome in ("void", "unsent"):
                         self._steps[step.action].append((position, step))
 

@@ -120,7 +120,9 @@ class Replay:
         was_live = series.is_live
         if time - ts > evidence.epoch.policy.unknown_after_s:
             # It counts for nothing, except to show that a series which was never heard from is behind.
-            if not (was_live or series.silent):
+            if was_live:
+                self._watch(number, series.newest)
+            elif not series.silent:
                 self._fall_silent(number)
             return
         changed = series.sample(position, value, ts, time)
@@ -270,7 +272,9 @@ class Replay:
 
     def _finish(self, taken: Taken, state: str) -> None:
         world, orders, at = self._world, self._log.orders, (taken.action.id, self._position)
-        reported = "refused" if orders.resolved_as(*at) == "failed" else orders.results.get(at)
+        reported = orders.results.get(at)
+        if state == "failed" and (orders.resolved_as(*at) or taken.action.id in orders.refused):
+            reported = "refused"
         world.finish(
             taken, outcome := reported if reported in ("refused", "overruled") else state, self._time
         )

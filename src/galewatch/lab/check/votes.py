@@ -113,6 +113,11 @@ def _check_majority(
         and vote.proposal.reasoned_at >= episode.settled
         and decision.time - log.time_at(vote.proposal.reasoned_at) < CALL_AGE_S_MAX
     ]
+    if len(ballots.last_report) > GROUP:
+        # Groups then move between workers, and the log does not say when. Only the decision can.
+        against = [
+            vote for vote in against if any(other.position == vote.position for other in decision.others)
+        ]
     carried = len(backers) > len(against)
     if episode.dismissed:
         groups = {vote.proposal.second for vote in backers + against} | {""}
