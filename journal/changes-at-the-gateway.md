@@ -57,3 +57,8 @@ unknown one. Remote write decodes 8 to 16% slower for all this (5.7 against 4.9 
 
 `policy test` lost a drain. `World.of` with a given catalog counted every subject as new, ran short of blank slots, and closed
 an epoch that freed three quarters of them. The upgrade builds its world the same way. It now frees nothing.
+
+## A leak in the trial
+
+A gateway grew by 52 MB at each policy edit, to 1.7 GB after thirty. The scratch gate's parts refer to one another, and our
+processes run the collector rarely. With one collection after each trial it went from 135 MB after five edits to 137 after thirty.

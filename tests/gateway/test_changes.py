@@ -13,6 +13,7 @@ from galewatch.client.producer import COLUMNS
 from galewatch.policy.parse import default_policy_text
 from tests.cluster import running_cluster, samples, small_inventory
 from tests.ingest.test_protocols import write_request
+from tests.operations.stage import ok
 from tests.programs import eventually
 
 UNKNOWN_AFTER_S = 4
@@ -159,6 +160,8 @@ def test_telemetry_for_an_unknown_or_departed_subject_is_counted_shown_and_paged
     ]
     assert seen["events"] == sum(one["events"] for one in seen["examples"])
     assert cluster.json("GET", "/v1/status", on="n4", token="wrong")["unmatched"]["examples"] == []
+    pages()
+    assert "hw_errors  host=typo" in ok(cluster, "status")
 
 
 def test_a_number_that_is_reused_never_renames_an_event(cluster):

@@ -1,5 +1,6 @@
 """Tries a policy or an inventory on a scratch gate before it is logged. Every gate will have to build it."""
 
+import gc
 import logging
 
 from msgspec.structs import replace
@@ -7,6 +8,7 @@ from msgspec.structs import replace
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
+from galewatch.gate.memory import Answer
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy.world import World
 
@@ -15,6 +17,20 @@ log = logging.getLogger(__name__)
 
 def try_out(configure: records.Configure, world: World) -> None:
     """`world` is the one that it would replace. Raises `InvalidInput` if a gate could not follow."""
+    try:
+        answer = _fold(configure, world)
+    finally:
+        # A gate's parts refer to one another. Left to the collector's own pace, dozens would pile up.
+        gc.collect()
+    if answer.error:
+        raise (
+            InvalidInput(answer.message)
+            if answer.error == "invalid"
+            else Refusal(answer.error, answer.message)
+        )
+
+
+def _fold(configure: records.Configure, world: World) -> Answer:
     gate = Gate(world=world)
     payload = records.pack_record(replace(configure, replaces=world.version))
     try:
@@ -23,10 +39,4 @@ def try_out(configure: records.Configure, world: World) -> None:
     except Exception as error:
         log.exception("a gate could not build this configuration")
         raise InvalidInput(f"a gate could not build this, so nothing was applied: {error!r}") from None
-    answer = gate.memory.answers[1]
-    if answer.error:
-        raise (
-            InvalidInput(answer.message)
-            if answer.error == "invalid"
-            else Refusal(answer.error, answer.message)
-        )
+    return gate.memory.answers[1]
