@@ -1,4 +1,4 @@
-# Everything that the Kubernetes actuator is allowed to do. The tests run it with exactly these rights.
+# Everything that Galewatch is allowed to do. The tests run it with exactly these rights.
 apiVersion: v1
 kind: ServiceAccount
 metadata: {name: galewatch, namespace: default}
@@ -7,6 +7,10 @@ apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRole
 metadata: {name: galewatch}
 rules:
+  # To follow the cluster: `init --from kubernetes://...`
+  - {apiGroups: [""], resources: [nodes, namespaces, pods], verbs: [list, watch]}
+  - {apiGroups: [apps], resources: [deployments, statefulsets], verbs: [list, watch]}
+  # To act on it: `--actuator kubernetes://...`
   - {apiGroups: [""], resources: [nodes], verbs: [get, update]}
   - {apiGroups: [""], resources: [pods], verbs: [list]}
   - {apiGroups: [""], resources: [pods/eviction], verbs: [create]}

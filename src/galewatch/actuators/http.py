@@ -67,8 +67,13 @@ class Caller:
     connection, a target that is down fails the connect, which proves that nothing was sent.
     """
 
-    def __init__(self, tls: ssl.SSLContext | bool = True, timeout_s: float = ANSWER_TIMEOUT_S) -> None:
-        self._tls = tls
+    def __init__(
+        self,
+        tls: ssl.SSLContext | bool = True,
+        timeout_s: float = ANSWER_TIMEOUT_S,
+        bytes_max: int = ANSWER_BYTES_MAX,
+    ) -> None:
+        self._tls, self._bytes_max = tls, bytes_max
         self._timeout = aiohttp.ClientTimeout(total=CONNECT_TIMEOUT_S + timeout_s, connect=CONNECT_TIMEOUT_S)
         self._session: aiohttp.ClientSession | None = None  # A session can be made only on a running loop.
 
@@ -85,7 +90,7 @@ class Caller:
             ) as response:
                 wait = response.headers.get("Retry-After", "")
                 wait_s = float(wait) if wait.isascii() and wait.isdigit() else 0
-                return Answer(response.status, await _read_bounded(response), wait_s, url)
+                return Answer(response.status, await read_bounded(response, self._bytes_max), wait_s, url)
         # These errors' own texts may quote the whole URL, and so its credentials.
         except aiohttp.ClientConnectorError as error:
             raise NoAnswer(Outcome.UNSENT, f"cannot connect to {url.origin()}: {error.__cause__}") from error
@@ -99,10 +104,10 @@ class Caller:
             await self._session.close()
 
 
-async def _read_bounded(response: aiohttp.ClientResponse) -> bytes:
+async def read_bounded(response: aiohttp.ClientResponse, bytes_max: int) -> bytes:
     body = bytearray()
     async for chunk in response.content.iter_any():
         body += chunk
-        if len(body) > ANSWER_BYTES_MAX:
-            raise aiohttp.ClientPayloadError(f"the answer is over {ANSWER_BYTES_MAX} bytes")
+        if len(body) > bytes_max:
+            raise aiohttp.ClientPayloadError(f"the answer is over {bytes_max} bytes")
     return bytes(body)

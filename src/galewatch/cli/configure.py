@@ -12,6 +12,7 @@ from rich.progress import Progress
 from typer import Argument, Option
 
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
+from galewatch.cli.orders import ask
 from galewatch.cli.output import plain, say, say_json, say_table
 from galewatch.lab.replay.trial import Findings, Trial, last_seconds, read_entries, read_world
 from galewatch.policy.difference import Change, inventory_changes, policy_changes
@@ -105,6 +106,12 @@ def test_policy(
 def show_inventory(cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
     """Print the inventory in force."""
     typer.echo(_get(cluster, token, "/v1/inventory").decode())
+
+
+@inventory.command("accept")
+def accept_inventory(cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
+    """Say that a large loss, which discovery is holding back, is real."""
+    say(f"Removed {ask(cluster, token, 'POST', '/v1/inventory/accept')['removed']}.")
 
 
 @inventory.command("check")

@@ -1,9 +1,11 @@
 """`galewatch init`."""
 
+import asyncio
 import secrets
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 from typer import Option
 
@@ -14,10 +16,12 @@ from galewatch.cluster.config import (
     ReasonerSettings,
 )
 from galewatch.cluster.folder import check_machines, parse_machines, write_cluster, write_file
+from galewatch.discovery.open import read_once
 from galewatch.errors import InvalidInput
 from galewatch.gateway import settings
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch.policy.schema import Policy
 
 _USUAL = ReasonerSettings()
 
@@ -25,8 +29,14 @@ _USUAL = ReasonerSettings()
 def init(
     folder: Folder,
     inventory: Annotated[
-        Path, Option(exists=True, dir_okay=False, help="Hosts, tenants and services, as JSON.")
-    ],
+        Path | None, Option(exists=True, dir_okay=False, help="Hosts, tenants and services, as JSON.")
+    ] = None,
+    source: Annotated[
+        str | None,
+        Option(
+            "--from", help="Follow these: kubernetes:///KUBECONFIG, a file, a URL or Prometheus's targets."
+        ),
+    ] = None,
     policy: Annotated[Path | None, Option(exists=True, dir_okay=False, help="YAML or JSON.")] = None,
     actuator: Annotated[str | None, Option(metavar="URL", help="Without one, nothing is executed.")] = None,
     pager: Annotated[
@@ -49,22 +59,21 @@ def init(
         raise InvalidInput(f"{folder} already holds a cluster: choose another folder")
     if (nodes is None) == (not node):
         raise InvalidInput("give either --nodes N, or --node NAME=HOST:PORT once for each machine")
+    if (inventory is None) == (source is None):
+        raise InvalidInput("give either --inventory FILE, or --from SOURCE")
     p99_s = reasoner_median * _USUAL.p99_s / _USUAL.median_s if reasoner_p99 is None else reasoner_p99
     if not 0 < reasoner_median <= p99_s <= 3600:
         raise InvalidInput(
             f"the reasoner's median ({reasoner_median:g} s) must be above 0, and at most its p99"
         )
-    if archive is not None:
-        archive = archive if "://" in archive else str(Path(archive).resolve())
-    policy_text, inventory_text = (
-        policy.read_bytes() if policy else default_policy_text(),
-        inventory.read_bytes(),
-    )
+    archive, source = _absolute(archive), _absolute(source)
+    policy_text = policy.read_bytes() if policy else default_policy_text()
     parsed = parse_policy(policy_text)
-    parse_inventory(inventory_text)
     addresses = node or [f"n{n + 1}=127.0.0.1:{base_port + n * PORTS_PER_MACHINE}" for n in range(nodes or 0)]
     machines = parse_machines(addresses)
     check_machines(machines)
+    inventory_text = inventory.read_bytes() if inventory else _first_inventory(source or "", parsed)
+    parse_inventory(inventory_text)
     cluster = Cluster(
         format=1,
         id=secrets.token_hex(8),
@@ -76,6 +85,7 @@ def init(
         actuator=settings.prepare(folder, "actuator", actuator, parsed),
         pager=settings.prepare(folder, "pager", pager, parsed),
         archive=settings.prepare(folder, "archive", archive, parsed),
+        inventory=settings.prepare(folder, "inventory", source, parsed),
     )
     folder.mkdir(parents=True, exist_ok=True)
     write_file(folder / "policy.yaml", policy_text, mode=0o644)
@@ -83,3 +93,17 @@ def init(
     write_cluster(folder, cluster)
     mode = "" if actuator else " It has no actuator, so it will decide and not act."
     typer.echo(f"Wrote a cluster of {len(machines)} machines to {folder}.{mode}")
+
+
+def _absolute(address: str | None) -> str | None:
+    return address if address is None or "://" in address else str(Path(address).resolve())
+
+
+def _first_inventory(source: str, policy: Policy) -> bytes:
+    """Reading the source now shows a wrong address or a missing right before the cluster starts."""
+    settings.check("inventory", source, policy, "first")
+    found = asyncio.run(read_once(source, policy))
+    typer.echo(
+        f"Found {len(found.hosts):,} hosts, {len(found.tenants):,} tenants and {len(found.services):,} services."
+    )
+    return msgspec.json.encode(found)

@@ -1,4 +1,4 @@
-"""`settings`: the actuator, pager, reasoner and archive of a running cluster."""
+"""`settings`: the actuator, pager, reasoner, archive and inventory source of a running cluster."""
 
 import enum
 import sys
@@ -12,15 +12,13 @@ from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOptio
 from galewatch.cli.orders import Reason, ask
 from galewatch.cli.output import say, say_json, say_table
 
-Name = enum.StrEnum("Name", ["actuator", "pager", "reasoner", "archive"])
+Name = enum.StrEnum("Name", ["actuator", "pager", "reasoner", "archive", "inventory"])
 Value = Annotated[
     str,
-    Argument(
-        help="A URL, the archive's folder, or the reasoner's JSON. With -, it is read from standard input."
-    ),
+    Argument(help="A URL, a path, or the reasoner's JSON. With -, it is read from standard input."),
 ]
 
-app = typer.Typer(help="Show and change the actuator, pager, reasoner and archive.", no_args_is_help=True)
+app = typer.Typer(help="Show and change the settings of a running cluster.", no_args_is_help=True)
 
 
 @app.command("show")
@@ -40,7 +38,7 @@ def set_(
 ) -> None:
     """Change a setting on every machine. A URL's password and query go to a file on each, and not the log."""
     value = sys.stdin.read().strip() if value == "-" else value
-    if name == "archive" and value and "://" not in value:
+    if name in ("archive", "inventory") and value and "://" not in value:
         value = str(Path(value).absolute())
     order = {"name": name, "value": value, "reason": reason}
     say(f"The {name} is now {ask(cluster, token, 'POST', '/v1/settings', order)['value']}")
@@ -53,4 +51,8 @@ def set_(
 def unset(name: Name, reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
     """Do without it. With no actuator, every kind of action is in shadow mode."""
     ask(cluster, token, "POST", "/v1/settings", {"name": name, "value": None, "reason": reason})
-    say("The reasoner has its defaults again." if name == "reasoner" else f"The cluster has no {name} now.")
+    said = {
+        "reasoner": "The reasoner has its defaults again.",
+        "inventory": "The inventory stays as it is now.",
+    }
+    say(said.get(name, f"The cluster has no {name} now."))

@@ -29,6 +29,7 @@ class Port(enum.IntEnum):
     REPLICAS = 3
     EXECUTOR = 4
     SUPERVISOR = 5
+    DISCOVERY = 6
 
 
 class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -67,6 +68,7 @@ class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     actuator: str | None = None
     pager: str | None = None
     archive: str | None = None
+    inventory: str | None = None
     divergence_max: int = 16
     """A worker whose lasting beliefs are wrong about more series than this is silent until it is repaired."""
     token_digest: str = ""

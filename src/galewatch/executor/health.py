@@ -4,6 +4,7 @@ import contextlib
 import time
 
 from galewatch.cluster.config import Port, Site
+from galewatch.discovery import api as discovery_api
 from galewatch.errors import Unavailable
 from galewatch.gate import api
 from galewatch.gate.client import GateClient
@@ -26,13 +27,17 @@ class Health:
         self._site, self._log, self._gates = site, log, gates
         self._supervisor = MachineClient(site)
         self._replicas = Link(site, site.machine, Port.REPLICAS)
+        self._discovery = Link(site, site.machine, Port.DISCOVERY)
         self._outages: dict[Trouble, float] = {}
 
-    async def troubles(self) -> list[Trouble]:
+    async def troubles(self, discovers: bool) -> list[Trouble]:
         machine = await self._supervisor.status()
         found = machine.troubles + machine.unpaged
         with contextlib.suppress(Unavailable):
             found += (await self._replicas.call(replica_api.STATUS, 0, api.WAIT_S)).troubles
+        with contextlib.suppress(Unavailable):
+            if discovers:
+                found += (await self._discovery.call(discovery_api.STATUS, None, api.WAIT_S)).troubles
         # Without a log of its own, it would be told another machine's troubles.
         outages = {_LOG_SILENT} if self._site.machine.holds_log else set()
         if outages:

@@ -139,7 +139,7 @@ class ExecutorServer:
         return await self._bell.wait(lambda: self._index >= head.stop_index, 2 * api.WAIT_S)
 
     async def _troubles(self) -> list[Trouble]:
-        return [*await self._health.troubles(), *self._targets.troubles()]
+        return [*await self._health.troubles(self._settings.discovers), *self._targets.troubles()]
 
     async def _tell_troubles(self, _: None) -> executor_api.Troubles:
         return self._paging.trouble_pages.told

@@ -12,6 +12,7 @@ from galewatch.gate.records import SettingName
 from galewatch.gate.work import Work
 from galewatch.log.client import LogClient
 from galewatch.wire.fanout import Fanout
+from galewatch.wire.machine import MachineClient
 
 TEND_EVERY_S = 1.0
 
@@ -32,15 +33,21 @@ class Settings:
     def actuator(self) -> str:
         return self._values.get("actuator", "")
 
+    @property
+    def discovers(self) -> bool:
+        """Whether this machine takes turns to follow a source of the inventory."""
+        return "inventory" in self._values and self._site.machine.holds_log
+
     def see(self, work: Work) -> None:
         if work.machines:  # Until the cluster is founded, the log has no settings.
             self._values, self._position = work.settings, work.position
             self.pager = work.settings.get("pager", "")
 
     async def keep_applied(self) -> NoReturn:
-        executors = Fanout(self._site, Port.EXECUTOR)
+        executors, supervisor = Fanout(self._site, Port.EXECUTOR), MachineClient(self._site)
         while True:
-            for name in filter(None, map(credentials.name_in, (self.actuator, self.pager))):
+            urls = self.actuator, self.pager, self._values.get("inventory", "")
+            for name in filter(None, map(credentials.name_in, urls)):
                 await self._fetch(name, executors)
             with contextlib.suppress(OSError):  # The disk may be full. It is tried again.
                 if (pager := self.pager) != self._saved_pager:
@@ -49,6 +56,9 @@ class Settings:
             with contextlib.suppress(Unavailable):
                 if self._position is not None and self._site.machine.holds_log:
                     await self._log.set_archive(self._values.get("archive"), self._position)
+            with contextlib.suppress(Unavailable):
+                if self._position is not None:
+                    await supervisor.discover(self.discovers)
             await asyncio.sleep(TEND_EVERY_S)
 
     async def give_credentials(self, name: str) -> api.Credentials:

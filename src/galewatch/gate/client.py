@@ -12,10 +12,11 @@ import time
 import xxhash
 
 from galewatch.cluster.config import ZONES, Machine, Port, Site
-from galewatch.errors import InvalidInput, Unavailable
+from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
+from galewatch.gate.memory import Answer
 from galewatch.log.client import LogClient
-from galewatch.log.entries import Appended, Kind
+from galewatch.log.entries import Appended, Kind, Stored
 from galewatch.wire.methods import Rep, Req
 from galewatch.wire.rpc import Link, Method, NotSent
 
@@ -38,6 +39,38 @@ class GateClient:
 
     async def append(self, record: records.Record, *, resend: bool = True) -> Appended:
         return await self._log.append(Kind.RECORD, records.pack_record(record), resend=resend)
+
+    async def order(
+        self,
+        order: records.Record,
+        *,
+        resend: bool = False,
+        patience_s: float = 2,
+        answered_by: Method[api.Lookup, Answer | None] = api.ANSWER,
+    ) -> Answer:
+        """Logs an operator's record, and returns the gate's answer to it."""
+        appended = await self.append(order, resend=resend)
+        (stored,) = appended.verdicts
+        assert isinstance(stored, Stored)
+        lookup, deadline = (
+            api.Lookup(appended.index, stored.first),
+            asyncio.get_running_loop().time() + patience_s,
+        )
+        answer = None
+        while answer is None and asyncio.get_running_loop().time() < deadline:
+            with contextlib.suppress(Unavailable):
+                answer = await self.ask_any(answered_by, lookup)
+            if answer is None:
+                await asyncio.sleep(0.1)
+        if answer is None:
+            raise Unavailable(f"the record is at position {stored.first}, but the gate has not answered it")
+        if answer.error:
+            raise (
+                InvalidInput(answer.message)
+                if answer.error == "invalid"
+                else Refusal(answer.error, answer.message)
+            )
+        return answer
 
     async def ask(self, method: Method[Req, Rep], request: Req, timeout_s: float = _ANSWER_S) -> Rep:
         """Asks this machine's gate, which stays the same for as long as it answers."""

@@ -4,6 +4,7 @@ import msgspec
 
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.gate.records import (
+    Follow,
     Grant,
     Hold,
     Mode,
@@ -26,6 +27,7 @@ class Controls(msgspec.Struct):
     generation_after: int = 0
     """How many decisions there were when the generation began."""
     settings: dict[SettingName, Setting] = {}
+    follower: Follow | None = None
     stop: Stop | None = None
     holds: dict[str, Hold] = {}
     """By `Hold.name`."""
@@ -37,6 +39,16 @@ class Controls(msgspec.Struct):
 
     def setting(self, name: SettingName) -> str | None:
         return self.settings[name].value if name in self.settings else None
+
+    @property
+    def following(self) -> str | None:
+        """The one session whose findings may change the inventory."""
+        return self.follower.session if self.follower else None
+
+    def follow(self, order: Follow) -> None:
+        if order.source != self.setting("inventory") or self.following not in (order.replaces, order.session):
+            raise Refusal("stale", "the inventory has another source or another follower by now")
+        self.follower = order
 
     def mode(self, kind: str) -> Mode:
         if self.setting("actuator") is None:

@@ -300,6 +300,8 @@ class Gate:
             if isinstance(verdict, Refused):
                 raise Refusal(verdict.code, verdict.message)
             return Answer(position=verdict.first)
+        if change.session and change.session != self.memory.controls.following:
+            raise Refusal("stale", "its sender no longer follows the inventory's source")
         self._edit(None, records.unpack_patch(change.patch))
         if name is not None:
             remember(

@@ -20,7 +20,7 @@ RULES = 5
 Mode = Literal["live", "approve", "shadow"]
 Learnt = Literal["running", "started", "done", "failed", "overruled", "refused", "void", "unsent", "unknown"]
 """`running` says only that the claimant is still at work. `started` says that the target has begun."""
-SettingName = Literal["actuator", "pager", "reasoner", "archive"]
+SettingName = Literal["actuator", "pager", "reasoner", "archive", "inventory"]
 Role = Literal["send", "read", "operate"]
 
 
@@ -160,6 +160,8 @@ class Change(Order, frozen=True):
     patch: bytes
     producer: str | None = None
     seq: int = 0
+    session: str = ""
+    """Given by discovery. The change is refused unless that session is still the one that follows."""
 
 
 def pack_patch(patch: Patch | Inventory) -> bytes:
@@ -248,6 +250,17 @@ class Setting(Order, frozen=True):
     """It holds no secret. None unsets it."""
 
 
+class Follow(Order, frozen=True):
+    """A machine takes over following the inventory's source, which fences whichever did before."""
+
+    machine: str
+    session: str
+    source: str
+    """The setting that it will follow."""
+    replaces: str | None
+    """The session that it found silent. If another took over first, this one is refused."""
+
+
 class NewGeneration(Order, frozen=True, tag="generation"):
     """The cluster may have lost entries, or be a copy. It stops until a person resumes it."""
 
@@ -268,7 +281,7 @@ class Revoke(Order, frozen=True):
     name: str
 
 
-Control = Stop | Hold | SetMode | Approve | Resolve | Setting | NewGeneration | Grant | Revoke
+Control = Stop | Hold | SetMode | Approve | Resolve | Setting | Follow | NewGeneration | Grant | Revoke
 Record = (
     Join
     | Report

@@ -14,6 +14,9 @@ from galewatch.policy.world import World
 
 log = logging.getLogger(__name__)
 
+SMALL_PATCH_BYTES = 256 << 10
+"""Of JSON. A larger patch is tried first, as a whole inventory is."""
+
 
 def try_out(configure: records.Configure, world: World) -> None:
     """`world` is the one that it would replace. Raises `InvalidInput` if a gate could not follow."""

@@ -10,21 +10,19 @@ import msgspec
 
 from galewatch.bell import Bell
 from galewatch.cluster.config import ZONES, Port, Site
-from galewatch.errors import InvalidInput, Refusal, Unavailable
+from galewatch.errors import Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
-from galewatch.gate.memory import Answer
 from galewatch.gateway.names import SLOW_S as SLOW_S
 from galewatch.gateway.names import Names
 from galewatch.gateway.polls import DecisionPolls
 from galewatch.gateway.settings import founding
 from galewatch.gateway.unmatched import Unmatched
 from galewatch.log.client import LogClient
-from galewatch.log.entries import Stored
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import parse_policy
 from galewatch.wire.machine import MachineClient
-from galewatch.wire.rpc import Link, Method
+from galewatch.wire.rpc import Link
 
 log = logging.getLogger(__name__)
 
@@ -39,6 +37,7 @@ class Backend:
         self.site = site
         self.log = LogClient(site)
         self.gates = GateClient(site, self.log)
+        self.order = self.gates.order
         self.names = Names(self.gates)
         self.decisions = DecisionPolls(self.gates)
         self.replicas = Link(site, site.machine, Port.REPLICAS)
@@ -65,38 +64,6 @@ class Backend:
     async def head_index(self) -> int:
         """Reading the gate from this index on makes the read linearizable."""
         return (await self.log.barrier()).index
-
-    async def order(
-        self,
-        order: records.Record,
-        *,
-        resend: bool = False,
-        patience_s: float = 2,
-        answered_by: Method[api.Lookup, Answer | None] = api.ANSWER,
-    ) -> Answer:
-        """Logs an operator's record, and returns the gate's answer to it."""
-        appended = await self.gates.append(order, resend=resend)
-        (stored,) = appended.verdicts
-        assert isinstance(stored, Stored)
-        lookup, deadline = (
-            api.Lookup(appended.index, stored.first),
-            asyncio.get_running_loop().time() + patience_s,
-        )
-        answer = None
-        while answer is None and asyncio.get_running_loop().time() < deadline:
-            with contextlib.suppress(Unavailable):
-                answer = await self.gates.ask_any(answered_by, lookup)
-            if answer is None:
-                await asyncio.sleep(0.1)
-        if answer is None:
-            raise Unavailable(f"the record is at position {stored.first}, but the gate has not answered it")
-        if answer.error:
-            raise (
-                InvalidInput(answer.message)
-                if answer.error == "invalid"
-                else Refusal(answer.error, answer.message)
-            )
-        return answer
 
     async def warn(self, key: str, summary: str) -> None:
         """Has a person paged. The gate pages once an hour for a key, so there is no need to log each time."""

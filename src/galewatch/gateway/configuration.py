@@ -12,17 +12,20 @@ import logging
 import msgspec
 from aiohttp import web
 
+from galewatch.cluster.config import Port
+from galewatch.discovery import api as discovery
 from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
-from galewatch.gate.trial import try_out
+from galewatch.gate.trial import SMALL_PATCH_BYTES, try_out
 from galewatch.gateway.backend import SLOW_S, Backend
 from galewatch.gateway.bursts import Bursts
-from galewatch.gateway.controls import settings_at_head
+from galewatch.gateway.controls import key_of, settings_at_head
 from galewatch.gateway.http import BACKEND, authorize, json_response, numbering, query_number, read_body
 from galewatch.gateway.settings import check_kinds
 from galewatch.policy.inventory import INVENTORY_BYTES_MAX, Inventory, Patch, parse_inventory, parse_patch
 from galewatch.policy.parse import POLICY_BYTES_MAX
 from galewatch.policy.world import World
+from galewatch.wire.rpc import Link
 
 log = logging.getLogger(__name__)
 
@@ -30,8 +33,6 @@ WORLD = "application/vnd.galewatch.world.v1"
 ENTRIES = "application/vnd.galewatch.entries.v1"
 ENTRIES_POSITIONS_MAX = 1_000_000
 PATCH_BYTES_MAX = 16 << 20
-SMALL_PATCH_BYTES = 256 << 10
-"""A larger one is treated as a whole inventory is: parsed on a thread, and tried on a scratch gate."""
 DIFFERENCES_TRIED = 3
 
 ONE_INVENTORY = web.AppKey("one_inventory", asyncio.Lock)
@@ -51,6 +52,10 @@ class PolicyText(msgspec.Struct):
 class Applied(msgspec.Struct):
     version: int
     changed: bool
+
+
+class Accepted(msgspec.Struct):
+    removed: str
 
 
 class Patched(msgspec.Struct):
@@ -122,6 +127,19 @@ async def patch_inventory(request: web.Request) -> web.Response:
         change, resend=producer is not None, patience_s=patience_s, answered_by=api.CHANGED
     )
     return json_response(Patched(answer.position))
+
+
+@routes.post("/v1/inventory/accept")
+async def accept_loss(request: web.Request) -> web.Response:
+    author, backend = authorize(request, "operate"), request.app[BACKEND]
+    settings = await settings_at_head(backend)
+    follower = settings.controls.follower
+    for machine in settings.machines:
+        if follower and machine.name == follower.machine:
+            with contextlib.closing(Link(backend.site, backend.site.locate(machine), Port.DISCOVERY)) as link:
+                wanted = discovery.Acceptance(author, key_of(request, None))
+                return json_response(Accepted(await link.call(discovery.ACCEPT, wanted, SLOW_S)))
+    raise InvalidInput("no machine follows a source of the inventory, so nothing is held back")
 
 
 async def _tried(backend: Backend, text: bytes) -> bytes:

@@ -1,4 +1,4 @@
-"""The cluster's settings: the actuator, pager, reasoner and archive.
+"""The cluster's settings: the actuator, pager, reasoner, archive and the inventory's source.
 
 They live in the log. `cluster.json` holds only those that a new cluster is founded with.
 """
@@ -12,6 +12,7 @@ from galewatch.actuators import credentials
 from galewatch.actuators.api import Credentials
 from galewatch.actuators.open import check_kubeconfig, kinds_of, kubeconfig_in
 from galewatch.cluster.config import Cluster, ReasonerSettings, Site
+from galewatch.discovery.open import check_source
 from galewatch.errors import InvalidInput
 from galewatch.gate.controls import Controls
 from galewatch.gate.records import SettingName
@@ -31,6 +32,9 @@ def check(name: SettingName, value: str, policy: Policy, tag: str) -> tuple[str,
         return _reasoner(value), None
     if name == "archive":
         check_address(value)
+        return value, None
+    if name == "inventory" and not _is_http(value):
+        check_source(value)
         return value, None
     if name == "actuator" and (path := kubeconfig_in(value)):
         check_kubeconfig(path)
@@ -69,7 +73,7 @@ def founding(site: Site) -> dict[SettingName, str]:
     """What a new cluster's log gets from `cluster.json`. A password written there goes to its own file."""
     settings = _in_file(site.cluster)
     for name, value in settings.items():
-        if name in ("actuator", "pager") and _is_http(value):
+        if name in ("actuator", "pager", "inventory") and _is_http(value):
             settings[name], taken = credentials.split(value, name, f"{name}-{secrets.token_hex(4)}")
             if taken:
                 credentials.keep(site.folder, taken)
@@ -97,6 +101,7 @@ def _in_file(cluster: Cluster) -> dict[SettingName, str]:
         "pager": cluster.pager,
         "reasoner": None if cluster.reasoner == ReasonerSettings() else _as_text(cluster.reasoner),
         "archive": cluster.archive,
+        "inventory": cluster.inventory,
     }
     return {name: value for name, value in written.items() if value}
 

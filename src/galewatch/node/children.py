@@ -21,6 +21,7 @@ MODULES = {
     "replicas": "galewatch.replica.worker",
     "executor": "galewatch.executor.server",
     "gateway": "galewatch.gateway.server",
+    "discovery": "galewatch.discovery.process",
     "migrate": "galewatch.migrate.process",
 }
 SUCCESS = "with status 0"

@@ -64,6 +64,8 @@ class Supervisor:
         roles = ["log", "gate"] * site.machine.holds_log + ["replicas", "gateway"]
         self._children = [Child(role, site) for role in roles]
         self._executor = Child("executor", site)
+        self._discovery = Child("discovery", site)
+        self._discovery_on, self._discovery_off = asyncio.Event(), asyncio.Event()
         self._server, self._peers, self._switch = Server(site), Peers(site), StopSwitch(site)
         self._expiry = certificates.expiry(site) if site.cluster.tls else None
         self._superseded = site.witness.with_name(f"{site.machine.name}.superseded")
@@ -72,12 +74,14 @@ class Supervisor:
         with contextlib.suppress(FileNotFoundError):
             self._server.generation = max(self._server.generation, int(self._superseded.read_text()))
         self._server.on(machine.STATUS, self._status)
+        self._server.on(machine.DISCOVER, self._discover)
         await _first(self._server.serve(Port.SUPERVISOR), self._take_part())
 
     async def _take_part(self) -> NoReturn:
         site = self._site
         if self._server.generation == site.cluster.generation:
-            running = [self._migrate(), *(child.keep_running() for child in self._children)]
+            running = [self._migrate(), self._discover_if_wanted()]
+            running += [child.keep_running() for child in self._children]
             await _first(self._watch_peers(), self._switch.serve(), self._execute_unless_halted(), *running)
         # The port stays open, so that other old members learn of the recovery from this one.
         while True:
@@ -109,8 +113,18 @@ class Supervisor:
             await self._switch.clear.wait()
             await _first(self._executor.keep_running(), self._switch.halted.wait())
 
+    async def _discover(self, wanted: bool) -> None:
+        (self._discovery_off if wanted else self._discovery_on).clear()
+        (self._discovery_on if wanted else self._discovery_off).set()
+
+    async def _discover_if_wanted(self) -> NoReturn:
+        while True:
+            await self._discovery_on.wait()
+            await _first(self._discovery.keep_running(), self._discovery_off.wait())
+            self._discovery = Child("discovery", self._site)  # One that is not wanted is not failing.
+
     async def _status(self, _: None) -> machine.MachineStatus:
-        troubles = [part.trouble for part in (*self._children, self._executor)]
+        troubles = [part.trouble for part in (*self._children, self._executor, self._discovery)]
         troubles += [self._peers.trouble, self._switch.trouble]
         if self._expiry:
             troubles.append(certificates.warning(self._site.machine.name, self._expiry, datetime.now(UTC)))

@@ -22,6 +22,8 @@ class MachineStatus(msgspec.Struct, frozen=True):
 
 
 STATUS: Method[None, MachineStatus] = Method("machine.status", None, MachineStatus)
+DISCOVER: Method[bool, None] = Method("machine.discover", bool, None)
+"""Whether the machine should run a discovery process. The supervisor itself does not read the log."""
 
 
 class MachineClient:
@@ -36,6 +38,9 @@ class MachineClient:
         with contextlib.suppress(Unavailable):
             self._last = await self._link.call(STATUS, None, PATIENCE_S)
         return self._last
+
+    async def discover(self, wanted: bool) -> None:
+        await self._link.call(DISCOVER, wanted, PATIENCE_S)
 
     def close(self) -> None:
         self._link.close()

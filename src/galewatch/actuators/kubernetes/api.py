@@ -1,4 +1,4 @@
-"""The few API server calls that the actuator needs, on plain JSON objects.
+"""The few API server calls that the actuator and discovery need, on plain JSON.
 
 The library's typed models would drop the fields that they do not know, and writing back would erase those.
 """
@@ -6,18 +6,20 @@ The library's typed models would drop the fields that they do not know, and writ
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, Generic, TypeVar
 
 import aiohttp
 import msgspec
 from kubernetes_asyncio.client import ApiClient, Configuration
 
+from galewatch.actuators.http import read_bounded
 from galewatch.actuators.kubernetes.kubeconfig import Kubeconfig, read_kubeconfig
 from galewatch.errors import InvalidInput
 
 Object = dict[str, Any]
+T = TypeVar("T")
 
 FIELD_MANAGER = "galewatch"
 PAGE_SIZE = 200
@@ -26,6 +28,8 @@ MESSAGE_CHARS_MAX = 400
 SESSIONS_MAX = 64
 LOGIN_LIFETIME_S = 60.0  # As often as client-go reads a token file again.
 TIMEOUT = aiohttp.ClientTimeout(total=10, connect=3)
+WATCH_S = 20  # A quiet watch and a dead connection look alike until the watch is due to end.
+WATCH_TIMEOUT = aiohttp.ClientTimeout(total=WATCH_S + 10, connect=3)
 
 
 class Unreachable(Exception):
@@ -68,10 +72,29 @@ class _Details(msgspec.Struct):
 class _Status(msgspec.Struct):
     message: str = ""
     details: _Details = msgspec.field(default_factory=_Details)
+    code: int = 500
+
+
+class _Event(msgspec.Struct, gc=False):
+    type: str
+    object: msgspec.Raw
+
+
+_events = msgspec.json.Decoder(_Event)
+
+
+class _PageMetadata(msgspec.Struct, rename="camel"):
+    resource_version: str
+    continue_: str = msgspec.field(default="", name="continue")
+
+
+class Page(msgspec.Struct, Generic[T]):
+    metadata: _PageMetadata
+    items: list[T]
 
 
 class Api:
-    """One session with the API server, which lasts for one call to the actuator."""
+    """One session with the API server, which lasts for one call to the actuator, one list or one watch."""
 
     def __init__(self, client: ApiClient, default_namespace: str) -> None:
         self._client = client
@@ -82,14 +105,40 @@ class Api:
         return await self._call("GET", path, {})
 
     async def items(self, path: str, **selectors: str) -> list[Object]:
-        found: list[Object] = []
-        query = {**selectors, "limit": str(PAGE_SIZE)}
+        pages = self.pages(path, Page[Object], PAGE_SIZE, **selectors)
+        return [item async for page in pages for item in page.items]
+
+    async def pages(
+        self, path: str, shape: type[Page[T]], size: int, **selectors: str
+    ) -> AsyncIterator[Page[T]]:
+        """One consistent list, which is at least as new as this call."""
+        query = {**selectors, "limit": str(size)}
         while True:
-            page = await self._call("GET", path, query)
-            found += page["items"]
-            if not page["metadata"].get("continue"):
-                return found
-            query["continue"] = page["metadata"]["continue"]
+            async with self._answer("GET", path, query) as response:
+                page = msgspec.json.decode(await read_bounded(response, ANSWER_BYTES_MAX), type=shape)
+            yield page
+            if not page.metadata.continue_:
+                return
+            query["continue"] = page.metadata.continue_
+
+    async def watch(
+        self, path: str, version: str, hear: Callable[[str, msgspec.Raw], None], **selectors: str
+    ) -> None:
+        """Tells each event after `version`, with its type, for `WATCH_S`. An expired one raises `ApiError`."""
+        query = {"watch": "true", "resourceVersion": version, "allowWatchBookmarks": "true"}
+        query |= {**selectors, "timeoutSeconds": str(WATCH_S)}
+        async with self._answer("GET", path, query, timeout=WATCH_TIMEOUT) as response:
+            rest = b""
+            async for chunk in response.content.iter_any():
+                lines, _, rest = (rest + chunk).rpartition(b"\n")
+                if len(rest) > ANSWER_BYTES_MAX:
+                    raise aiohttp.ClientPayloadError(f"an event is over {ANSWER_BYTES_MAX} bytes")
+                for event in _events.decode_lines(lines):
+                    if event.type == "ERROR":
+                        raise ApiError(
+                            msgspec.json.decode(event.object, type=_Status).code, bytes(event.object)
+                        )
+                    hear(event.type, event.object)
 
     async def create(self, collection: str, body: Object) -> Object:
         return await self._call("POST", collection, {"fieldManager": FIELD_MANAGER}, body)
@@ -106,6 +155,19 @@ class Api:
     async def _call(
         self, method: str, path: str, query: dict[str, str], body: Object | None = None
     ) -> Object:
+        async with self._answer(method, path, query, body) as response:
+            return msgspec.json.decode(await read_bounded(response, ANSWER_BYTES_MAX), type=Object)
+
+    @contextlib.asynccontextmanager
+    async def _answer(
+        self,
+        method: str,
+        path: str,
+        query: dict[str, str],
+        body: Object | None = None,
+        timeout: aiohttp.ClientTimeout = TIMEOUT,
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        """A successful one. Failing to read or decode it within the block raises `Unreachable`."""
         # Not even a failed connect disproves a write: aiohttp sends a PUT again if its connection drops.
         self.may_have_written |= method != "GET"
         try:
@@ -117,12 +179,13 @@ class Api:
                 body=body,
                 auth_settings=["BearerToken"],
                 _preload_content=False,
-                _request_timeout=TIMEOUT,
+                _request_timeout=timeout,
             )
             async with response:
-                answer = await _read_bounded(response)
-            if 200 <= response.status < 300:
-                return msgspec.json.decode(answer, type=Object)
+                if 200 <= response.status < 300:
+                    yield response
+                    return
+                answer = await read_bounded(response, ANSWER_BYTES_MAX)
         except aiohttp.ClientResponseError as error:  # Its text has the proxy's URL, password included.
             raise Unreachable(f"no answer from the API server: {error.status} {error.message}") from error
         except (aiohttp.ClientError, OSError, ValueError, msgspec.DecodeError) as error:
@@ -172,12 +235,3 @@ class Connector:
         # The library's own default headers hold one value for a name, and a user may have several groups.
         client.rest_client.pool_manager.headers.extend(kubeconfig.impersonation)
         return client, kubeconfig.namespace
-
-
-async def _read_bounded(response: aiohttp.ClientResponse) -> bytes:
-    body = bytearray()
-    async for chunk in response.content.iter_any():
-        body += chunk
-        if len(body) > ANSWER_BYTES_MAX:
-            raise aiohttp.ClientPayloadError(f"the answer is over {ANSWER_BYTES_MAX} bytes")
-    return bytes(body)

@@ -99,12 +99,16 @@ class Rollback(Change):
         raise Declined(f"going back to {good!r} would skip revision {number} ({skipped}), which may be sound")
 
 
+def version_of(template_labels: dict[str, str], first_image: str) -> str:
+    """A pod template's version label, or else its first container's image tag, or else that image's digest."""
+    name, _, digest = first_image.partition("@")
+    tag = name.rpartition("/")[2].partition(":")[2]
+    return template_labels.get(VERSION_LABEL, tag or digest or "latest")
+
+
 def _version(workload: Object) -> str:
-    """The pod template's version label, or else its first container's image tag."""
     template = workload["spec"]["template"]
-    image = template["spec"]["containers"][0]["image"]
-    tag = image.partition("@")[0].rpartition("/")[2].partition(":")[2]
-    return str(labels(template).get(VERSION_LABEL, tag))
+    return version_of(labels(template), template["spec"]["containers"][0]["image"])
 
 
 def _revisions(replica_set: Object) -> list[int]:

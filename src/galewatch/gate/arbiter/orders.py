@@ -41,6 +41,10 @@ class Orders:
                     self._follow_modes(set(self._world.policy.actions))
                 elif order.name == "reasoner":
                     self._memory.roster.end_sessions()  # A worker learns of it when it joins.
+                elif order.name == "inventory":
+                    controls.follower = None
+            case records.Follow():
+                controls.follow(order)
             case records.Approve():
                 self._approve(order)
             case records.Resolve():

@@ -1,0 +1,31 @@
+"""What a discovery process answers on its port."""
+
+import msgspec
+
+from galewatch.trouble import Trouble
+from galewatch.wire.methods import Method
+
+
+class Heard(msgspec.Struct, frozen=True):
+    """The latest that a machine knows of the follower, at first hand or not."""
+
+    session: str
+    age_s: float
+    is_current: bool
+    """It had read the source, and logged what it found."""
+
+
+class DiscoveryStatus(msgspec.Struct, frozen=True):
+    heard: Heard | None
+    troubles: list[Trouble]
+
+
+class Acceptance(msgspec.Struct, frozen=True):
+    author: str
+    key: str
+    """A repeat gets the first answer."""
+
+
+STATUS: Method[None, DiscoveryStatus] = Method("discovery.status", None, DiscoveryStatus)
+ACCEPT: Method[Acceptance, str] = Method("discovery.accept", Acceptance, str)
+"""Has the follower remove what it holds back. Answers with what that was."""

@@ -1,0 +1,1 @@
+"""Kubernetes as a source. Its names are the Kubernetes actuator's."""

@@ -1,0 +1,60 @@
+"""Choose a source by its setting."""
+
+from collections.abc import Callable
+from pathlib import Path
+from urllib.parse import unquote
+
+from yarl import URL
+
+from galewatch.actuators.http import parse_http_url
+from galewatch.actuators.open import check_kubeconfig, kubeconfig_in
+from galewatch.discovery.kubernetes.labels import LabelKeys
+from galewatch.discovery.polled import FileSource, UrlSource
+from galewatch.discovery.source import NOTHING, Source, SourceFailed
+from galewatch.errors import InvalidInput
+from galewatch.policy.inventory import Inventory
+from galewatch.policy.schema import Policy
+
+
+def check_source(setting: str) -> None:
+    """For one that is not an HTTP URL. Raises `InvalidInput`."""
+    if kubernetes := _kubernetes_in(setting):
+        check_kubeconfig(kubernetes[0])
+    elif not (path := _file_in(setting)):
+        raise InvalidInput(
+            "the inventory's source must be kubernetes:///PATH/TO/KUBECONFIG, an http:// or https:// URL,"
+            " or a file's absolute path"
+        )
+    elif not path.is_file():
+        raise InvalidInput(f"the inventory's source {path} is not a file")
+
+
+def open_source(setting: str, url: Callable[[], URL]) -> Source:
+    """It connects to nothing until it is read. `url` gives an HTTP source's, with its credentials."""
+    if kubernetes := _kubernetes_in(setting):
+        # Its client library takes a second to import and 60 MB to hold, which only the follower pays.
+        from galewatch.discovery.kubernetes.source import KubernetesSource
+
+        return KubernetesSource(*kubernetes)
+    return FileSource(path) if (path := _file_in(setting)) else UrlSource(url)
+
+
+async def read_once(address: str, policy: Policy) -> Inventory:
+    source = open_source(address, lambda: parse_http_url(address, "inventory"))
+    try:
+        return (await source.read(NOTHING, policy)).inventory
+    except SourceFailed as error:
+        raise InvalidInput(f"cannot read the inventory's source: {error}") from None
+    finally:
+        await source.close()
+
+
+def _kubernetes_in(setting: str) -> tuple[Path, LabelKeys] | None:
+    address, _, query = setting.partition("?")
+    return (path, LabelKeys.parse(query)) if (path := kubeconfig_in(address)) else None
+
+
+def _file_in(setting: str) -> Path | None:
+    if setting.startswith("file:///"):
+        return Path(unquote(setting.removeprefix("file://")))
+    return Path(setting) if setting.startswith("/") else None

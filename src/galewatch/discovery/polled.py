@@ -1,0 +1,89 @@
+"""Sources that cannot be watched, and are read whole every few seconds: a file, and a URL."""
+
+import abc
+import asyncio
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import ClassVar
+
+from yarl import URL
+
+from galewatch.actuators.http import Caller, NoAnswer
+from galewatch.discovery import prometheus
+from galewatch.discovery.source import Found, SourceFailed
+from galewatch.errors import InvalidInput
+from galewatch.policy.inventory import INVENTORY_BYTES_MAX, Inventory, parse_inventory
+from galewatch.policy.schema import Policy
+
+
+class _Polled(abc.ABC):
+    every_s: ClassVar[float]
+
+    def __init__(self) -> None:
+        self._due = 0.0
+        self._last: tuple[bytes, Found] | None = None
+
+    @abc.abstractmethod
+    async def _fetch(self) -> bytes: ...
+
+    def _parse(self, text: bytes, logged: Inventory, policy: Policy) -> Inventory:
+        return parse_inventory(text)
+
+    async def read(self, logged: Inventory, policy: Policy) -> Found:
+        await asyncio.sleep(self._due - time.monotonic())
+        try:
+            text = await self._fetch()
+            if self._last is None or text != self._last[0]:
+                self._last = text, Found(await asyncio.to_thread(self._parse, text, logged, policy))
+            return self._last[1]
+        except (InvalidInput, NoAnswer, OSError) as error:
+            raise SourceFailed(str(error)) from None
+        finally:
+            self._due = time.monotonic() + self.every_s
+
+
+class FileSource(_Polled):
+    every_s = 1.0
+
+    def __init__(self, path: Path) -> None:
+        super().__init__()
+        self._path = path
+
+    async def _fetch(self) -> bytes:
+        def read() -> bytes:
+            if self._path.stat().st_size > INVENTORY_BYTES_MAX:
+                raise InvalidInput(f"{self._path} is larger than the limit of {INVENTORY_BYTES_MAX} bytes")
+            return self._path.read_bytes()
+
+        return await asyncio.to_thread(read)
+
+    async def close(self) -> None:
+        pass
+
+
+class UrlSource(_Polled):
+    every_s = 5.0
+
+    def __init__(self, url: Callable[[], URL]) -> None:
+        super().__init__()
+        self._url, self._caller = url, Caller(bytes_max=INVENTORY_BYTES_MAX)
+
+    @property
+    def _is_prometheus(self) -> bool:
+        return self._url().path.rstrip("/").endswith(prometheus.PATH)
+
+    async def _fetch(self) -> bytes:
+        url = self._url().update_query(state="active") if self._is_prometheus else self._url()
+        answer = await self._caller.call("GET", url)
+        if answer.status != 200:
+            raise SourceFailed(f"{url.origin()} answered {answer.quoted}")
+        return answer.body
+
+    def _parse(self, text: bytes, logged: Inventory, policy: Policy) -> Inventory:
+        if self._is_prometheus:
+            return prometheus.inventory_of(text, logged, policy.labels)
+        return parse_inventory(text)
+
+    async def close(self) -> None:
+        await self._caller.close()
