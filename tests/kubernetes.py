@@ -2,7 +2,10 @@
 
 import json
 import secrets
+import ssl
 import subprocess
+import urllib.error
+import urllib.request
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -27,6 +30,33 @@ class ControlPlane:
         self.admin_config = folder / "admin.kubeconfig"
         self.agent_config = folder / "agent.kubeconfig"
         self.actuator_url = f"kubernetes://{self.agent_config}"
+        self.admin_token = secrets.token_hex()
+
+    def call(self, method, path, body=None):
+        """One request with every right, far quicker than kubectl. None if the object has gone or changed."""
+        kind = "application/merge-patch+json" if method == "PATCH" else "application/json"
+        headers = {"Authorization": f"Bearer {self.admin_token}", "Content-Type": kind}
+        url, data = f"https://127.0.0.1:{self.port}/{path}", body and json.dumps(body).encode()
+        tls = ssl.create_default_context(cafile=self.folder / "certs/apiserver.crt")
+        direct = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls)
+        )
+        try:
+            with direct.open(urllib.request.Request(url, data, headers, method=method), timeout=30) as answer:
+                return json.load(answer)
+        except urllib.error.HTTPError as error:
+            assert error.code in (404, 409), error.read()
+            return None
+
+    @contextmanager
+    def outage(self):
+        """Kills the API server, and starts it again at the end."""
+        self.api_server.kill()
+        self.api_server.wait()
+        try:
+            yield
+        finally:
+            self.start_api_server()
 
     def try_kubectl(self, *arguments, stdin=None):
         """Run kubectl as a person with every right."""
@@ -90,9 +120,9 @@ class ControlPlane:
 
 
 @contextmanager
-def control_plane(folder):
+def control_plane(folder, with_controllers=True):
     plane = ControlPlane(folder)
-    token = secrets.token_hex()
+    token = plane.admin_token
     plane.write_config(plane.admin_config, {"token": token})
     (folder / "tokens.csv").write_text(f"{token},admin,1,system:masters\n")
     (folder / "audit.json").write_text(json.dumps(AUDIT_POLICY))
@@ -117,22 +147,26 @@ def control_plane(folder):
         --audit-policy-file=audit.json --audit-log-path=audit.log --client-ca-file=client.crt
         --tls-sni-cert-key=named.crt,accounts.key"""
     controllers = """--kubeconfig=admin.kubeconfig --secure-port=0 --bind-address=127.0.0.1
-        --leader-elect=false --controllers=deployment,replicaset,disruption,resourcequota"""
+        --leader-elect=false --controllers=deployment,replicaset,statefulset,disruption,resourcequota"""
 
     with ExitStack() as stack:
 
         def start(program, options, ready=lambda: True):
-            stack.enter_context(
+            return stack.enter_context(
                 running([plane.bin / program, *options.split()], folder / f"{program}.log", ready)
             )
 
+        def start_api_server():
+            def answers():
+                return plane.try_kubectl("get", "namespace/default").returncode == 0
+
+            plane.api_server = start("kube-apiserver", api_server, answers)
+
         start("etcd", etcd)
-        start(
-            "kube-apiserver",
-            api_server,
-            lambda: plane.try_kubectl("get", "namespace/default").returncode == 0,
-        )
-        start("kube-controller-manager", controllers)
+        plane.start_api_server = start_api_server
+        start_api_server()
+        if with_controllers:
+            start("kube-controller-manager", controllers)
         plane.kubectl("create", "--filename", RBAC)
         (folder / "agent.token").write_text(plane.kubectl("create", "token", "galewatch"))
         plane.write_config(plane.agent_config, {"tokenFile": "agent.token"})

@@ -103,7 +103,6 @@ def _first_inventory(source: str, policy: Policy) -> bytes:
     """Reading the source now shows a wrong address or a missing right before the cluster starts."""
     settings.check("inventory", source, policy, "first")
     found = asyncio.run(read_once(source, policy))
-    typer.echo(
-        f"Found {len(found.hosts):,} hosts, {len(found.tenants):,} tenants and {len(found.services):,} services."
-    )
+    hosts, tenants, services = len(found.hosts), len(found.tenants), len(found.services)
+    typer.echo(f"Found {hosts:,} hosts, {tenants:,} tenants and {services:,} services.")
     return msgspec.json.encode(found)

@@ -30,6 +30,8 @@ def show(cluster: ClusterOption = HERE, token: TokenOption = None, json: JsonOpt
     else:
         rows = ([name, s["value"] or "unset", s["author"] or "", s["reason"]] for name, s in found.items())
         say_table("Settings", ["name", "value", "set by", "reason"], rows)
+        if follower := ask(cluster, token, "GET", "/v1/controls")["follower"]:
+            say(f"{follower} follows the inventory's source.")
 
 
 @app.command("set")

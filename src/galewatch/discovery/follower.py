@@ -118,6 +118,11 @@ class Follower:
             and deploy.version != service.version
         ]
         if events:
+            # Events are not fenced, and one that is dated by this machine's clock must be from its turn.
+            head = api.Known((await self._log.barrier()).index, -1)
+            settings = await self._gates.ask_any(api.SETTINGS, head)
+            if settings is None or settings.controls.following != self.session:
+                raise Unavailable("another machine has taken over")
             frame = pack_frame([logged.series.rows(events)])
             await self._log.append(Kind.EVENTS, frame, [Batch(len(events))], resend=True)
 

@@ -1,7 +1,7 @@
 """Keeps an empty or partial list from emptying the inventory. No IO.
 
 Whatever leaves the inventory is forgotten, with any action in force on it. So when a list lacks much of the
-fleet, nothing shrinks until the source shows it again or a person accepts the loss. Additions still go through.
+fleet, nothing shrinks until the source shows it again or a person accepts the loss. Additions still pass.
 """
 
 from collections import deque
@@ -83,4 +83,4 @@ def _with_losses_restored(new: Inventory, old: Inventory) -> Inventory:
 
 
 def _union(old: list[Item], new: list[Item]) -> list[Item]:
-    return list({item.id: item for item in (*old, *new)}.values())
+    return list({item.id: item for item in old + new}.values())

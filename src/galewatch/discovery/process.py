@@ -1,4 +1,4 @@
-"""The discovery process. Each log member runs one while the cluster has a source, and one of them follows it."""
+"""The discovery process. Each log member runs one while there is a source, and one of them follows it."""
 
 import asyncio
 import contextlib

@@ -1,6 +1,6 @@
 """An inventory from Prometheus's scrape targets.
 
-A target's labels are on every series scraped from it. Reading them as telemetry is read makes the names agree.
+A target's labels are on every series scraped from it. They are read as telemetry is, so the names agree.
 """
 
 from collections import Counter, defaultdict

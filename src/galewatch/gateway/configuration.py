@@ -137,7 +137,7 @@ async def accept_loss(request: web.Request) -> web.Response:
     for machine in settings.machines:
         if follower and machine.name == follower.machine:
             with contextlib.closing(Link(backend.site, backend.site.locate(machine), Port.DISCOVERY)) as link:
-                wanted = discovery.Acceptance(author, key_of(request, None))
+                wanted = discovery.Acceptance(author, key_of(request))
                 return json_response(Accepted(await link.call(discovery.ACCEPT, wanted, SLOW_S)))
     raise InvalidInput("no machine follows a source of the inventory, so nothing is held back")
 

@@ -118,6 +118,8 @@ class ControlsView(msgspec.Struct):
     holds: list[records.Hold]
     """Each, like the stop, has its own position as `prefix`. An order with that prefix lifts no newer one."""
     modes: dict[str, KindMode]
+    follower: str | None
+    """The machine that follows the inventory's source."""
 
     @classmethod
     def of(cls, known: api.Settings) -> "ControlsView":
@@ -128,7 +130,8 @@ class ControlsView(msgspec.Struct):
             modes[kind] = KindMode(mode, expires_s, order.author if order else None)
         stop = controls.stop and replace(controls.stop, prefix=controls.set_at.get("stop", 0))
         holds = [replace(hold, prefix=controls.set_at.get(name, 0)) for name, hold in controls.holds.items()]
-        return cls(bool(controls.setting("actuator")), stop, holds, modes)
+        follower = controls.follower.machine if controls.follower else None
+        return cls(bool(controls.setting("actuator")), stop, holds, modes, follower)
 
 
 async def settings_at_head(backend: Backend) -> api.Settings:

@@ -124,7 +124,7 @@ class Api:
     async def watch(
         self, path: str, version: str, hear: Callable[[str, msgspec.Raw], None], **selectors: str
     ) -> None:
-        """Tells each event after `version`, with its type, for `WATCH_S`. An expired one raises `ApiError`."""
+        """Tells each event after `version`, and its type, for `WATCH_S`. If expired, it raises `ApiError`."""
         query = {"watch": "true", "resourceVersion": version, "allowWatchBookmarks": "true"}
         query |= {**selectors, "timeoutSeconds": str(WATCH_S)}
         async with self._answer("GET", path, query, timeout=WATCH_TIMEOUT) as response:

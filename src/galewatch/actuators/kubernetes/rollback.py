@@ -100,7 +100,7 @@ class Rollback(Change):
 
 
 def version_of(template_labels: dict[str, str], first_image: str) -> str:
-    """A pod template's version label, or else its first container's image tag, or else that image's digest."""
+    """A pod template's version label, or else its first container's image tag or digest."""
     name, _, digest = first_image.partition("@")
     tag = name.rpartition("/")[2].partition(":")[2]
     return template_labels.get(VERSION_LABEL, tag or digest or "latest")

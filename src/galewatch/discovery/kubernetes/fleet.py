@@ -1,7 +1,7 @@
 """Turns Nodes, namespaces, workloads and Pods into an inventory and deploys. No IO.
 
-Each kind is watched apart, so any of them may be ahead of the others. Only services that something has touched
-are worked out again.
+Each kind is watched apart, so any of them may be ahead of the others. Only services that something has
+touched are worked out again.
 """
 
 import sys

@@ -8,7 +8,7 @@ from msgspec import field
 from galewatch.actuators.kubernetes.rollback import VERSION_LABEL, version_of
 
 
-class Fields(msgspec.Struct, rename="camel", gc=False, kw_only=True):
+class Fields(msgspec.Struct, rename="camel", gc=False):
     pass
 
 
@@ -52,8 +52,8 @@ class _Container(Fields):
 
 
 class _PodSpec(Fields):
-    node_name: str = ""
     containers: list[_Container]
+    node_name: str = ""
 
 
 class _PodStatus(Fields):
@@ -118,7 +118,7 @@ class _Owned(Fields):
 
 
 class Edit(Fields):
-    """An entry of `managedFields`: the API server's record of who set which fields, and when they last did."""
+    """An entry of `managedFields`: the server's record of who set which fields, and when they last did."""
 
     manager: str = ""
     time: datetime | None = None
@@ -140,9 +140,9 @@ class _Template(Fields):
 
 
 class _WorkloadSpec(Fields):
+    template: _Template
     replicas: int = 1
     paused: bool = False
-    template: _Template
 
 
 class Workload(Object):

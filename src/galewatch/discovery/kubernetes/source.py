@@ -63,7 +63,7 @@ class KubernetesSource:
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
     async def _follow(self, kind: _Kind) -> NoReturn:
-        """Any failure leads to a new list. A server that was restored would accept the old version in silence."""
+        """Any failure leads to a new list. A restored server would take the old version in silence."""
         pause_s = RETRY_S
         while True:
             try:

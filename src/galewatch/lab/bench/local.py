@@ -57,7 +57,7 @@ class LocalCluster:
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(msgspec.json.encode(inventory))
         options = {
-            "--inventory": path,
+            "--inventory": None if "--from" in extra else path,
             "--actuator": actuator,
             "--reasoner-median": reasoner.median_s,
             "--reasoner-p99": reasoner.p99_s,

@@ -1,0 +1,183 @@
+"""A running cluster is given a source: a file, a URL, and a real Prometheus."""
+
+import base64
+import json
+import subprocess
+import sys
+import threading
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from tests.cluster import running_cluster, small_inventory
+from tests.discovery.scene import follower, listed, logged, troubles
+from tests.monitoring import prometheus
+from tests.programs import eventually, free_port
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with running_cluster(tmp_path_factory.mktemp("galewatch")) as cluster:
+        yield cluster
+
+
+def galewatch(*words):
+    return subprocess.run(
+        [sys.executable, "-m", "galewatch", *map(str, words)], capture_output=True, text=True
+    )
+
+
+def ok(cluster, *words):
+    done = galewatch(*words, "-c", cluster.folder)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def discovering(cluster):
+    def runs(name):
+        try:
+            return cluster.process(name, "discovery")
+        except (LookupError, OSError):
+            return None
+
+    return [name for name in cluster.running if runs(name)]
+
+
+def with_host(name):
+    inventory = small_inventory()
+    inventory["hosts"].append({"id": name, "rack": "r0"})
+    return inventory
+
+
+@pytest.fixture
+def file(cluster, tmp_path):
+    """The cluster follows it, from `small_inventory`."""
+    path = tmp_path / "fleet.json"
+    write(path, small_inventory())
+    ok(cluster, "inventory", "apply", path, "--yes")
+    ok(cluster, "settings", "set", "inventory", path)
+    eventually(lambda: follower(cluster), "a follower")
+    yield path
+    ok(cluster, "settings", "unset", "inventory")
+
+
+def write(path, inventory):
+    path.with_suffix(".new").write_text(json.dumps(inventory))
+    path.with_suffix(".new").replace(path)
+
+
+def test_only_a_cluster_with_a_source_runs_discovery(cluster, tmp_path):
+    eventually(lambda: not discovering(cluster), "no discovery process")
+    write(tmp_path / "fleet.json", small_inventory())
+    ok(cluster, "settings", "set", "inventory", tmp_path / "fleet.json")
+    eventually(lambda: len(discovering(cluster)) == 5, "one on each member")
+    ok(cluster, "settings", "unset", "inventory")
+    eventually(lambda: not discovering(cluster), "them to end")
+
+
+def test_only_the_difference_is_logged(cluster, file):
+    before = len(logged(cluster, "change"))
+    write(file, with_host("new"))
+    eventually(lambda: "new" in listed(cluster, "hosts"), "the host")
+
+    (change,) = logged(cluster, "change")[before:]
+    assert change["author"] == "discovery"
+    assert change["patch"] == {"hosts": [{"id": "new", "rack": "r0"}], "remove": {}}
+
+
+def test_a_paused_follower_is_replaced_and_undoes_nothing_when_it_wakes(cluster, file):
+    first = follower(cluster)
+    with cluster.paused("discovery", first):
+        write(file, with_host("meanwhile"))
+        eventually(lambda: "meanwhile" in listed(cluster, "hosts"), "another machine to follow")
+        assert follower(cluster) != first
+    write(file, with_host("after"))
+
+    eventually(lambda: listed(cluster, "hosts").keys() & {"meanwhile", "after"} == {"after"}, "the change")
+    assert follower(cluster) != first
+
+
+def test_an_empty_list_is_held_back_until_a_person_accepts_it(cluster, file):
+    assert "no loss is being held back" in galewatch("inventory", "accept", "-c", cluster.folder).stderr
+    write(file, {"hosts": [{"id": "only", "rack": "r0"}], "tenants": [], "services": []})
+
+    assert "40 of 40 hosts" in eventually(lambda: troubles(cluster).get("inventory_held"), "the trouble")
+    eventually(lambda: len(listed(cluster, "hosts")) == 41, "the addition alone")
+    assert len(listed(cluster, "services")) == 40
+
+    assert "40 of 40 services" in ok(cluster, "inventory", "accept")
+    assert (list(listed(cluster, "hosts")), listed(cluster, "services")) == (["only"], {})
+    assert logged(cluster, "change")[-1]["author"] == "admin"
+    eventually(lambda: "inventory_held" not in troubles(cluster), "the trouble to end")
+
+
+@contextmanager
+def serving(inventory, login):
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            known = self.headers["Authorization"] == f"Basic {base64.b64encode(login.encode()).decode()}"
+            self.send_response(200 if known else 401)
+            self.end_headers()
+            self.wfile.write(json.dumps(inventory).encode() * known)
+
+        def log_message(self, *_):
+            pass
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"127.0.0.1:{server.server_port}/fleet"
+        finally:
+            server.shutdown()
+
+
+def test_a_urls_password_stays_out_of_the_log(cluster, file):
+    with serving(with_host("served"), "me:opensesame") as address:
+        ok(cluster, "settings", "set", "inventory", f"http://me:opensesame@{address}")
+        eventually(lambda: "served" in listed(cluster, "hosts"), "the host")
+
+    assert "opensesame" not in json.dumps(logged(cluster, "setting") + logged(cluster, "follow"))
+
+
+def test_init_takes_the_fleet_from_prometheuss_targets(tmp_path):
+    def target(**labels):
+        return {"targets": [f"127.0.0.1:{free_port()}"], "labels": labels}
+
+    web = {"service": "web", "tenant": "shop", "group": "front", "version": "v7"}
+    targets = [target(node="a", rack="r1"), target(node="a", **web), target(host="b", **web)]
+    config = {"scrape_configs": [{"job_name": "all", "static_configs": targets}]}
+    with prometheus(tmp_path / "prometheus", config) as address:
+        url = f"http://{address}/api/v1/targets"
+
+        def init(folder):
+            done = galewatch("init", folder, "--from", url, "--nodes", 5)
+            assert done.returncode == 0, done.stderr
+            return json.loads((folder / "inventory.json").read_text())
+
+        folders = (tmp_path / f"try-{n}" for n in range(1000))
+        found = eventually(lambda: (one := init(next(folders)))["hosts"] and one, "Prometheus to load them")
+
+    assert [(host["id"], host["rack"]) for host in found["hosts"]] == [("a", "r1"), ("b", "default")]
+    assert found["services"] == [
+        {"id": "web", "group": "front", "tenant": "shop", "hosts": ["a", "b"], "version": "v7"}
+    ]
+
+
+@pytest.mark.parametrize(
+    ("words", "cause"),
+    [
+        ([], "either --inventory FILE, or --from"),
+        (["--from", "ftp://somewhere"], "must be kubernetes:///"),
+        (["--from", "{folder}/missing.json"], "is not a file"),
+        (["--from", "kubernetes://{folder}/missing"], "No such file"),
+        (["--from", "kubernetes://{folder}/missing?zone=x"], "and not 'zone'"),
+        (["--from", "http://127.0.0.1:{port}/fleet"], "cannot connect"),
+    ],
+)
+def test_init_names_what_is_wrong_with_a_source_and_writes_nothing(tmp_path, words, cause):
+    words = [word.format(folder=tmp_path, port=free_port()) for word in words]
+    done = galewatch("init", tmp_path / "cluster", "--nodes", 5, *words)
+
+    assert done.returncode and cause in " ".join(done.stderr.split())
+    assert not (tmp_path / "cluster").exists()
