@@ -69,3 +69,23 @@ I expected the new budgets to change the storm. They do not bind there: it has a
 | The new gate, as it first landed | 2,747 | 0.29 s | 2.37 s | 2.69 s | 8.4 | 0 of 296 |
 
 Judged by the new rules, 0.4.0 counted 2,928 votes whose calls began before their episode or too long ago, and took 58 actions without a majority of those heard.
+
+## Under churn
+
+The checker kept one indexed inventory for each edit, which is 40,000 services a hundred times a second. Now it has one that changes in place, and
+applies the log's patches to it twice: once while scanning, to tell which took effect, and once in the replay. Series must be numbered before the scan, so their
+names come from the patches that clients *sent*. A logged patch that nobody sent is a broken promise anyway.
+
+The benchmark's changes are drawn apart from its incidents, so a seed has the same incidents with any churn. A moved series is a new row of the feed with
+the old one's rhythm and bad spans. Changes go in lanes that share no subject, because one producer that waits for each answer could not make 100 a second
+(the median answer took 19 ms).
+
+Random patches, on two seeds in five, found four more faults in their first 200 seeds:
+
+- An undo on a host was never woken by the healthy samples of an instance that had just joined.
+- After an inventory changed a version, a deploy back to the old one was rolled back.
+- Votes that had been withdrawn still counted after their service changed group.
+- Moving one instance made the gate forget a dismissal, and act on three votes to two.
+
+Still slow: when a budget for the whole fleet binds with thousands waiting, each place that comes free makes the checker review them all. One chaos run at the
+Today row took 7 minutes and 6 GB to judge.

@@ -150,6 +150,18 @@ def test_a_no_from_a_worker_whose_group_may_have_moved_is_not_counted():
     kept(scene)
 
 
+def test_a_deploy_that_is_dated_during_a_rollback_is_the_current_one():
+    scene = Scene()
+    scene.deploy("v2")
+    scene.errors("h0", "h1")
+    scene.act("rollback_deploy", "web", {"from": "v2", "to": "v1"})
+    scene.deploy("v3", age=0.5)
+    scene.wait(30)
+    scene.errors("h0", "h1")
+    scene.act("rollback_deploy", "web", {"from": "v3", "to": "v1"})
+    kept(scene)
+
+
 def test_a_release_ends_a_veto():
     scene = Scene()
     scene.fail("h0")

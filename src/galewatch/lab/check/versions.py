@@ -11,6 +11,8 @@ class Release(NamedTuple):
     position: int
     version: str
     by: Literal["notice", "inventory", "rollback"]
+    began: float = math.inf
+    """A rollback's commit. Its date is its end, and a deploy that is dated between the two supersedes it."""
 
 
 class Running(NamedTuple):
@@ -38,6 +40,9 @@ class Versions:
             return False, None
         self._noticed.add((sent_ts, release.version))
         at = bisect_left(self._releases, release)
+        during = at < len(self._releases) and self._releases[at].began <= release.date
+        if during and self._releases[at - 1].version != release.version:
+            del self._releases[at]
         if self._releases[at - 1].version == release.version and self._releases[at - 1].by != "rollback":
             at -= 1
             if at == 0 or self._releases[at].by != "inventory":

@@ -65,7 +65,9 @@ class World:
             ledger.holding[declared.undoes].pop(subject.id, None)
         if outcome == "done" and declared.reverts_deploy_within_s and self.epoch.fleet.knows(subject):
             versions = self.evidence.versions(subject.id)
-            restored = Release(time, taken.position, str(taken.action.params.get("to")), "rollback")
+            restored = Release(
+                time, taken.position, str(taken.action.params.get("to")), "rollback", taken.time
+            )
             if self._is_about_latest(taken):
                 versions.add(restored)
             elif versions.latest.by == "inventory":  # Until a notice dates that one, it comes last.
