@@ -5,7 +5,7 @@ import zstandard
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
-from galewatch.lab.check.api import ActionState, Approve, Hold, Resolve, SetMode, Stop
+from galewatch.lab.check.api import ActionState, Approve, Hold, Host, Removed, Resolve, SetMode, Stop
 from galewatch.lab.check.judge import judge
 from galewatch.lab.check.record import (
     ActionRead,
@@ -159,6 +159,19 @@ def test_a_deploy_that_is_dated_during_a_rollback_is_the_current_one():
     scene.wait(30)
     scene.errors("h0", "h1")
     scene.act("rollback_deploy", "web", {"from": "v3", "to": "v1"})
+    kept(scene)
+
+
+def test_an_unfinished_action_does_not_bind_a_new_subject_of_the_same_name():
+    scene = Scene()
+    scene.fail("h19")
+    old = scene.decide("drain_host", "h19")
+    scene.claim(old)
+    scene.patch(remove=Removed(hosts=["h19"]))
+    scene.patch(hosts=[Host("h19", "r3")])
+    scene.finish(old, claim=False)
+    scene.fail("h19")
+    scene.act("drain_host", "h19")
     kept(scene)
 
 

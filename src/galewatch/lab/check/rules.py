@@ -25,6 +25,8 @@ class Taken:
     """Whether an operator asked for it, then or since."""
     rivals: list[tuple[str, Subject]]
     """The actions that could not run together with it, at its commit."""
+    orphaned: bool = False
+    """Its target has left the inventory. Whatever has that name now is a new one, and is not bound by it."""
     failed: bool = False
     """It started and failed, and nobody has resolved it."""
 
@@ -67,13 +69,14 @@ class Ledger:
         if standing := self.of.get(subject):
             self.of[subject] = Standing(standing.unfinished, vetoed=standing.vetoed)
             for taken in standing.counted:
+                taken.orphaned = True
                 self.commits[taken.action.kind].remove(taken)
                 if self.holding[taken.action.kind].get(subject.id) is taken:
                     self.maybe_over.discard(self.holding[taken.action.kind].pop(subject.id))
 
     def conflicts(self, kind: str, subject: Subject, params: Params, time: float) -> Iterator[Conflict]:
         for taken in self.of[subject].unfinished:
-            yield Conflict("unfinished", None, f"{taken.action.id} is unfinished")
+            yield Conflict("unfinished", None, f"{taken.action.id} is unfinished", binding=not taken.orphaned)
         for name, rule in self.epoch.policy.rules.items():
             match rule:
                 case HoldDown():
@@ -116,7 +119,9 @@ class Ledger:
 
     def _exclusive(self, rule: Exclusive, kind: str, subject: Subject) -> str | None:
         for other, rival in _rivals_under(rule, self.epoch, kind, subject):
-            if rival in self.of and any(taken.action.kind == other for taken in self.of[rival].unfinished):
+            if rival in self.of and any(
+                taken.action.kind == other and not taken.orphaned for taken in self.of[rival].unfinished
+            ):
                 return f"{other} of {rival.id} is unfinished"
         return None
 

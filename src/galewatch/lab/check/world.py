@@ -50,9 +50,11 @@ class World:
         kind, subject, ledger = taken.action.kind, taken.subject, self.ledger
         standing, declared = ledger.of[subject], self.policy.actions[kind]
         standing.unfinished.remove(taken)
+        if taken.orphaned:
+            return
         if outcome != "cancelled":
             standing.finished[kind] = time
-        elif taken in standing.counted:
+        else:
             ledger.commits[kind].remove(taken)
             standing.counted.remove(taken)
         if ledger.holding[kind].get(subject.id) is taken and (
