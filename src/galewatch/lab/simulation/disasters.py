@@ -5,6 +5,7 @@ An ordinary storm follows.
 """
 
 import asyncio
+import math
 import shutil
 from collections.abc import Callable
 from pathlib import Path
@@ -31,6 +32,7 @@ from galewatch.recovery.remains import Remains
 from galewatch.recovery.salvage import salvage
 
 _STAND_DOWN_S = 10.0
+_EXECUTORS_LAG_S = 4.0
 _WATCH_EVERY_S = 0.02
 
 
@@ -54,8 +56,7 @@ class Disasters:
         hosts = self._rng.sample(stage.log_hosts, self._rng.choice([1, 1, 2, 5]))
         committed = max(host.member.store.commit_index for host in hosts if host.member)
         self._timeline.mark("disaster: recovered from backups", " ".join(map(str, hosts)))
-        backups = await asyncio.gather(*map(self._back_up, hosts))
-        await asyncio.sleep(self._timeline.between(0.1, 8))
+        backups = await self._back_up_and_go_on(hosts)
         self._halt()
         for host in stage.hosts:
             host.wipe()
@@ -67,8 +68,7 @@ class Disasters:
         """Every member gets its own backup, and loses its witness."""
         stage = self._stage
         self._timeline.mark("disaster: restored in place")
-        backups = await asyncio.gather(*map(self._back_up, stage.log_hosts))
-        await asyncio.sleep(self._timeline.between(0.1, 8))
+        backups = await self._back_up_and_go_on(stage.log_hosts)
         self._halt()
         for host, backup in zip(stage.log_hosts, backups, strict=True):
             host.wipe()
@@ -117,6 +117,20 @@ class Disasters:
             timeline.now + _STAND_DOWN_S,
         )
         await self._stay_stopped_and_resume()
+
+    async def _back_up_and_go_on(self, hosts: list[Host]) -> list[Path]:
+        """Half of the time the executors lag, so that the backups show actions as pending which then run."""
+        lagging = [
+            host.processes["executor"] for host in self._stage.hosts if "executor" in host.processes
+        ] * self._timeline.chance(0.5)
+        for executor in lagging:
+            executor.pause(math.inf)
+        await asyncio.sleep(_EXECUTORS_LAG_S * bool(lagging))
+        backups = await asyncio.gather(*map(self._back_up, hosts))
+        for executor in lagging:
+            executor.pause(0)
+        await asyncio.sleep(self._timeline.between(0.5, 8))
+        return backups
 
     async def _back_up(self, host: Host, folder: str = "backups") -> Path:
         """As `cp -r` does: one folder after the other, each listed first and then read a file at a time."""
@@ -213,7 +227,9 @@ class Disasters:
 
         async def watch(host: Host) -> None:
             while True:
-                await stage.clients.recorder.decisions(host.name, len(stage.clients.decisions), 1000)
+                await stage.clients.recorder.decisions(
+                    host.name, len(stage.clients.decisions), 1000, wait_s=1
+                )
                 await asyncio.sleep(_WATCH_EVERY_S)
 
         def settled() -> bool:
