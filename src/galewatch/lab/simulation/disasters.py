@@ -145,6 +145,10 @@ class Disasters:
                     self._timeline.mark("disaster: a file vanished during its backup", name)
                 else:
                     (backup / part / name).write_bytes(content)
+        remains = Remains.read(backup)
+        if not remains.sealed and not remains.unsealed:  # `recover` would rightly refuse it.
+            shutil.rmtree(backup)
+            return await self._back_up(host, folder)
         return backup
 
     def _files(self, host: Host, part: str) -> dict[str, bytes]:
