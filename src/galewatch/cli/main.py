@@ -4,6 +4,7 @@ Only the command that runs is imported. All of them together take a second, whic
 """
 
 import importlib.metadata
+import os
 import pkgutil
 import sys
 from typing import Annotated
@@ -91,6 +92,8 @@ def application(chosen: str | None) -> typer.Typer:
 
 
 def main() -> None:
+    # Otherwise importing NumPy starts a spinning thread for each core, which nothing here uses.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     try:
         application(next((word for word in sys.argv[1:] if word != "--"), None))(prog_name="galewatch")
     except (InvalidInput, Unavailable, OSError) as error:

@@ -27,6 +27,11 @@ class _NewGeneration(msgspec.Struct, frozen=True, tag="generation"):
     author: str = "the log"
 
 
+def pack_record(record: msgspec.Struct) -> bytes:
+    """In the gate's first format, which every later release must read."""
+    return b"\x01" + msgspec.msgpack.encode(record)
+
+
 def next_generation(previous: int, now: float) -> int:
     return max(previous + 1, int(now))
 
@@ -50,7 +55,7 @@ def opening_entries(
         members, voters=voters if moved else members.voters, generation=generation
     )
     return [
-        (Kind.STOP, b"\x01" + msgspec.msgpack.encode(record)),
+        (Kind.STOP, pack_record(record)),
         (Kind.MEMBERS, msgspec.msgpack.encode(members)),
     ]
 

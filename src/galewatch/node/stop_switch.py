@@ -17,9 +17,9 @@ from galewatch.cluster import local_stop
 from galewatch.cluster.config import Site
 from galewatch.cluster.folder import sync, write_file
 from galewatch.errors import Unavailable
-from galewatch.gate.records import Stop, pack_record
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Kind
+from galewatch.log.generation import pack_record
 from galewatch.trouble import Trouble
 
 log = logging.getLogger(__name__)
@@ -27,6 +27,15 @@ log = logging.getLogger(__name__)
 RETRY_S = 0.2
 LOGGED_WITHIN_S = 4.0
 KEEP_OPEN_EVERY_S = 10.0
+
+
+class _Stop(msgspec.Struct, frozen=True, tag="stop"):
+    """The gate reads it as its `Stop`. Importing that would load all the gate's libraries at every start."""
+
+    stopped: bool
+    author: str
+    reason: str
+    key: str
 
 
 class StopSwitch:
@@ -76,7 +85,7 @@ class StopSwitch:
     async def _stop(self, reason: str) -> local_stop.Answer:
         if self.clear.is_set():
             author = f"the owner of {self._site.machine.name}"
-            self._hold(pack_record(Stop(True, author=author, reason=reason, key=secrets.token_hex(16))))
+            self._hold(pack_record(_Stop(True, author, reason, key=secrets.token_hex(16))))
             try:
                 self._note.parent.mkdir(exist_ok=True)
                 write_file(self._note, self._record)
