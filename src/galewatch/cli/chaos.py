@@ -10,11 +10,16 @@ from typer import Argument, Option
 from galewatch.cli.bench import Scale, parse_address, run_until_signalled
 from galewatch.cli.check import WORKERS, AsJson, conclude
 from galewatch.errors import InvalidInput
+from galewatch.lab.chaos import nemesis
+from galewatch.lab.chaos.changes import CHANGES
+from galewatch.lab.chaos.disasters import DISASTERS
 from galewatch.lab.chaos.faults import INJECTORS
-from galewatch.lab.chaos.nemesis import KINDS
+from galewatch.lab.chaos.repairs import REPAIRS
 from galewatch.lab.chaos.run import NoRecovery, Plan, run_local, run_remote
 from galewatch.lab.check.judge import judge
 from galewatch.lab.check.record import Fault, Record
+
+KINDS = [*nemesis.KINDS, *DISASTERS]
 
 
 def chaos(
@@ -26,6 +31,10 @@ def chaos(
     settle: Annotated[bool, Option(help="Whether the mock target can settle an attempt.")] = True,
     fault: Annotated[list[str] | None, Option(help=f"Only these kinds, of: {', '.join(KINDS)}.")] = None,
     changes: Annotated[bool, Option(help="Also add, remove, replace, heal and restart machines.")] = False,
+    repairs: Annotated[
+        bool,
+        Option(help="Also replace and fill disks, start twins, move the actuator, and restore. Needs root."),
+    ] = False,
     orders: Annotated[
         bool, Option(help="Also stop, hold, change modes, answer pages, and edit the policy and inventory.")
     ] = False,
@@ -39,20 +48,21 @@ def chaos(
 ) -> None:
     """Run five machines under load while they fail, and judge the record."""
     plan = Plan(record, seed, scale, duration, overload, settle, orders)
-    if fault and changes:
-        raise InvalidInput("give --changes for every kind, or name some with --fault")
+    if fault and (changes or repairs):
+        raise InvalidInput("give --changes or --repairs for all their kinds, or name some with --fault")
     if client or target:
-        if not (client and target) or fault or changes or as_json:
-            raise InvalidInput("--client and --target go together, and without --fault, --changes or --json")
+        if not (client and target) or fault or changes or repairs or as_json:
+            raise InvalidInput("--client and --target go together, and take no faults and no --json")
         run_until_signalled(run_remote(plan, client, *parse_address(target)))
         typer.echo(f"Recorded. Judge it with: galewatch check {record} --faults FILE")
         return
     if unknown := [kind for kind in fault or [] if kind not in KINDS]:
         raise InvalidInput(f"no fault is called {unknown[0]!r}: there are {', '.join(KINDS)}")
+    kinds = fault or [*INJECTORS, *list(CHANGES) * changes, *[*REPAIRS, *DISASTERS] * repairs]
     try:
-        run_until_signalled(run_local(plan, fault or list(KINDS if changes else INJECTORS), _announce))
+        run_until_signalled(run_local(plan, kinds, _announce))
     except NoRecovery as error:
-        typer.echo(f"The cluster did not recover, so no more faults were injected: {error}", err=True)
+        typer.echo(f"The cluster failed, so no more faults were injected: {error}", err=True)
         conclude(judge(Record.load(record), WORKERS), as_json)
         raise typer.Exit(1) from None
     conclude(judge(Record.load(record), WORKERS), as_json)

@@ -5,7 +5,7 @@ import contextlib
 import os
 import shutil
 from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from random import Random
 
@@ -17,6 +17,7 @@ from galewatch.errors import Unavailable
 from galewatch.lab.bench.usage import ROLES
 from galewatch.lab.chaos.network import Direction
 from galewatch.lab.chaos.stage import IN_FLIGHT_S, Stage
+from galewatch.lab.check.observe import Observer
 
 _STAND_INS = 10
 """For a service that an edit has retired."""
@@ -29,6 +30,7 @@ MAJORITY_ALONE_S = 20.0
 @dataclass(frozen=True)
 class Blow:
     stage: Stage
+    observer: Observer
     kind: str
     machine: str
     hold_s: float
@@ -38,6 +40,9 @@ class Blow:
         self, machines: Sequence[str] = (), detail: str = "", cut_off: bool = False
     ) -> contextlib.AbstractContextManager[None]:
         return self.stage.fault(self.kind, machines or [self.machine], detail, cut_off)
+
+    def as_kind(self, kind: str) -> "Blow":
+        return replace(self, kind=kind)
 
     def with_others(self, count: int) -> list[str]:
         return [self.machine, *self.random.sample(self.stage.other_members([self.machine]), count)]
@@ -76,9 +81,6 @@ async def kill_process(blow: Blow) -> None:
         with blow.recorded(detail=role):
             process.kill()
             await asyncio.sleep(blow.hold_s)
-            if stage.process(blow.machine, role) is None:  # Do what a service manager would.
-                stage.cluster.kill(blow.machine)
-                stage.start(blow.machine)
 
 
 async def _pause_role(blow: Blow, role: str, hold_s: float) -> None:
@@ -299,5 +301,5 @@ MANY_MACHINES: dict[str, Injector] = {
     "kill all": kill_all,
     "forget": forget,
 }
-LOSES_DATA = {*ONE_DISK, "forget"}
+LOSES_DATA = {*ONE_DISK, "forget", "wipe in turn"}
 INJECTORS = ONE_MACHINE | ONE_DISK | MANY_MACHINES

@@ -2,8 +2,7 @@
 
 - A round is one change, one fault on many machines, or two faults that overlap on two different machines.
 - The next round starts only when every machine is ready again.
-- Only two zones' log members in a run ever lose data. A ready machine may still be fetching old segments,
-  and from outside nobody can tell, so this is what keeps three copies of everything.
+- So any member may lose its data: a machine that is ready holds all that any other does.
 
 The seed fixes the kinds, their order and their lengths. Which machine leads is up to the cluster.
 """
@@ -14,9 +13,9 @@ import time
 from collections.abc import Iterator, Sequence
 from random import Random
 
-from galewatch.cluster.config import ZONES
 from galewatch.lab.chaos.changes import CHANGES
 from galewatch.lab.chaos.faults import INJECTORS, LOSES_DATA, MANY_MACHINES, Blow
+from galewatch.lab.chaos.repairs import REPAIRS
 from galewatch.lab.chaos.stage import Stage
 from galewatch.lab.check.live import REJOIN_S
 from galewatch.lab.check.observe import Observer
@@ -27,8 +26,8 @@ STAGGER_S = 2.0
 CALM_S = 1.0
 ROUND_S = 10.0
 """A round is not started this close to an overload or to the end."""
-KINDS = INJECTORS | CHANGES
-_ALONE = {*MANY_MACHINES, *CHANGES}
+KINDS = INJECTORS | CHANGES | REPAIRS
+_ALONE = {*MANY_MACHINES, *CHANGES, *REPAIRS}
 
 
 class Nemesis:
@@ -36,7 +35,6 @@ class Nemesis:
         self._stage = stage
         self._observer = observer
         self._random = Random(seed)
-        self._fragile_zones = self._random.sample(range(ZONES), 2)
         self._rounds = _rounds(kinds, Random(seed))
 
     async def run(self, start: float, duration_s: float, overloads: Sequence[Burst]) -> None:
@@ -48,9 +46,9 @@ class Nemesis:
         await self._rounds_until(start + duration_s)
 
     async def _rounds_until(self, end: float) -> None:
-        while time.time() + ROUND_S < end:
+        while time.time() + ROUND_S < end and (kinds := next(self._rounds, None)):
             await asyncio.sleep(CALM_S)
-            await self._play(next(self._rounds))
+            await self._play(kinds)
 
     async def _fail_over_in(self, burst: Burst, start: float) -> None:
         stage = self._stage
@@ -66,27 +64,25 @@ class Nemesis:
         leader = await self._stage.cluster.leader()
         struck: list[str] = []
         strikes = []
-        for kind in sorted(kinds, key=lambda kind: kind not in LOSES_DATA):
+        for kind in kinds:
             random = Random(self._random.getrandbits(64))
             delay_s, hold_s = random.uniform(0, STAGGER_S), random.uniform(*HOLD_S)
             allowed = [name for name in self._targets(kind) if name not in struck]
             struck.append(leader if random.random() < 0.5 and leader in allowed else random.choice(allowed))
-            strikes.append(_strike(Blow(self._stage, kind, struck[-1], hold_s, random), delay_s))
+            blow = Blow(self._stage, self._observer, kind, struck[-1], hold_s, random)
+            strikes.append(_strike(blow, delay_s))
         async with asyncio.TaskGroup() as tasks:
             for strike in strikes:
                 tasks.create_task(strike)
         await self._recover()
         if LOSES_DATA.intersection(kinds):
-            await asyncio.gather(*map(self._observer.reread_decisions, self._fragile))
-
-    @property
-    def _fragile(self) -> list[str]:
-        return [self._stage.cluster.names[zone] for zone in self._fragile_zones]
+            await asyncio.gather(*map(self._observer.reread_decisions, self._stage.cluster.names))
 
     def _targets(self, kind: str) -> list[str]:
         stage = self._stage
-        members = [name for name in stage.cluster.names if kind not in LOSES_DATA or name in self._fragile]
-        return members if kind in _ALONE else members + stage.workers
+        return (
+            stage.cluster.names if kind in _ALONE and kind != "twin" else stage.cluster.names + stage.workers
+        )
 
     async def _recover(self) -> None:
         await self._stage.cluster.ready(REJOIN_S)
@@ -100,10 +96,10 @@ async def _strike(blow: Blow, delay_s: float) -> None:
 def _rounds(kinds: Sequence[str], random: Random) -> Iterator[list[str]]:
     """Deals from a shuffled deck, so that even a short run meets every kind before it repeats one."""
     small = [kind for kind in kinds if kind not in _ALONE]
-    for turn in itertools.count():
+    for turn in itertools.count() if kinds else ():
         random.shuffle(small)
         deck = [small[index : index + 2] for index in range(0, len(small), 2)]
         # Faults on many machines take long, so they come up in every other deck.
         deck += [[kind] for kind in kinds if kind in MANY_MACHINES and turn % 2 == 0]
-        deck += [[kind] for kind in kinds if kind in CHANGES]
+        deck += [[kind] for kind in kinds if kind in CHANGES or kind in REPAIRS]
         yield from random.sample(deck, len(deck))

@@ -1,8 +1,9 @@
 """One recorded run: a fleet, readers, an operator and a target, against a cluster that is being hurt."""
 
 import asyncio
+import contextlib
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,11 +15,13 @@ from galewatch.errors import Unavailable
 from galewatch.lab.bench.load import Load
 from galewatch.lab.bench.local import LocalCluster
 from galewatch.lab.bench.scenarios import REASONER
+from galewatch.lab.chaos.disasters import DISASTERS, Disasters
 from galewatch.lab.chaos.nemesis import Nemesis
 from galewatch.lab.chaos.network import Network
 from galewatch.lab.chaos.operator import Operator
 from galewatch.lab.chaos.orders import OnCall
 from galewatch.lab.chaos.pager import MockPager
+from galewatch.lab.chaos.repairs import FILLS_DISKS
 from galewatch.lab.chaos.stage import Stage
 from galewatch.lab.check.api import Inventory
 from galewatch.lab.check.observe import Observer
@@ -34,7 +37,7 @@ QUIRKS = {Quirk.SLOW: 0.01, Quirk.REFUSES: 0.01, Quirk.DROPS_REQUEST: 0.01, Quir
 
 
 class NoRecovery(Unavailable):
-    """The cluster did not become ready after a round of faults, so no more were injected."""
+    """The cluster did not do what a fault demands, such as be ready after it, so no more were injected."""
 
 
 @dataclass(frozen=True)
@@ -79,29 +82,58 @@ class Plan:
 
 async def run_local(plan: Plan, kinds: Sequence[str], announce: Callable[[Fault], None]) -> None:
     """Hurts a new cluster in the record's folder. Raises `NoRecovery` with the record complete."""
-    stopped = None
+    failures: list[BaseException] = []
     cluster = LocalCluster(plan.record / "machines" / "init")
     inventory = plan.begin(cluster.names, pager=True)
     async with (
         plan.target() as target,
+        plan.target() as spare,
         MockPager(plan.record, plan.seed) as pager,
         Network() as network,
-        cluster,
     ):
-        stage = Stage(cluster, network, plan.record, announce)
-        await stage.found(inventory, target.url, pager.url, replace(REASONER, seed=plan.seed))
+        stage = Stage(
+            cluster, network, plan.record, announce, own_disks=not FILLS_DISKS.keys().isdisjoint(kinds)
+        )
+        spare.executes = calls = target.executes
 
         async def hurt(observer: Observer, start: float) -> None:
-            nonlocal stopped
-            nemesis = Nemesis(stage, observer, kinds, plan.seed)
+            nemesis = Nemesis(stage, observer, [kind for kind in kinds if kind not in DISASTERS], plan.seed)
             try:
                 await nemesis.run(start, plan.duration_s, plan.workload.bursts)
             except* Unavailable as errors:
-                stopped = str(errors.exceptions[0])
+                failures.extend(errors.exceptions)
 
-        await _record(plan, inventory, cluster.client, target, pager, hurt, stage.adopt)
-    if stopped:
-        raise NoRecovery(stopped)
+        async def destroy() -> None:
+            disasters = Disasters(stage, calls, [tenant.id for tenant in inventory.tenants], plan.seed)
+            try:
+                await disasters.run([kind for kind in kinds if kind in DISASTERS])
+            except* Unavailable as errors:
+                failures.extend(errors.exceptions)
+
+        with contextlib.closing(stage.disks), contextlib.ExitStack() as afterwards:
+            async with cluster:
+                await stage.found(
+                    inventory, [target.url, spare.url], pager.url, replace(REASONER, seed=plan.seed)
+                )
+                await _record(plan, inventory, cluster.client, target, pager, hurt, stage.adopt)
+                if not failures and not DISASTERS.keys().isdisjoint(kinds):
+                    afterwards.enter_context(_off_the_record(plan.record))
+                    await destroy()
+    if failures:
+        raise NoRecovery(str(failures[0]))
+
+
+@contextlib.contextmanager
+def _off_the_record(record: Path) -> Iterator[None]:
+    """What the target, the pager and the stage write meanwhile goes to `disasters/`, and not `seen/`."""
+    seen, complete = record / "seen", record / "seen-before-disasters"
+    seen.rename(complete)
+    seen.mkdir()
+    try:
+        yield
+    finally:
+        seen.rename(record / "disasters")
+        complete.rename(seen)
 
 
 async def run_remote(plan: Plan, client: Path, host: str, port: int) -> None:

@@ -1,19 +1,24 @@
 """What a fault works on: a local cluster in which each machine has its own folder and its own links."""
 
+import asyncio
 import contextlib
 import shutil
+import sys
 import time
-from collections.abc import Callable, Iterator, Sequence
+from asyncio.subprocess import PIPE, STDOUT
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from pathlib import Path
 
-import msgspec
 import psutil
 from msgspec.structs import replace
 
 from galewatch.client.access import Access
+from galewatch.cluster.bundle import write_bundle
 from galewatch.cluster.config import Cluster, ReasonerSettings, Site, load_cluster
-from galewatch.cluster.folder import write_cluster, write_file
+from galewatch.cluster.folder import write_cluster, write_json
+from galewatch.errors import Unavailable
 from galewatch.lab.bench.local import LocalCluster
+from galewatch.lab.chaos.disks import Disks
 from galewatch.lab.chaos.network import Network
 from galewatch.lab.check.api import Inventory
 from galewatch.lab.check.record import Fault, write_seen
@@ -26,23 +31,33 @@ class Stage:
     """`cluster.folder` is the operator's copy, and `cluster.names` has the log's members by zone."""
 
     def __init__(
-        self, cluster: LocalCluster, network: Network, record: Path, announce: Callable[[Fault], None]
+        self,
+        cluster: LocalCluster,
+        network: Network,
+        record: Path,
+        announce: Callable[[Fault], None],
+        own_disks: bool,
     ) -> None:
+        """With `own_disks`, each machine's data is on a file system that can be filled."""
         self.cluster = cluster
         self.network = network
         self.machines: list[str] = []
         """All that are installed, running or not."""
         self.groups = 0
-        self._record = record
+        self.record = record
+        self.disks, self._own_disks = Disks(), own_disks
+        self.actuators: list[str] = []
+        """The one in use comes first."""
         self._announce = announce
         cluster.client = cluster.folder.with_name("client.json")
 
     async def found(
-        self, inventory: Inventory, actuator: str, pager: str, reasoner: ReasonerSettings
+        self, inventory: Inventory, actuators: list[str], pager: str, reasoner: ReasonerSettings
     ) -> None:
         self.adopt(inventory)
+        self.actuators = actuators
         nodes = [word for _ in self.cluster.names for word in ("--node", (await self.new_machine())[1])]
-        await self.cluster.init(inventory, actuator, reasoner, [*nodes, "--pager", pager])
+        await self.cluster.init(inventory, actuators[0], reasoner, [*nodes, "--pager", pager])
         for name in self.cluster.names:
             self.install(name)
         await self.cluster.ready()
@@ -64,19 +79,49 @@ class Stage:
     async def new_machine(self) -> tuple[str, str]:
         """Its name, and its NAME=HOST:PORT."""
         name = f"n{len(self.network.hosts) + 1}"
-        return name, f"{name}={await self.network.attach(name)}:{self.network.port}"
+        await self.network.attach(name)
+        return name, self.address(name)
+
+    def address(self, name: str) -> str:
+        return f"{name}={self.network.proxies[name]}:{self.network.port}"
 
     def install(self, name: str) -> None:
-        """Copies the operator's folder to a new machine, and starts it."""
-        shutil.copytree(self.cluster.folder, self._folder(name), ignore=shutil.ignore_patterns("*.draft"))
+        """Gives a machine its bundle, over any folder that it has, and starts it."""
+        write_bundle(Site.load(self.cluster.folder, name), self._folder(name))
         self.copy_settings(name)
-        self.machines.append(name)
+        if name not in self.machines:
+            self.machines.append(name)
+            if self._own_disks:
+                self.disks.mount(name, self.data(name).parent)
         self._tell_clients()
         self.start(name)
 
+    @contextlib.asynccontextmanager
+    async def twin_of(self, name: str) -> AsyncIterator[str]:
+        """Runs a copy of a machine's folder at another address, and gives its URL."""
+        label, _ = await self.new_machine()
+        host, copy = self.network.hosts[label], LocalCluster(self._folder(label) / "copy")
+        with contextlib.suppress(shutil.Error):  # Files come and go while they are copied.
+            await asyncio.to_thread(shutil.copytree, self._folder(name), copy.folder)
+        write_json(copy.folder / "cluster.json", self._settings(self.network.proxies | {name: host}))
+        async with copy:
+            copy.start(name)
+            yield f"http://{host}:{self.network.port}"
+        shutil.rmtree(copy.folder)
+
+    async def command(self, *words: str | Path) -> str:
+        """Runs `galewatch`, and returns what it printed."""
+        process = await asyncio.create_subprocess_exec(
+            sys.executable, "-m", "galewatch", *words, stdout=PIPE, stderr=STDOUT
+        )
+        output = (await process.communicate())[0].decode()
+        if process.returncode:
+            raise Unavailable(f"`galewatch {words[0]}` failed: {output[-2000:]}")
+        return output
+
     def copy_settings(self, name: str) -> None:
         settings = self._settings(self.network.proxies | {name: self.network.hosts[name]})
-        write_file(self._folder(name) / "cluster.json", msgspec.json.encode(settings))
+        write_json(self._folder(name) / "cluster.json", settings)
 
     def put_operator_behind_proxies(self) -> None:
         write_cluster(self.cluster.folder, self._settings(self.network.proxies))
@@ -86,13 +131,17 @@ class Stage:
             self.cluster.kill(name)
         self.machines.remove(name)
         self._tell_clients()
+        self.disks.unmount(name)
         shutil.rmtree(self._folder(name))
 
     def start(self, name: str) -> None:
         self.cluster.start(name, self._folder(name))
 
+    def site(self, name: str) -> Site:
+        return Site.load(self._folder(name), name)
+
     def data(self, name: str) -> Path:
-        return Site.load(self._folder(name), name).data
+        return self.site(name).data
 
     def process(self, name: str, role: str) -> psutil.Process | None:
         with contextlib.suppress(psutil.Error):
@@ -117,7 +166,7 @@ class Stage:
         end = time.time()
         span = (start + IN_FLIGHT_S, end) if cut_off else None
         fault = Fault(kind, start, end, machines, span, detail, joins=joins, leaves=leaves)
-        write_seen(self._record, "faults", [fault])
+        write_seen(self.record, "faults", [fault])
         self._announce(fault)
 
     def _settings(self, hosts: dict[str, str]) -> Cluster:
@@ -129,7 +178,7 @@ class Stage:
         """They go round the proxies, and hear of a machine that was removed only once it is gone."""
         urls = {name: f"http://{self.network.hosts[name]}:{self.network.port}" for name in self.machines}
         access = Access(urls, load_cluster(self.cluster.folder).token)
-        write_file(self.cluster.client, msgspec.json.encode(access))
+        write_json(self.cluster.client, access)
 
     def _folder(self, name: str) -> Path:
         return self.cluster.folder.with_name(name)
