@@ -7,7 +7,10 @@ import sys
 from pathlib import Path
 
 import galewatch
-from galewatch.lab.check.record import LogRead, Record
+from galewatch.lab.chaos.disasters import DISASTERS
+from galewatch.lab.chaos.repairs import REPAIRS
+from galewatch.lab.check.record import LogRead, Record, load_faults
+from tests.chaos.planted_bugs import BUGS, PACKAGE
 
 
 def galewatch_command(*arguments):
@@ -57,3 +60,19 @@ def test_an_unknown_fault_is_refused_before_anything_starts(tmp_path):
     assert run.returncode != 0
     assert "no fault is called 'flood'" in run.stderr
     assert not (tmp_path / "record").exists()
+
+
+def test_promises_hold_beside_a_twin_and_across_a_moved_actuator_and_a_restore(tmp_path):
+    faults = [word for kind in ("twin", "move actuator", "restore") for word in ("--fault", kind)]
+    run = galewatch_command("chaos", tmp_path, "--scale", 0.02, "--duration", 35, "--json", *faults)
+    assert run.stdout, run.stderr
+    verdict = json.loads(run.stdout)
+    assert (verdict["violations"], run.returncode) == ([], 0), run.stderr
+    assert verdict["faults"].keys() >= {"twin", "move actuator"}
+    assert [fault.kind for fault in load_faults(tmp_path / "disasters" / "faults.jsonl")] == ["restore"]
+
+
+def test_each_repair_and_disaster_has_a_bug_that_can_still_be_planted():
+    assert BUGS.keys() == REPAIRS.keys() | DISASTERS.keys()
+    for bug in BUGS.values():
+        assert (PACKAGE / bug.path).read_text().count(bug.right) == 1, bug
