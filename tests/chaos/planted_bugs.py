@@ -1,7 +1,9 @@
-"""Shows that each repair and disaster of the chaos run can fail: `python -m tests.chaos.planted_bugs [KIND ...]`.
+"""Shows that each repair and disaster of the chaos run can fail.
 
-Each bug is planted in a copy of the package, which then runs that one kind. It takes about a minute for each, and
-root for full disks, so it is no part of the test suite.
+    python -m tests.chaos.planted_bugs [KIND ...]
+
+Each bug is planted in a copy of the package, which then runs that one kind. That takes a minute or more for
+each, and root for full disks, so it is no part of the test suite.
 """
 
 import os
@@ -25,14 +27,19 @@ class Bug(NamedTuple):
     """Words that the run must print."""
 
 
-_READY_TOO_SOON = (
-    "gateway/status.py",
-    "if log is None or log.waiting_for:",
-    "if log is None or not log.ready:",
-)
 BUGS = {
-    "wipe in turn": Bug(*_READY_TOO_SOON, "no machine answered"),
-    "full disks": Bug(*_READY_TOO_SOON, "said `ready` with a full disk"),
+    "wipe in turn": Bug(
+        "gateway/status.py",
+        "if log is None or log.waiting_for:",
+        "if log is None or not log.ready:",
+        "no machine answered",
+    ),
+    "full disks": Bug(
+        "gateway/status.py",
+        "ready=waiting_for is None,",
+        'ready=waiting_for is None or "full" in waiting_for,',
+        "said `ready` with a full disk",
+    ),
     "full cluster": Bug(
         "gateway/controls.py", "log.append(Kind.STOP,", "log.append(Kind.RECORD,", "took no stop"
     ),
@@ -66,7 +73,8 @@ def is_caught(kind: str) -> bool:
     with tempfile.TemporaryDirectory() as scratch:
         file = shutil.copytree(PACKAGE, Path(scratch, "galewatch")) / bug.path
         file.write_text(file.read_text().replace(bug.right, bug.wrong))
-        options = "--scale", "0.05", "--duration", "30", "--seed", "3", "--fault", kind
+        # With an even seed the target answers 202, so some attempt is always waiting to be settled.
+        options = "--scale", "0.1", "--duration", "30", "--seed", "4", "--fault", kind
         run = subprocess.run(
             [sys.executable, "-m", "galewatch", "chaos", Path(scratch, "run"), *options],
             env=os.environ | {"PYTHONPATH": scratch, "COLUMNS": "200"},

@@ -39,10 +39,12 @@ class Disks:
         for path in paths:
             _run("mount", "-o", f"remount,size={shutil.disk_usage(path).used + _SLACK_BYTES}", path)
             _fill(path / "filler")
-        yield
-        for path in paths:
-            (path / "filler").unlink()
-            _run("mount", "-o", f"remount,size={ROOMY}", path)
+        try:
+            yield
+        finally:
+            for path in paths:
+                (path / "filler").unlink()
+                _run("mount", "-o", f"remount,size={ROOMY}", path)
 
 
 def _fill(path: Path) -> None:

@@ -120,7 +120,11 @@ async def run_local(plan: Plan, kinds: Sequence[str], announce: Callable[[Fault]
                     afterwards.enter_context(_off_the_record(plan.record))
                     await destroy()
     if failures:
-        raise NoRecovery(str(failures[0]))
+        raise NoRecovery(_first_cause(failures[0]))
+
+
+def _first_cause(error: BaseException) -> str:
+    return _first_cause(error.exceptions[0]) if isinstance(error, BaseExceptionGroup) else str(error)
 
 
 @contextlib.contextmanager
