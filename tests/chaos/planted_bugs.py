@@ -32,7 +32,7 @@ BUGS = {
         "gateway/status.py",
         "if log is None or log.waiting_for:",
         "if log is None or not log.ready:",
-        "no machine answered",
+        "said `ready` while it lacked",
     ),
     "full disks": Bug(
         "gateway/status.py",

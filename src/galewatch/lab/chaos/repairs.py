@@ -37,17 +37,28 @@ async def wipe_in_turn(blow: Blow) -> None:
     stage = blow.stage
     await _lengthen_log(blow)
     for name in blow.random.sample(stage.cluster.names, len(stage.cluster.names)):
+        held = _segments(stage, name).keys()
         with blow.recorded([name]):
             stage.cluster.kill(name)
             await asyncio.to_thread(shutil.rmtree, stage.data(name))
             stage.start(name)
         await stage.cluster.ready(REJOIN_S)
+        # On one host copying is so quick that a member which is ready too soon seldom loses the race.
+        if lacking := held - _segments(stage, name).keys():
+            raise Unavailable(
+                f"{name} said `ready` while it lacked {len(lacking)} of its {len(held)} segments"
+            )
+
+
+def _segments(stage: Stage, name: str) -> dict[str, int]:
+    """The size of each sealed segment on a member's disk."""
+    return {path.name: path.stat().st_size for path in stage.data(name).glob("log/*.segment")}
 
 
 async def _lengthen_log(blow: Blow) -> None:
     """Sends text that does not compress, and that no condition reads."""
     stage, access = blow.stage, Access.load(blow.stage.cluster.client)
-    held = sum(path.stat().st_size for path in stage.data(blow.machine).glob("log/*.segment"))
+    held = sum(_segments(stage, blow.machine).values())
     producer = f"text-{blow.random.getrandbits(32):x}"
     async with access.session(TIMEOUT_S) as session:
         courier = Courier(session, access.urls, producer)
