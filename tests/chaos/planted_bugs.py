@@ -48,7 +48,7 @@ BUGS = {
         "executor/core.py",
         "Call(verb, attempt, self._actuator_of(act),",
         "Call(verb, attempt, self._setting,",
-        "Broken: P2",
+        "that went to another",
     ),
     "restore": Bug(
         "recovery/rebuild.py",

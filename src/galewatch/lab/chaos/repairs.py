@@ -9,6 +9,7 @@ import contextlib
 import shutil
 import time
 from functools import partial
+from pathlib import Path
 
 import msgspec
 
@@ -23,7 +24,7 @@ from galewatch.lab.chaos.stage import Stage
 from galewatch.lab.check.api import Event, Stop, batch_digest
 from galewatch.lab.check.client import TIMEOUT_S
 from galewatch.lab.check.live import DECIDE_S, REFUSE_S, REJOIN_S
-from galewatch.lab.check.record import Batch, write_seen
+from galewatch.lab.check.record import Batch, Execute, Settle, write_seen
 from galewatch.log.settings import Settings
 
 SEGMENTS = 12
@@ -137,6 +138,18 @@ async def move_actuator(blow: Blow) -> None:
         with stage.fault(blow.kind, [], stage.actuators[0]):
             order = {"name": "actuator", "value": stage.actuators[0]}
             await client.call("POST", "/v1/settings", order, repeatable=True)
+    await asyncio.sleep(blow.hold_s)
+    _expect_settled_where_sent(stage.record)
+
+
+def _expect_settled_where_sent(record: Path) -> None:
+    """The checker allows for a target that forgets. These do not, so `void` for what ran is the other's."""
+    path = record / "seen" / "target.jsonl"
+    calls = msgspec.json.Decoder(Execute | Settle).decode_lines(path.read_bytes()) if path.exists() else []
+    ran = {(call.id, call.attempt) for call in calls if isinstance(call, Execute) and call.runs_until}
+    for call in calls:
+        if isinstance(call, Settle) and call.state == "void" and (call.id, call.attempt) in ran:
+            raise Unavailable(f"an actuator was asked to settle an attempt that went to another: {call}")
 
 
 FILLS_DISKS: dict[str, Injector] = {"full disks": full_disks, "full cluster": full_cluster}
