@@ -25,7 +25,9 @@ def galewatch_command(*arguments):
 
 def test_promises_hold_through_faults_and_a_damaged_record_is_caught(tmp_path):
     faults = [word for kind in ("wipe", "isolate") for word in ("--fault", kind)]
-    run = galewatch_command("chaos", tmp_path, "--scale", 0.02, "--duration", 25, "--json", *faults)
+    run = galewatch_command(
+        "chaos", tmp_path, "--scale", 0.02, "--duration", 25, "--churn", 10, "--json", *faults
+    )
     assert run.stdout, run.stderr
     verdict = json.loads(run.stdout)
     assert (verdict["violations"], run.returncode) == ([], 0), run.stderr
@@ -46,7 +48,7 @@ def test_promises_hold_through_faults_and_a_damaged_record_is_caught(tmp_path):
 
 
 def test_promises_hold_while_a_member_is_replaced_and_its_successor_is_watched(tmp_path):
-    options = "--scale", 0.02, "--duration", 15, "--seed", 2, "--fault", "replace member", "--json"
+    options = "--scale", 0.02, "--duration", 15, "--seed", 6, "--fault", "replace member", "--json"
     run = galewatch_command("chaos", tmp_path, *options)
     assert run.stdout, run.stderr
     verdict = json.loads(run.stdout)

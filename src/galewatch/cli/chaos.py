@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 from typer import Argument, Option
 
-from galewatch.cli.bench import Scale, parse_address, run_until_signalled
+from galewatch.cli.bench import Churn, Scale, parse_address, run_until_signalled
 from galewatch.cli.check import WORKERS, AsJson, conclude
 from galewatch.errors import InvalidInput
 from galewatch.lab.chaos import nemesis
@@ -38,6 +38,7 @@ def chaos(
     orders: Annotated[
         bool, Option(help="Also stop, hold, change modes, answer pages, and edit the policy and inventory.")
     ] = False,
+    churn: Churn = 0,
     client: Annotated[
         Path | None, Option(help="The client.json of a new cluster to record, while you inject the faults.")
     ] = None,
@@ -47,7 +48,7 @@ def chaos(
     as_json: AsJson = False,
 ) -> None:
     """Run five machines under load while they fail, and judge the record."""
-    plan = Plan(record, seed, scale, duration, overload, settle, orders)
+    plan = Plan(record, seed, scale, duration, overload, settle, orders, churn)
     if fault and (changes or repairs):
         raise InvalidInput("give --changes or --repairs for all their kinds, or name some with --fault")
     if client or target:

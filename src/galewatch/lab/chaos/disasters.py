@@ -80,6 +80,10 @@ class Disasters:
         self._backups = stage.cluster.folder.with_name("backups")
 
     async def run(self, kinds: list[str]) -> None:
+        async with Client(self._stage.cluster.client, patience_s=REJOIN_S) as client:
+            # The agent never undoes an operator's throttles, which may fill a small fleet's budget.
+            for tenant in {call.target for call in self._calls} & set(self._tenants):
+                await client.act("unthrottle_tenant", tenant, override_hold_down=True)
         async with asyncio.TaskGroup() as tasks:
             sending = tasks.create_task(self._traffic.run(self._stage.cluster.client))
             for kind in kinds:

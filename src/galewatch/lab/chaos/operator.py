@@ -20,7 +20,8 @@ class Operator:
     def __init__(self, observer: Observer, inventory: Inventory, seed: int) -> None:
         self.inventory = inventory
         self._observer = observer
-        self._retired: set[str] = set()
+        self._lasting = _ids(inventory)
+        """Those that it may ask about. Any that the fleet adds may be gone again by then."""
         self._asking = asyncio.Lock()
         self._random = Random(seed)
         self._requests = 0
@@ -31,15 +32,13 @@ class Operator:
             await asyncio.sleep(EVERY_S)
             async with self._asking:
                 kind, target = self._choose()
-                if target not in self._retired:
+                if target in self._lasting:
                     await self._request(kind, target)
 
     async def adopt(self, inventory: Inventory) -> None:
         """Returns once no request is under way, or will be made, about a host that this inventory lacks."""
         async with self._asking:
-            self._retired |= {host.id for host in self.inventory.hosts} - {
-                host.id for host in inventory.hosts
-            }
+            self._lasting &= _ids(inventory)
             self.inventory = inventory
 
     def _choose(self) -> tuple[str, str]:
@@ -67,3 +66,7 @@ class Operator:
             await observer.insist(send)
         if decision and decision.outcome in ("act", "merged") and kind in RESTRICTIONS:
             self._to_undo.append((time.time() + UNDO_AFTER_S, RESTRICTIONS[kind], target))
+
+
+def _ids(inventory: Inventory) -> set[str]:
+    return {host.id for host in inventory.hosts} | {tenant.id for tenant in inventory.tenants}

@@ -45,10 +45,11 @@ class OnCall:
         pager: MockPager,
         target: MockTarget,
         seed: int,
-        edited: Callable[[Inventory], None],
+        edited: Callable[[Inventory], None] | None,
     ) -> None:
+        """Without `edited` the inventory is left alone: replacing it would undo a fleet's own changes."""
         self._observer, self._operator, self._pager, self._target = observer, operator, pager, target
-        self._random, self._edited = Random(seed), edited
+        self._random = Random(seed)
         self._serials = itertools.count(1)
         self._policy = REFERENCE
         self._first = operator.inventory
@@ -56,7 +57,8 @@ class OnCall:
         self._modes = itertools.cycle(
             self._random.sample(list(itertools.product(kinds, MODES)), 2 * len(kinds))
         )
-        self._edits = itertools.cycle([self._edit_policy, self._edit_inventory, self._edit_policy])
+        inventory_edits = [partial(self._edit_inventory, edited)] if edited else []
+        self._edits = itertools.cycle([self._edit_policy, *inventory_edits, self._edit_policy])
 
     async def run(self, end: float) -> None:
         self._pace = min(1.0, (end - time.time()) / FULL_PACE_FROM_S)
@@ -153,13 +155,13 @@ class OnCall:
         if await self._put("policy", version, document, policy=policy):
             self._policy = policy
 
-    async def _edit_inventory(self, version: int, _: str) -> None:
+    async def _edit_inventory(self, edited: Callable[[Inventory], None], version: int, _: str) -> None:
         """Strikes where the agent has just been at work, too."""
         busy = {decision.about for decision in self._observer.decisions[-40:]}
         inventory = _reshuffled(self._operator.inventory, self._first, busy, self._random)
         await self._operator.adopt(inventory)
         if await self._put("inventory", version, inventory, inventory=inventory):
-            self._edited(inventory)
+            edited(inventory)
 
     async def _put(self, what: str, version: int, content: object, **recorded: Any) -> bool:
         client, sent = self._observer.client, time.time()

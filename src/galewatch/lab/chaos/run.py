@@ -51,12 +51,14 @@ class Plan:
     settles: bool
     orders: bool
     """Whether a person on call gives orders, answers pages, and edits the policy and the inventory."""
+    churn: float = 0.0
+    """Changes to the inventory, a second."""
 
     @property
     def workload(self) -> Workload:
         starts = range(OVERLOAD_EVERY_S // 2, int(self.duration_s - OVERLOAD_S), OVERLOAD_EVERY_S)
         bursts = tuple(Burst(start, OVERLOAD_S, self.overload) for start in starts)
-        return Workload(self.seed, self.scale, self.duration_s, bursts=bursts)
+        return Workload(self.seed, self.scale, self.duration_s, bursts=bursts, changes_per_s=self.churn)
 
     def target(self, host: str = "127.0.0.1", port: int = 0) -> MockTarget:
         # A target that answers 202 can be followed up only by settling.
@@ -170,7 +172,7 @@ async def _record(
         operator = Operator(observer, inventory, plan.seed)
         work = [load.run(start), operator.run(start + plan.duration_s), hurt(observer, start)]
         if plan.orders:
-            on_call = OnCall(observer, operator, pager, target, plan.seed, edited)
+            on_call = OnCall(observer, operator, pager, target, plan.seed, None if plan.churn else edited)
             work.append(on_call.run(start + plan.duration_s))
         tasks = [asyncio.ensure_future(each) for each in work]
         try:
