@@ -58,7 +58,8 @@ class OnCall:
             self._random.sample(list(itertools.product(kinds, MODES)), 2 * len(kinds))
         )
         inventory_edits = [partial(self._edit_inventory, edited)] if edited else []
-        self._edits = itertools.cycle([self._edit_policy, *inventory_edits, self._edit_policy])
+        edits: list[Callable[[int, str], Awaitable[None]]] = [self._edit_policy, *inventory_edits]
+        self._edits = itertools.cycle([*edits, self._edit_policy])
 
     async def run(self, end: float) -> None:
         self._pace = min(1.0, (end - time.time()) / FULL_PACE_FROM_S)
