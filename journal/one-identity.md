@@ -48,7 +48,8 @@ production by calling it.
 I assumed that the supervisor could import the gate's `Stop` record for free. It pulled in NumPy, whose BLAS threads took
 3.4 s of CPU on a 32-core host, against 0.33 s for all of 0.4.0's imports. Five killed machines were ready again in a
 median of 3.8 s, against 2.1 s, though the host's load differed (71 and 46). The supervisor now has its own four-field copy
-of the record. RESTART_FIGURES
+of the record. With the two releases taking turns on a loaded host, seven times each, the median was then 2.0 s
+against 1.6 s. Nothing waits on a timer. The gate and the gateway each take about 0.2 s longer to import than they did.
 
 A bundle has a digest in place of the token. For some minutes the gateway still compared with the token, which was then
 empty, so an empty bearer token would have been the admin's. The tests missed it because they had run with both halves
