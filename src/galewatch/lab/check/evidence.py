@@ -155,7 +155,8 @@ class Evidence:
     ) -> None:
         """An instance that leaves while firing is succeeded by one that joins its service in the same change.
 
-        It is left open which, if several join, and whether that counts against its new host.
+        It is left open which, if several join, whether that counts against its new host,
+        and how long it lasts if a run is not three samples.
         """
         policy = self.epoch.policy
         of_hosts = {
@@ -171,8 +172,9 @@ class Evidence:
                 heirs = [self.history(number)[0][condition] for number in numbers if number in joined]
                 for heir, fold in zip(heirs, itertools.cycle(folds)):
                     heir.succeed(fold)
-                    if len(heirs) > len(folds) or name in of_hosts or fold.possible != State.FIRING:
-                        heir.doubt(State.CLEAR, position)
+                    is_plain = len(heirs) <= len(folds) and condition.samples == 3 and name not in of_hosts
+                    if not is_plain or fold.possible != State.FIRING:
+                        heir.doubt(State.CLEAR | State.FIRING, position)
 
     def versions(self, service: str) -> Versions:
         if service not in self._versions:
