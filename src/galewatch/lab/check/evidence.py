@@ -96,7 +96,7 @@ class Evidence:
         self._note_release(subject, release)
         resets = not self.versions(subject.id).echoes_rollback(release)
         for name, conditions in self._conditions.items():
-            if any(condition.reset_by_deploy for condition in conditions):
+            if conditions:
                 for number in self._series.about(self.epoch, name, subject):
                     self.history(number)[0].deploy(
                         notice.position, date, redated.position if redated else None, resets
