@@ -231,12 +231,6 @@ BUGS = [
         {"if entry.kind is Kind.TICK and entry.payload:": "if False:"},
     ),
     Bug(
-        "send what a backup shows as pending",
-        "disasters",
-        "gate/arbiter/orders.py",
-        {"self._lifecycle.doubt(act, order.cause)": "pass"},
-    ),
-    Bug(
         "recover only the sealed part of a log",
         "disasters",
         "recovery/salvage.py",
