@@ -28,6 +28,8 @@ lost batches look stored. The ledger is rebuilt from the segments instead.
   have cut off senders that rightly use it, under an option that says it keeps tokens. It now only grants the operator's.
 - Five *empty* disks under a recovered folder would have founded a new, live cluster. That happens if the recovered log is
   not copied. A folder that `recover` wrote now never founds.
+- I trusted the ledger's newest seal to bridge a hole. The simulator made a backup that named a seal and lacked its snapshot,
+  and the gates never came up. Only a seal whose snapshot is there and sound now counts.
 - I expected a restored copy to cancel an action that was waiting in its backup. It asks the target to settle it, and
   learns that the original ran it. That is better, and the test was wrong.
 

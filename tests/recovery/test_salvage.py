@@ -1,8 +1,11 @@
 """Piecing a log together from data folders, whole or not."""
 
+import hashlib
 import itertools
+import shutil
 
 import pytest
+import zstandard
 
 from galewatch.errors import InvalidInput
 from galewatch.log import records, segment
@@ -44,7 +47,10 @@ def folder(path, log, snapshot_at=None, sealed_at=0, lineage="c"):
     for one in LOG[: whole if snapshot_at is None else snapshot_at]:
         ledger.apply(one)
     if sealed_at:
-        ledger.attested.seals = [Seal(0, sealed_at, sealed_at, "digest", "snapshot", 5)]
+        name = f"snapshot-{sealed_at}-{hashlib.sha256(b'state').hexdigest()}.zst"
+        (path / "seals").mkdir()
+        (path / "seals" / name).write_bytes(zstandard.compress(b"state"))
+        ledger.attested.seals = [Seal(0, sealed_at, sealed_at, "digest", name, 5)]
     (path / "log" / SNAPSHOT).write_bytes(ledger.snapshot())
     (path / "log" / PROMISES).write_bytes(records.encode(Promises(lineage, log[-1].term)))
     return path
@@ -108,6 +114,14 @@ def test_a_hole_before_the_newest_seal_is_reported_and_all_else_kept(tmp_path):
     rot(data, 11)
     found = salvaged(data)
     assert (found.holes, found.last.index) == ([(11, 20)], 45)
+
+
+def test_a_seal_whose_snapshot_is_lost_bridges_no_hole(tmp_path):
+    data = folder(tmp_path / "data", LOG, sealed_at=25)
+    rot(data, 11)
+    shutil.rmtree(data / "seals")
+    found = salvaged(data)
+    assert (found.holes, found.last.index) == ([], 10)
 
 
 def test_the_log_ends_at_a_hole_that_no_gate_could_cross(tmp_path):

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from galewatch.errors import InvalidInput, Malformed
+from galewatch.gate.history import files
 from galewatch.log import segment
 from galewatch.log.attestations import Attested
 from galewatch.log.entries import Entry
@@ -54,13 +55,24 @@ def salvage(folders: list[Remains]) -> Salvage:
     views = [(remains.latest(), remains) for remains in folders if remains not in outdated]
     views.sort(key=lambda view: (view[0].last.term, view[0].last.index), reverse=True)
     latest, sources = views[0][0], [remains for _, remains in views]
-    sealed = _usable(_sound_segments(sources), latest.attested.sealed)
-    ledger = _ledger_after(sealed, sources, latest)
+    start = _newest_sound_seal(latest, sources)
+    sealed = _usable(_sound_segments(sources), start if latest.attested.seals else None)
+    ledger = _ledger_after(sealed, sources, latest, start)
     tails = [remains.entries_after(ledger.last) for remains in sources]
     tail = max(tails, key=lambda entries: (entries[-1].term, entries[-1].index) if entries else (0, 0))
     if not tail and not ledger.last.index:
         raise InvalidInput("those data folders hold no entry of the log that can be read")
     return Salvage(sources, outdated, sealed, ledger, tail, latest.members, generation)
+
+
+def _newest_sound_seal(latest: Ledger, sources: list[Remains]) -> int:
+    """The index from which a gate can start. A seal is of no use without its snapshot."""
+    for seal in reversed(latest.attested.seals):
+        for remains in sources:
+            with contextlib.suppress(OSError, Malformed):
+                files.unpack(seal.snapshot, (remains.data / files.FOLDER / seal.snapshot).read_bytes())
+                return seal.index
+    return 0
 
 
 def _sound_segments(sources: list[Remains]) -> dict[Segment, Path]:
@@ -76,25 +88,27 @@ def _sound_segments(sources: list[Remains]) -> dict[Segment, Path]:
     return dict(chosen.values())
 
 
-def _usable(segments: dict[Segment, Path], seal_index: int) -> dict[Segment, Path]:
+def _usable(segments: dict[Segment, Path], seal_index: int | None) -> dict[Segment, Path]:
     """A gate starts from the newest seal and cannot cross a hole, so the log ends at any later hole.
 
     A log with no seals is older than they are. Its gates start from their checkpoints.
     """
     usable, reached = {}, 0
     for sealed, path in segments.items():
-        if seal_index and sealed.first_index - 1 > max(reached, seal_index):
+        if seal_index is not None and sealed.first_index - 1 > max(reached, seal_index):
             break
         usable[sealed], reached = path, sealed.last_index
     return usable
 
 
-def _ledger_after(sealed: dict[Segment, Path], sources: list[Remains], latest: Ledger) -> Ledger:
+def _ledger_after(
+    sealed: dict[Segment, Path], sources: list[Remains], latest: Ledger, seal_index: int
+) -> Ledger:
     end = max((one.last_index for one in sealed), default=0)
     snapshots = sorted(
         (remains.ledger() for remains in sources), key=lambda one: one.last.index, reverse=True
     )
-    if end <= snapshots[0].last.index <= max(end, latest.attested.sealed):
+    if end <= snapshots[0].last.index <= max(end, seal_index):
         return snapshots[0]
     # Bring an older snapshot forward, through the newest segments that are here and unbroken.
     run: list[Segment] = []
