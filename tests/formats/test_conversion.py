@@ -31,7 +31,9 @@ from galewatch.migrate.runs import find_runs
 from galewatch.migrate.settings import Settings
 from tests.formats.fixtures import unpack
 
-ACTUATOR = Settings({"actuator": "http://target"}, {}, "http://target")
+ACTUATOR = Settings(
+    {"actuator": "http://target"}, {}, frozenset(f"n{n}" for n in range(1, 6)), "http://target"
+)
 
 
 class Log:

@@ -1,5 +1,7 @@
 """The rules hold as the fleet moves, and a change disturbs only what it touches."""
 
+import msgspec
+
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.policy.parse import default_policy_text
@@ -145,3 +147,31 @@ def test_a_producers_change_takes_effect_once_and_a_refused_one_uses_no_number(r
     assert rig.patch("p", 1, hosts=[host("new")]) == first
     assert "new" not in rig.gate.world.targets["host"]
     assert [rig.patch("p", seq, hosts=[host("other")]).error for seq in (1, 4)] == ["conflict", "gap"]
+
+
+def test_a_service_that_changes_group_loses_the_old_groups_votes(rig):
+    rig.bad_deploy("s4", "v2")
+    rig.vote("rollback_deploy", "s4", "y", params=V2_TO_V1)
+    rig.patch(services=[msgspec.structs.replace(rig.gate.world.topology["s4"], group="g3")])
+    assert rig.vote("rollback_deploy", "s4", ".y", params=V2_TO_V1) == []
+    assert rig.vote("rollback_deploy", "s4", "y", params=V2_TO_V1) == ["act"]
+
+
+def test_a_dismissal_outlasts_a_move_that_breaks_its_premises_for_a_moment(rig):
+    rig.bad_deploy("s4", "v2")
+    rig.vote("rollback_deploy", "s4", ".....")
+    assert rig.vote("rollback_deploy", "s4", "nnnn", params=V2_TO_V1) == ["no_action"]
+    rig.move("s4", "h4", "h5", "h6", "h7")
+    rig.move("s4", "h4", "h5", "h6")
+    assert "act" not in rig.vote("rollback_deploy", "s4", "yyynn", params=V2_TO_V1)
+
+
+def test_a_rollback_that_outlives_its_service_still_excludes_drains_under_that_name(rig):
+    rig.bad_deploy("s4", "v2")
+    rig.vote("rollback_deploy", "s4", params=V2_TO_V1)
+    rig.claim(rig.last_act())
+    service = rig.gate.world.topology["s4"]
+    rig.patch(remove={"services": ["s4"]})
+    rig.patch(services=[service])
+    rig.fail("h5")
+    assert rig.vote("drain_host", "h5") == ["rollback_or_drain"]

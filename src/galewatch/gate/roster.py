@@ -30,6 +30,10 @@ def replica_name(group: str, zone: int) -> str:
     return f"{group}/r{zone + 1}"
 
 
+def group_of(replica: str) -> str:
+    return replica.rpartition("/")[0]
+
+
 class Worker(msgspec.Struct):
     machine: Machine
     session: str | None = None

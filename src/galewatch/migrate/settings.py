@@ -26,8 +26,10 @@ class Settings:
     """What most machines had."""
     disputes: dict[SettingName, str]
     """For each on which they disagree: who had what."""
+    compared: frozenset[str] = frozenset()
+    """The machines that were up to say what they had."""
     only_actuator: str | None = None
-    """The actuator, if every machine called the same one, whatever its password."""
+    """The actuator, if they all called the same one, whatever its password."""
 
 
 async def ask_everyone(site: Site) -> dict[str, Written]:
@@ -47,7 +49,7 @@ async def ask_everyone(site: Site) -> dict[str, Written]:
 
 
 def reconcile(site: Site, answers: dict[str, Written]) -> Settings:
-    settings = Settings({}, {})
+    settings = Settings({}, {}, frozenset(answers))
     for name in _NAMES:
         had = {machine: _text(site, name, written) for machine, written in answers.items()}
         if usual := Counter(had.values()).most_common(1)[0][0]:

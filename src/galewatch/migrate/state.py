@@ -88,12 +88,13 @@ def _pages(old: OldGate) -> PageState:
 
 
 def take_settings(gate: Gate, settings: Settings) -> None:
-    """0.4.0 did not log where a claim was sent. That is known only if every machine had the same actuator."""
+    """0.4.0 did not log where a claim was sent. That is known only if its machine had the others' actuator."""
     for name, value in settings.values.items():
         gate.arbiter.orders.obey(Setting(name, value, author=AUTHOR))
-    actuator = settings.only_actuator
     for act in list(gate.arbiter.targets.live.values()):
         if act.state != "pending":
+            claimant = (act.claimant or "").rsplit("/", 2)[0]
+            actuator = settings.only_actuator if claimant in settings.compared else None
             note = "nobody knows which actuator it was sent to"
             lost = replace(act, state="unknown", actuator=NOWHERE, note=note)
             gate.arbiter.targets.put_act(replace(act, actuator=actuator) if actuator else lost)

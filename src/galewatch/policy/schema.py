@@ -86,7 +86,7 @@ class Action(Declared, frozen=True):
     reverts_deploy_within_s: Seconds | None = None
     params: Annotated[dict[Name, Param], Meta(max_length=32)] = {}
     second_group: bool = False
-    timeout_s: Seconds = 600
+    timeout_s: Seconds = 600.0
     stays_in_service: bool = False
     """For a host: it goes on serving under this action, so `keep` rules still count on it."""
 
@@ -170,11 +170,11 @@ class Policy(Declared, frozen=True):
     conditions: Annotated[dict[Name, Condition], Meta(max_length=COUNT_MAX)]
     actions: Annotated[dict[Name, Action], Meta(max_length=COUNT_MAX)]
     rules: Annotated[dict[Name, Rule], Meta(max_length=COUNT_MAX)] = {}
-    unknown_after_s: Seconds = 120
+    unknown_after_s: Seconds = 120.0
     labels: Labels = Labels()
     scrape_interval_s: Annotated[float, Meta(gt=0, le=3600)] | None = None
     """Of Prometheus and OTLP input. Unset, it is read off the samples, and is 15 s under a recording rule."""
-    resolved_for_s: Annotated[float, Meta(ge=0, le=86400)] = 300
+    resolved_for_s: Annotated[float, Meta(ge=0, le=86400)] = 300.0
     """How long an alert must stay resolved before it supports an undo."""
 
     def undo_of(self, kind: str) -> str | None:

@@ -135,7 +135,7 @@ class Holdings:
         for of, name in touched.targets:
             if of == "host" and name not in self._world.targets[of]:
                 self._silent_hosts.pop(name, None)
-            if (key := target_key(of, name)) in self._shares:
+            if (key := target_key(of, name)) in self._shares or key in self._targets.states:
                 queues += self.update(key)
             if of == "service":
                 queues.append(service_queue(name))
@@ -148,8 +148,9 @@ class Holdings:
 
     def _pools(self, of: Target, target: str, state: TargetState) -> Iterator[Pool]:
         held = [(kind, force.shadow) for kind, force in state.in_force.items()]
-        if (act := state.unfinished) and not state.has_left:
-            held.append((act.kind, False))
+        if act := state.unfinished:
+            # If its subject has left, the call still runs under this name, but takes none of its budget.
+            held += [(act.kind, False)] * (not state.has_left)
             if act.kind in self._unfinished:
                 yield Pool("unfinished", act.kind, False)
         for kind, shadow in held:

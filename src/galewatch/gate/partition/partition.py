@@ -16,9 +16,9 @@ from galewatch.gate.clock import Clock
 from galewatch.gate.levels import QUIET, Batch, Level, Silence
 from galewatch.gate.partition.polls import Electorate, Poll, count
 from galewatch.gate.records import Proposal, Report, Withdrawal
-from galewatch.gate.roster import Roster, Worker, replica_name
+from galewatch.gate.roster import Roster, Worker, group_of, replica_name
 from galewatch.gate.support import VOTE_LASTS_S, Vote
-from galewatch.gate.timers import Timers, soonest
+from galewatch.gate.timers import NEVER, Timers, soonest
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World
 
@@ -195,10 +195,14 @@ class Partition:
             self.polls.pop(need, None)
             return QUIET
         level = self._read(need, old) if reads else replace(old.told, tally=None)
-        lasting = {name: vote for name, vote in old.votes.items() if time - vote.began < VOTE_LASTS_S}
+        lasting = {
+            replica: vote
+            for replica, vote in old.votes.items()
+            if time - vote.began < VOTE_LASTS_S and group_of(replica) in brief.deciders
+        }
         poll = replace(old, votes=lasting)
-        if level.went_at != old.told.went_at:
-            poll, _ = count(poll, None, self._electorate(brief.deciders), time)  # That episode is over.
+        if poll.dismissals and (level.has_gone or level.went_at != old.told.went_at):
+            poll = replace(poll, dismissals=0, review_at=NEVER)
         if lasting or poll.mood != "waiting":
             began = level.symptoms.began if level.symptoms else None
             poll, tally = count(poll, began, self._electorate(brief.deciders), time)

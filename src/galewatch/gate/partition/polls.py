@@ -35,7 +35,7 @@ class Poll(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """A replica whose answer is from an earlier round reasons again."""
     mood: Mood = "waiting"
     dismissals: int = 0
-    """In this episode."""
+    """Since its symptom last went. A flap of one series among many, or a move, does not start it afresh."""
     review_at: float = NEVER
     went_at: int = 0
     patched_at: int = 0
@@ -55,9 +55,7 @@ class Electorate(NamedTuple):
 
 def count(poll: Poll, began: int | None, electorate: Electorate, time: float) -> tuple[Poll, Tally | None]:
     """`began` is where the episode did. Before there is one, the votes only steer the calls."""
-    if began is None and (poll.dismissals or poll.mood == "dismissed"):
-        poll = replace(poll, dismissals=0, review_at=NEVER)
-    if time >= poll.review_at:
+    if time >= poll.review_at or (began is None and poll.review_at < NEVER):
         poll = replace(poll, round=poll.round + 1, review_at=NEVER)
     ayes, noes = _sides(poll, began or 0, electorate, time)
     needed = ayes_to_overturn(electorate.seats, electorate.alive) if poll.dismissals else 2
