@@ -1,9 +1,14 @@
 """Five real machines follow a real API server and its controllers, with no inventory file or deploy hook."""
 
+import asyncio
 import time
 
 import pytest
 
+from galewatch.actuators.kubernetes.api import Api
+from galewatch.discovery.open import open_source, read_once
+from galewatch.discovery.source import NOTHING
+from galewatch.policy.inventory import Host, Service
 from tests.cluster import running_cluster
 from tests.discovery.scene import follower, listed, logged, pods_in, repeating, scheduling, troubles, workload
 from tests.kubernetes import control_plane
@@ -97,6 +102,56 @@ def test_a_bad_image_is_rolled_back_once_while_its_pods_move_and_the_follower_di
     plane.kubectl("set", "image", "deployment/web", "app=web:v2", "-n", "shop")
     eventually(lambda: len(deploys(cluster, "shop/web")) == 2, "the second deploy")
     assert max(deploys(cluster, "shop/web"))[1] >= int(again)
+
+
+def test_labels_give_racks_groups_and_tenants(plane):
+    labels = {"topology.kubernetes.io/zone": "east", "row": "7"}
+    plane.call("POST", "api/v1/nodes", {"metadata": {"name": "labelled", "labels": labels}})
+    addresses = [{"type": "InternalIP", "address": "10.0.0.9"}, {"type": "Hostname", "address": "labelled"}]
+    plane.call("PATCH", "api/v1/nodes/labelled/status", {"status": {"addresses": addresses}})
+    plane.call("POST", "api/v1/namespaces", {"metadata": {"name": "data", "labels": {"customer": "acme"}}})
+    labels, needs = (
+        {"app.kubernetes.io/part-of": "storage", "team": "blue"},
+        {"galewatch.io/depends-on": "disk, a/b"},
+    )
+    plane.create(workload("data", "db", "db:12", 1, "StatefulSet", labels=labels, annotations=needs))
+    with scheduling(plane, "data", ["labelled"]):
+        eventually(lambda: any("podIP" in pod["status"] for pod in pods_in(plane, "data")), "the pod")
+
+    aliases = dict.fromkeys(["data/db-0", "10.1.0.1:8080"], "labelled")
+    for query, rack, group, tenant in [
+        ("", "east", "storage", "data"),
+        ("?rack=absent,row&group=team&tenant=customer", "7", "blue", "acme"),
+    ]:
+        found = asyncio.run(read_once(plane.actuator_url + query, None))
+        assert Host("labelled", rack, ("10.0.0.9",)) in found.hosts
+        assert (
+            Service("data/db", group, tenant, ("labelled",), "12", ("data/disk", "a/b"), aliases)
+            in found.services
+        )
+
+
+def test_what_happened_while_a_watch_expired_is_found(plane, monkeypatch):
+    watch, expired = Api.watch, []
+
+    async def too_late(api, path, version, hear, **selectors):
+        if path.endswith("nodes") and not expired:
+            expired.append(plane.call("DELETE", "api/v1/nodes/doomed"))
+            plane.call("POST", "api/v1/nodes", {"metadata": {"name": "unseen"}})
+            version = "1"  # The server has long forgotten it.
+        await watch(api, path, version, hear, **selectors)
+
+    async def hosts_once_it_has_noticed():
+        source, hosts = open_source(plane.actuator_url, None), set()
+        async with asyncio.timeout(60):
+            while "unseen" not in hosts:
+                hosts = {host.id for host in (await source.read(NOTHING, None)).inventory.hosts}
+        await source.close()
+        return hosts
+
+    plane.create_node("doomed")
+    monkeypatch.setattr(Api, "watch", too_late)
+    assert "doomed" not in asyncio.run(hosts_once_it_has_noticed())
 
 
 def test_an_outage_is_a_trouble_that_removes_nothing_and_ends_by_itself(plane, cluster):

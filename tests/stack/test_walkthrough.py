@@ -1,6 +1,5 @@
 """docs/walkthrough.md, step by step, with the example's own files. Only the ports differ."""
 
-import json
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -32,12 +31,11 @@ def test_a_bad_host_is_cordoned_once_while_the_leader_dies_and_uncordoned_when_i
     with ExitStack() as stack:
         # 1. Start Galewatch.
         plane = stack.enter_context(control_plane(tmp_path / "kubernetes"))
-        plane.create_node("node-1")
-        inventory = json.loads((EXAMPLE / "inventory.json").read_text())
+        for number in range(1, 8):
+            plane.create_node(f"node-{number}")
+        url = plane.actuator_url
         cluster = stack.enter_context(
-            running_cluster(
-                tmp_path, inventory=inventory, actuator=plane.actuator_url, reasoner=ReasonerSettings()
-            )
+            running_cluster(tmp_path, actuator=url, reasoner=ReasonerSettings(), extra=["--from", url])
         )
 
         # 2. Start the exporter and Prometheus.
