@@ -2,6 +2,7 @@
 
 import itertools
 import threading
+from collections import Counter
 from contextlib import contextmanager
 
 
@@ -23,8 +24,13 @@ def pods_in(plane, namespace):
 
 @contextmanager
 def scheduling(plane, namespace, nodes, every_s=0.3):
-    """Binds each new pod to the next node that has none, and makes it ready a moment later."""
+    """Binds each new pod to the next node that has none, and makes it ready, a step apart.
+
+    It first lets a pod wait, or one's deletion and the next one's binding could share a patch by luck.
+    """
     turns, numbers = itertools.cycle(nodes), itertools.count(1)
+
+    sightings = Counter()
 
     def step():
         pods = pods_in(plane, namespace)
@@ -32,6 +38,9 @@ def scheduling(plane, namespace, nodes, every_s=0.3):
         for pod in pods:
             name = pod["metadata"]["name"]
             path = f"api/v1/namespaces/{namespace}/pods/{name}"
+            sightings[name] += 1
+            if sightings[name] <= 2:
+                continue
             if "nodeName" not in pod["spec"]:
                 busy.add(node := next(node for node in turns if node not in busy))
                 plane.call("POST", f"{path}/binding", {"metadata": {"name": name}, "target": {"name": node}})

@@ -11,7 +11,9 @@ from galewatch.discovery.kubernetes.labels import LabelKeys
 from galewatch.discovery.kubernetes.objects import Node, Object, Pod, Workload
 from galewatch.discovery.kubernetes.succession import WAIT_S
 from galewatch.discovery.source import NOTHING, Deploy
+from galewatch.ingest.subjects import Directory, Subjects
 from galewatch.policy.inventory import parse_inventory
+from galewatch.policy.schema import Labels
 from tests.discovery.scene import workload
 
 
@@ -45,10 +47,11 @@ class Scene:
         body["spec"] |= spec
         self.put(kind, Workload, body)
 
-    def pod(self, node, **metadata):
+    def pod(self, node, ip="", **metadata):
         metadata |= {"name": f"web-77-{node}", "namespace": "shop", "labels": {"pod-template-hash": "77"}}
         metadata["ownerReferences"] = [{"kind": "ReplicaSet", "name": "web-77", "controller": True}]
-        self.put("Pod", Pod, {"metadata": metadata, "spec": {"nodeName": node, "containers": []}})
+        spec = {"nodeName": node, "containers": [{"name": "app", "ports": [{"containerPort": 8080}]}]}
+        self.put("Pod", Pod, {"metadata": metadata, "spec": spec, "status": {"podIP": ip}})
 
     def delete(self, node):
         self.fleet.remove("Pod", f"shop/web-77-{node}")
@@ -125,6 +128,14 @@ def test_a_pod_may_be_heard_of_before_its_node(scene):
     assert scene.hosts() == "abc"
     scene.node("z")
     assert scene.hosts() == "abcz"
+
+
+@pytest.mark.parametrize("labels", [{"namespace": "shop", "pod": "web-77-b"}, {"instance": "[fd00::7]:8080"}])
+def test_a_pods_telemetry_finds_its_instance(scene, labels):
+    scene.pod("b", ip="fd00::7")
+    directory = Directory()
+    directory.update({}, {service.id: service.aliases for service in scene.find().inventory.services})
+    assert Subjects(Labels(), directory).take("instance", labels) == ("shop/web", "b", None)
 
 
 def test_an_update_that_changes_nothing_finds_nothing_new(scene):

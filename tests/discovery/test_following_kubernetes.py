@@ -55,7 +55,7 @@ def test_a_bad_image_is_rolled_back_once_while_its_pods_move_and_the_follower_di
             pod for pod in pods_in(plane, "shop") if image_of(pod) == "web:v2" and "nodeName" in pod["spec"]
         ]
         instances = listed(cluster, "services")["shop/web"]["hosts"]
-        if sorted(pod["spec"]["nodeName"] for pod in bad) != instances:
+        if len(bad) != 3 or sorted(pod["spec"]["nodeName"] for pod in bad) != instances:
             return
         pod = min(bad, key=lambda pod: reports.setdefault(pod["metadata"]["name"], len(reports)))
         sample = {

@@ -160,6 +160,14 @@ def test_the_history_is_bounded():
     assert (len(stage.seen.notices("cart")), versions(stage.release())) == (NOTICES_MAX, ("v99", "v98"))
 
 
+def test_an_empty_version_is_never_gone_back_to():
+    stage = Stage(inventory=fleet(version=""))
+    stage.deploy("v1")
+    assert versions(stage.release()) == ("v1", None)
+    stage.deploy("v2")
+    assert versions(stage.release()) == ("v2", "v1")
+
+
 def test_a_version_that_is_too_long_is_never_copied_or_gone_back_to():
     stage = Stage()
     stage.deploy("x" * 1024)

@@ -45,7 +45,7 @@ COMMANDS = {
     "Configure": {
         "policy": ("configure:policy", "Check, compare, test and apply a policy."),
         "inventory": ("configure:inventory", "Check, compare and apply an inventory."),
-        "settings": ("settings:app", "Show and change the actuator, pager, reasoner and archive."),
+        "settings": ("settings:app", "Show and change the settings of a running cluster."),
         "token": ("orders:tokens", "Create, list and revoke bearer tokens."),
     },
     "Test": {

@@ -81,7 +81,8 @@ def current_release(notices: Sequence[Notice], rollbacks: Sequence[Rollback], wi
                 release = replace(release, last_good=last_good, failing_before=(), skipped=skipped)
         elif event.version != release.version:
             release = _replaced(release, event, within_s)
-    if release.last_good and release.last_good.startswith(_TOO_LONG):
+    # A source of the inventory that knows no version gives an empty one.
+    if not release.last_good or release.last_good.startswith(_TOO_LONG):
         return replace(release, last_good=None)
     return release
 

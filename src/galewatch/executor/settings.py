@@ -45,6 +45,7 @@ class Settings:
 
     async def keep_applied(self) -> NoReturn:
         executors, supervisor = Fanout(self._site, Port.EXECUTOR), MachineClient(self._site)
+        told: bool | None = None
         while True:
             urls = self.actuator, self.pager, self._values.get("inventory", "")
             for name in filter(None, map(credentials.name_in, urls)):
@@ -57,8 +58,10 @@ class Settings:
                 if self._position is not None and self._site.machine.holds_log:
                     await self._log.set_archive(self._values.get("archive"), self._position)
             with contextlib.suppress(Unavailable):
-                if self._position is not None:
-                    await supervisor.discover(self.discovers)
+                if self._position is not None and (wanted := self.discovers) != told:
+                    told = None  # A call that gets no answer may have had its effect.
+                    await supervisor.discover(wanted)
+                    told = wanted
             await asyncio.sleep(TEND_EVERY_S)
 
     async def give_credentials(self, name: str) -> api.Credentials:

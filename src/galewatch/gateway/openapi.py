@@ -148,7 +148,7 @@ OPERATIONS = {
     "POST /v1/actions/{id}/resolve": _order(
         "Resolve an unknown outcome", controls.Resolution, decisions.ActionState
     ),
-    "GET /v1/settings": _read("The actuator, pager, reasoner and archive", dict[str, controls.SettingView]),
+    "GET /v1/settings": _read("The cluster's settings", dict[str, controls.SettingView]),
     "POST /v1/settings": _order("Change or unset one of them", controls.SettingOrder, controls.SettingView),
     "POST /v1/retractions": _order("Retract evidence", retractions.Wanted),
     "GET /v1/retractions": _read("Recent retractions", list[dict[str, Any]]),

@@ -70,6 +70,7 @@ class KubernetesSource:
                 version = await self._list(kind)
                 while True:
                     version, pause_s = await self._watch(kind, version), RETRY_S
+                    await asyncio.sleep(GATHER_S)  # A proxy may end every watch at once.
             except (ApiError, Unreachable) as error:
                 self._unlisted.add(kind.name)
                 if not (isinstance(error, ApiError) and error.status == EXPIRED and pause_s == RETRY_S):

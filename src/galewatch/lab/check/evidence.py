@@ -239,7 +239,7 @@ class Evidence:
         versions = self.versions(subject.id)
         for running in versions.running(kind.reverts_deploy_within_s, partial(self._was_failing, subject)):
             replaced = running.replaced_last_good
-            if not replaced or time - running.deployed > kind.reverts_deploy_within_s:
+            if not (replaced and running.last_good) or time - running.deployed > kind.reverts_deploy_within_s:
                 yield None, {excused}
                 continue
             verdicts = {excused}
