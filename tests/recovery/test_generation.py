@@ -105,3 +105,21 @@ def test_a_minority_at_other_addresses_stops_nothing():
     stage = stopped_stage()
     move(stage, "ab")
     assert stops(stage.converge()) == []
+
+
+@pytest.mark.parametrize("survivors_are_copies", [False, True])
+def test_three_lost_machines_do_not_come_back_by_themselves(survivors_are_copies):
+    stage = Stage.running()
+    for _ in range(120):
+        stage.write()
+    stage.converge()
+    stage.lose_power(*stage.names)
+    if survivors_are_copies:
+        restore(stage, stage.names)
+    for name in "cde":
+        stage.disks[name], stage.witnesses[name] = MemoryDisk(), MemoryDisk()
+    for _ in range(2):
+        stage.start(*stage.names)
+        stage.run(15)
+        assert not any(member.state.leader for member in stage.members.values())
+        stage.lose_power(*stage.names)
