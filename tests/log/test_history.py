@@ -132,3 +132,15 @@ def test_ranges_agree_with_sets():
         assert ranges.union(as_ranges(one), as_ranges(other)) == as_ranges(one | other)
         assert ranges.difference(as_ranges(one), as_ranges(other)) == as_ranges(one - other)
         assert ranges.intersection(as_ranges(one), as_ranges(other)) == as_ranges(one & other)
+
+
+def test_two_copies_without_witnesses_and_three_empty_disks_elect_nobody():
+    stage = stage_with_history()
+    stage.kill(*stage.names)
+    stage.disks = {name: stage.disks[name].copy() for name in "ab"}
+    stage.witnesses = {}
+    for _ in range(2):
+        stage.start(*stage.names)
+        stage.run(30)
+        assert not any(status.ready or status.leader for status in statuses(stage))
+        stage.kill(*stage.names)
