@@ -245,3 +245,12 @@ def test_a_member_proposes_its_own_seal_if_the_first_proposer_has_died(tmp_path)
     assert gates_draft.read_bytes() == b"being copied in"
     attested = Attested(votes={"n1": replace(own, snapshot="another")})
     assert asyncio.run(next_statement("n2", attested, tmp_path, Files(tmp_path), Repair())).seal == own
+
+
+def test_a_claim_by_a_machine_that_was_not_asked_is_settled_nowhere(folder, monkeypatch):
+    def states():
+        return {act.state for act in converted(folder, "n1").arbiter.targets.live.values() if act.claimant}
+
+    assert "claimed" in states()
+    monkeypatch.setattr(ACTUATOR, "compared", frozenset())
+    assert states() == {"unknown"}
