@@ -38,6 +38,9 @@ change must announce itself to a checkpoint in progress, and gives seals the sam
 | A redeploy of a version that was rolled back | The fold keeps repeated notices, and a pure function joins them with the rollbacks |
 | To end a veto at a recovery that came and went between two steps | A level carries `went_at` |
 
+One cost is not solved. The fold does not know that a further notice is a redeploy, so it resets no condition then. The rollback
+waits for newer samples anyway, but another kind of action that rests on the same condition does not. That was 1 of 400 random policies.
+
 One piece of feedback is left: a policy that would orphan an action in force is refused, and only the arbiter knows that.
 
 **Silent hosts are swept, not timed.** A timer for each host is exact, but a first sample would have had to leave C to set it. A
