@@ -2,7 +2,7 @@
 
     python benchmarks/turnover.py [--rounds 20] [--edits 100] [--scale 1]
 
-Each round moves every instance to a host that it was not on, and then sends one sample for each of its series.
+Each round moves every instance to a host that it was not on, and sends one sample for each of its series.
 """
 
 import argparse

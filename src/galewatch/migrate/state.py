@@ -88,7 +88,7 @@ def _pages(old: OldGate) -> PageState:
 
 
 def take_settings(gate: Gate, settings: Settings) -> None:
-    """0.4.0 did not log where a claim was sent. That is known only if its machine had the others' actuator."""
+    """0.4.0 did not log where a claim was sent. That is known only if its machine had the usual actuator."""
     for name, value in settings.values.items():
         gate.arbiter.orders.obey(Setting(name, value, author=AUTHOR))
     for act in list(gate.arbiter.targets.live.values()):
