@@ -57,6 +57,11 @@ class ControlPlane:
             yield
         finally:
             self.start_api_server()
+            self.await_rights()
+
+    def await_rights(self):
+        may_act = ("auth", "can-i", "update", "nodes", "--as", AGENT)
+        eventually(lambda: self.try_kubectl(*may_act).returncode == 0, "the agent's rights")
 
     def try_kubectl(self, *arguments, stdin=None):
         """Run kubectl as a person with every right."""
@@ -170,6 +175,5 @@ def control_plane(folder, with_controllers=True):
         plane.kubectl("create", "--filename", RBAC)
         (folder / "agent.token").write_text(plane.kubectl("create", "token", "galewatch"))
         plane.write_config(plane.agent_config, {"tokenFile": "agent.token"})
-        may_act = ("auth", "can-i", "update", "nodes", "--as", AGENT)
-        eventually(lambda: plane.try_kubectl(*may_act).returncode == 0, "the agent's rights")
+        plane.await_rights()
         yield plane

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from galewatch.actuators.kubernetes.api import Api
+from galewatch.actuators.kubernetes.api import Api, ApiError
 from galewatch.discovery.open import open_source, read_once
 from galewatch.discovery.source import NOTHING
 from galewatch.policy.inventory import Host, Service
@@ -132,14 +132,18 @@ def test_labels_give_racks_groups_and_tenants(plane):
 
 
 def test_what_happened_while_a_watch_expired_is_found(plane, monkeypatch):
-    watch, expired = Api.watch, []
+    watch, refusals = Api.watch, []
 
     async def too_late(api, path, version, hear, **selectors):
-        if path.endswith("nodes") and not expired:
-            expired.append(plane.call("DELETE", "api/v1/nodes/doomed"))
+        if path.endswith("nodes") and not refusals:
+            plane.call("DELETE", "api/v1/nodes/doomed")
             plane.call("POST", "api/v1/nodes", {"metadata": {"name": "unseen"}})
-            version = "1"  # The server has long forgotten it.
-        await watch(api, path, version, hear, **selectors)
+            version = "1"
+        try:
+            await watch(api, path, version, hear, **selectors)
+        except ApiError as error:
+            refusals.append(error.status)
+            raise
 
     async def hosts_once_it_has_noticed():
         source, hosts = open_source(plane.actuator_url, None), set()
@@ -150,12 +154,16 @@ def test_what_happened_while_a_watch_expired_is_found(plane, monkeypatch):
         return hosts
 
     plane.create_node("doomed")
+    with plane.outage():
+        pass  # A server that has just started remembers no earlier version.
     monkeypatch.setattr(Api, "watch", too_late)
     assert "doomed" not in asyncio.run(hosts_once_it_has_noticed())
+    assert refusals == [410]
 
 
 def test_an_outage_is_a_trouble_that_removes_nothing_and_ends_by_itself(plane, cluster):
-    eventually(lambda: follower(cluster), "a follower")
+    plane.create_node("early")
+    eventually(lambda: "early" in listed(cluster, "hosts"), "it to be followed")
     hosts = listed(cluster, "hosts")
     with plane.outage():
         summary = eventually(lambda: troubles(cluster).get("discovery_stalled"), "the trouble")
