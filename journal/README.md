@@ -15,21 +15,46 @@ services, and the *reference world* is that fleet under the default policy.
 | [Log time](log-time.md) | Follow only the time that a majority of clocks has reached | Two fast clocks cannot blind the agent | With two members away, one slow clock loses 0.1 s a second |
 | [Doubting the disk](doubting-the-disk.md) | A witness file outside the data folder, and peers asked at every start | A lost or restored disk is told from a torn write, with no second sync | A power cut can set the witness back 250 ms |
 | [Identical segments](identical-segments.md) | Every member seals the same bytes under the same name | Catching up, repair and archiving are all "copy a file and check it" | Sizes are part of the format, and a start with 100,000 segments takes 0.84 s |
+| [Ready means that the next disk may go](ready-means-the-next-disk-may-go.md) | Every member tells every other which ranges it holds | Wiping each disk in turn, as soon as it is ready, loses nothing | A wiped member is ready after 7 to 9 s, not 1.3 |
+| [A stop on full disks](a-stop-on-full-disks.md) | A reserve file that gives up a little at a time, for stops alone | Five full disks take a stop, also across a restart | 16 MiB, and no setting can change until there is room |
+| [Changing the archive](changing-the-archive.md) | Keep its addresses in the log, and prove the mount | A new address strands no segment | One machine that never had the mount still passes |
+
+## Wipes, copies and restores
+
+| entry | decision | gained | cost |
+|---|---|---|---|
+| [Seals](seals.md) | Load a state only because the log names its hash | No backup can give a gate a future that the log lacks | All five gates capture at the same entry, to the same bytes |
+| [Marks](marks.md) | Output waits for two gates that agree | An entry that crashes every gate is set aside safely | 40 to 100 ms at the median |
+| [One identity](one-identity.md) | Dial back to tell a twin, and begin a generation after a restore | A copy acts on nothing, and a restart needs no person | Machines must reach one another's supervisors |
+| [Recover](recover.md) | Rebuild one log from every disk that is left | Losing three machines is no longer the end | What only the lost disks held is gone |
+| [Clients after a restore](clients-after-a-restore.md) | Read the last decision again after each page | A follower learns exactly where the histories part | One small read a page |
+| [Settings and credentials](settings-and-credentials.md) | Settings in the log, and each password in a file of its own | Moving the actuator runs nothing twice | The file must reach a majority first |
+| [The supervisor](supervisor.md) | Restart for ever, page, and hold a local stop | One failing process no longer takes the stop switch with it | A connection from each supervisor to every member |
+| [A machine's troubles](machine-troubles.md) | Executors ask one another, and take turns to page | One page for a shared cause, with no need of the log | 10 s of grace |
+| [Migration](migration.md) | Keep 0.4.0's fold, frozen, to finish its log | A killed 0.4.0 folder opens with every decision | 2,600 lines, and 11 s to the first action |
+
+## A fleet that changes
+
+| entry | decision | gained | cost |
+|---|---|---|---|
+| [A topology in place](topology-in-place.md) | Reuse series numbers only between epochs | A change takes 55 µs, not 0.33 s | A pause of 100 to 180 ms every 21,000 moves |
+| [Following changes](following-changes.md) | Edit the fold in place, and feed workers the edits that the gate accepted | A change takes back no other vote | 0.3 s whenever the catalog grows |
+| [Changes at the gateway](changes-at-the-gateway.md) | Log changes in bursts, and learn names lazily | At 100 a second, 1.37 cores and not 1.60 | Acknowledgement p99 from 29 ms to 66 |
+| [Discovery](discovery.md) | One follower at a time, fenced by a record in the log | The inventory never goes back, whatever the clocks | A takeover takes 17.6 s with 100,000 pods |
 
 ## Deciding
 
 | entry | decision | gained | cost |
 |---|---|---|---|
+| [A partition and an arbiter](partition-and-arbiter.md) | Evidence and votes flow one way, as levels, into rules that count from frozen state | About twenty faults gone, and an interface for shards | The arbiter cannot tell the fold anything |
+| [Honest votes](honest-votes.md) | One vote a replica, about this episode, under a minute old | No action on stale or repeated votes, with 7 to 18% fewer calls | 0.1 to 0.5 s at p99, and 0.3 s at a storm's median |
+| [Reorder buffers](reorder-buffers.md) | Keep each series' last four samples in order of date | Late and repeated samples, edits and retractions share one mechanism | 96 bytes a series, and snapshots of 13 MB |
+| [Variants](variants.md) | Tell series apart by their other labels | A healthy disk no longer hides a failing one | Two kinds of sender need `scrape_interval_s` |
+| [Starting replicas](starting-replicas.md) | Start from the gate's present fold | No worker checkpoint, and no replay | A zone's beliefs descend from its gate |
 | [The gate's fold](gate-fold.md) | Filter by quiet ranges, and step through what is left. The filter is now [in C](native-kernels.md) | One exact path, behind a filter of 85 million events a CPU-second against 8 million for sorting | Python's speed if every series flaps at once |
-| [The support rule](support-rule.md) | Ask again on a split, and take any majority after 3.3 s | Modelled p99 from 4.53 s to 3.50 | 6% more calls, and wrong actions from 0.33% to 0.37% |
 | [A head start](head-start.md) | Reason before the action is admissible | With an instant log, p99 from 3.4 s to 2.1 | Calls an action from 6.8 to 10.7 |
 | [A second group](head-start.md#the-last-1-a-second-group) | Five more replicas join when a symptom fires before the votes are in, and the owner's start later | With an instant log, actions over 1.95 s from 1.44% to 0.48% | 10% more calls in a storm, though 5% fewer otherwise |
 | [Repairing beliefs](repairing-beliefs.md) | Share beliefs about evidence, never conclusions, and let the log decide | With damaged checkpoints, wrong actions from 380 of 791 to 0 of 803 | A 208 KB view every 5 s, and no gain without damage |
-| [Lost history](lost-history.md) | A child process refolds the log, and its rows count once they end on the gate's digest | No person is needed, and deciding goes on | About 50 minutes for each day of log |
-| [Rules version 2](rules-version-2.md) | Switch eight fixes on by a record in the log | Old logs replay unchanged, and eight ways to a wrong action are closed | An upgraded cluster gets them only once its policy is applied again |
-| [Changing a threshold](changing-a-threshold.md) | Replicas read each entry under the policy and inventory of its own time, as the gate does | Runs with policy edits stop missing 20 to 50 rollbacks. In random stories of edits, look-alikes forgotten from 21 of 77 to none | 1.1 MB a checkpoint, and 0.14 s for each edit that is replayed. Until its next sample, a service that a raised threshold has cleared still counts as failing |
-| [Vetoes](vetoes.md) | A rollback's veto is of one deploy, and any other lasts until no series shows the symptom | No edit or flapping instance can run a cancelled action: 298 of 3,000 random stories did, and now none | A second bout under a veto pages a person, and is not acted on |
-| [Retraction](retraction.md) | The record carries the samples that follow the range | The gate stays a pure fold, with no three-hour refold of a day | It ends every worker's session, and a compacted fact leaves a doubt |
 
 ## Speed and scale
 
@@ -39,7 +64,6 @@ services, and the *reference world* is that fleet under the default policy.
 | [JSON at the top rate](json-in.md) | Keep msgspec, and turn its events into columns in one pass in C | A gateway's cost from about 1.4 µs an event to 0.9 | One kernel looks into Python's objects |
 | [The cost of a request](cost-of-a-request.md) | Cut wake-ups, and stop where more would delay decisions | Events a CPU-second from 15,500-18,600 to 25,600-26,600 | 8% left unsaved, and followers' p99 from 32 ms to 39 |
 | [Flat memory](flat-memory.md) | Shrink a finished action to what a rate rule asks | An hour of actions in 15.9 MB, not 40.5. A machine of 0.1.0 grew 8.7% from minute 15 to 60 | 0.2.0's is smaller but grows 9.8%, against a goal of 10%, as bounded state fills and the allocator keeps pages |
-| [Checkpoints](checkpoints.md) | Copy references, encode on a thread, and encode an item early if it is about to change | At 400,000 services the gate stands still for 27 ms, not 368 | Every change to a case, dossier or cell must announce itself |
 | [A compact world](compact-world.md) | Keep the inventory as arrays | 278 MB a process at 400,000 services, not 594 | A policy change decodes the inventory again |
 | [Overload](overload.md) | Stop lag from making work, hold evidence back past a window of unfolded events, and let modest senders pass | A storm at ten times the size, which never ended, was decided with a p99 of 11 to 12 s. Beside a flood, the fleet's slowest acknowledgement from 27 s to 6.5 | The surplus waits with its senders |
 | [The ceiling](ceiling.md) | Keep one gate and one log, and make the gate cheaper | With cheaper deciding, the kernels and a smaller window, that storm's p99 fell to between 3.4 and 4.9 s | It missed its goal of 4 s in two runs of three, and took 11.5 on slower machines. Text stayed under 1,000,000 a second, where a rival took 3,700,000 |
@@ -53,10 +77,13 @@ services, and the *reference world* is that fleet under the default policy.
 | entry | decision | gained | cost |
 |---|---|---|---|
 | [Telemetry](telemetry-in.md) | Decode remote write with the protobuf library and no table of series, and OTLP's JSON with msgspec | 3.76 µs an event against 10.05 by hand, and 4.7 against 39.6 | A table would take 2.28 µs, for 103 MB a gateway. `snake_case` JSON is refused |
+| [What senders mean](what-senders-mean.md) | Store a counter under a name that no condition reads, and date alerts by the log | No action on a total or a stale alert | Rates are not yet computed |
+| [Bodies in flight](bodies-in-flight.md) | One pool each way, which cuts off the stalled | 60 stalled uploads or readers hold under 160 MB | A slow link is cut off when the pool is full |
 | [Acting once](acting-once.md) | Claim in the log, call once, and settle with the target | At most once always, and exactly once if the target can settle | A dead machine delays its share by half a second |
 | [Kubernetes](kubernetes-actuator.md) | Record the attempt in a label, in the same write as the change | A paused executor's write fails, and `rollout undo` keeps the record | 63 characters, and a second cordon cannot be seen |
 | [Trying a policy](policy-replay.md) | Replay both policies through the real gate and replicas | 348 days of a fault trace in 4 to 8 CPU-seconds | Twice the time of one replay, and blind to facts from before the window |
 | [The console](console.md) | Build elements under Trusted Types, and poll | A sender's text can only become a text node | Half a second slower than a stream |
+| [What the console may claim](what-the-console-claims.md) | Lift only the order that was shown, and paint green only what is done | A dialog cannot lift a newer stop | 15 small calls a poll |
 
 ## Knowing that it works
 
@@ -66,6 +93,21 @@ services, and the *reference world* is that fleet under the default policy.
 | [The benchmark](benchmark.md) | Open-loop load that counts every stalled tick, with half the incidents on busy series | A 2 s stall shows as a p99 of 1.82 s, where counting batches hid it | 1.2 cores at 2.95 million events a second |
 | [Chaos](chaos.md) | A checker that shares no code with the gate | It found a livelock, and a mute follower that stayed ready | 6 µs an event to judge, [since halved](audit.md#the-checkers-speed) |
 | [Simulation](simulation.md) | Run the real drivers on a simulated event loop, and the log alone too | Ten bugs: one in durability, and one that lay in no core | 4 to 10 CPU-seconds a system seed, against an aim of 0.3 to 0.5 |
+| [A checker for any policy](checking-any-policy.md) | Keep whole histories, where the product keeps four samples | Random policies found faults in the gate on their first day | 96 CPU-seconds to judge a storm, not 70, and some narrow doubts |
+| [Repairs in the chaos run](chaos-repairs.md) | Wipe, fill, copy and restore real machines | Eight planted bugs caught | Disasters run under a lighter load |
+| [Simulating disasters](simulating-disasters.md) | Real supervisors, and `recover` on real files | Faults in `recover`, the manual and the checker | No checker after a restore |
 | [Membership](membership.md) | Change machines with the operator's commands while they crash, and rotate keys to shut one out | Five bugs fixed, among them a stall every 2 s after a replacement, and a replacement that hung | A rotation takes three rolling restarts |
 | [The audit](audit.md) | Test the checker too, offer three times the capacity, and give orders while machines fail | Eight gaps in the checker, a loose memory bound, two bugs that left a need undecided for 27 s, and over 30 more around orders, vetoes, edits and clocks | Retractions, tokens and the rules among shadow actions are judged on no record |
 | [Earlier fault runs](earlier-fault-runs.md) | Keep only the last audit's figures in the manual | A record of the larger runs before 0.1.0, and of an overload | They were not repeated at that size |
+
+## Replaced
+
+These designs are gone. Their entries keep the reasons and the mistakes.
+
+| entry | replaced by |
+|---|---|
+| [The support rule](support-rule.md), and most of [a head start](head-start.md) | [Honest votes](honest-votes.md) |
+| [Checkpoints](checkpoints.md), [Lost history](lost-history.md) | [Seals](seals.md) |
+| [Rules version 2](rules-version-2.md) | One set of rules, and [a migration](migration.md) |
+| [Changing a threshold](changing-a-threshold.md), [Retraction](retraction.md) | [Reorder buffers](reorder-buffers.md) |
+| [Vetoes](vetoes.md) | Holds, in [the arbiter](partition-and-arbiter.md) |

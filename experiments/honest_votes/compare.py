@@ -1,6 +1,6 @@
 """What each way of gathering honest votes costs, on the benchmark's fleet in virtual time.
 
-    PYTHONPATH=src:. python experiments/honest_votes/compare.py
+    PYTHONPATH=src:. python experiments/honest_votes/compare.py    # at commit 9d1735e
 
 The real gate and replicas run with a log that commits at once, in steps of 0.1 s. Only subjects that are in
 some story send events. An action's time runs from when its slot opened. `journal/honest-votes.md` has the
