@@ -322,6 +322,52 @@ def test_no_condition_reads_a_running_total(monotonic, temporality, is_level):
     assert bool(collected.notices) != is_level
 
 
+def test_no_condition_reads_a_prometheus_counter():
+    policy = msgspec.structs.replace(POLICY, labels=Labels(signals={"edac_errors_total": "hw_errors"}))
+    body = write_request(("edac_errors_total", {"host": "h"}, [11]), ("other_total", {}, [5]))
+    collected = decode_remote_write(body, policy)
+
+    assert [event.signal for event in collected.events] == ["edac_errors_total:total", "other_total"]
+    assert "'edac_errors_total' is a running total" in collected.notices["prometheus_totals"]
+
+
+@pytest.mark.parametrize(
+    ("agent", "labels", "origin"),
+    [
+        ("Prometheus/3.5.0", {"job": "j", "instance": "i"}, Origin.SCRAPE),
+        ("Prometheus/3.5.0", {"instance": "i"}, Origin.RULE),
+        ("Prometheus/3.5.0", {}, Origin.RULE),
+        ("my-script", {}, Origin.SCRAPE),
+    ],
+)
+def test_a_series_that_prometheus_did_not_scrape_is_a_rule_under_any_name(agent, labels, origin):
+    body = write_request(("hw_errors", {"host": "h", **labels}, [50]))
+    assert [origin_of(one) for one in decode_remote_write(body, POLICY, agent=agent).variants] == [origin]
+
+
+@pytest.mark.parametrize(
+    "wrong",
+    [{"asInt": "many"}, {"timeUnixNano": -1}, {"attributes": [{"key": "host", "value": {"stringValue": 7}}]}],
+)
+def test_a_wrongly_typed_otlp_json_field_costs_only_the_records_that_it_describes(wrong):
+    good = {"timeUnixNano": 10**9, "asDouble": 2}
+    request = metrics({"name": "a", "gauge": {"dataPoints": [{"timeUnixNano": 1} | wrong, good]}})
+    request["resourceMetrics"] += metrics({"name": "b", "gauge": {"dataPoints": [good] * 2}}, host=7)[
+        "resourceMetrics"
+    ]
+    collected = decode_metrics(json.dumps(request).encode(), POLICY, as_json=True)
+
+    assert (collected.events, collected.rejected) == ([Event(1, "a", value=2)], 3)
+    assert next(iter(wrong)) in collected.complaint
+
+
+def test_a_wrongly_typed_log_record_does_not_cost_a_deploy():
+    request = logs({"severityText": 3}, "line", {"eventName": "deploy", "body": {"stringValue": "v2"}})
+    collected = decode_logs(json.dumps(request).encode(), POLICY, as_json=True, now=1)
+
+    assert (collected.events, collected.rejected) == ([Event(1, "deploy", service="s", text="v2")], 2)
+
+
 @pytest.mark.parametrize(("as_json", "empty"), [(False, b"\x0a\x00"), (True, b"{},")])
 def test_millions_of_empty_records_are_refused_before_they_are_parsed(as_json, empty):
     with pytest.raises(TooLarge, match="millions of fields"):

@@ -43,7 +43,8 @@ async def post_remote_write(request: web.Request) -> web.StreamResponse:
     # Version 2 would parse as an empty request of version 1, and its samples would vanish.
     if "io.prometheus.write.v2" in request.headers.get("Content-Type", ""):
         raise web.HTTPUnsupportedMediaType(text="send remote write 1.0: prometheus.WriteRequest")
-    decode = partial(decode_remote_write, snappy=encoding_of(request) not in ("snappy", "zstd"))
+    snappy, agent = encoding_of(request) not in ("snappy", "zstd"), request.headers.get("User-Agent", "")
+    decode = partial(decode_remote_write, snappy=snappy, agent=agent)
     collected = await _take(request, sender, REMOTE_WRITE_BYTES_MAX, decode)
     if collected.rejected:
         raise InvalidInput(collected.complaint)

@@ -59,6 +59,16 @@ class Collector:
     def declared(self, name: str) -> Signal | None:
         return self._signals.get(self._names.signals.get(name, name))
 
+    def as_total(self, name: str) -> str:
+        """The name for a running total. One that rests at 11 would be over a threshold of 10 for ever."""
+        if not self.declared(name):
+            return name
+        self.collected.notices[f"{self.collected.source}_totals"] = (
+            f"The metric {name[:100]!r} is a running total or a change, not a level, so no condition reads"
+            " it. Send a gauge, a rate from a recording rule, or an OTLP counter with delta temporality"
+        )
+        return name + ":total"
+
     def add(
         self,
         name: str,
@@ -113,7 +123,7 @@ class Collector:
 
     def reject(self, name: str, cause: str, count: int = 1) -> None:
         collected = self.collected
-        if not collected.rejected:
+        if not collected.first_rejection:
             which = f"a record of {name[:100]!r}" if name else "a record"
             collected.first_rejection = f"{which} {cause}"
         collected.rejected += count

@@ -6,6 +6,7 @@ and a number may be quoted.
 """
 
 import functools
+from collections.abc import Callable
 from typing import Annotated, Any, ClassVar, ForwardRef
 
 import msgspec
@@ -16,6 +17,8 @@ from msgspec.structs import astuple
 from galewatch.errors import InvalidInput
 
 _ABSENT = ()
+_DESCRIPTIONS = "Resource", "InstrumentationScope", "KeyValue"
+"""These hold no records. One is never left out alone, or its records would go on under other labels."""
 _WHOLE = Annotated[int, msgspec.Meta(ge=-(2**63), le=2**63 - 1)]
 _NATURAL = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 _SCALARS: dict[int, tuple[Any, object]] = {
@@ -63,6 +66,39 @@ _mirrors = globals()
 
 def decoder(message: type[Message]) -> msgspec.json.Decoder[Any]:
     return msgspec.json.Decoder(_mirrors[_mirror(message.DESCRIPTOR)], strict=False, dec_hook=_refuse)
+
+
+def convert(message: Any, node: Any) -> Any:
+    """The mirror of plain JSON."""
+    return msgspec.convert(node, _mirrors[_mirror(message)], strict=False, dec_hook=_refuse)
+
+
+def sift(message: Any, node: Any, reject: Callable[[str, int], None]) -> int:
+    """Removes from plain JSON whatever has a wrong field, and returns how many records stay.
+
+    It works upwards, so that a fault costs only what contains it. `reject` gets each cause and its records.
+    """
+    if message.name.endswith(("DataPoint", "LogRecord")) or not isinstance(node, dict):
+        return 1
+    records = 0
+    for field in message.fields:
+        inner = node.get(field.json_name)
+        if not (inner and field.message_type) or field.message_type.name in _DESCRIPTIONS:
+            continue
+        if not (field.is_repeated and isinstance(inner, list)):
+            records += sift(field.message_type, inner, reject)
+            continue
+        node[field.json_name] = sound = []
+        for item in inner:
+            count = sift(field.message_type, item, reject)
+            try:
+                convert(field.message_type, item)
+            except msgspec.ValidationError as error:
+                reject(f"is wrong: {str(error)[:500]}", count)
+            else:
+                sound.append(item)
+                records += count
+    return records
 
 
 @functools.cache

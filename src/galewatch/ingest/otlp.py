@@ -2,6 +2,7 @@
 
 import base64
 from collections.abc import Iterator, Sequence
+from functools import partial
 from typing import Any, TypeVar, cast
 
 import msgspec
@@ -27,6 +28,7 @@ from galewatch.policy.schema import Policy
 Data = TypeVar("Data", MetricsData, LogsData)
 """These have the same wire form as the export requests, whose modules would bring in gRPC's."""
 _JSON = {shape: mirror.decoder(shape) for shape in (MetricsData, LogsData)}
+_ANY_JSON: msgspec.json.Decoder[Any] = msgspec.json.Decoder(float_hook=float)
 _DELTA = AGGREGATION_TEMPORALITY_DELTA, "AGGREGATION_TEMPORALITY_DELTA"
 
 
@@ -35,7 +37,7 @@ def decode_metrics(
 ) -> Collected:
     """Gauges and sums keep their names. A histogram or summary becomes `NAME_count` and `NAME_sum`."""
     collector = Collector("otlp", policy, directory)
-    for resource in _parse(MetricsData, body, as_json).resource_metrics:
+    for resource in _parse(MetricsData, body, as_json, collector).resource_metrics:
         shared = _labels({}, resource.resource.attributes)
         for scope in resource.scope_metrics:
             for metric in scope.metrics:
@@ -50,13 +52,7 @@ def _add_metric(collector: Collector, metric: Metric, kind: str, shared: dict[st
         return collector.reject("", "has no name", len(data.data_points))
     is_level, origin = _is_level(kind, data), Origin.SCRAPE
     for name, point, value in _values(metric.name, kind, data):
-        if not is_level and collector.declared(name):
-            # A total that rests at 11 would be over a threshold of 10 for ever.
-            collector.collected.notices["otlp_totals"] = (
-                f"The OTLP metric {name[:100]!r} is a running total or a change, not a level, so no condition"
-                " reads it. Send a gauge, or a counter with delta temporality"
-            )
-            name += ":total"
+        name = name if is_level else collector.as_total(name)
         collector.add(name, _labels(shared, point.attributes), origin, [(point.time_unix_nano / 1e9, value)])
     return None
 
@@ -87,7 +83,7 @@ def decode_logs(
 ) -> Collected:
     """A record's signal is its event name, or `log`. A numeric body is its value, and any other its text."""
     collector = Collector("otlp", policy, directory)
-    for resource in _parse(LogsData, body, as_json).resource_logs:
+    for resource in _parse(LogsData, body, as_json, collector).resource_logs:
         shared = _labels({}, resource.resource.attributes)
         for scope in resource.scope_logs:
             for record in scope.log_records:
@@ -110,13 +106,23 @@ def decode_logs(
     return collector.collected
 
 
-def _parse(shape: type[Data], body: bytes, as_json: bool) -> Data:
+def _parse(shape: type[Data], body: bytes, as_json: bool, collector: Collector) -> Data:
     check_size(len(body), OTLP_BYTES_MAX)
     check_structure(body, as_json)
     try:
-        return cast(Data, parse_json(_JSON[shape], body)) if as_json else parse_protobuf(shape, body)
+        return cast(Data, _parse_json(shape, body, collector)) if as_json else parse_protobuf(shape, body)
     except (message.DecodeError, ValueError, RecursionError) as error:
         raise InvalidInput(f"the body is not OTLP {shape.__name__}: {str(error)[:500]}") from None
+
+
+def _parse_json(shape: type[Data], body: bytes, collector: Collector) -> object:
+    try:
+        return parse_json(_JSON[shape], body)
+    except msgspec.ValidationError:
+        tree = parse_json(_ANY_JSON, body)
+        if not mirror.sift(shape.DESCRIPTOR, tree, partial(collector.reject, "")):
+            raise  # A success in which nothing was stored is too easily overlooked.
+        return mirror.convert(shape.DESCRIPTOR, tree)
 
 
 def _labels(shared: dict[str, str], attributes: Sequence[KeyValue]) -> dict[str, str]:

@@ -43,12 +43,16 @@ _Merged = _request_class("WriteRequest.timeseries", "TimeSeries.samples", "Label
 a list of names and a list of values, which saves making an object for each label."""
 _time_and_value = attrgetter("timestamp", "value")
 _ONE_TOO_MANY = slice(EVENTS_MAX + 1)
+_RULE_EVALUATORS = "Prometheus/", "vmalert"
 
 
 def decode_remote_write(
-    body: bytes, policy: Policy, directory: Directory = NOTHING_KNOWN, *, snappy: bool = True
+    body: bytes, policy: Policy, directory: Directory = NOTHING_KNOWN, *, snappy: bool = True, agent: str = ""
 ) -> Collected:
-    """`snappy` is false once the body has been decompressed as its Content-Encoding says."""
+    """`snappy` is false once the body has been decompressed as its Content-Encoding says.
+
+    `agent` is the request's User-Agent.
+    """
     try:
         if snappy:
             check_size(cramjam.snappy.decompress_raw_len(body), REMOTE_WRITE_BYTES_MAX)
@@ -66,7 +70,7 @@ def decode_remote_write(
         Origin.RULE,
         Origin.SCRAPE,
     )
-    unmerged = None
+    unmerged, names_targets = None, agent.startswith(_RULE_EVALUATORS)
     for number, series in enumerate(request.timeseries):
         lists = series.labels
         names, values = lists.name[:], lists.value[:]  # A slice is quicker to walk than a repeated field.
@@ -77,6 +81,9 @@ def decode_remote_write(
             labels = {pair.name: pair.value for pair in unmerged.timeseries[number].labels if pair.value}
         samples = map(_time_and_value, series.samples[_ONE_TOO_MANY])
         name = labels.pop("__name__", "")
-        # Prometheus reserves the colon for the names of recording rules.
-        collector.add(name, labels, rule if ":" in name else scrape, samples)
+        # The colon is reserved for recording rules. So is the lack of a label that every scrape adds.
+        is_rule = ":" in name or (names_targets and not ("job" in labels and "instance" in labels))
+        if name.endswith("_total"):
+            name = collector.as_total(name)
+        collector.add(name, labels, rule if is_rule else scrape, samples)
     return collector.collected
