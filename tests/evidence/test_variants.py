@@ -5,8 +5,10 @@ import pytest
 
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import Frame
+from galewatch.evidence.premises import is_blind
 from galewatch.evidence.tracks import VARIANTS_MAX
 from galewatch.evidence.variants import UNLABELLED, Origin, variant
+from galewatch.policy.world import Need
 from tests.evidence.stage import Stage, edited
 
 SDA, SDB = (variant(Origin.SCRAPE, {"disk": disk}) for disk in ("sda", "sdb"))
@@ -94,7 +96,7 @@ def test_labelled_twins_keep_their_own_runs_and_a_dead_one_is_forgotten():
     assert (stage.state(), stage.seen.lost_firing(stage.time)) == ("clear", [])
 
 
-@pytest.mark.parametrize("offsets", [[0.01], [2], [0.1, 0.1]])
+@pytest.mark.parametrize("offsets", [[0.01], [2], [3.5], [5], [7.4], [9], [13], [0.1, 0.1]])
 def test_servers_with_no_replica_label_need_three_scrapes_between_them(offsets):
     stage, states = Stage(), []
     for value in 0, 50, 50, 50:
@@ -102,6 +104,15 @@ def test_servers_with_no_replica_label_need_three_scrapes_between_them(offsets):
             stage.hardware(value, variant=SDA, gap_s=gap_s)
         states.append(stage.state())
     assert states == ["clear", "clear", "clear", "firing"]
+
+
+def test_a_pair_with_no_replica_label_needs_three_scrapes_to_clear_too():
+    stage, states = Stage(), []
+    for value in *[50] * 8, 0, 0, 0:
+        for gap_s in 9, 6:
+            stage.hardware(value, variant=SDA, gap_s=gap_s)
+        states.append(stage.state())
+    assert states[-3:] == ["firing", "firing", "clear"]
 
 
 def test_a_server_with_a_replica_label_may_miss_scrapes():
@@ -178,6 +189,13 @@ def test_a_resolved_alert_proves_recovery_only_once_it_has_lasted_and_the_host_i
     assert unproven() == [True, True]
     stage.errors(0, gap_s=20, hosts=["h0"])
     assert unproven() == [False, True]
+
+
+def test_a_fleet_of_alerts_alone_is_called_blind_in_minutes_though_the_policy_allows_a_day():
+    stage = Stage(edited(("unknown_after_s: 120", "unknown_after_s: 86400")))
+    stage.hardware(1, 0, variant=FAN)
+    undo = Need("undrain_host", "h0")
+    assert [is_blind(undo, stage.seen, stage.time + after_s) for after_s in (590, 610)] == [False, True]
 
 
 def test_a_resolved_alert_never_falls_silent_and_a_firing_one_does():

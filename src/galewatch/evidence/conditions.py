@@ -12,6 +12,7 @@ from galewatch.native.skim import DEPTH, NEVER_QUIET, Range
 from galewatch.policy.schema import Condition
 
 USUAL_SCRAPE_S = 15.0
+PHASE_JITTER_S = 0.01
 
 Sample = tuple[float, int, float]
 """Its `ts`, position and value. The position of one that was quiet when it came is not kept, and is 0."""
@@ -69,6 +70,11 @@ class Machine(msgspec.Struct, array_like=True, gc=False):
     positions: tuple[int, int] = 0, 0
     """The least and the greatest."""
     longest_gap_s: float = 0.0
+    pair_interval_s: float = 0.0
+    """If two servers have taken turns in it."""
+
+    gaps_s: tuple[float, float] = 0.0, 0.0
+    """The two before the newest sample, whichever way those led."""
 
     @property
     def toward(self) -> State | None:
@@ -100,9 +106,12 @@ class Machine(msgspec.Struct, array_like=True, gc=False):
 
     def end_run(self) -> None:
         self.leads, self.times, self.first_ts, self.positions, self.longest_gap_s = None, (), 0.0, (0, 0), 0.0
+        self.pair_interval_s = 0.0
 
     def _take(self, ts: float, at: int, value: float, rules: Rules, position: int) -> None:
         condition, gap_s, self.last_ts = rules.condition, ts - self.last_ts, ts
+        pair_s = _interval_of_pair(*self.gaps_s, gap_s) if rules.scrape_s == 0 else 0.0
+        self.gaps_s = self.gaps_s[1], gap_s if gap_s < math.inf else 0.0
         leads = leads_to(condition, value)
         if leads is None:
             self.end_run()
@@ -114,9 +123,11 @@ class Machine(msgspec.Struct, array_like=True, gc=False):
                 (min(least, at), max(greatest, at)),
                 max(self.longest_gap_s, gap_s),
             )
+            self.pair_interval_s = max(self.pair_interval_s, pair_s)
         else:
             self.leads, self.times, self.first_ts, self.positions = leads, (ts,), ts, (at, at)
             self.longest_gap_s = min(gap_s, USUAL_SCRAPE_S) if gap_s < math.inf else 0.0
+            self.pair_interval_s = 0.0
         if leads is not self.state and len(self.times) == length and self._spans_enough(rules):
             self._become(leads, ts)
             self.proof = self.positions if self.positions[0] else (0, position)
@@ -139,7 +150,7 @@ class Machine(msgspec.Struct, array_like=True, gc=False):
             return True
         gaps = rules.condition.samples - 1
         return self.last_ts - self.first_ts >= max(
-            (gaps - 0.5) * self.longest_gap_s, 0.99 * gaps * rules.scrape_s
+            (gaps - 0.5) * self.longest_gap_s, 0.99 * gaps * (rules.scrape_s or self.pair_interval_s)
         )
 
     def _become(self, state: State, ts: float) -> None:
@@ -148,6 +159,18 @@ class Machine(msgspec.Struct, array_like=True, gc=False):
         elif self.state is FIRING:
             self.fired = self.fired[0], ts
         self.state = state
+
+
+def _interval_of_pair(first_s: float, second_s: float, third_s: float) -> float:
+    """The scrape interval, if three gaps in a row are those of two servers that take turns. Otherwise 0.
+
+    Each server keeps its own phase to within milliseconds, so the gaps alternate, and two of them add up to
+    the interval, which is in whole seconds. One server's jitter does not look like that.
+    """
+    interval_s = second_s + third_s
+    repeats = first_s > 0 and abs(first_s - third_s) <= PHASE_JITTER_S
+    alternates = repeats and abs(second_s - third_s) > 2 * PHASE_JITTER_S
+    return interval_s if alternates and abs(math.remainder(interval_s, 1)) <= PHASE_JITTER_S else 0.0
 
 
 def leads_to(condition: Condition, value: float) -> State | None:

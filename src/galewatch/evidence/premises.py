@@ -16,6 +16,8 @@ from galewatch.policy.schema import Action, Params, Premise
 from galewatch.policy.world import Need
 
 AGENT = "agent"
+PROOF_PATIENCE_MAX_S = 300.0
+"""A policy may allow a day of silence. The page for an unproven recovery must not wait so long."""
 
 
 class Symptoms(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -101,7 +103,8 @@ def is_blind(need: Need, seen: Observations, time: float) -> bool:
 
     def is_unknown(premise: Premise, series: int) -> bool:
         if _is_recovery(need, premise, seen) and _is_unproven(series, seen, time):
-            return not time < seen.newest(series) + policy.resolved_for_s + policy.unknown_after_s
+            patience_s = policy.resolved_for_s + min(policy.unknown_after_s, PROOF_PATIENCE_MAX_S)
+            return not time < seen.newest(series) + patience_s
         return seen.reading(series, premise.condition, time).state is State.UNKNOWN
 
     return brief is not None and any(
