@@ -56,6 +56,46 @@ def test_what_was_failing_before_a_deploy_outlasts_a_new_name_and_threshold():
     assert stage.release().failing_before == ("errors",)
 
 
+def test_bad_samples_on_both_sides_of_an_edit_are_one_failure_before_a_deploy():
+    stage = Stage()
+    stage.errors(0.5, 0.5)
+    stage.edit(edited(("above: 0.05", "above: 0.1")))
+    stage.errors(0.5)
+    stage.deploy("v2")
+    assert stage.release().failing_before == ("service_errors",)
+
+
+@pytest.mark.parametrize(("before", "after", "further"), [(5, 3, 0), (3, 5, 2)])
+def test_a_failure_before_a_deploy_is_judged_by_the_run_length_then_in_force(before, after, further):
+    def policy(samples):
+        return edited(("reset_by_deploy:", f"samples: {samples}, reset_by_deploy:"))
+
+    stage = Stage(policy(before))
+    stage.errors(0.5, 0.5, 0.5)
+    stage.edit(policy(after))
+    stage.errors(*[0.5] * further)
+    stage.deploy("v2")
+    assert stage.release().failing_before == ("service_errors",)
+
+
+@pytest.mark.parametrize("failing", [["h0"], ["h0", "h1"]])
+@pytest.mark.parametrize("later", [["h0"], ["h2", "h3"], ["h0", "h1", "h2", "h3"]])
+def test_a_deploy_is_judged_on_the_instances_that_it_had(failing, later):
+    stage = Stage()
+    stage.errors(0.5, 0.5, 0.5, hosts=failing)
+    stage.deploy("v2")
+    stage.edit(inventory=fleet(on=later))
+    stage.restart()
+    assert bool(stage.release().failing_before) == (len(failing) == 2)
+
+
+def test_another_services_errors_are_no_failure_before_a_deploy():
+    stage = Stage(inventory=fleet(services=("cart", "shop")))
+    stage.errors(0.5, 0.5, 0.5)
+    stage.deploy("v2", service="shop")
+    assert not stage.release(service="shop").failing_before
+
+
 @pytest.mark.parametrize(
     ("values", "state"), [([0.5] * 3, "firing"), ([0] * 3, "clear"), ([0.5, 0.03, 0.5], "clear")]
 )
