@@ -35,6 +35,10 @@ def test_refused_pages_hold_up_no_other():
     assert 5 < Counter(number for _, _, number in sent)[1] < 20
 
 
+def test_a_page_shown_before_any_zone_was_heard_goes_at_its_real_turn():
+    assert run(lambda now: [(page(1), {"wait_s": 25 if now < 2 else 5})], 30) == [(5, "page", 1)]
+
+
 def test_a_call_that_hangs_takes_one_place():
     deliveries = Deliveries(1)
     for now in range(2):

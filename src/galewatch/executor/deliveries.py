@@ -22,6 +22,7 @@ Step = Literal["page", "repeat", "resolve"]
 @dataclass
 class Delivery:
     page: Page
+    first_shown: float
     due: float
     taken: bool = False
     stands: bool = True
@@ -47,7 +48,9 @@ class Deliveries:
         """Lists a page, or says what has become of it. `wait_s` leaves it to another machine at first."""
         name = page.key, page.number
         self._listed.add(name)
-        delivery = self._all.setdefault(name, Delivery(page, now + wait_s))
+        delivery = self._all.setdefault(name, Delivery(page, now, now + wait_s))
+        if not (delivery.taken or delivery.failures):  # Its turn comes sooner once the zones have been heard.
+            delivery.due = min(delivery.due, delivery.first_shown + wait_s)
         before = delivery.step
         delivery.page, delivery.taken, delivery.stands = page, delivery.taken or taken, stands
         if delivery.step != before:
