@@ -29,6 +29,11 @@ def test_no_flipped_bit_and_no_cut_gives_other_content(tmp_path):
     assert found.count(None) > 0.9 * len(found)
 
 
+def test_a_backup_finds_the_folder_before_the_first_seal(tmp_path):
+    Files(tmp_path).make_folder()
+    assert (tmp_path / "seals").is_dir()
+
+
 def test_a_file_under_another_name_is_not_served(tmp_path):
     files = Files(tmp_path)
     one, other = (files.create(kind, 0, [kind.encode()], 1) for kind in ("decisions", "actions"))

@@ -80,6 +80,11 @@ class Files:
     def __contains__(self, name: str) -> bool:
         return name in self._names and name not in self._damaged
 
+    def make_folder(self) -> None:
+        """So that a backup finds it before the first seal. On a full disk, the first write makes it."""
+        with contextlib.suppress(OSError):
+            Folder(self._path).close()
+
     def names(self) -> list[str]:
         return sorted(self._names - self._damaged)
 

@@ -62,6 +62,7 @@ class GateProcess:
     def __init__(self, site: Site) -> None:
         self._site, self._name, self._log = site, site.machine.name, LogClient(site)
         self._files, self._suspects = Files(site.data), Suspects(site.data)
+        self._files.make_folder()
         self._repair = Repair(site, self._files, self._log, GateClient(site, self._log))
         self._fold: Fold | None = None
         self._queries: Queries | None = None
