@@ -127,11 +127,11 @@ def test_a_person_can_end_an_action_whose_target_gives_only_odd_answers(cluster,
         assert "failed" in ok(cluster, "resolve", action, "failed")
 
 
-def test_the_reasoner_and_the_archive_are_set_and_a_file_that_differs_is_named(cluster, tmp_path):
+def test_the_reasoner_and_the_archive_are_set_and_the_unedited_file_is_not_blamed(cluster, tmp_path):
     assert '"seed":7' in ok(cluster, "settings", "set", "reasoner", '{"median_s": 0.05, "seed": 7}')
     ok(cluster, "settings", "set", "archive", tmp_path)
     assert cluster.json("GET", "/v1/settings", on="n5")["archive"]["value"] == str(tmp_path)
-    eventually(lambda: "settings set reasoner" in json.dumps(cluster.status()), "status to name the file")
+    assert "settings set reasoner" not in ok(cluster, "status")
     ok(cluster, "settings", "unset", "archive")
 
 

@@ -89,6 +89,12 @@ def test_a_password_in_cluster_json_reaches_neither_the_log_nor_status(tmp_path)
     assert "galewatch settings set actuator" in difference.summary and "hunter2" not in difference.summary
 
 
+def test_only_an_edit_of_cluster_json_is_named(tmp_path):
+    controls = Controls(settings={"pager": Setting("pager", "http://b")}, founded_with={"pager": "http://a"})
+    files = [site_in(tmp_path, pager=f"http://{name}").cluster for name in "abc"]
+    assert [len(settings.differences(file, controls)) for file in files] == [0, 0, 1]
+
+
 def test_a_machine_fetches_credentials_that_it_missed_and_remembers_its_pager(tmp_path):
     machines = [Machine(name, "127.0.0.1", free_port() - Port.EXECUTOR, 0, False) for name in ("n1", "n2")]
     has, lacks = (site_in(tmp_path / m.name, m.name, machines, pager="http://founded-with") for m in machines)

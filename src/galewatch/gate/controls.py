@@ -36,6 +36,7 @@ class Controls(msgspec.Struct):
     first_token_revoked: bool = False
     set_at: dict[str, int] = {}
     """The position of the stop, and of each hold and mode."""
+    founded_with: dict[SettingName, str] = {}
 
     def setting(self, name: SettingName) -> str | None:
         return self.settings[name].value if name in self.settings else None

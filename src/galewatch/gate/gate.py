@@ -328,6 +328,7 @@ class Gate:
         memory.cluster, memory.policy_text = configure.cluster, configure.policy_text or memory.policy_text
         for name, value in configure.settings.items():
             memory.controls.settings[name] = records.Setting(name, value, author=configure.author)
+            memory.controls.founded_with[name] = value
         if configure.founders:
             self._enlist(records.Enlist(configure.founders))
 

@@ -81,11 +81,11 @@ def founding(site: Site) -> dict[SettingName, str]:
 
 
 def differences(cluster: Cluster, controls: Controls) -> list[Trouble]:
-    """Where `cluster.json` disagrees with the log. Whoever edited it may think that the edit is in force."""
+    """Where `cluster.json` was edited to disagree with the log. Its editor may think that is in force."""
     found = []
     for name, written in _in_file(cluster).items():
         logged = controls.setting(name) or (_as_text(ReasonerSettings()) if name == "reasoner" else "")
-        if _shown(written) != _shown(logged):
+        if _shown(written) not in (_shown(logged), _shown(controls.founded_with.get(name, ""))):
             summary = (
                 f"cluster.json's {name} ({_shown(written)}) is ignored. The cluster's is "
                 f"{_shown(logged) or 'unset'}: change it with `galewatch settings set {name}`, "

@@ -91,6 +91,8 @@ def take_settings(gate: Gate, settings: Settings) -> None:
     """0.4.0 did not log where a claim was sent. That is known only if its machine had the usual actuator."""
     for name, value in settings.values.items():
         gate.arbiter.orders.obey(Setting(name, value, author=AUTHOR))
+        if value:
+            gate.memory.controls.founded_with[name] = value
     for act in list(gate.arbiter.targets.live.values()):
         if act.state != "pending":
             claimant = (act.claimant or "").rsplit("/", 2)[0]
