@@ -17,7 +17,7 @@ These were reasoned through. Only the chosen column was built.
 | How often may a machine take the recovered log? | Once | If a wiped disk were filled again, three lost disks would come back with old history and nobody's consent |
 | Hard links, or copies? | Copies | Five members on one host would share one inode, and the count of copies would be false |
 | Which disk? | All: any sound copy of each segment, and the open end that would win an election | The best single disk may have a rotten segment that a worse one has whole |
-| A segment that no disk has | Kept as a hole if a seal is past it. Otherwise the log ends there | A gate cannot fold across a hole, so keeping every hole gives a cluster that never works. Cutting at every hole loses days for one old file |
+| A segment that no disk has | Kept as a hole if the gates can start past it. Otherwise the log ends there | A gate cannot fold across a hole, so keeping every hole gives a cluster that never works. Cutting at every hole loses days for one old file |
 
 A file-by-file backup is from no one moment, so its snapshot can be newer than its segments. Using it would make producers'
 lost batches look stored. The ledger is rebuilt from the segments instead.
@@ -30,6 +30,11 @@ lost batches look stored. The ledger is rebuilt from the segments instead.
   not copied. A folder that `recover` wrote now never founds.
 - I trusted the ledger's newest seal to bridge a hole. The simulator made a backup that named a seal and lacked its snapshot,
   and the gates never came up. Only a seal whose snapshot is there and sound now counts.
+- That was not all. The same seed then failed with a hole at entries 385 to 416, in a cluster 7 s old. It had no seal yet, and I took
+  "no seals" to mean a log of 0.4.0, whose every hole was kept. Reading the code showed a third way: a backup's snapshot names a sound seal
+  beyond the end of its segments, which bridged a hole and was then wound back. All three came from judging by the sources. `salvage` now
+  builds the log for each starting point, newest first, and takes the first that the *result* contains: a seal that its ledger names,
+  0.4.0's checkpoint, or entry 0.
 - I expected a restored copy to cancel an action that was waiting in its backup. It asks the target to settle it, and
   learns that the original ran it. That is better, and the test was wrong.
 

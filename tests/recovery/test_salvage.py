@@ -4,6 +4,7 @@ import hashlib
 import itertools
 import shutil
 
+import msgspec
 import pytest
 import zstandard
 
@@ -122,6 +123,36 @@ def test_a_seal_whose_snapshot_is_lost_bridges_no_hole(tmp_path):
     shutil.rmtree(data / "seals")
     found = salvaged(data)
     assert (found.holes, found.last.index) == ([], 10)
+
+
+def test_a_log_that_has_no_seal_yet_ends_at_its_first_hole(tmp_path):
+    data = folder(tmp_path / "data", LOG)
+    rot(data, 21)
+    found = salvaged(data)
+    assert (found.holes, found.last.index, last_batch(found)) == ([], 20, 20)
+
+
+def test_a_seal_beyond_the_end_of_the_recovered_log_bridges_no_hole(tmp_path):
+    data = folder(tmp_path / "backup", LOG[:35], snapshot_at=40, sealed_at=38)
+    rot(data, 11)
+    found = salvaged(data)
+    assert (found.holes, found.last.index) == ([], 10)
+
+
+@pytest.mark.parametrize(
+    ("checkpoint_at", "holes", "last"), [(25, [(11, 20)], 45), (5, [], 10), (46, [], 10)]
+)
+def test_an_old_checkpoint_bridges_a_hole_only_from_beyond_it_and_within_the_log(
+    tmp_path, checkpoint_at, holes, last
+):
+    data = folder(tmp_path / "data", LOG)
+    rot(data, 11)
+    saved = {"memory": {"cluster": "c", "rules": 4, "clock": {"index": checkpoint_at}}}
+    (data / "gate").mkdir()
+    (data / "gate" / "checkpoint").write_bytes(zstandard.compress(msgspec.msgpack.encode(saved)))
+    found = salvaged(data)
+    assert (found.holes, found.last.index) == (holes, last)
+    assert found.old_gate == (data / "gate" if checkpoint_at <= last else None)
 
 
 def test_the_log_ends_at_a_hole_that_no_gate_could_cross(tmp_path):

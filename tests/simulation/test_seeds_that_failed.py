@@ -34,6 +34,7 @@ FAILED = {
     "the simulator's clients kept asking a machine that it had retired": (Scope.SYSTEM, [3003937]),
     "the simulator's clients knew only the founders": (Scope.SYSTEM, [120]),
     "the simulator restarted a crashed process after SIGTERM": (Scope.CHANGES, [15000191, 15000731]),
+    "recover kept a hole in a log that had no seal yet": (Scope.DISASTERS, [20243]),
 }
 
 

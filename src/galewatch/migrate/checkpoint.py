@@ -15,9 +15,14 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 
+class _Clock(msgspec.Struct):
+    index: int
+
+
 class _Memory(msgspec.Struct):
     cluster: str
     rules: int
+    clock: _Clock
 
 
 class _Heading(msgspec.Struct):
@@ -37,6 +42,12 @@ def read(data: Path, part: Literal["gate", "replicas"], shape: type[T]) -> T | N
     except (OSError, zstandard.ZstdError, msgspec.DecodeError) as error:
         log.warning("ignoring the checkpoint of 0.4.0's %s: %s", part, error)
         return None
+
+
+def index(data: Path) -> int:
+    """Of the last entry in the gate's checkpoint. 0 if it has no sound one."""
+    heading = read(data, "gate", _Heading)
+    return heading.memory.clock.index if heading else 0
 
 
 def earlier_rules(data: Path) -> int | None:

@@ -105,6 +105,5 @@ def _copy_derived(target: Path, found: Salvage) -> None:
             with contextlib.suppress(Malformed):
                 files.unpack(path.name, packed := path.read_bytes())
                 write_file(seals / path.name, packed)
-    # A folder from before there were seals has a checkpoint instead, which the first start converts.
-    if older := next((one for one in found.sources if (one.data / "gate/checkpoint").exists()), None):
-        copy_tree(older.data / "gate", target / "gate")
+    if found.old_gate:
+        copy_tree(found.old_gate, target / "gate")

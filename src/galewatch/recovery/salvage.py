@@ -6,20 +6,25 @@ holds whatever any of these disks saw commit.
 
 A backup that was taken file by file is from no single moment. Its snapshot may be older or newer than its
 segments, and a segment that was sealed meanwhile may be missing.
+
+A gate cannot fold across a hole. So a hole is kept only if the recovered log itself gives the gates somewhere
+to start beyond it. Otherwise the log ends there.
 """
 
 import contextlib
+import copy
 from dataclasses import dataclass
 from pathlib import Path
 
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.gate.history import files
 from galewatch.log import segment
-from galewatch.log.attestations import Attested
+from galewatch.log.attestations import Attested, Seal
 from galewatch.log.entries import Entry
 from galewatch.log.ledger import ORIGIN, Ledger, Members
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
+from galewatch.migrate import checkpoint
 from galewatch.recovery.remains import Remains, entries_in
 
 
@@ -35,10 +40,20 @@ class Salvage:
     tail: list[Entry]
     members: Members | None
     generation: int
+    old_gate: Path | None = None
+    """Of a log from before there were seals: the folder whose checkpoint the first start converts."""
 
     @property
     def last(self) -> Entry:
         return self.tail[-1] if self.tail else self.ledger.last
+
+    @property
+    def seals(self) -> list[Seal]:
+        """Those that the gates will find. A source may name more, if the log ends before their votes."""
+        attested = copy.deepcopy(self.ledger.attested)
+        for entry in self.tail:
+            attested.apply(entry)
+        return attested.seals
 
     @property
     def holes(self) -> list[tuple[int, int]]:
@@ -55,31 +70,46 @@ def salvage(folders: list[Remains]) -> Salvage:
     views = [(remains.latest(), remains) for remains in folders if remains not in outdated]
     views.sort(key=lambda view: (view[0].last.term, view[0].last.index), reverse=True)
     latest, sources = views[0][0], [remains for _, remains in views]
-    start = _newest_sound_seal(latest, sources)
-    sealed = _usable(_sound_segments(sources), start if latest.attested.seals else None)
-    ledger = _ledger_after(sealed, sources, latest, start)
-    tails = [remains.entries_after(ledger.last) for remains in sources]
-    tail = max(tails, key=lambda entries: (entries[-1].term, entries[-1].index) if entries else (0, 0))
-    if not tail and not ledger.last.index:
-        raise InvalidInput("those data folders hold no entry of the log that can be read")
-    return Salvage(sources, outdated, sealed, ledger, tail, latest.members, generation)
+    segments = _sound_segments(sources)
 
+    def starting_at(index: int, old_gate: Path | None = None) -> Salvage:
+        sealed = _usable(segments, index)
+        ledger = _ledger_after(sealed, sources, latest, index)
+        tails = [remains.entries_after(ledger.last) for remains in sources]
+        tail = max(tails, key=lambda entries: (entries[-1].term, entries[-1].index) if entries else (0, 0))
+        return Salvage(sources, outdated, sealed, ledger, tail, latest.members, generation, old_gate)
 
-def _newest_sound_seal(latest: Ledger, sources: list[Remains]) -> int:
-    """The index from which a gate can start. A seal is of no use without its snapshot."""
     for seal in reversed(latest.attested.seals):
-        for remains in sources:
-            with contextlib.suppress(OSError, Malformed):
-                files.unpack(seal.snapshot, (remains.data / files.FOLDER / seal.snapshot).read_bytes())
-                return seal.index
-    return 0
+        if _has_snapshot(seal, sources) and seal in (found := starting_at(seal.index)).seals:
+            return found
+    for index, data in _old_checkpoints(sources):
+        found = starting_at(index, data / "gate")
+        if index <= found.last.index and not found.seals:
+            return found
+    if not (found := starting_at(0)).last.index:
+        raise InvalidInput("those data folders hold no entry of the log that a gate could start from")
+    return found
+
+
+def _has_snapshot(seal: Seal, sources: list[Remains]) -> bool:
+    for remains in sources:
+        with contextlib.suppress(OSError, Malformed):
+            files.unpack(seal.snapshot, (remains.data / files.FOLDER / seal.snapshot).read_bytes())
+            return True
+    return False
+
+
+def _old_checkpoints(sources: list[Remains]) -> list[tuple[int, Path]]:
+    """The index and data folder of each sound one, newest first."""
+    found = [(checkpoint.index(remains.data), remains.data) for remains in sources]
+    return sorted(((index, data) for index, data in found if index), reverse=True)
 
 
 def _sound_segments(sources: list[Remains]) -> dict[Segment, Path]:
     """One copy of each, in order. An archive's marker stands in only where there is no sound copy."""
-    copies = [copy for remains in sources for copy in remains.sealed.items()]
+    copies = [one for remains in sources for one in remains.sealed.items()]
     chosen: dict[int, tuple[Segment, Path]] = {}
-    for sealed, path in sorted(copies, key=lambda copy: (copy[0].first_index, copy[0].archived)):
+    for sealed, path in sorted(copies, key=lambda one: (one[0].first_index, one[0].archived)):
         if sealed.first_index not in chosen:
             with contextlib.suppress(OSError, Malformed):
                 if not sealed.archived:
@@ -88,27 +118,24 @@ def _sound_segments(sources: list[Remains]) -> dict[Segment, Path]:
     return dict(chosen.values())
 
 
-def _usable(segments: dict[Segment, Path], seal_index: int | None) -> dict[Segment, Path]:
-    """A gate starts from the newest seal and cannot cross a hole, so the log ends at any later hole.
-
-    A log with no seals is older than they are. Its gates start from their checkpoints.
-    """
+def _usable(segments: dict[Segment, Path], start: int) -> dict[Segment, Path]:
+    """Up to the first hole that a gate would meet, if it began after the entry at `start`."""
     usable, reached = {}, 0
     for sealed, path in segments.items():
-        if seal_index is not None and sealed.first_index - 1 > max(reached, seal_index):
+        if sealed.first_index - 1 > max(reached, start):
             break
         usable[sealed], reached = path, sealed.last_index
     return usable
 
 
 def _ledger_after(
-    sealed: dict[Segment, Path], sources: list[Remains], latest: Ledger, seal_index: int
+    sealed: dict[Segment, Path], sources: list[Remains], latest: Ledger, gates_start: int
 ) -> Ledger:
     end = max((one.last_index for one in sealed), default=0)
     snapshots = sorted(
         (remains.ledger() for remains in sources), key=lambda one: one.last.index, reverse=True
     )
-    if end <= snapshots[0].last.index <= max(end, seal_index):
+    if end <= snapshots[0].last.index <= max(end, gates_start):
         return snapshots[0]
     # Bring an older snapshot forward, through the newest segments that are here and unbroken.
     run: list[Segment] = []
