@@ -110,7 +110,7 @@ class GateClient:
         reached = 0
         try:
             for call in asyncio.as_completed(calls):
-                with contextlib.suppress(Unavailable, InvalidInput):  # A member of 0.1.0 has no feeder.
+                with contextlib.suppress(Unavailable):
                     await call
                     if (reached := reached + 1) > ZONES // 2:
                         return
