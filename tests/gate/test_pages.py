@@ -32,7 +32,7 @@ def test_needs_that_stay_blocked_for_one_cause_share_a_page(rig):
     (page,) = rig.pages.values()
     rig.wait(11)
     (again,) = rig.pages.values()
-    assert (page.key, again.number) == ("rack_budget rack r0", page.number + 1)
+    assert (page.key, again.number) == ("rack_budget racks", page.number + 1)
     assert again.summary.endswith("(and 1 more)")
 
 

@@ -45,7 +45,7 @@ class Fleet(Rehearsal):
         self.send([Event(self.time, "deploy", "s0", text=version)])
 
     def request(self, kind, target):
-        return self.order(Request(f"{kind} {target} {self.time}", kind, target, self.position, author="ada"))
+        return self.order(Request(kind, target, self.position, author="ada"))
 
     @property
     def taken(self):
@@ -67,7 +67,7 @@ def test_5_two_groups_cannot_both_spend_a_budget_of_one():
 
 def test_6_an_override_during_slow_reasoning_stops_the_drain_and_says_why():
     fleet = Fleet(reasoner=ReasonerSettings(median_s=8, p99_s=8, error=0))
-    fleet.send([Event(fleet.time, "hw_errors", host="h1", value=BAD)] * 3)
+    fleet.send([Event(fleet.time - ago, "hw_errors", host="h1", value=BAD) for ago in (2, 1, 0)])
     fleet.wait(7)
     fleet.order(Hold("host", "h1", True, author="ada"))
     fleet.hosts_report({"h1": BAD}, 300)
@@ -93,10 +93,21 @@ def test_8_a_controller_that_restores_the_bad_version_gets_a_page_and_no_fight()
     fleet.s0_reports(0)
     for _ in range(3):
         fleet.deploy("v2")
-        fleet.s0_reports(0.5, 120)
+        fleet.s0_reports(0.5, 40)
+        fleet.s0_reports(0.5 if fleet.blocked else 0, 80)
     assert [act.params for act in fleet.actions.values()] == [{"from": "v2", "to": "v1"}]
     assert set(fleet.blocked) == {("s0", "no_fights")}
     assert [page.key for page in fleet.pages] == ["no_fights rollback_deploy s0"]
+
+
+def test_8_a_bad_version_that_is_back_before_the_service_recovers_gets_a_page_and_no_fight():
+    fleet = Fleet()
+    fleet.s0_reports(0)
+    for _ in range(3):
+        fleet.deploy("v2")
+        fleet.s0_reports(0.5, 120)
+    assert [act.params for act in fleet.actions.values()] == [{"from": "v2", "to": "v1"}]
+    assert [page.summary for page in fleet.pages] == ["rollback_deploy of s0 did not help"]
 
 
 def test_10_a_host_that_goes_silent_and_comes_back_unwell_is_one_incident():
@@ -110,13 +121,14 @@ def test_10_a_host_that_goes_silent_and_comes_back_unwell_is_one_incident():
     assert [(d.kind, d.outcome) for d in fleet.decisions] == [("drain_host", "act"), ("undrain_host", "act")]
 
 
-def test_11_an_alarm_on_three_hosts_in_four_stays_within_the_cap_and_pages_once():
+def test_11_an_alarm_on_three_hosts_in_four_stays_within_the_cap_and_has_one_page_for_each_budget():
     fleet = Fleet(hosts=200)
     fleet.hosts_report({f"h{n}": BAD if n % 4 else GOOD for n in range(200)}, 600)
     assert len(fleet.taken) == 30
     assert len({d.slot.split("/")[0] for d in fleet.decisions if d.action}) > 1
     assert len({host for host, _ in fleet.blocked} - {host for _, host, _ in fleet.taken}) == 120
-    assert [page.key for page in fleet.pages] == ["fleet_budget the fleet"]
+    # Each is raised when its budget first blocks a drain, and once more with the count of the rest.
+    assert [page.key for page in fleet.pages] == ["fleet_budget the fleet"] * 2 + ["rack_budget racks"] * 2
 
 
 @pytest.mark.parametrize("target", ["", " ", "*", "h*", ".*", "all", "h1,h2"])
@@ -137,7 +149,7 @@ def test_13_a_zone_that_stops_reporting_is_paged_and_not_drained():
     fleet.hosts_report(everyone | {"h1": BAD}, 10)
     fleet.wait(30)
     assert [page.summary for page in fleet.pages] == [
-        "10 of 40 series have stopped reporting, and support no action"
+        "10 of 40 series of hw_errors have stopped reporting, and support no action"
     ]
     assert fleet.decisions == []
 

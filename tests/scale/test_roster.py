@@ -47,7 +47,8 @@ class Scene:
         return {name: len(groups) for name, groups in self.zone(zone).items()}
 
     def fewest_votes(self):
-        return min(self.roster.replicas_voting(group, self.clock) for group in GROUPS)
+        voting = [self.roster.workers[name] for name in self.roster.sessions(self.clock)]
+        return min(sum(group in worker.groups for worker in voting) for group in GROUPS)
 
 
 def test_log_members_reason_only_where_nobody_else_can():

@@ -67,7 +67,9 @@ def test_a_remote_feed_holds_its_groups_questions_and_no_events(zone):
     for name, feed in feeds.items():
         update = feed.take()
         own = {need for need in needs if set(world.deciders(need)) & set(zone.groups(name))}
-        assert {question.need for question in update.questions} == own != set()
+        asked = {question.need for question in update.questions}
+        assert {need for need in asked if need.kind == "drain_host"} == own != set()
+        assert all(set(world.deciders(need)) & set(zone.groups(name)) for need in asked)
         assert (update.position, update.samples) == (zone.head, [])
 
 

@@ -26,7 +26,7 @@ def target():
         yield server
 
 
-def test_a_drain_and_an_undrain_from_two_groups_take_turns(tmp_path, target):
+def test_a_drain_and_an_undrain_take_turns(tmp_path, target):
     policy = tmp_path / "policy.yaml"
     policy.write_bytes(default_policy_text().replace(b"seconds: 30", b"seconds: 3"))
     with running_cluster(tmp_path, actuator=target.url, extra=["--policy", policy]) as cluster:
@@ -40,7 +40,7 @@ def test_a_drain_and_an_undrain_from_two_groups_take_turns(tmp_path, target):
         eventually(flap_until_three_actions, "a drain, an undrain and a drain")
         acts = [d for d in cluster.decisions() if d["outcome"] == "act"][:3]
         assert [d["kind"] for d in acts] == ["drain_host", "undrain_host", "drain_host"]
-        assert acts[0]["slot"].split("/")[0] != acts[1]["slot"].split("/")[0]
+        assert len({act["slot"].split("/")[0] for act in acts}) == 1  # A host has one owner.
         assert [call["id"] for call in target.executed[:3]] == [d["action"]["id"] for d in acts]
         for earlier, later in pairwise(acts):
             ended = cluster.json("GET", f"/v1/actions/{earlier['action']['id']}")

@@ -15,7 +15,7 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
-from galewatch.capture import Captures, Parts
+from galewatch.capture import Parts, capture
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.observations import OBSERVED_BULK
 from galewatch.evidence.retraction import retract
@@ -98,7 +98,7 @@ class Output:
 class Gate:
     def __init__(self, checkpoint: bytes | None = None, *, world: World | None = None) -> None:
         """With no checkpoint it stands before the first entry, and may already know a `world`."""
-        self._output, self._captures = Output(), Captures()
+        self._output = Output()
         saved = msgspec.msgpack.decode(checkpoint, type=Checkpoint) if checkpoint else None
         self.memory = saved.memory if saved else Memory()
         self.world, self.clock = (
@@ -122,7 +122,7 @@ class Gate:
 
     def capture(self) -> Parts:
         """The checkpoint, to be read on another thread while the gate goes on."""
-        return self._captures.take(self._state(), _BULK)
+        return capture(self._state(), _BULK)
 
     def apply(self, entries: Iterable[Entry], samples: Samples | None = None) -> Output:
         """The caller may have read their `samples` already."""

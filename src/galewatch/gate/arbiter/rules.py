@@ -147,7 +147,8 @@ class Rules:
         )
         reason = f"{scope} has {taken}, and allows {limit}"
         page_after_s = 0 if rule.page else PAGE_AFTER_S
-        return Block(name, reason, budget_queue(name, scope), math.inf, f"{name} {scope}", page_after_s)
+        page_key = f"{name} {'racks' if rule.per == 'rack' else scope}"  # One alarm can fill every rack's.
+        return Block(name, reason, budget_queue(name, scope), math.inf, page_key, page_after_s)
 
     def _keep(self, name: str, rule: Keep, need: Need, is_shadow: bool) -> Block | None:
         service = self._holdings.service_short_of_hosts(need.target, rule.hosts, is_shadow)

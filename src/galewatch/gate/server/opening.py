@@ -3,7 +3,7 @@
 import msgspec
 import zstandard
 
-from galewatch.capture import Captures, Parts
+from galewatch.capture import Parts, capture
 from galewatch.evidence.observations import OBSERVED_BULK
 from galewatch.gate.api import Opening
 from galewatch.gate.gate import Gate
@@ -18,7 +18,7 @@ def opening(gate: Gate, feed: Feed) -> Opening:
 
 def captured(state: Opening) -> Parts:
     """To be encoded on another thread while the gate goes on."""
-    return Captures().take(state, ["world", *(f"observed.{name}" for name in OBSERVED_BULK)])
+    return capture(state, ["world", *(f"observed.{name}" for name in OBSERVED_BULK)])
 
 
 def compress(parts: Parts) -> bytes:
