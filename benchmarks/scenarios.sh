@@ -1,17 +1,23 @@
 #!/usr/bin/env bash
-# Runs the five time-to-decision scenarios side by side, 20 s apart so that no two storms coincide.
-# It needs about 32 cores. Run it from any checkout that has been installed into .venv:
-#     bash benchmarks/scenarios.sh SEED
+# Runs scenarios side by side, each on a cluster of its own, and prints a row of figures for each.
+#     bash benchmarks/scenarios.sh SEED SCENARIO:CHURN ...
+# They start together, so that they meet the same neighbours, but no two storms coincide.
+# Five need about 32 cores. It times the release that is installed in ./.venv, which may be an older one.
+# OPTIONS is passed to `galewatch bench`.
 set -u
-seed=$1 folder=$(mktemp -d)
-scenarios=(leader-killed storm leader-frozen ordinary two-down)
-for scenario in "${scenarios[@]}"; do
-  .venv/bin/galewatch bench "$scenario" --seed "$seed" --keep "$folder/$scenario" \
-    --json "$folder/$scenario.json" >"$folder/$scenario.out" 2>&1 &
-  sleep 20
+seed=$1 folder=$(mktemp -d -p .) runs=() storms=0
+shift
+for run; do
+  scenario=${run%:*} churn=${run#*:} delay=0 path=$folder/${#runs[@]}-$run
+  case $scenario in storm | leader-*) delay=$((15 * storms++)) ;; esac
+  ((churn)) && churning=--churn=$churn || churning=
+  (
+    sleep $delay
+    .venv/bin/galewatch bench "$scenario" --seed "$seed" $churning ${OPTIONS:---duration 60} \
+      --keep "$path" --json "$path.json" >"$path.out" 2>&1 && rm -r "$path"
+  ) &
+  runs+=("$path")
 done
 wait
-for scenario in "${scenarios[@]}"; do
-  echo "$(tail -n 1 "$folder/$scenario.out") $(grep -o 'Age of prefix.*p99 [0-9.]*' "$folder/$scenario.out" | sed 's/.*p99 /age_p99_ms=/')"
-done
-rm -r "$folder"
+.venv/bin/python "$(dirname "$0")/tabulate.py" "${runs[@]/%/.json}"
+echo "Full reports, and the record of any run that failed, are in $folder."
