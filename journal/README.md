@@ -49,6 +49,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [A partition and an arbiter](partition-and-arbiter.md) | Evidence and votes flow one way, as levels, into rules that count from frozen state | About twenty faults gone, and an interface for shards | The arbiter cannot tell the fold anything |
 | [Honest votes](honest-votes.md) | One vote a replica, about this episode, under a minute old | No action on stale or repeated votes, with 7 to 18% fewer calls | 0.1 to 0.5 s at p99, and 0.3 s at a storm's median |
 | [Reorder buffers](reorder-buffers.md) | Keep each series' last four samples in order of date | Late and repeated samples, edits and retractions share one mechanism | 96 bytes a series, and snapshots of 13 MB |
+| [Copies of one reading](copies-of-a-reading.md) | Know an unlabelled HA pair by its alternating gaps, and a rule by its missing labels | Two scrapes no longer pass for three | Two set-ups still look like a faster scrape |
 | [Variants](variants.md) | Tell series apart by their other labels | A healthy disk no longer hides a failing one | Two kinds of sender need `scrape_interval_s` |
 | [Starting replicas](starting-replicas.md) | Start from the gate's present fold | No worker checkpoint, and no replay | A zone's beliefs descend from its gate |
 | [The gate's fold](gate-fold.md) | Filter by quiet ranges, and step through what is left. The filter is now [in C](native-kernels.md) | One exact path, behind a filter of 85 million events a CPU-second against 8 million for sorting | Python's speed if every series flaps at once |

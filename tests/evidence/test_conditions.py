@@ -29,6 +29,14 @@ def test_a_repeated_row_is_one_sample():
     assert (stage.state(), stage.reading().run) == ("clear", 1)
 
 
+def test_a_file_that_is_sent_again_makes_no_run_of_its_end_and_its_start():
+    stage, values = Stage(), [50, 5, 5, 5, 5, 50, 50]
+    rows = [Event(START - 20 + at, "hw_errors", host="h0", value=value) for at, value in enumerate(values)]
+    for _ in range(3):
+        stage.append(rows)
+    assert (stage.state(), stage.reading().run) == ("clear", 2)
+
+
 def test_a_repeat_is_known_even_if_its_clock_is_ahead():
     stage = Stage()
     for _ in range(3):

@@ -13,6 +13,7 @@ import pytest
 import zstandard
 
 from galewatch.client import Client, Producer, Rejected
+from galewatch.client.access import Access
 from galewatch.errors import InvalidInput
 from tests.cluster import running_cluster, samples
 
@@ -160,6 +161,30 @@ def test_uploads_that_announce_much_and_send_nothing_shut_nobody_out(cluster):
             stalled.sendall(f"{head}Content-Length: {15 << 20}\r\n\r\n{{".encode())
         cluster.status()
         assert cluster.http("POST", "/v1/events", samples("x", 0, 1, text="a" * (12 << 20)))[0] == 200
+
+
+def test_chunked_and_gzip_bodies_hold_only_the_room_that_they_need(cluster):
+    line = json.dumps(samples("hw_errors", 0, 1, host="h1")[0]).encode() + b"\n"
+    senders = 16
+
+    async def post(session, together, headers, body):
+        async def chunks():
+            yield body[:10]
+            await together.wait()
+            await asyncio.sleep(0.2)
+            yield body[10:]
+
+        url = cluster.access["urls"][cluster.running[0]] + "/v1/events"
+        async with session.post(url, data=chunks(), headers=headers) as response:
+            return response.status
+
+    async def post_all(headers, body):
+        together = asyncio.Barrier(senders)
+        async with Access.load(cluster.client).session(30) as session:
+            return await asyncio.gather(*(post(session, together, headers, body) for _ in range(senders)))
+
+    for form in ({}, line), ({"Content-Encoding": "gzip"}, gzip.compress(line)):
+        assert asyncio.run(post_all(*form)) == [200] * senders
 
 
 def test_a_limit_is_a_ceiling(cluster):

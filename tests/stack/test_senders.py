@@ -112,8 +112,11 @@ def test_prometheus_twins_and_their_copies_do_not_add_up_to_three_in_a_row(clust
 def test_a_healthy_disk_does_not_hide_a_failing_one_and_a_quick_rule_does_not_triple_a_reading(
     cluster, tmp_path
 ):
-    rule = {"record": "host:hw_errors:max", "expr": "max by (host) (raw_errors)"}
-    (tmp_path / "rules.yml").write_text(yaml.safe_dump({"groups": [{"name": "quick", "rules": [rule]}]}))
+    rules = [
+        {"record": "host:hw_errors:max", "expr": "raw_errors"},
+        {"record": "hw_errors", "expr": "max by (host) (raw_errors)"},
+    ]
+    (tmp_path / "rules.yml").write_text(yaml.safe_dump({"groups": [{"name": "quick", "rules": rules}]}))
     write = {
         "url": f"{cluster.access['urls']['n1']}/api/v1/write",
         "authorization": {"credentials": cluster.access["token"]},
@@ -129,7 +132,9 @@ def test_a_healthy_disk_does_not_hide_a_failing_one_and_a_quick_rule_does_not_tr
         disks = 'hw_errors{host="h50",disk="a"} 50\nhw_errors{host="h50",disk="b"} 0\n'
         texts["/metrics"] = disks + 'raw_errors{host="h60"} 50\n'
         with prometheus(tmp_path / "server", config):
-            eventually(lambda: len(stored(cluster, signal="hw_errors", host="h60")) > 5, "the rule's samples")
+            eventually(
+                lambda: len(stored(cluster, signal="hw_errors", host="h60")) > 10, "the rule's samples"
+            )
             texts["/metrics"] = disks + 'raw_errors{host="h60"} 0\n'
             cluster.decided("drain_host", "h50")
 

@@ -76,6 +76,27 @@ def test_a_backup_is_recovered_over_newer_disks_and_the_operator_keeps_a_later_t
         assert drain(cluster, "h21")["action"]["id"] != forgotten["action"]["id"]
 
 
+def test_an_operator_who_has_lost_the_folder_regains_control_from_the_disks(tmp_path):
+    with webhook() as target, running_cluster(tmp_path / "old", actuator=target.url) as old:
+        assert (old.folder / "data" / "n1" / "seals").is_dir(), "a backup needs it from the start"
+        first = drain(old, "h1")
+        kill_all(old)
+
+        new = Cluster(tmp_path / "new" / "cluster")
+        data = [word for name in ("n1", "n2", "n3") for word in ("--data", old.folder / "data" / name)]
+        succeeds("recover", new.folder, *data, "--yes")
+        try:
+            asyncio.run(new.start_all())
+            assert is_stopped(new) and new.decisions()[0] == first
+            succeeds("resume", "-c", new.folder)
+            drain(new, "h11")
+            succeeds("stop", "-c", new.folder)
+            assert is_stopped(new)
+        finally:
+            kill_all(new)
+        assert targets(target) == ["h1", "h11"]
+
+
 def test_a_copy_of_all_five_and_a_restore_take_no_waiting_action(tmp_path):
     with webhook() as target, running_cluster(tmp_path / "real", actuator=target.url) as real:
         drain(real, "h1")
