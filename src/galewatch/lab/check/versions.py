@@ -3,6 +3,7 @@
 import math
 from bisect import bisect_left
 from collections.abc import Callable
+from itertools import pairwise
 from typing import Literal, NamedTuple
 
 
@@ -29,6 +30,8 @@ class Versions:
         self._noticed: set[tuple[float, str]] = set()
         self._further: list[Release] = []
         """Notices of the version that already ran. A late notice of another can yet make one a deploy."""
+        self._undone: set[Release] = set()
+        """Those whose rollback went through, though a deploy superseded it. None is a good version."""
 
     @property
     def latest(self) -> Release:
@@ -43,6 +46,7 @@ class Versions:
         during = at < len(self._releases) and self._releases[at].began <= release.date
         if during and self._releases[at - 1].version != release.version:
             del self._releases[at]
+            self._undone.add(self._releases[at - 1])
         if self._releases[at - 1].version == release.version and self._releases[at - 1].by != "rollback":
             at -= 1
             if at == 0 or self._releases[at].by != "inventory":
@@ -73,25 +77,39 @@ class Versions:
         if self._releases[at - 1].version != release.version:
             self._releases.insert(at, release)
 
+    def supersede(self, version: str, committed: int) -> None:
+        """A rollback of this version, committed at that position, has ended after another deploy."""
+        undone = [each for each in self._releases if each.version == version and each.position < committed]
+        self._undone.update(undone[-1:])
+
     def running(self, within_s: float, failing_at: Callable[[Release], set[bool]]) -> set[Running]:
         """More than one if it is in doubt whether a version was failing when it was replaced."""
         possible = {Running(self._releases[0].version)}
-        for release in self._releases[1:]:
-            possible = {now for before in possible for now in _after(before, release, within_s, failing_at)}
+        for old, release in pairwise(self._releases):
+            possible = {
+                now
+                for before in possible
+                for now in _after(before, release, old in self._undone, within_s, failing_at)
+            }
         return possible
 
 
 def _after(
-    before: Running, release: Release, within_s: float, failing_at: Callable[[Release], set[bool]]
+    before: Running,
+    release: Release,
+    undone: bool,
+    within_s: float,
+    failing_at: Callable[[Release], set[bool]],
 ) -> list[Running]:
+    """`undone` says that the version before was rolled back, so this deploy's `to` is what that restored."""
     if release.version == before.version:
         return [before]
     if release.by == "rollback":
         return [Running(release.version)]
-    possible = []
-    for failed_young in failing_at(release) if release.date - before.deployed <= within_s else {False}:
+    possible, is_young = [], release.date - before.deployed <= within_s
+    for is_bad in {True} if undone else failing_at(release) if is_young else {False}:
         last_good, replaced = (
-            (before.last_good, before.replaced_last_good) if failed_young else (before.version, release)
+            (before.last_good, before.replaced_last_good) if is_bad else (before.version, release)
         )
         if release.version == before.last_good:
             # A person's rollback. Whether the version that they left is then the last good one is left open.

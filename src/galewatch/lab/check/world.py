@@ -74,6 +74,8 @@ class World:
                 versions.add(restored)
             elif versions.latest.by == "inventory":  # Until a notice dates that one, it comes last.
                 versions.add(restored._replace(date=taken.time))
+            else:
+                versions.supersede(str(taken.action.params.get("from")), taken.position)
 
     def _is_about_latest(self, rollback: Taken) -> bool:
         """Whether no deploy has come since it was committed."""
