@@ -12,9 +12,9 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from galewatch.evidence.conditions import FIRING, LONG_AGO, UNKNOWN, Machine
-from galewatch.evidence.deploys import Histories, rollback_symptoms
-from galewatch.evidence.releases import Notice, bounded, with_notice
-from galewatch.evidence.tracks import Cell, Track, Tracks
+from galewatch.evidence.deploys import Deploys, Histories, rollback_symptoms
+from galewatch.evidence.releases import Notice, bounded
+from galewatch.evidence.tracks import Cell, Change, Track, Tracks
 from galewatch.evidence.variants import UNLABELLED
 from galewatch.policy.schema import Condition, Policy
 from galewatch.policy.topology import Move
@@ -130,15 +130,17 @@ def carry_notices(old: Histories, new: Histories) -> None:
             new.by_series[now] = tuple(_renamed(notice, before.policy, world.policy) for notice in history)
 
 
-def follow_version(histories: Histories, service: str, was: str, position: int, time: float) -> int | None:
-    """The inventory gives a service another version. Returns its deploy series, if that is news."""
+def follow_version(
+    histories: Histories, deploys: Deploys, service: str, was: str, position: int, time: float
+) -> dict[int, Change]:
+    """The inventory gives a service another version: a deploy with no date. Returns what that moved."""
     world = histories.world
     for series in world.series_about(world.deploy_signal or "", "service", service):
         history = histories.by_series.get(series) or (Notice(bounded(was), -math.inf, 0),)
         if (version := bounded(world.topology.version_of(service))) != history[-1].version:
-            histories.by_series[series] = with_notice(history, Notice(version, time, position))
-            return series
-    return None
+            histories.by_series[series] = history
+            return deploys.notice(series, Notice(version, time, position), position)
+    return {}
 
 
 def _renamed(notice: Notice, old: Policy, new: Policy) -> Notice:

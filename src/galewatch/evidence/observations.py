@@ -307,8 +307,7 @@ class Observations:
         for signal, series in self._series_of(touched.left):
             self._forget(series, signal, position)
         for service, was in touched.old_versions.items():
-            if deploys := edits.follow_version(self.histories, service, was, position, time):
-                moved[deploys] = Change.STATE
+            moved |= edits.follow_version(self.histories, self.deploys, service, was, position, time)
         for signal, series in self._series_of(touched.joined) if self._waiting.awaited else ():
             if world.policy.signals[signal].role != "sample":
                 (key,) = world.catalog.keys_of(np.array([series]))
