@@ -38,8 +38,11 @@ change must announce itself to a checkpoint in progress, and gives seals the sam
 | A redeploy of a version that was rolled back | The fold keeps repeated notices, and a pure function joins them with the rollbacks |
 | To end a veto at a recovery that came and went between two steps | A level carries `went_at` |
 
-One cost is not solved. The fold does not know that a further notice is a redeploy, so it resets no condition then. The rollback
-waits for newer samples anyway, but another kind of action that rests on the same condition does not. That was 1 of 400 random policies.
+The fold does not know that a further notice is a redeploy, so it resets no condition then. The rollback waits for newer samples
+anyway, but another kind of action on the same condition did not: 1 of 400 random policies acted on samples from before the redeploy.
+Now a level names the repeats that are newer than its symptoms, and the arbiter voids the symptoms if one follows a rollback. Telling the
+fold of each rollback would be exact, but every replica's fold would need it too, at the same position. I did not build that. What is
+left: the condition still reads as firing until its next run, and votes from before the redeploy count once that run has come.
 
 One piece of feedback is left: a policy that would orphan an action in force is refused, and only the arbiter knows that.
 

@@ -50,10 +50,13 @@ class Recorded(Rehearsal):
 
     def _record(self, logged):
         if isinstance(logged, records.Result):
-            logged = replace(logged, outcome=self.random.choice(["done"] * 12 + ["failed", "refused"]))
+            logged = replace(logged, outcome=self._outcome())
             self._call_target(self.actions[logged.action], logged.outcome)
         super()._record(logged)
         self._show(self.position, **msgspec.to_builtins(logged))
+
+    def _outcome(self):
+        return self.random.choice(["done"] * 12 + ["failed", "refused"])
 
     def _call_target(self, act, outcome):
         answer = (409, None) if outcome == "refused" else (202, self.time)

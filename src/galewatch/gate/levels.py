@@ -3,6 +3,7 @@
 import msgspec
 
 from galewatch.evidence.premises import Symptoms
+from galewatch.evidence.redeploys import Repeat
 from galewatch.evidence.releases import Notice
 from galewatch.gate.support import Tally
 from galewatch.policy.world import Need
@@ -23,6 +24,8 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Where such a fact last changed, or a patch of the inventory may have made the premises hold."""
     notices: tuple[Notice, ...] = ()
     """For a rollback: the service's deploys."""
+    repeats: tuple[Repeat, ...] = ()
+    """The symptoms are void if one of these notices follows a rollback, which makes it a deploy."""
     tally: Tally | None = None
     """Left out while the votes agree and are merely too few."""
 

@@ -14,7 +14,7 @@ from galewatch.gate.arbiter.sequence import DecisionSequence
 from galewatch.gate.arbiter.slots import Slots
 from galewatch.gate.arbiter.targets import Targets, TargetState
 from galewatch.gate.arbiter.vetoes import Vetoes
-from galewatch.gate.levels import Batch, Silence
+from galewatch.gate.levels import Batch, Level, Silence
 from galewatch.gate.memory import Memory
 from galewatch.gate.pages import Cause, Pages
 from galewatch.gate.timers import NEVER, soonest
@@ -55,7 +55,7 @@ class Arbiter:
     def hear(self, batch: Batch) -> None:
         """Brings everything up to the present, so that a record is judged by the evidence before it."""
         for need, level in batch.levels.items():
-            self.cases.hear(need, level)
+            self.cases.hear(need, self._after_redeploys(level))
             self.vetoes.hear(need, level)
             if (
                 need.kind in self._world.policy.actions
@@ -72,6 +72,14 @@ class Arbiter:
             self._notice(batch.silence)
         self._due.update(self.targets.timers.due(self._clock.time))
         self.review_targets()
+
+    def _after_redeploys(self, level: Level) -> Level:
+        """A rollback in shadow mode never ran, so no notice redeploys what it would have undone."""
+        for repeat in level.repeats:
+            rollbacks = self.targets[target_key("service", repeat.service)].rollbacks
+            if repeat.is_a_deploy([rollback for rollback, pretended in rollbacks if not pretended]):
+                return msgspec.structs.replace(level, symptoms=None, tally=None)
+        return level
 
     def _notice(self, silence: Silence) -> None:
         self.state.silent_series = sum(silent for silent, _ in silence.by_signal.values())

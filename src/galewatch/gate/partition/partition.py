@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from galewatch.cluster.config import ZONES
-from galewatch.evidence import premises
+from galewatch.evidence import premises, redeploys
 from galewatch.evidence.observations import Observations, Observed
 from galewatch.gate.clock import Clock
 from galewatch.gate.levels import QUIET, Batch, Level, Silence
@@ -25,6 +25,8 @@ from galewatch.policy.world import Need, World
 HOSTS_EVERY_S = 1.0
 SILENCE_EVERY_S = 10.0
 PROOF_EVERY_S = 60.0
+REPEATS_EVERY_S = 1.0
+"""For symptoms that may have to outlast a notice. The fold says nothing of more samples of the same."""
 SUMMARY_CHARACTERS_MAX = 500
 
 _NO_POLL = Poll()
@@ -79,6 +81,7 @@ class Partition:
     def moved(self, series: int, position: int) -> None:
         if self.seen.changed_at(series) != position:
             return  # A run has begun or broken, which matters only to the replicas.
+        self._due.update(redeploys.needs_doubted(series, self.seen))
         for need in self.seen.world.needs_reading(series):
             self.examine(need)
             poll = None if self._is_following else self.polls.get(need)
@@ -222,6 +225,8 @@ class Partition:
             )
             if not level.symptoms and premises.awaits_proof(need, self.seen, time):
                 changes.append(time + PROOF_EVERY_S)
+            if level.repeats:
+                changes.append(time + REPEATS_EVERY_S)
         wake_at = soonest(time, *changes)
         # A timer that is still to come is early enough. Moving it at each recount would only fill the heap.
         wake_at = min(wake_at, old.wake_at) if old.wake_at > time else wake_at
@@ -235,7 +240,8 @@ class Partition:
         notices = premises.notices_for(need, seen)
         if symptoms := premises.symptoms(need, seen, time):
             because, stated_at = premises.explaining_fact(need, seen)
-            return Level(symptoms, False, went_at, False, because, max(stated_at, poll.patched_at), notices)
+            changed_at, repeats = max(stated_at, poll.patched_at), tuple(redeploys.repeats(need, seen, time))
+            return Level(symptoms, False, went_at, False, because, changed_at, notices, repeats)
         if premises.has_gone(need, seen, time):
             return Level(went_at=went_at, notices=notices)
         return Level(None, False, went_at, premises.is_blind(need, seen, time), notices=notices)

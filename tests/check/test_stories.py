@@ -1,0 +1,147 @@
+"""Short stories about deploys and vetoes, which the real gate and the checker must read alike."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from galewatch.gate import records
+from galewatch.lab.check import api
+from galewatch.lab.check.judge import judge
+from galewatch.lab.check.policy import REFERENCE
+from galewatch.lab.replay.rehearsal import UNERRING
+from galewatch.replica.reasoner import SeededReasoner
+from tests.check.rehearsed import Recorded
+from tests.check.scene import INVENTORY, edited, threshold
+
+WEB = "h0", "h1", "h2"
+
+
+class Story(Recorded):
+    """The reasoner never errs, and every action succeeds."""
+
+    def __init__(self, policy=REFERENCE):
+        super().__init__(policy, INVENTORY, Random(0))
+        self._reasoner = SeededReasoner(UNERRING)
+
+    def _outcome(self):
+        return "done"
+
+    def wait(self, seconds):
+        self.run_until(self.time + seconds)
+
+    def samples(self, signal, value, count, *subjects):
+        for _ in range(count):
+            self.wait(0.1)
+            self.send([api.Event(ts=self.time, signal=signal, value=float(value), **one) for one in subjects])
+
+    def errors(self, value, count=3, hosts=WEB):
+        self.samples("error_rate", value, count, *({"service": "web", "host": host} for host in hosts))
+
+    def hardware(self, value, seconds):
+        for _ in range(seconds):
+            self.samples("hw_errors", value, 1, {"host": "h7"})
+            self.wait(0.9)
+
+    def deploy(self, version, ago_s=0.0):
+        self.wait(0.1)
+        self.send([api.Event(ts=self.time - ago_s, signal="deploy", service="web", text=version)])
+
+    def until(self, kind, state):
+        for _ in range(300):
+            self.wait(0.1)
+            for act in self.actions.values():
+                if (act.kind, act.state) == (kind, state):
+                    return act
+        raise AssertionError(f"no {kind} became {state}")
+
+    def taken(self):
+        """What was done, once the checker has found no fault with it."""
+        self.wait(20)
+        verdict = judge(self.record())
+        assert (verdict.violations, verdict.missed) == ([], [])
+        done = (act for act in self.actions.values() if act.state == "done")
+        return [(act.kind, act.params.get("to", act.target)) for act in done]
+
+
+@pytest.mark.parametrize("errors_by_then", [0.1, 0.0])
+@pytest.mark.parametrize("notice_is_late", [False, True])
+def test_a_deploy_during_a_rollback_goes_back_to_what_that_restored(errors_by_then, notice_is_late):
+    story = Story()
+    story.deploy("v2")
+    story.errors(0.1)
+    story.until("rollback_deploy", "claimed")
+    story.errors(errors_by_then)
+    story.wait(3 * notice_is_late)
+    story.deploy("v3", ago_s=3 * notice_is_late)
+    story.wait(35)
+    story.errors(0.1)
+    assert story.taken() == [("rollback_deploy", "v1")] * 2
+
+
+@pytest.mark.parametrize(("errors", "taken"), [(0.1, []), (0.0, [("rollback_deploy", "v3")])])
+def test_a_version_can_have_been_failing_when_the_inventory_replaced_it(errors, taken):
+    """Then v1 is still the last good version, and a deploy of it is a person's rollback."""
+    story = Story()
+    story.order(records.Stop(stopped=True))
+    story.deploy("v2")
+    story.errors(errors)
+    story.wait(1)
+    story.change(api.Patch(services=[replace(INVENTORY.services[0], version="v3")]))
+    story.errors(0.0)
+    story.deploy("v1")
+    story.order(records.Stop(stopped=False))
+    story.errors(0.1)
+    assert story.taken() == taken
+
+
+@pytest.mark.parametrize("rolled_back", [False, True])
+@pytest.mark.parametrize("fails_again", [False, True])
+def test_a_redeploy_resets_what_other_kinds_of_action_rest_on(rolled_back, fails_again):
+    """Without the rollback, the same notice is a repeat that changes nothing."""
+    on_errors = REFERENCE.actions["rollback_deploy"].when
+    story = Story(edited("actions", "drain_host", when=on_errors))
+    story.order(records.SetMode("undrain_host", "shadow"))
+    for host in WEB:
+        story.order(records.Hold("host", host, True))
+    story.order(records.Hold("service", "web", not rolled_back))
+    story.deploy("v2")
+    story.errors(0.1)
+    story.wait(10)
+    story.deploy("v2")
+    story.wait(1)
+    story.order(records.Hold("host", "h0", False))
+    story.wait(5)
+    drained = [act.target for act in story.actions.values() if act.kind == "drain_host"]
+    assert drained == ([] if rolled_back else ["h0"])
+    story.errors(0.1, count=3 if fails_again else 2, hosts=["h0"])
+    assert (("drain_host", "h0") in story.taken()) == (fails_again or not rolled_back)
+
+
+def with_a_cancelled_undrain():
+    story = Story()
+    story.order(records.SetMode("undrain_host", "approve", 600))
+    story.hardware(20, 10)
+    story.hardware(0, 45)
+    story.order(records.Approve(story.until("undrain_host", "pending").id, False))
+    story.hardware(0, 5)
+    story.order(records.SetMode("undrain_host", "live"))
+    return story
+
+
+@pytest.mark.parametrize(
+    "policy",
+    [
+        None,
+        threshold("tenant_surge", 2),
+        threshold("host_faulty", 5),
+        edited("conditions", "host_faulty", samples=6),
+    ],
+)
+def test_the_veto_of_a_cancelled_undrain_outlasts_edits(policy):
+    story = with_a_cancelled_undrain()
+    story.hardware(7, 5)
+    if policy:
+        story.edit(policy)
+    story.hardware(0, 40)
+    assert story.taken() == [("drain_host", "h7")]
