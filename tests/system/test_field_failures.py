@@ -161,8 +161,8 @@ def test_4_a_machine_20_000_entries_behind_neither_proposes_nor_reads_backwards(
 
 def test_9_a_flapping_host_gets_three_drains_across_a_failover_and_then_a_page(cluster, target):
     for flap in range(3):
-        for events, count in (faulty("h40"), 2 * flap + 1), (healthy("h40"), 2 * flap + 2):
-            cluster.send(events)
+        for events, count in (faulty, 2 * flap + 1), (healthy, 2 * flap + 2):
+            cluster.send(events("h40"))  # Dated now: no action is taken again on samples from before it.
             eventually(lambda count=count: len(target.kinds("h40")) == count, "the next action")
         if flap == 1:
             cluster.kill(cluster.find_leader())
