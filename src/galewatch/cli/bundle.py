@@ -36,4 +36,5 @@ def renew(cluster: ClusterOption = HERE) -> None:
         typer.echo("Give every machine a new bundle, and restart them all together.")
     else:
         typer.echo("Renewed. Give every machine a new bundle, and restart them in turn.")
+        typer.echo("If the old certificates have already expired, restart them all together.")
     typer.echo("Give every client the new ca.pem.")

@@ -52,7 +52,7 @@ async def _rotate(folder: Path, token: str | None) -> None:
         rotation.advance()
     while step := rotation.step:
         typer.echo(f"Step {step} of {LAST_STEP}: {_STEPS[step]}")
-        typer.echo("Copy ca.pem and machines/NAME.pem into each machine's folder, and restart them in turn.")
+        typer.echo("Give every machine a new bundle, and restart them in turn.")
         async with connect(folder, None) as client:
             await _await_restarts(client, rotation)
             await _check_machines(client, rotation)

@@ -279,7 +279,8 @@ class Client:
                 answer = await response.read()
         except aiohttp.ClientConnectorCertificateError as error:
             trouble = (
-                f"{machine}: {error.certificate_error}: copy the cluster's current ca.pem to {self.access.ca}"
+                f"{machine}: {error.certificate_error}: copy the cluster's current ca.pem to "
+                f"{self.access.ca}, after `galewatch machine renew` if a certificate has expired"
             )
             if not self._distrusted:
                 log.warning("%s", trouble)

@@ -90,7 +90,10 @@ class Rejoin:
         if self.done or (self.admitted and doubt is None):
             return None
         if self.admitted:
-            return f"a leader to bring it up to entry {self._goal.last_index}, because {doubt}"
+            return (
+                f"a leader to bring it up to entry {self._goal.last_index}, because {doubt}. "
+                "If no member has that entry any more, run `galewatch recover`"
+            )
         silent = ", ".join(name for name in self._voting_peers() if name not in self._reports)
         if doubt is None:
             return f"a report from {silent}"
