@@ -33,7 +33,16 @@ def test_needs_that_stay_blocked_for_one_cause_share_a_page(rig):
     rig.wait(11)
     (again,) = rig.pages.values()
     assert (page.key, again.number) == ("rack_budget racks", page.number + 1)
-    assert again.summary.endswith("(and 1 more)")
+    assert again.summary.endswith("(and 1 more)") and again.details["targets"] == "h7, h8"
+
+
+def test_a_shared_page_names_each_target_that_fell_silent(rig):
+    for tenant in "t0", "t1":
+        rig.send("quota_used", 2, 2, 2, tenant=tenant)
+        rig.do("throttle_tenant", tenant)
+    rig.wait(121)
+    rig.wait(11)
+    assert rig.pages["silent under throttle_tenant"].details["targets"] == "t0, t1"
 
 
 def test_a_hold_down_or_a_persons_order_pages_nobody(rig):

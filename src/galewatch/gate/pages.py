@@ -5,6 +5,7 @@ resolved when none does. A source that joins a standing page raises it again, bu
 thousand blocked drains are a few notifications and not a thousand.
 """
 
+import heapq
 from collections import Counter
 from typing import NamedTuple
 
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 from galewatch.gate.clock import Clock
 
 PAGES_MAX = 4096
+TARGETS_NAMED_MAX = 20
 KEPT_S = 3600.0
 """A resolved page is listed this long. So is one about an event, which nothing resolves."""
 AGAIN_FIRST_S, AGAIN_LAST_S = 10.0, 3600.0
@@ -49,6 +51,11 @@ class PageState(msgspec.Struct):
     raised: int = 0
 
 
+def _target_in(source: str) -> str:
+    """A source is `target OF:TARGET`, or else has its target after a line break."""
+    return source.partition(":" if source.startswith("target ") else "\n")[2]
+
+
 class Pages:
     def __init__(self, state: PageState, clock: Clock) -> None:
         self._state, self._clock = state, clock
@@ -63,10 +70,13 @@ class Pages:
         state.news.pop(cause.key, None)
         if len(state.listed) >= PAGES_MAX:
             del state.listed[next(iter(state.listed))]
-        summary, others = cause.summary, self._sources[cause.key] - 1
-        summary += f" (and {others} more)" if others > 0 else ""
+        summary, details, others = cause.summary, cause.details, self._sources[cause.key] - 1
+        if others > 0:
+            targets = (_target_in(source) for source, keys in state.sources.items() if cause.key in keys)
+            summary += f" (and {others} more)"
+            details = details | {"targets": ", ".join(heapq.nsmallest(TARGETS_NAMED_MAX, targets))}
         state.listed[cause.key] = Page(
-            cause.key, summary, cause.details, clock.steady, False, state.raised, clock.time, False, repeats
+            cause.key, summary, details, clock.steady, False, state.raised, clock.time, False, repeats
         )
         self.changed = True
 
