@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from galewatch.gate import records
 from galewatch.lab.check import api
 from galewatch.lab.check.judge import judge
-from galewatch.lab.check.policy import REFERENCE
+from galewatch.lab.check.policy import REFERENCE, Threshold
 from galewatch.lab.replay.rehearsal import UNERRING
 from galewatch.replica.reasoner import SeededReasoner
 from tests.check.rehearsed import Recorded
@@ -145,3 +145,27 @@ def test_the_veto_of_a_cancelled_undrain_outlasts_edits(policy):
         story.edit(policy)
     story.hardware(0, 40)
     assert story.taken() == [("drain_host", "h7")]
+
+
+@pytest.mark.parametrize("by_edit", [False, True])
+def test_the_veto_of_a_cancelled_undrain_ends_when_the_host_fails_again(by_edit):
+    story = with_a_cancelled_undrain()
+    story.hardware(7 if by_edit else 20, 5)
+    if by_edit:
+        story.edit(threshold("host_faulty", 5))
+        story.hardware(7, 10)
+    story.hardware(0, 40)
+    assert story.taken() == [("drain_host", "h7"), ("undrain_host", "h7")]
+
+
+@pytest.mark.parametrize("healthy_s", [2, 10])
+def test_a_veto_ends_at_a_whole_healthy_run_after_an_edit_has_taken_its_symptom_away(healthy_s):
+    story = Story()
+    story.order(records.SetMode("drain_host", "approve", 600))
+    story.hardware(20, 10)
+    story.order(records.Approve(story.until("drain_host", "pending").id, False))
+    story.order(records.SetMode("drain_host", "live"))
+    story.edit(edited("conditions", "host_faulty", fires=Threshold(above=100), clears=Threshold(below=50)))
+    story.hardware(20, healthy_s)
+    story.hardware(200, 20)
+    assert story.taken() == [("drain_host", "h7")] * (healthy_s >= 3)

@@ -78,12 +78,16 @@ def awaits_proof(need: Need, seen: Observations, time: float) -> bool:
     )
 
 
-def has_gone(need: Need, seen: Observations, time: float) -> bool:
-    """Whether some premise is known to be false on every series, which no one flapping instance can do."""
+def has_gone(need: Need, seen: Observations, time: float, since: float | None = None) -> bool:
+    """Whether some premise is known to be false on every series, which no one flapping instance can do.
+
+    With `since`, each series must show that by a whole run from then on.
+    """
     brief = seen.world.brief(need)
     return brief is None or any(
         all(
             seen.reading(one, premise.condition, time).state not in (premise.state, State.UNKNOWN)
+            and (since is None or seen.run_dated(one, premise.condition) >= since)
             for one in series
         )
         for premise, series, _ in brief.premises

@@ -16,7 +16,7 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     has_gone: bool = True
     """Its symptom is absent from every series. If not, it may still show on too few, or be unknown."""
     went_at: int = 0
-    """The position of the last event that made it go. It may have come back before the next step."""
+    """The position of the last event that showed it gone. It may have come back before the next step."""
     is_blind: bool = False
     look_alike: str | None = None
     """Why a declared fact explains the symptom."""

@@ -25,8 +25,8 @@ from galewatch.policy.world import Need, World
 HOSTS_EVERY_S = 1.0
 SILENCE_EVERY_S = 10.0
 PROOF_EVERY_S = 60.0
-REPEATS_EVERY_S = 1.0
-"""For symptoms that may have to outlast a notice. The fold says nothing of more samples of the same."""
+RUN_EVERY_S = 1.0
+"""For a need that waits for a newer run. The fold says nothing of more samples of the same."""
 SUMMARY_CHARACTERS_MAX = 500
 
 _NO_POLL = Poll()
@@ -198,6 +198,9 @@ class Partition:
             self.polls.pop(need, None)
             return QUIET
         level = self._read(need, old) if reads else replace(old.told, tally=None)
+        if reads:
+            old = self._follow_absence(need, old, level)
+            level = replace(level, went_at=old.went_at)
         lasting = {
             replica: vote
             for replica, vote in old.votes.items()
@@ -212,8 +215,8 @@ class Partition:
             level = replace(level, tally=tally if level.symptoms else None)
         if (poll.round, poll.mood) != (old.round, old.mood):
             self.asked.add(need)
-        is_news = level != old.told
-        if level.is_quiet and not lasting:
+        is_news, awaits_run = level != old.told, poll.absent_since < NEVER
+        if level.is_quiet and not lasting and not awaits_run:
             self.polls.pop(need, None)
             if poll.round:
                 self.asked.add(need)
@@ -225,8 +228,8 @@ class Partition:
             )
             if not level.symptoms and premises.awaits_proof(need, self.seen, time):
                 changes.append(time + PROOF_EVERY_S)
-            if level.repeats:
-                changes.append(time + REPEATS_EVERY_S)
+        if level.repeats or awaits_run:
+            changes.append(time + RUN_EVERY_S)
         wake_at = soonest(time, *changes)
         # A timer that is still to come is early enough. Moving it at each recount would only fill the heap.
         wake_at = min(wake_at, old.wake_at) if old.wake_at > time else wake_at
@@ -245,6 +248,19 @@ class Partition:
         if premises.has_gone(need, seen, time):
             return Level(went_at=went_at, notices=notices)
         return Level(None, False, went_at, premises.is_blind(need, seen, time), notices=notices)
+
+    def _follow_absence(self, need: Need, poll: Poll, level: Level) -> Poll:
+        """An edit that takes a symptom away is no recovery, but the samples after it can be one.
+
+        They change no state, so the fold would never tell, and a veto would block the next incident.
+        """
+        if not level.has_gone:
+            return poll if poll.absent_since == NEVER else replace(poll, absent_since=NEVER)
+        if not poll.told.has_gone and poll.went_at == poll.told.went_at:
+            return replace(poll, absent_since=self._time)
+        if poll.absent_since < NEVER and premises.has_gone(need, self.seen, self._time, poll.absent_since):
+            return replace(poll, absent_since=NEVER, went_at=self._clock.position)
+        return poll
 
     def _electorate(self, deciders: list[str]) -> Electorate:
         workers = [self._roster.workers[name] for name in self._sessions]

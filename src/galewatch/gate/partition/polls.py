@@ -38,6 +38,8 @@ class Poll(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Since its symptom last went. A flap of one series among many, or a move, does not start it afresh."""
     review_at: float = NEVER
     went_at: int = 0
+    absent_since: float = NEVER
+    """When its symptom was found absent, if no event made it go. It has gone once a whole run says so."""
     patched_at: int = 0
     told: Level = QUIET
     wake_at: float = NEVER
