@@ -47,13 +47,14 @@ class GateClient:
         resend: bool = False,
         patience_s: float = 2,
         answered_by: Method[api.Lookup, Answer | None] = api.ANSWER,
+        hurry: bool = True,
     ) -> Answer:
         """Logs an operator's record, and returns the gate's answer to it."""
         appended = await self.append(order, resend=resend)
         (stored,) = appended.verdicts
         assert isinstance(stored, Stored)
         lookup, deadline = (
-            api.Lookup(appended.index, stored.first),
+            api.Lookup(appended.index, stored.first, hurry),
             asyncio.get_running_loop().time() + patience_s,
         )
         answer = None

@@ -18,8 +18,8 @@ from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.trial import SMALL_PATCH_BYTES, try_out
 from galewatch.gateway.backend import SLOW_S, Backend
-from galewatch.gateway.bursts import Bursts
 from galewatch.gateway.controls import key_of, settings_at_head
+from galewatch.gateway.haste import Haste
 from galewatch.gateway.http import BACKEND, authorize, json_response, numbering, query_number, read_body
 from galewatch.gateway.settings import check_kinds
 from galewatch.policy.inventory import INVENTORY_BYTES_MAX, Inventory, Patch, parse_inventory, parse_patch
@@ -37,7 +37,7 @@ DIFFERENCES_TRIED = 3
 
 ONE_INVENTORY = web.AppKey("one_inventory", asyncio.Lock)
 """Each can take a few hundred megabytes while it is parsed."""
-BURSTS = web.AppKey("bursts", Bursts)
+HASTE = web.AppKey("haste", Haste)
 
 routes = web.RouteTableDef()
 
@@ -122,10 +122,10 @@ async def patch_inventory(request: web.Request) -> web.Response:
         async with _turn(request):
             packed, patience_s = await _tried(backend, text), SLOW_S
     change = records.Change(packed, producer, seq, author=author)
-    await request.app[BURSTS].turn()
-    answer = await backend.order(
-        change, resend=producer is not None, patience_s=patience_s, answered_by=api.CHANGED
-    )
+    with request.app[HASTE].change() as hurry:
+        answer = await backend.order(
+            change, resend=producer is not None, patience_s=patience_s, answered_by=api.CHANGED, hurry=hurry
+        )
     return json_response(Patched(answer.position))
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import ssl
+import time
 
 from aiohttp import web
 
@@ -23,7 +24,7 @@ from galewatch.gateway import (
     why,
 )
 from galewatch.gateway.backend import Backend
-from galewatch.gateway.bursts import Bursts
+from galewatch.gateway.haste import Haste
 from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors, name_generation
 from galewatch.gateway.intake import Intake
 from galewatch.gateway.transfers import Transfers
@@ -53,7 +54,7 @@ async def serve(site: Site) -> None:
     backend = app[BACKEND] = Backend(site)
     intake = app[INTAKE] = Intake(backend)
     app[metrics.METERS], app[configuration.ONE_INVENTORY] = metrics.Meters(), asyncio.Lock()
-    app[configuration.BURSTS] = Bursts()
+    app[configuration.HASTE] = Haste(time.monotonic)
     for routes in ROUTES:
         app.add_routes(routes)
     tls = None

@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 
 from galewatch.errors import Unavailable
+from galewatch.evidence import passes
 from galewatch.gate import api, work
 from galewatch.gate.gate import Output
 from galewatch.gate.history.reader import Reader
@@ -155,6 +156,8 @@ class Queries:
         return answer
 
     async def _logged_answer(self, lookup: api.Lookup) -> Answer | None:
+        if not lookup.hurry:
+            await self._wait(lambda: self._gate.clock.index >= lookup.index, passes.LINGER_S)
         await self._reach(lookup.index)
         if lookup.index in self._fold.attested.set_aside:
             cause = "the gates failed on this order, so it was set aside and all actions were stopped"
