@@ -185,9 +185,16 @@ class Catalog(msgspec.Struct, dict=True):
     def begin_epoch(self, blanked: list[tuple[Subject, int]]) -> None:
         self.epoch_start = self.version
         freed = {of: self._freed(of) for of in SUBJECTS}
-        for of, slot in blanked:
-            self.assign(Naming(of, slot, (BLANK, BLANK) if of == "instance" else ""))
-            freed[of][slot] = self.version
+        for of in SUBJECTS:
+            slots = [slot for its, slot in blanked if its == of]
+            freed[of][slots] = self.version
+            if of == "instance":
+                self.instances["service"][slots] = self.instances["host"][slots] = BLANK
+                for slot in slots:
+                    self.instance_services[slot] = self.instance_hosts[slot] = BLANK
+            else:
+                for slot in slots:
+                    self.assign(Naming(of, slot, ""))
         self.freed = {of: versions.astype("<i8").tobytes() for of, versions in freed.items()}
 
     def size_with(self, policy: Policy, more: dict[Subject, int]) -> int:

@@ -87,11 +87,9 @@ class Slots:
         return max(SPARE_MIN[of], int(GROWTH * self.catalog.subjects(of)))
 
     def close_epoch(self, freed: list[tuple[Subject, int]]) -> bytes:
-        """Returns the epoch's last catalog, as JSON."""
-        closed = msgspec.json.encode(msgspec.structs.replace(self.catalog, freed={}))
-        for of, slot in freed:
-            del self.retired[of, self.name_of(of, slot)]
-        self.retired = dict(self.retired)  # Deleting from the front of a dictionary frees nothing.
+        """Frees the oldest retired slots, as planned. Returns the epoch's last catalog, as JSON."""
+        closed = msgspec.json.encode(msgspec.structs.asdict(self.catalog) | {"freed": {}})
+        self.retired = dict(islice(self.retired.items(), len(freed), None))
         self.catalog.version += 1
         self.catalog.begin_epoch(freed)
         self._find_blanks()

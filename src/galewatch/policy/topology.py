@@ -419,8 +419,8 @@ class Topology(Mapping[str, Service]):
 
     def _drop_idle_groups(self, touched: Touched) -> None:
         columns = [column for name, column in self.columns.items() if name not in ("tenant", "rank")]
-        used = np.unique(np.concatenate(columns))
-        used = used[used != BLANK]
+        numbers = np.concatenate(columns)
+        used = np.flatnonzero(np.bincount(numbers[numbers != BLANK]))
         if 1 < len(used) < len(self.groups):
             self.groups[:] = [self.groups[number] for number in used.tolist()]
             self._group_numbers = {group: number for number, group in enumerate(self.groups)}
