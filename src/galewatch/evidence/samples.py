@@ -27,7 +27,7 @@ from galewatch.policy.world import World
 Span = tuple[int, float]
 """The log time from this position on."""
 
-PACKED_ROWS_MIN = 500
+PACKED_ROWS_MIN = 5000
 """Fewer are quicker to send as plain bytes."""
 _PLAIN_TYPES = "<u4", "<u4", "<f8", "<f8"
 
