@@ -63,12 +63,14 @@ class _Stored(msgspec.Struct, frozen=True, array_like=True):
 
 
 class _PerThread(threading.local):
+    """Making one of these costs several times as much as using it on a small input."""
+
     def __init__(self) -> None:
-        self.decompressor = zstandard.ZstdDecompressor()
+        self.compressor, self.decompressor = zstandard.ZstdCompressor(), zstandard.ZstdDecompressor()
 
 
 _compressor = zstandard.ZstdCompressor(level=1)
-_zstd = _PerThread()
+zstd = _PerThread()
 _stored = msgspec.msgpack.Decoder(_Stored)
 _columns = msgspec.msgpack.Decoder(tuple[Packed, Packed, Packed])
 _details = msgspec.msgpack.Decoder(list[list[Detail]])
@@ -112,7 +114,7 @@ class Frame:
         """Of many frames, in a few long steps that free the interpreter."""
         entries = [frame.entry for frame in frames]
         counts = [sum(batch.count for batch in e.batches) if e.skipped else e.count for e in entries]
-        plain = _zstd.decompressor.multi_decompress_to_buffer([frame._stored.columns for frame in frames])
+        plain = zstd.decompressor.multi_decompress_to_buffer([frame._stored.columns for frame in frames])
         packed = [_columns.decode(plain[number].tobytes()) for number in range(len(frames))]
         positions, series, ts, value = new_columns(sum(counts))
         for column, pieces in zip((series, ts, value), zip(*packed, strict=True), strict=True):
@@ -167,7 +169,7 @@ class Frame:
     def details(self) -> dict[int, Detail]:
         if not self.has_details:
             return {}
-        batches = _details.decode(_zstd.decompressor.decompress(self._stored.details))
+        batches = _details.decode(zstd.decompressor.decompress(self._stored.details))
         return {
             row + detail.row: detail for number, row in self._kept_batches() for detail in batches[number]
         }

@@ -3,10 +3,10 @@
 from typing import Literal
 
 import msgspec
-import zstandard
 
 from galewatch.cluster.config import Machine
 from galewatch.errors import Malformed
+from galewatch.evidence.frame import zstd
 from galewatch.evidence.retraction import Retraction
 from galewatch.log.entries import Entry
 from galewatch.policy.inventory import Inventory, Patch
@@ -165,11 +165,11 @@ class Change(Order, frozen=True):
 
 
 def pack_patch(patch: Patch | Inventory) -> bytes:
-    return zstandard.compress(msgspec.msgpack.encode(patch))
+    return zstd.compressor.compress(msgspec.msgpack.encode(patch))
 
 
 def unpack_patch(packed: bytes) -> Patch:
-    return _patches.decode(zstandard.decompress(packed))
+    return _patches.decode(zstd.decompressor.decompress(packed))
 
 
 _patches = msgspec.msgpack.Decoder(Patch)
