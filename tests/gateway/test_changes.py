@@ -165,9 +165,9 @@ def test_telemetry_for_an_unknown_or_departed_subject_is_counted_shown_and_paged
 
 
 def test_a_number_that_is_reused_never_renames_an_event(cluster):
-    def numbers(names, bits):
+    def numbers(names, bits, on=None):
         body = json.dumps([{"signal": "hw_errors", "host": name} for name in names]).encode()
-        status, text = cluster.ask("POST", f"/v1/series?bits={bits}", body)
+        status, text = cluster.ask("POST", f"/v1/series?bits={bits}", body, on=on)
         return json.loads(text) if status == 200 else status
 
     def send_as_0_4(number):
@@ -196,6 +196,8 @@ def test_a_number_that_is_reused_never_renames_an_event(cluster):
 
     assert (send_as_0_4(steady)[0], numbers([heir], 32)) == (200, 409)
     assert send_as_0_4(old)[1]["error"] == "stale"
+    # A gateway that is still in the old epoch rightly takes the number, under its old name.
+    assert {numbers([heir], 32, on=name) for name in cluster.running} == {409}
 
     async def use(client):
         async with Producer(client) as producer:
