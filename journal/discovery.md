@@ -40,8 +40,14 @@ What is lost: of two versions deployed while nobody follows, the first is never 
 The gate passes a failure on only within one patch, and Kubernetes never deletes and binds at one moment. Holding every
 removal for a fixed time would have hidden real scale-ins from the last-host rule. `spec.replicas` tells the cases
 apart: with too few pods a leaver waits, with too many a joiner does, and with the right number nobody does. It needs no
-memory but the inventory, so it works across a takeover. The cost is that for up to 20 s the last-host rule counts a pod
-that has gone, and a surge pod's samples are unmatched.
+memory but the inventory, so it works across a takeover. The cost is that a surge pod's samples are unmatched for up to 20 s.
+
+At first the last-host rule also counted a leaver while it waited, so the last real host could be drained. Not waiting
+when few hosts are left was rejected on paper: discovery does not know which hosts are drained or silent, so no number
+is safe, and small services would lose the pairing. Pairing across patches would have put a timer and more state into
+the evidence fold and the checker. Instead the leaver stays listed and is named in the service's `gone`, which only the
+last-host rule reads. The guard had the same hole for longer: it restored a service's old hosts in place of the listed
+ones, so a drain of its one real host looked harmless. It now keeps the listed hosts and marks the rest.
 
 The whole-cluster test lets one bad pod at a time fire and die, so only inheritance can make a majority. I planted
 `WAIT_S = 0` to check that, and **the test still passed**. It had two holes. It went on killing pods while the service

@@ -80,6 +80,31 @@ def test_a_pod_that_ends_leaves_with_the_joining_of_its_successor(scene):
     assert scene.hosts(after_s=5) == "bcd"
 
 
+def test_a_pod_that_waits_for_its_successor_is_marked_as_gone_at_once(scene):
+    scene.delete("a")
+    scene.delete("b")
+    assert (scene.hosts(), scene.logged.services[0].gone) == ("abc", ("a", "b"))
+    scene.pod("d")
+    assert (scene.hosts(), scene.logged.services[0].gone) == ("bcd", ("b",))
+    scene.pod("b")
+    assert (scene.hosts(), scene.logged.services[0].gone) == ("bcd", ())
+
+
+def test_a_loss_that_is_held_back_is_marked_as_gone_and_hides_no_new_host(scene):
+    scene.deploy("v1", replicas=6)
+    for node in "def":
+        scene.pod(node)
+    assert scene.hosts() == "abcdef"
+    for node in "abcdef":
+        scene.delete(node)
+    scene.deploy("v1", replicas=1)
+    scene.node("g")
+    scene.pod("g")
+    scene.fleet.note_listing()
+    assert (scene.hosts(), scene.logged.services[0].gone) == ("abcdeg", tuple("abcde"))
+    assert scene.guard.held == "5 of 6 instances"
+
+
 def test_a_surge_pod_joins_with_the_leaving_of_the_one_it_replaces(scene):
     scene.pod("d")
     assert scene.hosts() == "abc"

@@ -104,6 +104,28 @@ def test_a_bad_image_is_rolled_back_once_while_its_pods_move_and_the_follower_di
     assert max(deploys(cluster, "shop/web"))[1] >= int(again)
 
 
+def test_the_last_real_host_is_not_drained_while_a_pod_awaits_its_successor(plane, cluster):
+    def service():
+        return listed(cluster, "services").get("pair/web", {"hosts": []})
+
+    plane.kubectl("create", "namespace", "pair")
+    plane.create(workload("pair", "web", "web:v1", replicas=2))
+    plane.create_node("pair-1")
+    plane.create_node("pair-2")
+    with scheduling(plane, "pair", ["pair-1", "pair-2"]):
+        eventually(lambda: service()["hosts"] == ["pair-1", "pair-2"], "both instances")
+    (pod,) = (pod for pod in pods_in(plane, "pair") if pod["spec"]["nodeName"] == "pair-1")
+    plane.call("DELETE", f"api/v1/namespaces/pair/pods/{pod['metadata']['name']}")
+    eventually(lambda: service().get("gone") == ["pair-1"], "the mark")
+
+    fault = {"signal": "hw_errors", "host": "pair-2", "value": 50}
+    cluster.send([{"ts": time.time() + n / 1000, **fault} for n in range(3)])
+    decisions = eventually(
+        lambda: [each for each in cluster.decisions() if each["subject"] == "pair-2"], "a decision"
+    )
+    assert (decisions[0]["outcome"], decisions[0]["rule"]) == ("blocked", "last_host")
+
+
 def test_labels_give_racks_groups_and_tenants(plane):
     labels = {"topology.kubernetes.io/zone": "east", "row": "7"}
     plane.call("POST", "api/v1/nodes", {"metadata": {"name": "labelled", "labels": labels}})

@@ -66,6 +66,30 @@ def test_a_service_that_moves_onto_a_drained_host_keeps_its_other_one(rig):
     assert rig.vote("drain_host", "h20", "..") == ["last_host", "act"]
 
 
+def test_a_host_that_a_service_is_gone_from_is_not_its_last_one(rig):
+    def place(hosts, gone):
+        rig.patch(services=[msgspec.structs.replace(rig.gate.world.topology["s30"], hosts=hosts, gone=gone)])
+
+    place(("h1", "h20"), gone=("h1",))
+    rig.gate = Gate(rig.gate.checkpoint())
+    rig.fail("h20")
+    assert rig.vote("drain_host", "h20") == ["last_host"]
+    place(("h1", "h20"), gone=())
+    assert rig.vote("drain_host", "h20", "..") == ["last_host", "act"]
+    place(("h1", "h20"), gone=("h1",))
+    rig.claim(act := rig.last_act())
+    assert act.state == "cancelled"
+
+
+def test_a_host_that_is_gone_and_drained_is_missed_once(rig):
+    service = msgspec.structs.replace(rig.gate.world.topology["s30"], hosts=("h0", "h1", "h20"))
+    rig.patch(services=[service])
+    rig.fail("h0", "h20")
+    rig.do("drain_host", "h0")
+    rig.patch(services=[msgspec.structs.replace(service, gone=("h0",))])
+    assert rig.vote("drain_host", "h20") == ["act"]
+
+
 def test_a_move_between_commit_and_claim_cancels_what_would_now_break_a_rule(rig):
     rig.fail("h20")
     rig.vote("drain_host", "h20")

@@ -10,7 +10,7 @@ from typing import NamedTuple, TypeVar
 from msgspec.structs import replace
 
 from galewatch.discovery.source import Found
-from galewatch.policy.inventory import Host, Inventory, Tenant
+from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 
 LOSS_SHARE_MAX = 0.25
 SMALL_LOSS = 2
@@ -78,8 +78,18 @@ def _with_losses_restored(new: Inventory, old: Inventory) -> Inventory:
     for was in old.services:
         service = services.setdefault(was.id, was)
         if len(service.hosts) < len(was.hosts):
-            services[was.id] = replace(service, hosts=was.hosts, aliases=was.aliases)
+            services[was.id] = _with_instances_restored(service, was)
     return Inventory(_union(old.hosts, new.hosts), _union(old.tenants, new.tenants), list(services.values()))
+
+
+def _with_instances_restored(new: Service, old: Service) -> Service:
+    """The loss may be real, so the last-host rule must guard the hosts that the source does list."""
+    if not new.hosts:
+        return replace(new, hosts=old.hosts, aliases=old.aliases, gone=())
+    kept = sorted(set(old.hosts).difference(new.hosts))[: len(old.hosts) - len(new.hosts)]
+    hosts = dict.fromkeys(new.hosts) | dict.fromkeys(kept)
+    aliases = {alias: host for alias, host in old.aliases.items() if host in hosts} | new.aliases
+    return replace(new, hosts=tuple(sorted(hosts)), aliases=aliases, gone=tuple(sorted([*new.gone, *kept])))
 
 
 def _union(old: list[Item], new: list[Item]) -> list[Item]:

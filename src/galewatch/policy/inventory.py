@@ -34,6 +34,8 @@ class Service(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     depends_on: Annotated[tuple[Id, ...], msgspec.Meta(max_length=1000)] = ()
     aliases: dict[Id, Id] = {}
     """What telemetry may call its instances (`namespace/pod`, or `address:port`), each with its host."""
+    gone: tuple[Id, ...] = ()
+    """Those of its hosts where it has stopped, which stay listed until a successor joins."""
 
 
 class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -134,5 +136,8 @@ def _checked_ids(patch: Patch) -> dict[Target, set[str]]:
                 raise InvalidInput(f"inventory: services[{number}] ({item.id}): it lists a host twice")
             if isinstance(item, Service) and (away := set(item.aliases.values()).difference(item.hosts)):
                 cause = f"an alias is on {min(away)!r}, which is not one of its hosts"
+                raise InvalidInput(f"inventory: services[{number}] ({item.id}): {cause}")
+            if isinstance(item, Service) and item.gone and (away := set(item.gone).difference(item.hosts)):
+                cause = f"it is gone from {min(away)!r}, which is not one of its hosts"
                 raise InvalidInput(f"inventory: services[{number}] ({item.id}): {cause}")
     return ids

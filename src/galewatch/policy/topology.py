@@ -81,6 +81,7 @@ class StoredTopology(msgspec.Struct, frozen=True):
     columns: dict[str, bytes]
     host_aliases: dict[str, tuple[str, ...]] = {}
     service_aliases: dict[str, dict[str, str]] = {}
+    gone: dict[int, tuple[str, ...]] = {}
 
     @classmethod
     def of(cls, catalog: Catalog) -> "StoredTopology":
@@ -100,6 +101,8 @@ class Topology(Mapping[str, Service]):
         )
         self._depends_on, self.groups = stored.depends_on, stored.groups
         self._host_aliases, self._service_aliases = stored.host_aliases, stored.service_aliases
+        self.gone = stored.gone
+        """By service: the hosts that it lists, but has stopped on."""
         self._group_numbers = {group: number for number, group in enumerate(self.groups)}
         self.columns = {
             name: np.frombuffer(stored.columns.get(name, b""), "<i4").astype(np.int64) for name in _COLUMNS
@@ -126,6 +129,7 @@ class Topology(Mapping[str, Service]):
             columns,
             self._host_aliases,
             self._service_aliases,
+            self.gone,
         )
 
     def _fit_catalog(self) -> None:
@@ -203,7 +207,8 @@ class Topology(Mapping[str, Service]):
             catalog.tenants[columns["tenant"].item(slot)],
         )
         depends_on, aliases = self._depends_on.get(slot, ()), self._service_aliases.get(name, {})
-        return Service(name, group, tenant, hosts, self._versions[slot], depends_on, aliases)
+        version, gone = self._versions[slot], self.gone.get(slot, ())
+        return Service(name, group, tenant, hosts, version, depends_on, aliases, gone)
 
     def _ranked(self, service: int) -> list[int]:
         return sorted(self.instances["service"].of(service).tolist(), key=self.columns["rank"].item)
@@ -331,6 +336,10 @@ class Topology(Mapping[str, Service]):
         self._depends_on.pop(slot, None)
         if service.depends_on:
             self._depends_on[slot] = service.depends_on
+        if self.gone.pop(slot, ()) != service.gone:
+            touched.targets["service", service.id] = None
+        if service.gone:
+            self.gone[slot] = service.gone
         self._set_tenant(slot, self.targets["tenant"][service.tenant], touched, toggles)
         move = self._set_hosts(slot, service.hosts, [] if is_new else self._ranked(slot), touched, toggles)
         if not is_new and (move.left or move.joined):
@@ -373,6 +382,7 @@ class Topology(Mapping[str, Service]):
             self._set_tenant(slot, BLANK, touched, toggles)
             self._versions[slot] = ""
             self._depends_on.pop(slot, None)
+            self.gone.pop(slot, None)
         elif of == "host":
             self._set_rack(slot, "", touched)
         for column in self.deciders(of):

@@ -182,6 +182,7 @@ class Fleet:
         if workload.deployed is not None and not workload.paused:
             self._deploys[name] = Deploy(version, workload.deployed)
         group, tenant = workload.group or namespace, self._tenants[namespace]
+        gone = tuple(sorted(leaving))
         self._services[name] = Service(
-            name, group, tenant, tuple(sorted(hosts)), version, workload.depends_on, aliases
+            name, group, tenant, tuple(sorted(hosts)), version, workload.depends_on, aliases, gone
         )

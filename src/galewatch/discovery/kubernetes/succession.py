@@ -2,7 +2,8 @@
 
 The gate holds a failing instance against its successor only if both are in the same patch. Kubernetes deletes
 a pod and binds the next at different moments, and in a rolling update the other way round. So whichever comes
-first waits for the other, while the number of pods says that another is to be expected.
+first waits for the other, while the number of pods says that another is to be expected. A leaver that
+waits is listed as `gone`, so the last-host rule does not count on it.
 """
 
 WAIT_S = 20.0

@@ -194,10 +194,17 @@ class Holdings:
         return self._first(services[self._unfinished[kind].take(services) > own])
 
     def service_short_of_hosts(self, host: str, hosts_min: int, with_shadows: bool) -> str | None:
-        services = self._world.topology.services_of("host", host)
-        serves = _OUT[with_shadows] not in self._shares.get(target_key("host", host), _NO_SHARE).pools
-        hosts = self._world.topology.instances["service"].counts.take(services)
-        return self._first(services[hosts - self._out[with_shadows].take(services) - serves < hosts_min])
+        def serves(name: str) -> bool:
+            return _OUT[with_shadows] not in self._shares.get(target_key("host", name), _NO_SHARE).pools
+
+        topology = self._world.topology
+        services = topology.services_of("host", host)
+        hosts = topology.instances["service"].counts.take(services)
+        left = hosts - self._out[with_shadows].take(services) - serves(host)
+        for place, service in enumerate(services.tolist()):
+            if gone := topology.gone.get(service):
+                left[place] -= sum(map(serves, set(gone) - {host}))
+        return self._first(services[left < hosts_min])
 
     def _first(self, services: Numbers) -> str | None:
         return next(self._world.named("service", services[:1]), None)
