@@ -55,6 +55,13 @@ shrank, so that one failing instance could be a majority. And its stand-in sched
 deletion and a binding could fall into one 0.1 s batch: with only the first hole closed, the rollback was still decided.
 With both closed, the planted bug gets no rollback. Treating the actuator's rollback as a deploy fails the test too.
 
+## Tenants that are not namespaces
+
+With `tenant=`, a throttle of tenant `acme` would have put a quota on any namespace called `acme`. Throttling all of a
+tenant's namespaces would need one action to mark many objects, and the actuator's at-most-once rests on marking one. So
+the pair of settings is refused, in the gate, where two orders cannot race. Comparing settings is not enough: the
+tenants outlive `settings unset inventory`, and the guard holds them back when `tenant=` is dropped. So each carries a mark.
+
 ## Lists that lack things
 
 A watch announces each deletion, but a list can only lack things, so only lists are doubted. Waiting for successors

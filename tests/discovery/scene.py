@@ -1,6 +1,8 @@
 """Objects for discovery to find, a stand-in for the scheduler and kubelets, and views of a cluster."""
 
 import itertools
+import subprocess
+import sys
 import threading
 from collections import Counter
 from contextlib import contextmanager
@@ -75,6 +77,12 @@ def repeating(step, every_s):
     finally:
         stop.set()
         thread.join()
+
+
+def galewatch(*words):
+    return subprocess.run(
+        [sys.executable, "-m", "galewatch", *map(str, words)], capture_output=True, text=True
+    )
 
 
 def listed(cluster, section):

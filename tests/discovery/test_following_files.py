@@ -2,8 +2,6 @@
 
 import base64
 import json
-import subprocess
-import sys
 import threading
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -11,7 +9,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from tests.cluster import running_cluster, small_inventory
-from tests.discovery.scene import follower, listed, logged, troubles
+from tests.discovery.scene import follower, galewatch, listed, logged, troubles
 from tests.monitoring import prometheus
 from tests.programs import eventually, free_port
 
@@ -20,12 +18,6 @@ from tests.programs import eventually, free_port
 def cluster(tmp_path_factory):
     with running_cluster(tmp_path_factory.mktemp("galewatch")) as cluster:
         yield cluster
-
-
-def galewatch(*words):
-    return subprocess.run(
-        [sys.executable, "-m", "galewatch", *map(str, words)], capture_output=True, text=True
-    )
 
 
 def ok(cluster, *words):

@@ -8,9 +8,19 @@ import pytest
 from galewatch.actuators.kubernetes.api import Api, ApiError
 from galewatch.discovery.open import open_source, read_once
 from galewatch.discovery.source import NOTHING
-from galewatch.policy.inventory import Host, Service
+from galewatch.policy.inventory import Host, Service, Tenant
 from tests.cluster import running_cluster
-from tests.discovery.scene import follower, listed, logged, pods_in, repeating, scheduling, troubles, workload
+from tests.discovery.scene import (
+    follower,
+    galewatch,
+    listed,
+    logged,
+    pods_in,
+    repeating,
+    scheduling,
+    troubles,
+    workload,
+)
 from tests.kubernetes import control_plane
 from tests.programs import eventually
 
@@ -146,11 +156,23 @@ def test_labels_give_racks_groups_and_tenants(plane):
         ("?rack=absent,row&group=team&tenant=customer", "7", "blue", "acme"),
     ]:
         found = asyncio.run(read_once(plane.actuator_url + query, None))
+        assert Tenant(tenant, by_label=bool(query)) in found.tenants
         assert Host("labelled", rack, ("10.0.0.9",)) in found.hosts
         assert (
             Service("data/db", group, tenant, ("labelled",), "12", ("data/disk", "a/b"), aliases)
             in found.services
         )
+
+
+def test_tenants_by_label_are_refused_with_the_kubernetes_actuator(plane, cluster, tmp_path):
+    url, by_label = plane.actuator_url, f"{plane.actuator_url}?tenant=customer"
+    for words in [
+        ("init", tmp_path / "new", "--nodes", 5, "--actuator", url, "--from", by_label),
+        ("settings", "set", "inventory", by_label, "-c", cluster.folder),
+    ]:
+        done = galewatch(*words)
+        assert done.returncode and "take tenant= out" in done.stderr
+    assert not (tmp_path / "new").exists()
 
 
 def test_what_happened_while_a_watch_expired_is_found(plane, monkeypatch):

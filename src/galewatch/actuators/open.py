@@ -7,13 +7,12 @@ from urllib.parse import unquote
 from yarl import URL
 
 from galewatch.actuators.base import Actuator
-from galewatch.actuators.kubernetes import KINDS
+from galewatch.actuators.kubernetes import KINDS, PREFIX
 from galewatch.actuators.webhook import Webhook
 
 
 def kubeconfig_in(setting: str) -> Path | None:
-    is_kubernetes = setting.startswith("kubernetes:///")
-    return Path(unquote(setting.removeprefix("kubernetes://"))) if is_kubernetes else None
+    return Path("/", unquote(setting.removeprefix(PREFIX))) if setting.startswith(PREFIX) else None
 
 
 def open_actuator(setting: str, webhook_url: Callable[[], URL]) -> Actuator:

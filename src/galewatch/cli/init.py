@@ -18,6 +18,7 @@ from galewatch.cluster.config import (
 from galewatch.cluster.folder import check_machines, parse_machines, write_cluster, write_file
 from galewatch.discovery.open import read_once
 from galewatch.errors import InvalidInput
+from galewatch.gate.controls import check_tenants
 from galewatch.gateway import settings
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
@@ -73,7 +74,7 @@ def init(
     machines = parse_machines(addresses)
     check_machines(machines)
     inventory_text = inventory.read_bytes() if inventory else _first_inventory(source or "", parsed)
-    parse_inventory(inventory_text)
+    check_tenants(actuator, source, any(one.by_label for one in parse_inventory(inventory_text).tenants))
     cluster = Cluster(
         format=1,
         id=secrets.token_hex(8),

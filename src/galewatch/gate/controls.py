@@ -1,7 +1,10 @@
 """What operators have set: the stop switch, holds, each kind's mode, the cluster's settings, and tokens."""
 
+from urllib.parse import parse_qs
+
 import msgspec
 
+from galewatch.actuators import kubernetes
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.gate.records import (
     Follow,
@@ -103,3 +106,20 @@ class Controls(msgspec.Struct):
             raise InvalidInput("that is the last token that can operate: create another first")
         self.first_token_revoked |= first
         self.tokens.pop(revoke.name, None)
+
+
+def check_tenants(actuator: str | None, source: str | None, has_tenants_by_label: bool = False) -> None:
+    """Refuses settings under which the Kubernetes actuator could throttle the wrong namespace."""
+    if not (actuator or "").startswith(kubernetes.PREFIX):
+        return
+    cause = "the Kubernetes actuator takes a tenant's name for a namespace"
+    if source and source.startswith(kubernetes.PREFIX) and "tenant" in parse_qs(source.partition("?")[2]):
+        raise InvalidInput(
+            f"{cause}, but tenant= in the inventory's source names tenants by a label:"
+            " take tenant= out, or use a webhook actuator"
+        )
+    if has_tenants_by_label:
+        raise InvalidInput(
+            f"{cause}, but the inventory still has tenants that tenant= named by a label:"
+            " follow a source without it until they have left, or apply an inventory without them"
+        )

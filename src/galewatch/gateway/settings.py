@@ -14,7 +14,7 @@ from galewatch.actuators.open import check_kubeconfig, kinds_of, kubeconfig_in
 from galewatch.cluster.config import Cluster, ReasonerSettings, Site
 from galewatch.discovery.open import check_source
 from galewatch.errors import InvalidInput
-from galewatch.gate.controls import Controls
+from galewatch.gate.controls import Controls, check_tenants
 from galewatch.gate.records import SettingName
 from galewatch.log.archive import check_address
 from galewatch.policy.schema import Policy
@@ -72,6 +72,7 @@ def prepare(folder: Path, name: SettingName, value: str | None, policy: Policy) 
 def founding(site: Site) -> dict[SettingName, str]:
     """What a new cluster's log gets from `cluster.json`. A password written there goes to its own file."""
     settings = _in_file(site.cluster)
+    check_tenants(settings.get("actuator"), settings.get("inventory"))
     for name, value in settings.items():
         if name in ("actuator", "pager", "inventory") and _is_http(value):
             settings[name], taken = credentials.split(value, name, f"{name}-{secrets.token_hex(4)}")

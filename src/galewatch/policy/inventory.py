@@ -21,8 +21,10 @@ class Host(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """Other names and addresses that telemetry may give it."""
 
 
-class Tenant(msgspec.Struct, frozen=True, gc=False):
+class Tenant(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     id: Id
+    by_label: bool = False
+    """It was found by a label of Kubernetes namespaces, so its id need not be a namespace's name."""
 
 
 class Service(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):

@@ -23,7 +23,7 @@ TARGETS: tuple[Target, ...] = get_args(Target)
 NO_GROUP = "default"
 """It reasons about hosts and tenants while there is no service."""
 
-Aliases = TypeVar("Aliases")
+Value = TypeVar("Value")
 
 _COLUMNS: dict[str, Subject] = {
     "group": "service",
@@ -82,6 +82,7 @@ class StoredTopology(msgspec.Struct, frozen=True):
     host_aliases: dict[str, tuple[str, ...]] = {}
     service_aliases: dict[str, dict[str, str]] = {}
     gone: dict[int, tuple[str, ...]] = {}
+    tenants_by_label: dict[str, bool] = {}
 
     @classmethod
     def of(cls, catalog: Catalog) -> "StoredTopology":
@@ -101,6 +102,7 @@ class Topology(Mapping[str, Service]):
         )
         self._depends_on, self.groups = stored.depends_on, stored.groups
         self._host_aliases, self._service_aliases = stored.host_aliases, stored.service_aliases
+        self.tenants_by_label = stored.tenants_by_label
         self.gone = stored.gone
         """By service: the hosts that it lists, but has stopped on."""
         self._group_numbers = {group: number for number, group in enumerate(self.groups)}
@@ -130,6 +132,7 @@ class Topology(Mapping[str, Service]):
             self._host_aliases,
             self._service_aliases,
             self.gone,
+            self.tenants_by_label,
         )
 
     def _fit_catalog(self) -> None:
@@ -225,7 +228,8 @@ class Topology(Mapping[str, Service]):
     def inventory(self) -> Inventory:
         names = map(self.catalog.hosts.__getitem__, self.live("host").tolist())
         hosts = [Host(name, self.rack_of(name), self._host_aliases.get(name, ())) for name in names]
-        tenants = [Tenant(self.catalog.tenants[slot]) for slot in self.live("tenant").tolist()]
+        names = map(self.catalog.tenants.__getitem__, self.live("tenant").tolist())
+        tenants = [Tenant(name, name in self.tenants_by_label) for name in names]
         return Inventory(hosts, tenants, list(self.values()))
 
     # Changes
@@ -295,9 +299,11 @@ class Topology(Mapping[str, Service]):
                 if name in self.targets[of]:
                     self._remove(of, name, touched, toggles)
         self._toggle(toggles)
-        _set_aliases(self._host_aliases, {one.id: one.aliases for one in patch.hosts}, patch.remove.hosts)
+        _set_sparse(self._host_aliases, {one.id: one.aliases for one in patch.hosts}, patch.remove.hosts)
         given = {one.id: one.aliases for one in patch.services}
-        _set_aliases(self._service_aliases, given, patch.remove.services)
+        _set_sparse(self._service_aliases, given, patch.remove.services)
+        by_label = {one.id: one.by_label for one in patch.tenants}
+        _set_sparse(self.tenants_by_label, by_label, patch.remove.tenants)
         if len(self.groups) > groups_before:
             touched.groups_changed = True
             if groups_before == 1:
@@ -439,10 +445,11 @@ class Topology(Mapping[str, Service]):
             touched.groups_changed = True
 
 
-def _set_aliases(table: dict[str, Aliases], given: dict[str, Aliases], removed: list[str]) -> None:
+def _set_sparse(table: dict[str, Value], given: dict[str, Value], removed: list[str]) -> None:
+    """For what few subjects have. An empty value takes no room."""
     for name in *given, *removed:
         table.pop(name, None)
-    table.update({name: aliases for name, aliases in given.items() if aliases})
+    table.update({name: value for name, value in given.items() if value})
 
 
 class _Toggles:

@@ -11,3 +11,6 @@ KINDS = {
     "unthrottle_tenant": "tenant",
 }
 """The kinds of action that it carries out, and the type of each one's target."""
+
+PREFIX = "kubernetes:///"
+"""Of a setting that names a kubeconfig."""

@@ -149,7 +149,7 @@ class Fleet:
         # A deleted Node stays for as long as an instance on it waits for a successor.
         lingering = self._succession.hosts - self._hosts.keys()
         hosts = [*self._hosts.values(), *(host for host in logged.hosts if host.id in lingering)]
-        tenants = list(map(Tenant, dict.fromkeys(self._tenants.values())))
+        tenants = [Tenant(name, bool(self._keys.tenant)) for name in dict.fromkeys(self._tenants.values())]
         inventory = Inventory(hosts, tenants, list(self._services.values()))
         self._found = Found(inventory, is_listing, dict(self._deploys))
         return self._found

@@ -10,6 +10,7 @@ from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.rules import STOP_QUEUE
 from galewatch.gate.arbiter.targets import Targets
+from galewatch.gate.controls import check_tenants
 from galewatch.gate.memory import Memory
 from galewatch.gate.pages import Cause, Pages
 from galewatch.policy.world import World, target_key
@@ -36,6 +37,7 @@ class Orders:
                 controls.set_mode(order, self._clock.position)
                 self._follow_modes({order.kind})
             case records.Setting():
+                self._check_setting(order)
                 controls.settings[order.name] = order
                 if order.name == "actuator":
                     self._follow_modes(set(self._world.policy.actions))
@@ -55,6 +57,14 @@ class Orders:
                 controls.grant(order)
             case records.Revoke():
                 controls.revoke(order)
+
+    def _check_setting(self, order: records.Setting) -> None:
+        """Here, and not in a gateway, so that two orders that race cannot both pass."""
+        setting = self._controls.setting
+        if order.name == "actuator":
+            check_tenants(order.value, setting("inventory"), bool(self._world.topology.tenants_by_label))
+        elif order.name == "inventory":
+            check_tenants(setting("actuator"), order.value)
 
     def _stop(self, order: records.Stop) -> None:
         self._controls.set_stop(order, self._clock.position)
