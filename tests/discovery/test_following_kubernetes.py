@@ -1,11 +1,14 @@
 """Five real machines follow a real API server and its controllers, with no inventory file or deploy hook."""
 
 import asyncio
+import itertools
 import time
 
 import pytest
 
+from galewatch.actuators.base import Outcome
 from galewatch.actuators.kubernetes.api import Api, ApiError
+from galewatch.actuators.kubernetes.mark import Mark
 from galewatch.discovery.open import open_source, read_once
 from galewatch.discovery.source import NOTHING
 from galewatch.policy.inventory import Host, Service, Tenant
@@ -100,7 +103,10 @@ def test_a_bad_image_is_rolled_back_once_while_its_pods_move_and_the_follower_di
     ((version, ts),) = deploys(cluster, "shop/web")
     assert version == "v2" and int(before) <= ts <= after
     assert [each for each in cluster.decisions() if each["outcome"] == "act"] == [rollback]
-    assert {image_of(each["spec"]["template"]) for each in plane.agent_writes("web")} == {"web:v1"}
+    # If the killed machine had claimed the rollback, another first voids that attempt, and changes no image.
+    writes = [(Mark.on(each).state, image_of(each["spec"]["template"])) for each in plane.agent_writes("web")]
+    rest = itertools.dropwhile(lambda write: write == (Outcome.VOID, "web:v2"), writes)
+    assert {image for _, image in rest} == {"web:v1"}
     annotations = plane.get("deployment/web", "-n", "shop")["metadata"]["annotations"]
     assert annotations["deployment.kubernetes.io/revision"] == "3"
     for name in first, second:
