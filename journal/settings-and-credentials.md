@@ -42,3 +42,9 @@ take enough turns before it calls a handler. The wait stays, so that nothing res
 A stop is answered from the log, so a gate may not have applied it yet. An executor therefore asks the log for its newest stop before every call but an abort, settles
 included, since settling is what carries a drain forward. From a decision's commit to its call at the target, the median of 20 went from 27-28 ms in 0.4.0 to 41-45 ms (three runs
 each, on a busy 32-core host). That includes the wait for gates' marks, which was not measured apart. With 1,000 drains at once, the medians were 0.9 to 2.8 s against 1.4 to 1.5 s: too noisy to tell them apart.
+
+## A key in the path
+
+I first logged every URL's path, and told the reader to keep secrets out of it. But chat and paging services give out URLs whose
+path is the key, and 0.4.0 had kept those in a file. So a pager's path now goes with its password. An actuator's stays in the log,
+where it tells two targets on one host apart.

@@ -78,6 +78,17 @@ def test_a_setting_cannot_send_credentials_to_another_address(tmp_path):
     assert "hunter2" not in str(refusal.value)
 
 
+def test_a_key_in_a_pagers_path_reaches_neither_the_log_nor_status(tmp_path):
+    url = "https://chat.example/services/T1/B2/hunter2"
+    site = site_in(tmp_path, pager=url)
+    logged = settings.founding(site)["pager"]
+    assert "hunter2" not in logged
+    assert str(credentials.resolve(site.folder, logged)) == url
+    assert settings.differences(site.cluster, Controls(settings={"pager": Setting("pager", logged)})) == []
+    (difference,) = settings.differences(site.cluster, Controls())
+    assert "hunter2" not in difference.summary
+
+
 def test_a_password_in_cluster_json_reaches_neither_the_log_nor_status(tmp_path):
     site = site_in(tmp_path, actuator=SECRET_URL)
     logged = settings.founding(site)["actuator"]

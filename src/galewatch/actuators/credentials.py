@@ -1,8 +1,9 @@
 """Keeps a URL's credentials out of the log, which every reader can see and nobody can erase.
 
-The credentials are the user, the password and the query. The whole URL goes into the file
-`DIR/secrets/NAME`, and the setting is what is left: `https://host/path#credentials=NAME`. The file is read at
-each call. It must name the setting's own address, so a setting cannot send a password anywhere else.
+The credentials are the user, the password and the query, and a pager's path too: chat and paging services put
+their keys there. The whole URL goes into the file `DIR/secrets/NAME`, and the setting is what is left:
+`https://host/path#credentials=NAME`. The file is read at each call. It must name the setting's own address,
+so a setting cannot send a password anywhere else.
 """
 
 import re
@@ -22,12 +23,15 @@ _NAME = re.compile(r"\w[\w.-]{0,63}", re.ASCII)
 def split(text: str, role: str, name: str) -> tuple[str, Credentials | None]:
     """The setting for a URL and, if it has credentials, what to keep under `name`."""
     url = parse_http_url(text, role)
-    has_credentials = bool(url.raw_user or url.raw_password or url.raw_query_string)
+    address = url.origin() if role == "pager" and not url.raw_fragment else _address(url)
+    has_credentials = (
+        bool(url.raw_user or url.raw_password or url.raw_query_string) or url.path != address.path
+    )
     if url.raw_fragment and (has_credentials or not _NAME.fullmatch(name_in(text) or "")):
         raise InvalidInput(f"the {role} URL has a '#'. In a password or a query, write that as %23")
     if not has_credentials:
         return text, None
-    return f"{_address(url)}{_MARKER}{name}", Credentials(name, text)
+    return f"{address}{_MARKER}{name}", Credentials(name, text)
 
 
 def name_in(setting: str) -> str | None:
@@ -60,7 +64,7 @@ def resolve(folder: Path, setting: str) -> URL:
     if name is None:
         return address
     url = parse_http_url(read(folder, name).url, name)
-    if _address(url) != _address(address):
+    if _address(address) not in (_address(url), url.origin()):
         raise InvalidInput(f"{_path(folder, name)} must hold {address}, with its credentials")
     return url
 

@@ -86,10 +86,13 @@ def differences(cluster: Cluster, controls: Controls) -> list[Trouble]:
     found = []
     for name, written in _in_file(cluster).items():
         logged = controls.setting(name) or (_as_text(ReasonerSettings()) if name == "reasoner" else "")
-        if _shown(written) not in (_shown(logged), _shown(controls.founded_with.get(name, ""))):
+        here, there, at_first = (
+            _shown(name, v) for v in (written, logged, controls.founded_with.get(name, ""))
+        )
+        if here not in (there, at_first):
             summary = (
-                f"cluster.json's {name} ({_shown(written)}) is ignored. The cluster's is "
-                f"{_shown(logged) or 'unset'}: change it with `galewatch settings set {name}`, "
+                f"cluster.json's {name} ({here}) is ignored. The cluster's is "
+                f"{there or 'unset'}: change it with `galewatch settings set {name}`, "
                 "or take it out of the file."
             )
             found.append(Trouble(f"{name}_in_file", summary))
@@ -107,9 +110,9 @@ def _in_file(cluster: Cluster) -> dict[SettingName, str]:
     return {name: value for name, value in written.items() if value}
 
 
-def _shown(value: str) -> str:
+def _shown(name: SettingName, value: str) -> str:
     try:
-        return credentials.address_of(credentials.split(value, "", "x")[0] if _is_http(value) else value)
+        return credentials.address_of(credentials.split(value, name, "x")[0] if _is_http(value) else value)
     except InvalidInput:
         return "not a valid URL"
 
