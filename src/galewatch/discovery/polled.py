@@ -76,8 +76,11 @@ class UrlSource(_Polled):
     async def _fetch(self) -> bytes:
         url = self._url().update_query(state="active") if self._is_prometheus else self._url()
         answer = await self._caller.call("GET", url)
+        hint = f". To follow a Prometheus, end the URL with {prometheus.PATH}" if url.path == "/" else ""
         if answer.status != 200:
-            raise SourceFailed(f"{url.origin()} answered {answer.quoted}")
+            raise SourceFailed(f"{url.origin()} answered {answer.quoted}{hint}")
+        if answer.body.lstrip().startswith(b"<"):
+            raise SourceFailed(f"{url.origin()} answered with a web page, and not JSON{hint}")
         return answer.body
 
     def _parse(self, text: bytes, logged: Inventory, policy: Policy) -> Inventory:
