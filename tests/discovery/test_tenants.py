@@ -1,9 +1,15 @@
 """The Kubernetes actuator never meets tenants that were named by a label."""
 
+import json
+
 import pytest
 
+from galewatch.discovery.prometheus import inventory_of
+from galewatch.discovery.source import NOTHING
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
+from galewatch.policy.inventory import Tenant
+from galewatch.policy.schema import Labels
 from tests.gate.rig import Rig
 
 KUBERNETES = "kubernetes:///config"
@@ -36,3 +42,16 @@ def test_it_is_refused_for_as_long_as_such_tenants_outlive_their_source():
     assert not is_taken(rig, "actuator", KUBERNETES)
     rig.patch(remove={"tenants": ["acme"]})
     assert is_taken(rig, "actuator", KUBERNETES)
+
+
+def test_no_such_tenant_can_join_while_it_is_the_actuator():
+    rig = Rig()
+    assert is_taken(rig, "actuator", KUBERNETES)
+    assert rig.patch(tenants=[{"id": "acme", "by_label": True}]).error
+    assert "acme" not in rig.gate.world.targets["tenant"]
+
+
+def test_a_prometheus_targets_tenant_is_one_if_its_namespace_has_another_name():
+    labels = [{"tenant": "acme", "namespace": "shop"}, {"tenant": "db", "namespace": "db"}, {"tenant": "vm"}]
+    text = json.dumps({"data": {"activeTargets": [{"labels": each} for each in labels]}}).encode()
+    assert inventory_of(text, NOTHING, Labels()).tenants == [Tenant("acme", True), Tenant("db"), Tenant("vm")]

@@ -50,8 +50,12 @@ def inventory_of(text: bytes, logged: Inventory, names: Labels) -> Inventory:
     versions = {service.id: service.version for service in logged.services}
     found = [_service(name, services[name], versions.get(name, ""), names) for name in sorted(services)]
     tenants.update(service.tenant for service in found)
+    pairs = {(first(names.tenant, target), first(names.namespace, target)) for target in targets}
+    by_label = {tenant for tenant, namespace in pairs if namespace and tenant != namespace}
     return Inventory(
-        [_host(name, hosts[name], names) for name in sorted(hosts)], list(map(Tenant, sorted(tenants))), found
+        [_host(name, hosts[name], names) for name in sorted(hosts)],
+        [Tenant(name, name in by_label) for name in sorted(tenants)],
+        found,
     )
 
 

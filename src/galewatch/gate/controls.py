@@ -120,6 +120,6 @@ def check_tenants(actuator: str | None, source: str | None, has_tenants_by_label
         )
     if has_tenants_by_label:
         raise InvalidInput(
-            f"{cause}, but the inventory still has tenants that tenant= named by a label:"
-            " follow a source without it until they have left, or apply an inventory without them"
+            f"{cause}, so it cannot go with tenants that a label names (`by_label` in the inventory):"
+            " make each tenant a namespace and let the others leave, or use a webhook actuator"
         )

@@ -24,6 +24,7 @@ from galewatch.gate import records
 from galewatch.gate.actions import Act
 from galewatch.gate.arbiter import edits
 from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
+from galewatch.gate.controls import check_tenants
 from galewatch.gate.decisions import Decision
 from galewatch.gate.memory import (
     ANSWERS_MAX,
@@ -335,6 +336,8 @@ class Gate:
     def _edit(self, policy: Policy | None, patch: Patch | None, is_founding: bool = False) -> None:
         """Only a worker that must read series whose past it has not seen starts a new session."""
         old, memory, output = self.world, self.memory, self._output
+        if patch:
+            check_tenants(memory.controls.setting("actuator"), None, any(t.by_label for t in patch.tenants))
         if policy:
             self.world = old.with_policy(policy)
             if not is_founding:

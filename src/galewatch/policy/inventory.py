@@ -24,7 +24,7 @@ class Host(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
 class Tenant(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     id: Id
     by_label: bool = False
-    """It was found by a label of Kubernetes namespaces, so its id need not be a namespace's name."""
+    """A label gave it to Kubernetes namespaces, so its id need not be a namespace's name."""
 
 
 class Service(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
