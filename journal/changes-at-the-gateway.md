@@ -21,7 +21,7 @@ not kept. The cause is not established, and the busy host is the likeliest.
 
 A burst would cap a sender that awaits each answer at 25 changes a second. A gateway cannot tell such a sender from many by
 its rate, so it tries: after a wait that nobody joined, it does not wait for a second. Bursts form at one gateway, so senders
-that spread 100 a second over all five gain little.
+that spread 100 a second over all five gain little. For that reason they were [later replaced](cost-of-a-change.md).
 
 Not tried: several changes in one record. It would save the gate's step for each, but changes would share a position, and the
 log would no longer show their order by position alone.
