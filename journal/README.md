@@ -39,7 +39,8 @@ services, and the *reference world* is that fleet under the default policy.
 |---|---|---|---|
 | [A topology in place](topology-in-place.md) | Reuse series numbers only between epochs | A change takes 55 µs, not 0.33 s | A pause of 100 to 180 ms every 21,000 moves |
 | [Following changes](following-changes.md) | Edit the fold in place, and feed workers the edits that the gate accepted | A change takes back no other vote | 0.3 s whenever the catalog grows |
-| [Changes at the gateway](changes-at-the-gateway.md) | Log changes in bursts, and learn names lazily | At 100 a second, 1.37 cores and not 1.60 | Acknowledgement p99 from 29 ms to 66 |
+| [Changes at the gateway](changes-at-the-gateway.md) | Learn names lazily, and log changes in bursts, which the next entry replaced | At 100 a second, 1.37 cores and not 1.60 | Acknowledgement p99 from 29 ms to 66 |
+| [What a change costs](cost-of-a-change.md) | A stream of changes waits for the gate's next pass | At 100 a second, 3.07 cores and not 3.35 | Still 40% above a still fleet, against a goal of 10% |
 | [Discovery](discovery.md) | One follower at a time, fenced by a record in the log | The inventory never goes back, whatever the clocks | A takeover takes 17.6 s with 100,000 pods |
 
 ## Deciding
