@@ -58,3 +58,20 @@ series that ever fired. They are now dropped 15 minutes after it clears.
 streams showed otherwise: a late sample that breaks the newest run uncovers one that C has dropped. The fold then gives an
 older date, which can only delay a repeat, and the test asks for that. States agreed with the model on 70 seeds at each of three
 run lengths, once it too treated a recovery straight after silence as final.
+
+**An edit forgot a failure.** Raising `samples` replays the buffer from "unknown", and a deploy before the longer run was whole
+found nothing failing, so a rollback to a failing version was allowed. Keeping the state "firing" would act on a run that the
+operator had just called too short. So the unknown machine inherits only when the old one fired, which is what a deploy asks, and its
+next whole run ends that.
+
+## A file that is sent twice
+
+Four samples cannot tell every repeat. Rows 81, 5, 6, 7, 8, 82, 83, all of one second, drain a host when they are sent twice: 81 has
+left the buffer, and is not older than what is in it. So do rows that are dated ahead of log time, since they count from their
+arrival. Both follow the contract, which tells repeats among the last few, and I changed neither.
+
+| option | why not |
+|---|---|
+| Drop a sample that is as old as the oldest of the four | A sender that dates a batch with one time would lose all but its first four samples, and a failure with them |
+| Drop one whose `ts` as sent is older than those four | After a fast clock is put right, every true sample is older. That is the fault that the buffer was built to end |
+| A deeper buffer | It moves the limit to a longer file, at 20 bytes a sample for every series |

@@ -37,3 +37,28 @@ without a colon in its name. `scrape_interval_s` covers both.
 An alert that fires again comes with its first `startsAt`, so ordering by `ts` put it before its own resolution. A notification is
 now dated at its arrival. `startsAt` still serves one purpose: an alert that began before a deploy counts as failing before it,
 although `group_wait` delivers it afterwards.
+
+### A late copy of a firing alert
+
+A trial sent "resolved" and then a firing notification with the same `startsAt`, as a slow HA peer might, and the host was
+drained. I left this as it is. That notification is the same as the one from an alert that fires again after Prometheus lost
+touch, which must count. These were weighed, and none was built.
+
+| option | verdict |
+|---|---|
+| Order by `startsAt` and `endsAt` | 0.4.0's fault: a failing host is undrained, and stays so |
+| Ignore it for some seconds after the resolution, or until it is repeated | A true one then waits for `repeat_interval`. If that is longer than `resolved_for_s`, the failing host is undrained meanwhile |
+| Ignore it only if the alert was never seen firing | It passes the trial, but not the case of a peer, where the first firing did arrive |
+
+In that case the host is usually drained already, so the copy delays an undo. The manual states the limit.
+
+## A pause before a run
+
+Counting the gap before a run made a sender that reports each second wait 22 s after any pause of 15. An interval recurs and a
+pause does not, so that gap now counts only up to the longest of the three before it, which is all that the buffer shows.
+
+My test still failed. Gaps of 1, 16 and 1 s also look like a pair with an interval of 17 s, and whole seconds are just what a
+missed scrape leaves. The middle gap is now bounded in the same way, by the one a turn before.
+
+Two limits remain. With under four samples a pause looks like three servers' copies, so the run waits. And four or more
+unlabelled servers that scrape close together now look like a pause, and need `scrape_interval_s`.

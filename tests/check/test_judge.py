@@ -18,7 +18,7 @@ from galewatch.lab.check.record import (
     write_page,
     write_seen,
 )
-from tests.check.scene import INVENTORY, MACHINES, Scene, threshold
+from tests.check.scene import INVENTORY, MACHINES, Scene, edited, threshold
 
 
 def kept(scene):
@@ -102,6 +102,20 @@ def test_after_an_edit_an_action_is_allowed_at_once_and_owed_only_after_a_new_ru
     scene.wait(20)
     scene.hardware("h5", 8, 8, 8)
     assert [(need.target, need.position) for need in kept(scene).needs] == [("h5", scene.head - 1)]
+
+
+@pytest.mark.parametrize(("value", "missed"), [(0.1, 0), (0, 1)])
+def test_no_rollback_is_owed_to_a_version_that_was_failing_when_runs_were_made_longer(value, missed):
+    scene = Scene()
+    scene.errors("h0", "h1", value=value)
+    scene.configure(policy=edited("conditions", "service_errors", samples=5))
+    scene.deploy("v2")
+    scene.errors("h0", "h1")
+    scene.errors("h0", "h1")
+    scene.wait(20)
+    verdict = scene.judge()
+    assert [need.kind for need in verdict.missed] == ["rollback_deploy"] * missed
+    assert [violation.check for violation in verdict.violations] == ["NEED_DECIDED"] * missed
 
 
 def test_a_host_that_leaves_and_returns_is_a_new_one():

@@ -65,8 +65,8 @@ def test_bad_samples_on_both_sides_of_an_edit_are_one_failure_before_a_deploy():
     assert stage.release().failing_before == ("service_errors",)
 
 
-@pytest.mark.parametrize(("before", "after", "further"), [(5, 3, 0), (3, 5, 2)])
-def test_a_failure_before_a_deploy_is_judged_by_the_run_length_then_in_force(before, after, further):
+@pytest.mark.parametrize(("before", "after", "further"), [(5, 3, 0), (3, 5, 0), (3, 5, 1), (3, 5, 2)])
+def test_a_failure_before_a_deploy_outlasts_a_change_of_run_length(before, after, further):
     def policy(samples):
         return edited(("reset_by_deploy:", f"samples: {samples}, reset_by_deploy:"))
 
@@ -76,6 +76,35 @@ def test_a_failure_before_a_deploy_is_judged_by_the_run_length_then_in_force(bef
     stage.errors(*[0.5] * further)
     stage.deploy("v2")
     assert stage.release().failing_before == ("service_errors",)
+
+
+@pytest.mark.parametrize(
+    ("before", "threshold", "after", "failing"),
+    [
+        ([0.5] * 3, 0.05, [0] * 4, True),
+        ([0.5] * 3, 0.05, [0] * 5, False),
+        ([0.5] * 3 + [0.03] * 9, 0.05, [0.03] * 9, True),
+        ([0.5] * 3, 0.1, [], True),
+        ([0.5] * 3, 0.9, [], False),
+        ([0.5] * 2, 0.05, [0.5], False),
+        ([0.5] * 3 + [0] * 3, 0.05, [0.5], False),
+    ],
+)
+def test_a_failure_that_edits_leave_unknown_counts_against_its_version_until_a_run_settles_it(
+    before, threshold, after, failing
+):
+    stage = Stage()
+    stage.errors(*before)
+    for samples in 6, 5:
+        longer = "reset_by_deploy:", f"samples: {samples}, reset_by_deploy:"
+        stage.edit(edited(longer, ("above: 0.05", f"above: {threshold}")))
+    stage.restart()
+    stage.errors(*after)
+    assert stage.state(condition="service_errors") != "firing"
+    stage.deploy("v2")
+    assert bool(stage.release().failing_before) == failing
+    stage.deploy("v3", gap_s=1000)
+    assert not stage.release().failing_before
 
 
 @pytest.mark.parametrize("failing", [["h0"], ["h0", "h1"]])

@@ -122,6 +122,37 @@ def test_a_server_with_a_replica_label_may_miss_scrapes():
     assert stage.state() == "firing"
 
 
+@pytest.mark.parametrize("pause_s", [3, 15, 100])
+def test_a_pause_before_a_run_does_not_delay_it(pause_s):
+    stage = Stage()
+    stage.hardware(0, 0, 0, 0, variant=SDA)
+    for value, was, state in (50, "clear", "firing"), (0, "firing", "clear"), (50, "clear", "firing"):
+        stage.time += pause_s
+        stage.hardware(value, value, variant=SDA)
+        assert stage.state() == was
+        stage.hardware(value, variant=SDA)
+        assert stage.state() == state
+        stage.hardware(*[value] * 9, variant=SDA)
+
+
+def test_a_long_gap_that_recurs_is_the_interval_and_no_pause():
+    stage, states = Stage(), []
+    for value in *[0] * 5, *[50] * 5, 0, 0, 0:
+        for gap_s in 13, 1, 1:
+            stage.hardware(value, variant=SDA, gap_s=gap_s)
+        states.append(stage.state())
+    assert states == ["clear"] * 7 + ["firing"] * 5 + ["clear"]
+
+
+def test_a_pair_that_has_missed_a_scrape_still_needs_three():
+    stage, states = Stage(), []
+    for value, pause_s in (0, 0), (0, 0), (0, 0), (50, 15), (50, 0), (50, 0):
+        for gap_s in 9 + pause_s, 6:
+            stage.hardware(value, variant=SDA, gap_s=gap_s)
+        states.append(stage.state())
+    assert states[-3:] == ["clear", "clear", "firing"]
+
+
 def test_a_lone_server_with_jitter_needs_no_fourth_scrape():
     stage = Stage()
     for value, gap_s in (0, 5), (50, 5.5), (50, 4), (50, 6):

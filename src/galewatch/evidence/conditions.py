@@ -56,7 +56,8 @@ class Machine(msgspec.Struct, array_like=True, gc=False):
     dated: float = -math.inf
     """The `ts` at which the newest whole run that agrees with the state began."""
     fired: tuple[float, float] = math.inf, math.inf
-    """From which `ts` to which it last fired. A deploy's late notice asks."""
+    """From which `ts` to which it last fired. A deploy's notice asks. An edit that leaves the state unknown
+    does not end it."""
     reset: Moment = LONG_AGO
     last_ts: float = -math.inf
     owed: int = 0
@@ -73,8 +74,12 @@ class Machine(msgspec.Struct, array_like=True, gc=False):
     pair_interval_s: float = 0.0
     """If two servers have taken turns in it."""
 
-    gaps_s: tuple[float, float] = 0.0, 0.0
-    """The two before the newest sample, whichever way those led."""
+    gaps_s: tuple[float, float, float] = math.inf, math.inf, math.inf
+    """Between the last four samples, whichever way those led. Infinite where there was no sample."""
+
+    @property
+    def has_yet_to_clear(self) -> bool:
+        return self.fired[0] < self.fired[1] == math.inf
 
     @property
     def toward(self) -> State | None:
@@ -110,8 +115,8 @@ class Machine(msgspec.Struct, array_like=True, gc=False):
 
     def _take(self, ts: float, at: int, value: float, rules: Rules, position: int) -> None:
         condition, gap_s, self.last_ts = rules.condition, ts - self.last_ts, ts
-        pair_s = _interval_of_pair(*self.gaps_s, gap_s) if rules.scrape_s == 0 else 0.0
-        self.gaps_s = self.gaps_s[1], gap_s if gap_s < math.inf else 0.0
+        earlier_gaps_s, self.gaps_s = self.gaps_s, (self.gaps_s[1], self.gaps_s[2], gap_s)
+        pair_s = _interval_of_pair(*earlier_gaps_s, gap_s) if rules.scrape_s == 0 else 0.0
         leads = leads_to(condition, value)
         if leads is None:
             self.end_run()
@@ -126,7 +131,8 @@ class Machine(msgspec.Struct, array_like=True, gc=False):
             self.pair_interval_s = max(self.pair_interval_s, pair_s)
         else:
             self.leads, self.times, self.first_ts, self.positions = leads, (ts,), ts, (at, at)
-            self.longest_gap_s = min(gap_s, USUAL_SCRAPE_S) if gap_s < math.inf else 0.0
+            # An interval recurs, and a pause does not.
+            self.longest_gap_s = min(gap_s, max(earlier_gaps_s), USUAL_SCRAPE_S) if gap_s < math.inf else 0.0
             self.pair_interval_s = 0.0
         if leads is not self.state and len(self.times) == length and self._spans_enough(rules):
             self._become(leads, ts)
@@ -156,21 +162,24 @@ class Machine(msgspec.Struct, array_like=True, gc=False):
     def _become(self, state: State, ts: float) -> None:
         if state is FIRING:
             self.fired = ts, math.inf
-        elif self.state is FIRING:
+        elif self.has_yet_to_clear:
             self.fired = self.fired[0], ts
         self.state = state
 
 
-def _interval_of_pair(first_s: float, second_s: float, third_s: float) -> float:
+def _interval_of_pair(before_s: float, first_s: float, second_s: float, third_s: float) -> float:
     """The scrape interval, if three gaps in a row are those of two servers that take turns. Otherwise 0.
 
     Each server keeps its own phase to within milliseconds, so the gaps alternate, and two of them add up to
-    the interval, which is in whole seconds. One server's jitter does not look like that.
+    the interval, which is in whole seconds. One server's jitter does not look like that. A missed
+    scrape does, so the middle gap counts as no longer than the one in its place a turn before.
     """
+    second_s = min(second_s, before_s)
     interval_s = second_s + third_s
     repeats = first_s > 0 and abs(first_s - third_s) <= PHASE_JITTER_S
     alternates = repeats and abs(second_s - third_s) > 2 * PHASE_JITTER_S
-    return interval_s if alternates and abs(math.remainder(interval_s, 1)) <= PHASE_JITTER_S else 0.0
+    is_whole = interval_s < math.inf and abs(math.remainder(interval_s, 1)) <= PHASE_JITTER_S
+    return interval_s if alternates and is_whole else 0.0
 
 
 def leads_to(condition: Condition, value: float) -> State | None:

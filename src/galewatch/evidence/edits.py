@@ -57,10 +57,24 @@ def carry_tracks(old: Tracks, new: Tracks, stays: NDArray[np.bool_], position: i
                 for name, condition in changed.items():
                     if name in track.cells or not _is_plainly_clear(new.table.rows["value"][row], condition):
                         reset = max(new.rules(series, row, condition).resets, default=LONG_AGO)
-                        unknown = Machine(UNKNOWN, reset=reset)
+                        was_failing = _failure(before, track, condition, new.table.samples(row)[1][-1])
+                        unknown = Machine(UNKNOWN, was_failing.proof, fired=was_failing.fired, reset=reset)
                         cells[name] = Cell(unknown, unknown, position, position)
                 new.work_out(series, row, Track(track.variant, cells, track.positions), position, {})
     return afresh
+
+
+def _failure(before: Policy, track: Track, condition: Condition, newest: float) -> Machine:
+    """The machine that was firing, unless the new threshold excuses its samples. Otherwise a blank one.
+
+    Until a run settles the new condition, that failure supports no action. But a deploy must still find that
+    the version which it replaces was failing.
+    """
+    for name, cell in track.cells.items():
+        is_still_bad = before.conditions[name].fires == condition.fires or condition.fires.met_by(newest)
+        if cell.now.has_yet_to_clear and is_still_bad:
+            return cell.now
+    return Machine()
 
 
 def _is_plainly_clear(values: NDArray[np.float64], condition: Condition) -> NDArray[np.bool_]:

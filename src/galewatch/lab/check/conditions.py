@@ -137,6 +137,8 @@ class Fold:
         self._readings = [_Reading()]
         """Before the first thing that happened, and after each."""
         self._doubts, self._doubted_at = _NO_DOUBT, 0
+        self._fired_before_edit = False
+        """While its doubts last, a deploy may find the series failing as an earlier definition did."""
         self._predecessor: Fold | None = None
         self._doubts_at: dict[int, int] = {}
         """What they were at each deploy's notice."""
@@ -160,7 +162,7 @@ class Fold:
 
     def note_deploy(self, position: int, date: float, late: bool, surely_resets: bool) -> None:
         """`late` is for a notice that is older than the last few samples."""
-        self._doubts_at[position] = self._doubts
+        self._doubts_at[position] = self._doubts | (State.FIRING if self._fired_before_edit else _NO_DOUBT)
         if late and any(each.what == "deploy" and each.date > date for each in self._happened):
             self._doubts_at = dict.fromkeys(self._doubts_at, sum(State))
         if not self.condition.reset_by_deploy:
@@ -193,6 +195,11 @@ class Fold:
         self._predecessor = predecessor
         self._readings[0] = _Reading(State.FIRING, onset=predecessor.onset, borrowed=self.condition.samples)
 
+    def replace(self, earlier: Iterable["Fold"], position: int) -> None:
+        """An edit brings it into force, after those conditions on its signal."""
+        self._fired_before_edit = any(e.possible & State.FIRING or e._fired_before_edit for e in earlier)
+        self.doubt(State.UNKNOWN, position)
+
     def doubt(self, states: int, position: int) -> None:
         self._doubts |= states
         self._doubted_at = position
@@ -208,7 +215,7 @@ class Fold:
             and readings[-1].run >= needed
             and self._first_of_run(len(readings) - 2) > self._doubted_at
         ):
-            self._doubts = _NO_DOUBT
+            self._doubts, self._fired_before_edit = _NO_DOUBT, False
             return True
         return readings[-1].state is not before.state
 

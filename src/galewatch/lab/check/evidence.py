@@ -121,7 +121,9 @@ class Evidence:
             if condition in self._conditions[condition.signal]:
                 block = self._series.blocks[condition.signal, policy.signals[condition.signal].of]
                 for number in filter(self.is_listed, block.numbers):
-                    self.history(number)[0][condition].doubt(State.UNKNOWN, position)
+                    history = self.history(number)[0]
+                    earlier = [history[old] for old in before.conditions.values() if old in history]
+                    history[condition].replace(earlier, position)
 
     def follow(self, touched: Touched, position: int) -> list[Notice]:
         """What has left is forgotten. Returns the notices that were waiting for what has joined."""
