@@ -76,8 +76,8 @@ class Orders:
         self._in_force: dict[object, Ordered] = {}
         self.results: dict[tuple[str, int], str] = {}
         """What executors reported of each action at each position."""
-        self.refused: set[str] = set()
-        """The actions that the target refused. One ends later if another executor was settling it."""
+        self.refused_at: dict[str, int] = {}
+        """Where the target first refused each action. One ends later if another executor was settling it."""
         self._edits = edits
         keys: set[str] = set()
         generation = 0
@@ -106,7 +106,7 @@ class Orders:
                 elif isinstance(step, Result):
                     self.results[step.action, position] = step.outcome
                     if step.outcome == "refused":
-                        self.refused.add(step.action)
+                        self.refused_at.setdefault(step.action, position)
                     if step.outcome in ("void", "unsent"):
                         self._steps[step.action].append((position, step))
 

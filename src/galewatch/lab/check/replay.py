@@ -11,6 +11,7 @@ actions are judged among themselves.
 import enum
 import heapq
 import itertools
+import math
 from collections.abc import Callable, Iterable
 from functools import partial
 
@@ -273,7 +274,8 @@ class Replay:
     def _finish(self, taken: Taken, state: str) -> None:
         world, orders, at = self._world, self._log.orders, (taken.action.id, self._position)
         reported = orders.results.get(at)
-        if state == "failed" and (orders.resolved_as(*at) or taken.action.id in orders.refused):
+        was_refused = reported != "failed" and orders.refused_at.get(at[0], math.inf) <= self._position
+        if state == "failed" and (orders.resolved_as(*at) or was_refused):
             reported = "refused"
         world.finish(
             taken, outcome := reported if reported in ("refused", "overruled") else state, self._time
