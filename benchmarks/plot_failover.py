@@ -1,7 +1,7 @@
 """Plots time to decision through a failover. Needs matplotlib.
 
 galewatch bench leader-killed --keep run
-python benchmarks/plot_failover.py run/record docs/failover.png
+python benchmarks/plot_failover.py run/record failover.png
 """
 
 import json
