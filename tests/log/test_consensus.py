@@ -124,6 +124,20 @@ def test_a_minority_commits_nothing_and_knows_it():
     assert isinstance(stage.answers[write], Declined)
 
 
+def test_an_old_commit_from_a_peer_does_not_make_a_minority_ready_again():
+    stage = Stage.running()
+    _, a, b, *_ = stage.cast
+    others = [name for name in stage.names if name not in (a, b)]
+    stage.partition([a], [b, *others])
+    written = stage.write()
+    stage.until(lambda: stage.members[b].store.commit_index >= written.index)
+    stage.partition([a], [b], others)
+    stage.run(2)
+    stage.partition([a, b], others)
+    stage.until(lambda: stage.members[a].store.commit_index >= written.index, 10)
+    assert not stage.members[a].ready
+
+
 def test_an_append_is_answered_even_if_the_next_leader_commits_it():
     stage = Stage.running()
     a = stage.leader

@@ -109,8 +109,9 @@ class Relay:
             others = [name for name in state.peers if name not in (self._source, state.leader)]
             self._ask(state.rng.choice(others or state.peers))
 
-    def on_relayed(self, sender: str, advanced: bool) -> None:
-        self._state.answered_at = self._state.now
+    def on_relayed(self, sender: str, advanced: bool, behind_s: float) -> None:
+        """A peer's word is only as new as its own. Otherwise two that are cut off keep each other ready."""
+        self._state.answered_at = max(self._state.answered_at, self._state.now - behind_s)
         if advanced and sender == self._source and not self._state.talks_with_leader:
             self._ask(sender)
 
@@ -118,18 +119,17 @@ class Relay:
         self._waiting[follow.sender] = follow.commit
 
     def advance(self) -> None:
-        state, store = self._state, self._state.store
+        state, store, behind_s = self._state, self._state.store, self._state.behind_s
         for name in [name for name, commit in self._waiting.items() if commit < store.commit_index]:
             after = self._waiting.pop(name)
             if after >= store.tail.base_index:
                 entries = store.tail.take(after, store.commit_index, state.settings.window_bytes // 4)
                 previous = store.tail.end_at(after)
-                state.send(
-                    name, Append(state.name, state.term, previous, entries, store.commit_index, relayed=True)
-                )
+                append = Append(state.name, state.term, previous, entries, store.commit_index, True, behind_s)
+                state.send(name, append)
             elif state.now - self._snapshot_sent_at >= state.settings.snapshot_resend_s:
                 self._snapshot_sent_at = state.now
-                state.send(name, Install(state.name, state.term, store.snapshot, relayed=True))
+                state.send(name, Install(state.name, state.term, store.snapshot, True, behind_s))
 
     def _ask(self, name: str) -> None:
         state = self._state

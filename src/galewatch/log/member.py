@@ -255,8 +255,8 @@ class Member:
             follower.on_install(message)
         elif follower.on_heartbeat(message):
             self._reply_to_heartbeat(message.sender, message.round)
-        if relayed:
-            self._relay.on_relayed(message.sender, self.store.commit_index > commit_index)
+        if relayed and not isinstance(message, messages.Heartbeat):
+            self._relay.on_relayed(message.sender, self.store.commit_index > commit_index, message.behind_s)
 
     def _reply_to_heartbeat(self, to: str, answered: int) -> None:
         state = self.state

@@ -70,11 +70,14 @@ class Append(_Message, frozen=True):
     commit: int
     relayed: bool = False
     """Committed entries, passed on by a member that is not acting as the leader."""
+    behind_s: float = 0
+    """If they are relayed: how long ago their sender last knew that it was keeping up."""
 
 
 class Install(_Message, frozen=True):
     snapshot: bytes
     relayed: bool = False
+    behind_s: float = 0
 
 
 class Accepted(_Message, frozen=True):

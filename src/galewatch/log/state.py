@@ -88,8 +88,12 @@ class State:
         return self.hears_leader and self.heard_by_leader
 
     @property
+    def behind_s(self) -> float:
+        return self.now - min(self.kept_up_at, self.answered_at)
+
+    @property
     def keeping_up(self) -> bool:
-        return self.now - min(self.kept_up_at, self.answered_at) < self.settings.ready_s
+        return self.behind_s < self.settings.ready_s
 
     def is_majority(self, names: set[str]) -> bool:
         members = self.members

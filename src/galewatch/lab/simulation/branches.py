@@ -26,7 +26,7 @@ _BRANCHES: list[tuple[object, str, str, Condition | None]] = [
     (Findings, "suspect", "log: a disk was found in doubt", lambda _, doubt: "empty" not in doubt),
     (Rejoin, "_start_over", "log: a rejoin started over", None),
     (Rejoin, "_admit", "log: members in doubt voted", lambda rejoin, *_: rejoin._votes_in_doubt),
-    (Relay, "on_relayed", "log: entries came through a peer", lambda _, sender, advanced: advanced),
+    (Relay, "on_relayed", "log: entries came through a peer", lambda _, sender, advanced, __: advanced),
     (Leader, "_replicate", "log: a read came while events flowed", lambda _, flowing, read: flowing and read),
     (
         Store,
