@@ -80,3 +80,10 @@ that a run of six samples was dated by its last four.
 - A relapse under a veto no longer pages. That page had four known faults, none of its 19 firings in the last audit was a relapse,
   and the veto is now listed with the holds.
 - An action whose evidence turned is cancelled at once, so a person's later `cancel` finds nothing and casts no veto. `hold --kind` does.
+
+## A pause that the last benchmark found
+
+Every run had one pause of 0.5 to 1 s, which made machines unready. I guessed at the seal's snapshot, and then at the shared disk. A
+profile showed recounts, and a snapshot showed why: with no feedback, the partition keeps a level for the undo of every host and
+tenant. All 12,000 begin unheard, and all were read again in the same step, 60 s after founding. A fleet that never reports that
+signal would have paused every minute. Each target now waits its own time.

@@ -4,6 +4,7 @@ Events only mark needs as due. Levels are worked out at steps, one for each cont
 not depend on how many entries arrive together.
 """
 
+import zlib
 from collections.abc import Iterable
 
 import msgspec
@@ -30,6 +31,11 @@ RUN_EVERY_S = 1.0
 SUMMARY_CHARACTERS_MAX = 500
 
 _NO_POLL = Poll()
+
+
+def _proof_wait_s(need: Need) -> float:
+    """Each target has its own. A whole fleet begins unheard, and must not be read again in one step."""
+    return PROOF_EVERY_S * (1 - zlib.crc32(need.target.encode()) / 2**33)
 
 
 class PartitionState(msgspec.Struct):
@@ -227,7 +233,7 @@ class Partition:
                 self.seen.next_silence(one, time) for _, series, _ in brief.premises for one in series
             )
             if not level.symptoms and premises.awaits_proof(need, self.seen, time):
-                changes.append(time + PROOF_EVERY_S)
+                changes.append(time + _proof_wait_s(need))
         if level.repeats or awaits_run:
             changes.append(time + RUN_EVERY_S)
         wake_at = soonest(time, *changes)
