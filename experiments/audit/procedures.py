@@ -101,6 +101,11 @@ async def old_members(lab):
     lab.start("n1", "n2", "n3")
     await asyncio.sleep(12)
     await lab.resume(since, "old members are back")
+    await lab.stop(*lab.running, kill=True)
+    since = await lab.recover(
+        f"--data n6/data/n6 --data n7/data/n7 --data n4/data/n4 {lab.nodes(FIVE, 0)}", True
+    )
+    await lab.resume(since, "old machines used again")
 
 
 async def take_backup(lab, name):
@@ -138,6 +143,43 @@ async def shut_out(lab):
     await lab.resume(since, "shut out")
     await asyncio.sleep(5)
     await lab.stop(*FIVE, kill=True)
+
+
+async def archive(lab):
+    """With most of the log in an archive: a new disk, a moved archive, and two restores from one backup."""
+    await usual(lab)
+    await lab.sh("mkdir one two && galewatch settings set archive $PWD/one -c DIR")
+    await lab.recorder.pad(400)
+    await asyncio.sleep(10)
+    lab.expect(any(lab.data("n1").glob("log/*.archived")), "segments have left the disks")
+    await lab.stop("n1")
+    await lab.sh("rm -r n1/data/n1 && mkdir n1/data/n1")
+    lab.start("n1")
+    await lab.ready()
+    await lab.sh("galewatch settings set archive $PWD/two -c DIR")
+    await take_backup(lab, "n1")
+    for _ in range(2):
+        await lab.stop(*FIVE, kill=True)
+        await lab.resume(await lab.recover("--data BACKUP"), "restored")
+        await lab.recorder.pad(300)
+
+
+async def wrong_address(lab):
+    """Replacing the leader's machine: at a wrong address first, interrupted, and then at the right one."""
+    await usual(lab, 70)
+    old = (await lab.status("n1"))["leader"]
+    await lab.sh(f"cd DIR && timeout 6 galewatch machine replace {old} {lab.address('n7', 6)}", check=False)
+    line = f"cd DIR && galewatch machine replace {old} {lab.address('n7', 5)}"
+    replacing = asyncio.create_task(lab.sh(line))
+    await asyncio.sleep(5)
+    await lab.install("n7")
+    lab.start("n7")
+    await asyncio.wait_for(replacing, 120)
+    await lab.ready()
+    await lab.stop(*lab.running, kill=True)  # Before the others have new bundles.
+    lab.start(*lab.recorder.machines())
+    await lab.ready()
+    await lab.acts()
 
 
 async def copies(lab):
