@@ -73,7 +73,9 @@ def once(of):
         if before and before["fence"] >= call["fence"]:
             yield "P2 fence did not rise", call
         if before and before["id"] in acts and before["kind"] == call["kind"] != "rollback_deploy":
-            yield "P2 done again under a new id", (before, call)
+            removals = (row["time"] for row in of["removed"] if row["target"] == call["target"])
+            if not any(before["fence"] <= 1000 * time <= call["fence"] for time in removals):
+                yield "P2 done again under a new id", (before, call)
         newest[call["target"]] = call
         for ban in of["ban"]:
             if ban["start"] < call["at"] < ban["end"] and ban["actuator"] in (None, call["actuator"]):

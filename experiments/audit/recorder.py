@@ -187,6 +187,10 @@ class Recorder:
                     lines=[(e["position"], digest(e), e["time"]) for e in wanted],
                     marks=[(e["position"], digest(e["event"])) for e in marks if e["type"] == "event"],
                 )
+                for entry in (json.loads(line) for line in lines if b'"remove"' in line):
+                    for ids in ((entry.get("patch") or {}).get("remove") or {}).values():
+                        for target in ids:
+                            self.note("removed", target=target, time=entry["time"])
                 at += len(lines)
 
     async def close(self):
