@@ -19,9 +19,10 @@ def declare(rows, theirs):
     """Tells the product's checker of our batches, which it would otherwise call extra."""
     batches = []
     for row in (row for row in rows if row["type"] == "batch"):
-        answer = Answer("n1", row["sent"], row["at"], 200, row["first"], row["count"])
+        *failed, last = row["tries"]
+        answers = [*(Answer(*each) for each in failed), Answer(*last, row["first"], row["count"])]
         digest = batch_digest(row["body"].encode())
-        batches.append(Batch(row["producer"], row["seq"], row["sent"], row["count"], digest, [answer]))
+        batches.append(Batch(row["producer"], row["seq"], row["sent"], row["count"], digest, answers))
     write_seen(theirs, "audit", batches)
 
 

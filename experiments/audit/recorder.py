@@ -116,15 +116,18 @@ class Recorder:
         name, seq = os.urandom(4).hex(), 1
         for events in batches:
             body, sent, status = "\n".join(map(json.dumps, events)), time.time(), 0
+            tries = []
             while status != 200:
-                status, text = await self.call(f"/v1/events?producer={name}&seq={seq}", body)
+                machine, asked = random.choice(self.machines()), time.time()
+                status, text = await self.call(f"/v1/events?producer={name}&seq={seq}", body, machine)
+                tries.append((machine, asked, time.time(), status))
                 if status == 409:  # After a restore, as the manual says.
                     self.note("renamed", producer=name)
                     name, seq = os.urandom(4).hex(), 1
                 await asyncio.sleep(0.02 if status != 200 else 0)
             answer = json.loads(text)
             marks = [digest(e) for e in events if e["signal"] == "audit"]
-            answer["body"] = body if len(body) < 5000 else None
+            answer |= {"body": body if len(body) < 5000 else None, "tries": tries}
             self.note("batch", sent=sent, producer=name, seq=seq, size=len(events), marks=marks, **answer)
             self.head, seq = answer["first"], seq + 1
             await asyncio.sleep(pause_s)
