@@ -87,3 +87,6 @@ Every run had one pause of 0.5 to 1 s, which made machines unready. I guessed at
 profile showed recounts, and a snapshot showed why: with no feedback, the partition keeps a level for the undo of every host and
 tenant. All 12,000 begin unheard, and all were read again in the same step, 60 s after founding. A fleet that never reports that
 signal would have paused every minute. Each target now waits its own time.
+
+Afterwards machines were always ready, and at 100 changes a second one was acknowledged in 71 to 100 ms at p99, where it had been 570 to 1,050.
+That overstates the gain, since two clusters shared the host and not five. A cluster alone on another host had taken 216 and 393 ms before the fix.
