@@ -17,6 +17,7 @@ FAILED = {
     "the same, in a run that did not replay: a set was ordered by address": (Scope.SYSTEM, [5202]),
     "a disk in doubt trusted its old witness after a failed sync": (Scope.LOG, [341, 2557, 305911, 306223]),
     "gateways waited a minute for a gate without power": (Scope.SYSTEM, [1262, 3241]),
+    "the checker took a resent join for a new session": (Scope.SYSTEM, [60062]),
     "the checker let a refusal after an action had failed give its budget back": (Scope.SYSTEM, [50030]),
     "damage to the newest sealed segment waited for the next seal": (Scope.SYSTEM, [2410]),
     "a segment's copy raced the clean-up after a restart": (Scope.LOG, [1048206]),

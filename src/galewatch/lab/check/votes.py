@@ -33,7 +33,8 @@ class _Ballots:
     def read(self, position: int, note: Join | Report) -> None:
         last = self.last_report.get(note.worker)
         if isinstance(note, Join):
-            self._sessions[note.worker], self._joined_at[note.worker] = note.session, position
+            if note.session != self._sessions.get(note.worker):  # One that was resent begins nothing.
+                self._sessions[note.worker], self._joined_at[note.worker] = note.session, position
         elif note.session == self._sessions.get(note.worker) and not (
             last and last.session == note.session and note.seq <= last.seq
         ):
