@@ -7,105 +7,50 @@ Each control record is one *step*. The partition says which levels the events an
 have changed, and the arbiter hears that, then the record, and then decides whatever has fallen due.
 """
 
-from collections.abc import Callable, Iterable
-from dataclasses import dataclass, field
-from typing import Literal
+from collections.abc import Iterable
 
 import msgspec
 import xxhash
 from msgspec.structs import replace
 
-from galewatch.capture import Parts, capture
-from galewatch.errors import InvalidInput, Refusal
-from galewatch.evidence.observations import OBSERVED_BULK
+from galewatch.capture import Parts
+from galewatch.errors import Refusal
 from galewatch.evidence.retraction import retract
 from galewatch.evidence.samples import Samples
 from galewatch.gate import records
-from galewatch.gate.actions import Act
+from galewatch.gate.answers import Answers
 from galewatch.gate.arbiter import edits
 from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
+from galewatch.gate.checkpoint import Checkpoint, decode
 from galewatch.gate.controls import check_tenants
-from galewatch.gate.decisions import Decision
 from galewatch.gate.memory import (
-    ANSWERS_MAX,
-    KEYS_MAX,
-    PRODUCERS_MAX,
     RETRACTIONS_MAX,
-    Answer,
     Memory,
     Retracted,
-    remember,
 )
+from galewatch.gate.output import Output
 from galewatch.gate.pages import Cause
-from galewatch.gate.partition.partition import Partition, PartitionState
-from galewatch.log import ledger
-from galewatch.log.entries import Batch, Entry, Kind, Refused
-from galewatch.policy.catalog import Naming
+from galewatch.gate.partition.partition import Partition
+from galewatch.log.entries import Entry, Kind
 from galewatch.policy.inventory import Patch
 from galewatch.policy.schema import Policy
-from galewatch.policy.topology import ClosedEpoch
 from galewatch.policy.world import Edit, Need, World
 
 PAGES_EVERY_S = 1.0
 PLACE_EVERY_S = 5.0
 
 
-class Checkpoint(msgspec.Struct, frozen=True):
-    format: Literal[2]
-    world: bytes
-    memory: Memory
-    partition: PartitionState
-    arbiter: ArbiterState
-
-
-_BULK = (
-    *(
-        "world",
-        "memory.requests",
-        "memory.orders",
-        "memory.answers",
-        "memory.producers",
-        "arbiter.targets",
-        "arbiter.cases",
-        "partition.polls",
-    ),
-    *(f"partition.observed.{name}" for name in OBSERVED_BULK),
-)
-"""What a capture encodes later. The fold replaces their items, and never changes one."""
-
-
-@dataclass
-class Output:
-    """What applying some entries changed."""
-
-    samples: list[Samples] = field(default_factory=list)
-    decisions: list[tuple[Decision, bytes, str]] = field(default_factory=list)
-    acts: dict[str, Act] = field(default_factory=dict)
-    targets: set[str] = field(default_factory=set)
-    needs: set[Need] = field(default_factory=set)
-    digests: list[tuple[int, str]] = field(default_factory=list)
-    """For each entry that decided something or changed an action: its index, and the digest after it."""
-    edits: list[Edit] = field(default_factory=list)
-    named: list[tuple[int, list[Naming]]] = field(default_factory=list)
-    """Each new version of the catalog that named slots, with those names."""
-    catalog_reshaped: bool = False
-    """It has grown, begun an epoch or met a new policy, so `named` is not all that happened to it."""
-    closed_catalogs: list[ClosedEpoch] = field(default_factory=list)
-    paged: bool = False
-    ordered: bool = False
-    """Whether the controls, the machines or the policy may have changed. A patch does not set it."""
-
-
 class Gate:
     def __init__(self, checkpoint: bytes | None = None, *, world: World | None = None) -> None:
         """With no checkpoint it stands before the first entry, and may already know a `world`."""
         self._output = Output()
-        saved = msgspec.msgpack.decode(checkpoint, type=Checkpoint) if checkpoint else None
+        saved = decode(checkpoint) if checkpoint else None
         self.memory = saved.memory if saved else Memory()
         self.world, self.clock = (
             World.unpack(saved.world) if saved else world or World.empty(),
             self.memory.clock,
         )
+        self._answers = Answers(self.memory)
         self.partition = Partition(
             self.world, self.clock, self.memory.roster, saved.partition if saved else None
         )
@@ -123,7 +68,7 @@ class Gate:
 
     def capture(self) -> Parts:
         """The checkpoint, to be read on another thread while the gate goes on."""
-        return capture(self._state(), _BULK)
+        return self._state().capture()
 
     def apply(self, entries: Iterable[Entry], samples: Samples | None = None) -> Output:
         """The caller may have read their `samples` already."""
@@ -189,18 +134,14 @@ class Gate:
             case records.Request():
                 self.partition.examine(Need(record.kind, record.target))
             case records.Configure():
-                self._answer(record, lambda: self._configure(record))
+                self._answers.order(record, lambda: self._configure(record))
             case records.Change():
-                try:
-                    answer = self._change(record)
-                except InvalidInput as error:
-                    answer = _refusal(error)
-                remember(self.memory.answers, self.clock.position, answer, ANSWERS_MAX)
+                self._answers.change(record, lambda: self._change(record))
             case records.Enlist():
-                self._answer(record, lambda: self._enlist(record))
+                self._answers.order(record, lambda: self._enlist(record))
             case records.Retract():
                 # Replicas that read the log again know of no keys, so a repeat is applied here too.
-                self._answer(replace(record, key=""), lambda: self._retract(record))
+                self._answers.order(replace(record, key=""), lambda: self._retract(record))
 
     def _tell_arbiter(self, record: records.Record | None) -> None:
         arbiter = self.arbiter
@@ -217,9 +158,9 @@ class Gate:
             case records.Warn():
                 arbiter.pages.warn(Cause(record.key, record.summary, {}))
             case records.Request():
-                self._answer(replace(record, key=""), lambda: self._request(record))
+                self._answers.request(record, lambda: arbiter.requests.decide(record))
             case _ if isinstance(record, records.Control):
-                self._answer(record, lambda: arbiter.orders.obey(record))
+                self._answers.order(record, lambda: arbiter.orders.obey(record))
 
     def _collect(self, entry: Entry) -> None:
         output, arbiter, memory = self._output, self.arbiter, self.memory
@@ -234,10 +175,10 @@ class Gate:
         output.targets |= arbiter.retitled
         output.needs.update(arbiter.cases.asked, self.partition.asked)
         output.paged |= arbiter.pages.changed
-        output.ordered |= arbiter.vetoes.changed
+        output.ordered |= arbiter.vetoes.changed or self._answers.ordered
         for taken in decided, acts, arbiter.retitled, arbiter.cases.asked, self.partition.asked:
             taken.clear()
-        arbiter.pages.changed = arbiter.vetoes.changed = False
+        arbiter.pages.changed = arbiter.vetoes.changed = self._answers.ordered = False
 
     def _do_chores(self) -> None:
         before, now = self.memory.chores_steady, self.clock.steady
@@ -248,37 +189,6 @@ class Gate:
             self.arbiter.pages.review()
 
     # Orders
-
-    def _answer(self, order: records.Order, obey: Callable[[], int | None]) -> None:
-        """An order that has a key takes effect once. Its repeats get the first answer, even a refusal."""
-        memory, position = self.memory, self.clock.position
-        identity = (
-            _hash(replace(order, prefix=None) if isinstance(order, records.Switch) else order)
-            if order.key
-            else 0
-        )
-        if (answer := memory.orders.get(identity)) is None:
-            try:
-                answer = Answer(obey(), position=position)
-            except InvalidInput as error:
-                answer = _refusal(error)
-            if order.key:
-                remember(memory.orders, identity, answer, KEYS_MAX)
-        remember(memory.answers, position, answer, ANSWERS_MAX)
-        self._output.ordered = True
-
-    def _request(self, request: records.Request) -> int:
-        """Its key is used up only by a decision, so one that was stale can be sent again."""
-        content = _hash((request.kind, request.target, request.params, request.override_hold_down))
-        earlier, number = self.memory.requests.get(request.key, (content, 0))
-        if earlier != content:
-            raise Refusal(
-                "conflict", f"the key {request.key!r} was used for another action: decision {number}"
-            )
-        if not number:
-            number = self.arbiter.requests.decide(request)
-            remember(self.memory.requests, request.key, (content, number), KEYS_MAX)
-        return number
 
     def _enlist(self, enlist: records.Enlist) -> None:
         self.memory.roster.enlist(enlist, self.clock)
@@ -293,25 +203,10 @@ class Gate:
 
     # Edits
 
-    def _change(self, change: records.Change) -> Answer:
-        """A producer numbers its changes as it does its batches. One that is refused uses up no number."""
-        producers, name = self.memory.producers, change.producer
-        batch = Batch(1, name, change.seq, xxhash.xxh3_64_intdigest(change.patch))
-        if name is not None and (verdict := ledger.judge(producers.get(name), batch)):
-            if isinstance(verdict, Refused):
-                raise Refusal(verdict.code, verdict.message)
-            return Answer(position=verdict.first)
+    def _change(self, change: records.Change) -> None:
         if change.session and change.session != self.memory.controls.following:
             raise Refusal("stale", "its sender no longer follows the inventory's source")
         self._edit(None, records.unpack_patch(change.patch))
-        if name is not None:
-            remember(
-                producers,
-                name,
-                ledger.extend(producers.pop(name, None), batch, self.clock.position),
-                PRODUCERS_MAX,
-            )
-        return Answer(position=self.clock.position)
 
     def _configure(self, configure: records.Configure) -> None:
         world, memory = self.world, self.memory
@@ -360,11 +255,3 @@ class Gate:
             output.catalog_reshaped |= touched.grew or touched.closed is not None
         output.catalog_reshaped |= policy is not None
         output.edits.append(Edit(self.clock.position, self.clock.time, policy, patch))
-
-
-def _refusal(error: InvalidInput) -> Answer:
-    return Answer(None, error.code if isinstance(error, Refusal) else "invalid", str(error))
-
-
-def _hash(content: object) -> int:
-    return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(content, order="sorted"))

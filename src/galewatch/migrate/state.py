@@ -6,8 +6,9 @@ from msgspec.structs import replace
 from galewatch.gate.arbiter.arbiter import ArbiterState
 from galewatch.gate.arbiter.cases import Case
 from galewatch.gate.arbiter.sequence import Totals
+from galewatch.gate.checkpoint import Checkpoint
 from galewatch.gate.controls import Controls
-from galewatch.gate.gate import Checkpoint, Gate
+from galewatch.gate.gate import Gate
 from galewatch.gate.memory import Memory
 from galewatch.gate.pages import Cause, PageState
 from galewatch.gate.partition.partition import PartitionState

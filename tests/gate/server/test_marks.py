@@ -6,8 +6,8 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from galewatch.gate.gate import Output
 from galewatch.gate.history.rows import History
+from galewatch.gate.output import Output
 from galewatch.gate.server import confirmer
 from galewatch.gate.server.confirmer import Confirmer, Diverged, Restart
 from galewatch.gate.server.fold import Failed, Fold

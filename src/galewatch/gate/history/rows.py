@@ -14,8 +14,8 @@ from operator import attrgetter
 
 import msgspec
 
-from galewatch.gate.gate import Output
 from galewatch.gate.history.files import Files
+from galewatch.gate.output import Output
 
 CHUNK_ROWS = 1024
 _LEVEL = 6

@@ -3,7 +3,8 @@
 from itertools import takewhile
 
 from galewatch.gate import api
-from galewatch.gate.gate import Gate, Output
+from galewatch.gate.gate import Gate
+from galewatch.gate.output import Output
 from galewatch.policy.schema import Target
 
 PATCHED_KEPT = 20_000

@@ -19,7 +19,8 @@ from msgspec.structs import replace
 from galewatch.evidence.premises import Standing
 from galewatch.evidence.samples import PackedSamples, Samples
 from galewatch.gate.api import Question, Update
-from galewatch.gate.gate import Gate, Output
+from galewatch.gate.gate import Gate
+from galewatch.gate.output import Output
 from galewatch.policy.world import Edit, Need, World, split_key
 
 QUEUED_EVENTS_MAX = 2_000_000

@@ -7,8 +7,9 @@ from typing import NamedTuple
 from galewatch.capture import Parts
 from galewatch.evidence.samples import Samples
 from galewatch.gate import records
-from galewatch.gate.gate import Gate, Output
+from galewatch.gate.gate import Gate
 from galewatch.gate.history.rows import History
+from galewatch.gate.output import Output
 from galewatch.gate.server.confirmer import Confirmer, Restart
 from galewatch.log.attestations import Attested, Seal
 from galewatch.log.entries import Entry

@@ -13,9 +13,9 @@ from galewatch.errors import Unavailable
 from galewatch.evidence import passes
 from galewatch.evidence.samples import Samples
 from galewatch.gate import api
-from galewatch.gate.gate import Output
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.repair import Repair
+from galewatch.gate.output import Output
 from galewatch.gate.server.feed import Feeds
 from galewatch.gate.server.fold import Failed, Fold, Pass
 from galewatch.gate.server.sealer import Sealer

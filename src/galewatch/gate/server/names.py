@@ -7,7 +7,8 @@ import numpy as np
 
 from galewatch.errors import Unavailable
 from galewatch.gate import api
-from galewatch.gate.gate import Gate, Output
+from galewatch.gate.gate import Gate
+from galewatch.gate.output import Output
 from galewatch.policy.catalog import Naming
 
 NAMINGS_KEPT = 50_000

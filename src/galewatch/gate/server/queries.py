@@ -13,9 +13,9 @@ import msgspec
 from galewatch.errors import Unavailable
 from galewatch.evidence import passes
 from galewatch.gate import api, work
-from galewatch.gate.gate import Output
 from galewatch.gate.history.reader import Reader
 from galewatch.gate.memory import Answer, Retracted
+from galewatch.gate.output import Output
 from galewatch.gate.overview import overview
 from galewatch.gate.server.aliases import RecentAliases
 from galewatch.gate.server.dispatch import Dispatcher

@@ -15,8 +15,9 @@ import msgspec
 
 from galewatch.cluster.config import Machine
 from galewatch.evidence.samples import Samples
-from galewatch.gate.gate import Gate, Output
+from galewatch.gate.gate import Gate
 from galewatch.gate.history.files import FOLDER as SEALS
+from galewatch.gate.output import Output
 from galewatch.gate.records import reporter
 from galewatch.lab.simulation.disk import Image
 from galewatch.lab.simulation.gates import entries_set_aside

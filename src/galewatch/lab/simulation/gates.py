@@ -11,7 +11,8 @@ from typing import NamedTuple
 from unittest import mock
 
 from galewatch.evidence.samples import Samples
-from galewatch.gate.gate import Gate, Output
+from galewatch.gate.gate import Gate
+from galewatch.gate.output import Output
 from galewatch.gate.records import Report, unpack_record
 from galewatch.gate.server.fold import Fold, Pass
 from galewatch.lab.simulation.process import current
