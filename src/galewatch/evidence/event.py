@@ -9,6 +9,7 @@ from itertools import chain
 from typing import Annotated
 
 import msgspec
+import xxhash
 
 from galewatch.errors import InvalidInput
 from galewatch.native.events import count_lines
@@ -30,6 +31,12 @@ class Event(msgspec.Struct, gc=False, forbid_unknown_fields=True, omit_defaults=
     value: int | float | None = None
     text: str | None = None
     labels: dict[str, str] | None = None
+    instance: str | None = None
+
+
+def pod_number(name: str) -> int:
+    """Tells apart the pods that telemetry names and the inventory does not list. 0 stands for none."""
+    return xxhash.xxh32_intdigest(name.encode()) or 1
 
 
 class _TypedByHand(Event, gc=False):

@@ -1,43 +1,119 @@
-"""The fleet: hosts in racks, tenants, and services that run on hosts. A patch changes some of it."""
+"""The fleet: hosts in racks, tenants, and services with instances on hosts. A patch changes some of it."""
 
 import codecs
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Annotated, TypeVar
 
 import msgspec
+from msgspec import UNSET, Meta, UnsetType
 
 from galewatch.errors import InvalidInput
 from galewatch.policy.schema import Target
 
 INVENTORY_BYTES_MAX = 256 << 20
 
-Id = Annotated[str, msgspec.Meta(min_length=1, max_length=1024)]
+Id = Annotated[str, Meta(min_length=1, max_length=1024)]
+Version = Annotated[str, Meta(max_length=1024)]
+Aliases = Annotated[tuple[Id, ...], Meta(max_length=64)]
+Templates = Annotated[dict[Version, Id], Meta(max_length=1000)]
 
 
-class Host(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
+class _Item(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, forbid_unknown_fields=True):
+    pass
+
+
+class Host(_Item, frozen=True):
     id: Id
     rack: Id
-    aliases: Annotated[tuple[Id, ...], msgspec.Meta(max_length=64)] = ()
+    aliases: Aliases = ()
     """Other names and addresses that telemetry may give it."""
+    ready: bool = True
+    """If not, it is out of service, with all that runs on it."""
+    protected: bool = False
+    """A person is paged in place of the agent's action."""
 
 
-class Tenant(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
+class Tenant(_Item, frozen=True):
     id: Id
     by_label: bool = False
     """A label gave it to Kubernetes namespaces, so its id need not be a namespace's name."""
+    protected: bool = False
 
 
-class Service(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
+class Instance(_Item, frozen=True):
+    id: Id
+    """Unique within its service. The same id on another host is a new instance."""
+    host: Id
+    version: Version | None = None
+    ready: bool = True
+    aliases: Aliases = ()
+    """Its addresses. They are soon reused, so the instance that claimed one last has it."""
+
+
+class Rollout(_Item, frozen=True):
+    """How far the service's present version has come."""
+
+    progress: Annotated[float, Meta(ge=0, lt=1e11)]
+    """The Unix time of its latest progress, until it first completes."""
+    complete: bool = False
+    stalled: bool = False
+    """It is past its progress deadline."""
+
+
+# `hosts` may be left out, and comes before `version`, which may not. So both have a stand-in as a default.
+class _NoHosts(tuple[str, ...]):
+    pass
+
+
+class _NoVersion(str):
+    pass
+
+
+class Service(_Item, frozen=True):
     id: Id
     group: Id
     tenant: Id
-    hosts: tuple[Id, ...]
-    version: Annotated[str, msgspec.Meta(max_length=1024)]
-    depends_on: Annotated[tuple[Id, ...], msgspec.Meta(max_length=1000)] = ()
+    hosts: tuple[Id, ...] = msgspec.field(default_factory=_NoHosts)
+    """Each is one instance with no name or version. With `instances`, it only sums up where they run."""
+    version: Version = msgspec.field(default_factory=_NoVersion)
+    depends_on: Annotated[tuple[Id, ...], Meta(max_length=1000)] = ()
     aliases: dict[Id, Id] = {}
     """What telemetry may call its instances (`namespace/pod`, or `address:port`), each with its host."""
     gone: tuple[Id, ...] = ()
-    """Those of its hosts where it has stopped, which stay listed until a successor joins."""
+    """Those of its `hosts` where its instance is not ready."""
+    instances: tuple[Instance, ...] | None = None
+    protected: bool = False
+    rollout: Rollout | None = None
+    templates: Templates = {}
+    """For each recent version: a digest of the pod template that has that name."""
+    version_by_label: bool = False
+    """Its `version` is only a label of its targets, which a dated notice outranks."""
+
+    def __post_init__(self) -> None:
+        if type(self.version) is _NoVersion:
+            raise ValueError("Object missing required field `version`")
+        if type(self.hosts) is _NoHosts:
+            if self.instances is None:
+                raise ValueError("a service needs `hosts` or `instances`")
+            msgspec.structs.force_setattr(self, "hosts", hosts_of(self.instances))
+
+
+def hosts_of(instances: Iterable[Instance]) -> tuple[str, ...]:
+    return tuple(dict.fromkeys(instance.host for instance in instances))
+
+
+class Update(_Item, frozen=True):
+    """Changes part of a service that lists `instances`, at a cost that does not grow with their number."""
+
+    service: Id
+    instances: tuple[Instance, ...] = ()
+    """Each adds or replaces the one with its id."""
+    remove: tuple[Id, ...] = ()
+    """The ids of instances."""
+    version: Version | UnsetType = UNSET
+    rollout: Rollout | UnsetType | None = UNSET
+    templates: Templates | UnsetType = UNSET
 
 
 class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -59,6 +135,8 @@ class Patch(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     tenants: list[Tenant] = []
     services: list[Service] = []
     remove: Removed = msgspec.field(default_factory=Removed)
+    updates: list[Update] = []
+    """Of services that the rest of the patch does not name."""
 
     def items(self) -> dict[Target, Sequence[Host | Tenant | Service]]:
         return {"host": self.hosts, "tenant": self.tenants, "service": self.services}
@@ -112,10 +190,19 @@ def parse_patch(text: bytes) -> Patch:
     for of, removed in patch.removed().items():
         if both := ids[of].intersection(removed):
             raise InvalidInput(f"inventory: the {of} {min(both)!r} is both given and removed")
+    named = ids["service"].union(patch.remove.services)
+    for number, update in enumerate(patch.updates):
+        place = f"inventory: updates[{number}] ({update.service})"
+        if update.service in named:
+            raise InvalidInput(f"{place}: the patch names this service twice")
+        if twice := _repeated([*(instance.id for instance in update.instances), *set(update.remove)]):
+            raise InvalidInput(f"{place}: it names the instance {twice!r} twice")
+        named.add(update.service)
     return patch
 
 
 def _decode(text: bytes, shape: type[Parsed]) -> Parsed:
+    """No unknown field is skipped, so the decoder never goes deeper than the shape does."""
     if len(text) > INVENTORY_BYTES_MAX:
         raise InvalidInput(f"inventory: larger than the limit of {INVENTORY_BYTES_MAX} bytes")
     if not text.strip():
@@ -134,12 +221,28 @@ def _checked_ids(patch: Patch) -> dict[Target, set[str]]:
             if item.id in seen:
                 raise InvalidInput(f"inventory: {of}s[{number}]: the id {item.id!r} is used twice")
             seen.add(item.id)
-            if isinstance(item, Service) and len(set(item.hosts)) < len(item.hosts):
-                raise InvalidInput(f"inventory: services[{number}] ({item.id}): it lists a host twice")
-            if isinstance(item, Service) and (away := set(item.aliases.values()).difference(item.hosts)):
-                cause = f"an alias is on {min(away)!r}, which is not one of its hosts"
-                raise InvalidInput(f"inventory: services[{number}] ({item.id}): {cause}")
-            if isinstance(item, Service) and item.gone and (away := set(item.gone).difference(item.hosts)):
-                cause = f"it is gone from {min(away)!r}, which is not one of its hosts"
-                raise InvalidInput(f"inventory: services[{number}] ({item.id}): {cause}")
+    for number, service in enumerate(patch.services):
+        for cause in _problems(service):
+            raise InvalidInput(f"inventory: services[{number}] ({service.id}): {cause}")
     return ids
+
+
+def _problems(service: Service) -> Iterator[str]:
+    hosts = set(service.hosts)
+    if len(hosts) < len(service.hosts):
+        yield "it lists a host twice"
+    if service.aliases and (away := set(service.aliases.values()) - hosts):
+        yield f"an alias is on {min(away)!r}, which is not one of its hosts"
+    if service.gone and (away := set(service.gone) - hosts):
+        yield f"it is gone from {min(away)!r}, which is not one of its hosts"
+    if service.instances is not None:
+        if twice := _repeated([instance.id for instance in service.instances]):
+            yield f"it lists the instance {twice!r} twice"
+        if odd := hosts.symmetric_difference(instance.host for instance in service.instances):
+            yield f"`hosts` and `instances` disagree about {min(odd)!r}. With `instances`, leave `hosts` out"
+        if service.gone:
+            yield "`gone` is for `hosts`. With `instances`, give each its `ready`"
+
+
+def _repeated(ids: list[str]) -> str | None:
+    return Counter(ids).most_common(1)[0][0] if len(set(ids)) < len(ids) else None
