@@ -6,6 +6,7 @@ import msgspec
 
 from galewatch.actuators import kubernetes
 from galewatch.errors import InvalidInput, Refusal
+from galewatch.gate.clock import Moment
 from galewatch.gate.records import (
     Follow,
     Grant,
@@ -31,6 +32,10 @@ class Controls(msgspec.Struct):
     """How many decisions there were when the generation began."""
     settings: dict[SettingName, Setting] = {}
     follower: Follow | None = None
+    source_read: Moment = Moment(0, 0)
+    """When the inventory's source was last read, or was set."""
+    source_notes: bytes = b""
+    """The follower's own, from its last `SourceRead`."""
     stop: Stop | None = None
     holds: dict[str, Hold] = {}
     """By `Hold.name`."""

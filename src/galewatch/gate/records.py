@@ -261,6 +261,14 @@ class Follow(Order, frozen=True):
     """The session that it found silent. If another took over first, this one is refused."""
 
 
+class SourceRead(Order, frozen=True, tag="source_read"):
+    """The follower has just read the inventory's source, and all that it read is in the log."""
+
+    session: str
+    notes: bytes = b""
+    """What the next follower must know. The gate keeps them, and does not read them."""
+
+
 class NewGeneration(Order, frozen=True, tag="generation"):
     """The cluster may have lost entries, or be a copy. It stops until a person resumes it."""
 
@@ -281,7 +289,9 @@ class Revoke(Order, frozen=True):
     name: str
 
 
-Control = Stop | Hold | SetMode | Approve | Resolve | Setting | Follow | NewGeneration | Grant | Revoke
+Control = (
+    Stop | Hold | SetMode | Approve | Resolve | Setting | Follow | SourceRead | NewGeneration | Grant | Revoke
+)
 Record = (
     Join
     | Report

@@ -44,9 +44,15 @@ class Orders:
                 elif order.name == "reasoner":
                     self._memory.roster.end_sessions()  # A worker learns of it when it joins.
                 elif order.name == "inventory":
-                    controls.follower = None
+                    controls.follower, controls.source_notes = None, b""
+                    self._note_source_read()
             case records.Follow():
                 controls.follow(order)
+            case records.SourceRead():
+                if order.session != controls.following:
+                    raise Refusal("stale", "its sender no longer follows the inventory's source")
+                controls.source_notes = order.notes
+                self._note_source_read()
             case records.Approve():
                 self._approve(order)
             case records.Resolve():
@@ -57,6 +63,9 @@ class Orders:
                 controls.grant(order)
             case records.Revoke():
                 controls.revoke(order)
+
+    def _note_source_read(self) -> None:
+        self._controls.source_read = self._clock.now
 
     def _check_setting(self, order: records.Setting) -> None:
         """Here, and not in a gateway, so that two orders that race cannot both pass."""
