@@ -12,7 +12,7 @@ from galewatch.lab.fleet.script import Script
 from galewatch.lab.fleet.workload import Burst, Workload
 from tests.fleet.test_traffic import START, render
 
-STILL = Workload(seed=2, scale=0.02, duration_s=80, incidents_per_s=2, bursts=(Burst(20),))
+STILL = Workload(seed=2, scale=0.02, duration_s=80, incidents_per_s=2, bursts=(Burst(20),), spikes=0)
 
 
 @pytest.mark.parametrize("per_patch", [1, 5])

@@ -94,11 +94,31 @@ def test_actions_become_admissible_exactly_when_the_script_says():
     assert min(answers[answer] for answer in ("act", "hold", "hold_then_act", "nothing", "either")) >= 5
 
 
-def test_a_burst_is_ten_times_the_rate_and_time_never_falls():
+def test_a_burst_is_ten_times_the_rate_and_events_come_in_the_order_of_time():
     times = np.array([event["ts"] for event in run()[1]]) - START
-    assert (np.diff(times) >= 0).all()
+    assert (np.maximum.accumulate(times) - times).max() < 0.1  # The coarse clocks of busy series.
     per_10_s = np.histogram(times, np.arange(0, 61, 10))[0] / 10 / WORKLOAD.event_rate
     assert per_10_s == pytest.approx([1, 1, 1, 10, 1, 1], rel=0.02)
+
+
+@pytest.mark.parametrize("share", [0, 0.01, 0.2])
+def test_healthy_series_are_as_noisy_as_asked_and_never_fire(share):
+    script = Script(Workload(scale=0.05, incidents_per_s=0, spikes=share))
+    events = [json.loads(line) for line in render(script, 1, 40).splitlines()]
+    by_series = defaultdict(list)
+    for event in events:
+        by_series[event.get("service"), event.get("host"), event.get("tenant"), event["signal"]].append(event)
+    levels, repeated = Counter(), 0
+    for (*_, signal), own in by_series.items():
+        high, low = LIMITS[signal]
+        marks = "".join("!" if each["value"] > high else "." if each["value"] < low else "~" for each in own)
+        assert "!!!" not in marks
+        levels.update(marks)
+        repeated += len(own) - len({each["ts"] for each in own})
+    assert levels["!"] / len(events) == pytest.approx(share, rel=0.1)
+    assert levels["~"] / len(events) == pytest.approx(share, rel=0.1)
+    assert sum("text" in event for event in events) / len(events) == pytest.approx(0.01, rel=0.1)
+    assert repeated > 100
 
 
 def test_where_batches_are_cut_does_not_change_the_events():

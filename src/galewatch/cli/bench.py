@@ -30,10 +30,21 @@ from galewatch.lab.check.record import Record
 from galewatch.lab.check.report import render
 from galewatch.lab.check.verdict import Verdict
 from galewatch.lab.fleet.inventory import Fleet
+from galewatch.lab.fleet.workload import SPIKES, SPIKES_MAX
 
 Seed = Annotated[int, Option(min=0, help="Chooses the fleet, its incidents and the reasoner's draws.")]
 Scale = Annotated[float, Option(help="The fleet's size. 1 is 40,000 services and 60,000 events/s.")]
-Churn = Annotated[float, Option(min=0, max=100_000, help="Changes to the inventory, a second.")]
+Churn = Annotated[
+    float | None,
+    Option(min=0, max=100_000, help="Changes to the inventory, a second. Default: 100 by scale."),
+]
+Spikes = Annotated[
+    float, Option(min=0, max=SPIKES_MAX, help="The share of healthy samples past their firing threshold.")
+]
+Program = Annotated[
+    Path | None,
+    Option(exists=True, dir_okay=False, help="Another build's galewatch, whose cluster is run instead."),
+]
 Json = Annotated[Path | None, Option("--json", dir_okay=False, help="Also write the figures to this file.")]
 CORES = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 _REASONING, _REMOTE = "The reasoner", "A cluster that is already running"
@@ -50,7 +61,8 @@ def bench(
         float | None, Option(min=1, help="Events/s offered. Default: by scale, or 6,000,000 for throughput.")
     ] = None,
     storms: Annotated[int | None, Option(min=0, help="How many storms. Default: the scenario's.")] = None,
-    churn: Churn = 0,
+    spikes: Spikes = SPIKES,
+    churn: Churn = None,
     churn_batch: Annotated[int, Option(min=1, max=10_000, help="Changes in each PATCH.")] = 1,
     processes: Annotated[int | None, Option(min=1, max=64, help="Load processes. Default: by rate.")] = None,
     columns: Annotated[bool, Option("--columns", help="Flood with columns, from the Python client.")] = False,
@@ -58,6 +70,7 @@ def bench(
     accept_early: Annotated[bool, Option("--accept-early", help="The mock target answers 202.")] = False,
     keep: Annotated[Path | None, Option(help="Work in this new folder, and keep it.")] = None,
     json: Json = None,
+    program: Program = None,
     reasoner_median: Annotated[float, Option(rich_help_panel=_REASONING)] = REASONER.median_s,
     reasoner_p99: Annotated[float, Option(rich_help_panel=_REASONING)] = REASONER.p99_s,
     reasoner_error: Annotated[float, Option(rich_help_panel=_REASONING)] = REASONER.error,
@@ -91,6 +104,8 @@ def bench(
         raise InvalidInput("--target, --shard, --start-at and --avoid-members need --client")
     if client is not None and reasoner != REASONER:
         raise InvalidInput("a running cluster's reasoner was set by `galewatch init`, and cannot be set here")
+    if client is not None and program:
+        raise InvalidInput("--program starts a cluster of its own: leave out --client")
     if client is not None and scenario.has_faults:
         raise InvalidInput(f"{scenario} stops machines, which needs a local cluster: leave out --client")
     if share.count > 1 and not (start_at and keep):
@@ -106,13 +121,14 @@ def bench(
         changes_per_s=churn,
         changes_per_patch=churn_batch,
         columns=columns,
+        spikes=spikes,
     )
     processes = processes or min(CORES, plan.load_processes(share.count))
     mode = TargetMode(*parse_address(target or "127.0.0.1:0"), settle, accept_early)
     # Not the system's temporary folder: that may be in memory, where a sync costs nothing.
     with workspace(keep, Path.cwd()) as folder:
         if client is None:
-            run_until_signalled(run_local(plan, folder, mode, processes, _say))
+            run_until_signalled(run_local(plan, folder, mode, processes, _say, program))
         else:
             served = mode if target else None
             run_until_signalled(

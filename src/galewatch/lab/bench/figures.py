@@ -78,6 +78,11 @@ class Cost(msgspec.Struct, frozen=True):
     cpu_s_by_process: dict[str, float]
     peak_rss_bytes: int
     disk_bytes_per_event: float | None
+    cores: float
+    """CPU-seconds a second, over all machines."""
+    busiest_thread_share: float
+    busiest_thread: str
+    gauge_s: float | None
 
 
 class Figures(msgspec.Struct, frozen=True):
@@ -119,6 +124,10 @@ def compute(timing: Timing, record: Record, verdict: Verdict) -> Figures:
             usage.cpu_s,
             usage.peak_rss_bytes,
             _share(usage.disk_bytes, verdict.events),
+            sum(usage.cpu_s.values()) / (end - start),
+            usage.busiest_share,
+            usage.busiest_role,
+            usage.gauge_s,
         )
     return Figures(
         format=1,

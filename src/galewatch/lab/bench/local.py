@@ -28,7 +28,9 @@ _USUAL_REASONER = ReasonerSettings()
 class LocalCluster:
     """Leaving the context kills every machine. Each machine's output goes to `NAME.log` beside `folder`."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, program: Path | None = None) -> None:
+        """`program` is another build's `galewatch`, to run in place of this one."""
+        self._galewatch = (str(program),) if program else _GALEWATCH
         self.folder = folder
         self.client = folder / "client.json"
         self.names = [f"n{number + 1}" for number in range(ZONES)]
@@ -69,7 +71,7 @@ class LocalCluster:
             options |= {"--nodes": ZONES, "--base-port": free_ports(ZONES * PORTS_PER_MACHINE)}
         arguments = [str(word) for option in options.items() if option[1] is not None for word in option]
         process = await asyncio.create_subprocess_exec(
-            *_GALEWATCH,
+            *self._galewatch,
             "init",
             self.folder,
             *arguments,
@@ -85,7 +87,7 @@ class LocalCluster:
         """Start a machine, from the cluster's folder or from its own copy."""
         with self._output(name).open("ab") as output:
             self._running[name] = subprocess.Popen(
-                [*_GALEWATCH, "node", folder or self.folder, name],
+                [*self._galewatch, "node", folder or self.folder, name],
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,

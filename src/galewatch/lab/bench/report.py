@@ -43,6 +43,12 @@ def table(figures: Figures) -> Table:
         rows += [
             ("Events a CPU-second", f"{cost.events_per_cpu_s:,.0f}"),
             ("  CPU-seconds", ", ".join(f"{name} {seconds:.0f}" for name, seconds in by_process)),
+            ("  cores", f"{cost.cores:.2f}"),
+            (
+                "Busiest thread",
+                f"{cost.busiest_thread_share:.0%} of its core over 10 s ({cost.busiest_thread})",
+            ),
+            ("Gauge", f"{_number(cost.gauge_s and cost.gauge_s * 1000, '.0f')} ms"),
             ("Peak memory", f"{cost.peak_rss_bytes / 1e6:,.0f} MB a machine"),
             ("Disk", f"{_number(cost.disk_bytes_per_event, '.1f')} bytes an event"),
         ]
@@ -77,6 +83,11 @@ def summary_line(figures: Figures) -> str:
         "rss_mb": _number(cost.peak_rss_bytes / 1e6 if cost else None, ".0f"),
         "leader_changes": figures.leader_changes,
         "change_ack_p99_ms": _number(figures.change_ack.p99 * 1000 if figures.change_ack else None, ".1f"),
+        "late": _number(decided.late_share, ".4f"),
+        "unscripted": decided.unscripted,
+        "cores": _number(cost.cores if cost else None, ".2f"),
+        "busiest_thread": _number(cost.busiest_thread_share if cost else None, ".2f"),
+        "gauge_ms": _number(cost.gauge_s * 1000 if cost and cost.gauge_s else None, ".0f"),
     }
     return " ".join(f"{name}={value}" for name, value in pairs.items())
 

@@ -16,7 +16,7 @@ from galewatch.lab.bench.load import Load
 from galewatch.lab.bench.local import LocalCluster, statuses
 from galewatch.lab.bench.scenarios import REASONER, Plan, inject_faults
 from galewatch.lab.bench.sender import Share
-from galewatch.lab.bench.usage import Usage, disk_bytes, measure
+from galewatch.lab.bench.usage import Usage, disk_bytes, gauge, measure
 from galewatch.lab.check.observe import Observer
 from galewatch.lab.check.record import Run, start_record
 from galewatch.lab.fleet.inventory import Fleet
@@ -63,12 +63,15 @@ class TargetMode(msgspec.Struct, frozen=True):
     accepts_early: bool = False
 
 
-async def run_local(plan: Plan, folder: Path, mode: TargetMode, processes: int, say: Say) -> None:
-    """Start a cluster in `folder`, and write `folder/record`."""
+async def run_local(
+    plan: Plan, folder: Path, mode: TargetMode, processes: int, say: Say, program: Path | None = None
+) -> None:
+    """Start a cluster in `folder`, of this build or of `program`, and write `folder/record`."""
     record, workload = folder / "record", plan.workload
     inventory = Fleet(workload.scale, workload.seed).inventory()
-    cluster = LocalCluster(folder / "cluster")
+    cluster = LocalCluster(folder / "cluster", program)
     start_record(record, Run(1, inventory, "settles" if mode.settles else "cannot_settle", cluster.names))
+    gauge_s = gauge()
     async with MockTarget(record, **msgspec.structs.asdict(mode)) as target, cluster:
         say(f"Starting {ZONES} machines for {len(inventory.services):,} services.")
         await cluster.init(inventory, target.url, plan.reasoner or REASONER)
@@ -93,7 +96,7 @@ async def run_local(plan: Plan, folder: Path, mode: TargetMode, processes: int, 
             )
             say("Reading the log back.")
             await observer.collect()
-    usage.disk_bytes = disk_bytes(cluster)
+    usage.disk_bytes, usage.gauge_s = disk_bytes(cluster), gauge_s
     Timing(1, plan, start, usage).save(record)
 
 

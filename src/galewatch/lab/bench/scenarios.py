@@ -12,7 +12,7 @@ from galewatch.cluster.config import ReasonerSettings
 from galewatch.errors import InvalidInput
 from galewatch.lab.bench.local import LocalCluster
 from galewatch.lab.check.record import Fault, write_seen
-from galewatch.lab.fleet.workload import Burst, Workload
+from galewatch.lab.fleet.workload import CHANGES_PER_S, SPIKES, Burst, Workload
 
 REASONER = ReasonerSettings(error=0.05)
 """The one behind every reported figure."""
@@ -66,10 +66,13 @@ def make_plan(
     events_per_s: float | None = None,
     storms: int | None = None,
     columns: bool = False,
-    changes_per_s: float = 0.0,
+    changes_per_s: float | None = None,
     changes_per_patch: int = 1,
+    spikes: float = SPIKES,
 ) -> Plan:
     flooding = scenario is Scenario.THROUGHPUT
+    if changes_per_s is None:
+        changes_per_s = 0.0 if flooding else CHANGES_PER_S * scale
     if columns and not flooding:
         raise InvalidInput("--columns is for the throughput scenario")
     if changes_per_s and flooding:
@@ -87,6 +90,7 @@ def make_plan(
         bursts=bursts,
         changes_per_s=changes_per_s,
         changes_per_patch=changes_per_patch,
+        spikes=spikes,
     )
     flood_per_s = max(0, (events_per_s or FLOOD_PER_S) - workload.event_rate) if flooding else 0
     return Plan(scenario, workload, reasoner, flood_per_s, columns)

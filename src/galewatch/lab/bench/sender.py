@@ -71,9 +71,12 @@ def producers(job: Job) -> Iterator[Producer | Changer]:
         idle = np.ones(len(owner), np.bool_)
         idle[script.series.subject[list(script.bad)]] = False
         idle[[mark.subject for mark in script.marks]] = False
+        idle[script.fleet.hosts] = False  # Their zeros would repeat, and leave three spikes in a row.
         owner[idle] = paced + rank[idle] % flooders
     for number in job.process.of(job.shard.of(np.unique(owner).tolist())):
-        make_feed = partial(Feed, script, owner == number, number, churn)
+        make_feed = partial(
+            Feed, script, owner == number, number, churn, text=number < paced or not job.columns
+        )
         if number < paced:
             yield Producer(number, job.workload, make_feed, number / paced)
         else:

@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import time
+import timeit
+from collections import defaultdict, deque
 
 import msgspec
 import psutil
@@ -10,6 +12,8 @@ import psutil
 from galewatch.lab.bench.local import LocalCluster
 
 SAMPLE_S = 0.5
+BUSY_WINDOW_S = 10.0
+"""As long as a storm."""
 ROLES = ("log", "gate", "replicas", "executor", "gateway")
 """Each of a machine's processes has one of these words on its command line."""
 
@@ -21,6 +25,15 @@ class Usage(msgspec.Struct):
     """The most that one machine's processes held at once."""
     disk_bytes: int = 0
     """The largest data folder, at the end."""
+    busiest_share: float = 0.0
+    """The most of a core that one thread used, over any `BUSY_WINDOW_S`."""
+    busiest_role: str = ""
+    gauge_s: float | None = None
+
+
+def gauge() -> float:
+    """How fast this host's cores are: up to 0.07 s on ordinary ones, and 0.03 s on fast ones."""
+    return min(timeit.repeat("sum(i*i for i in range(10**6))", number=1, repeat=5))
 
 
 async def measure(cluster: LocalCluster, start: float, end: float) -> Usage:
@@ -28,6 +41,17 @@ async def measure(cluster: LocalCluster, start: float, end: float) -> Usage:
     usage = Usage()
     spent: dict[psutil.Process, float] = {}
     roles: dict[psutil.Process, str] = {}
+    threads: dict[int, deque[tuple[float, float]]] = defaultdict(deque)
+    window_s = min(BUSY_WINDOW_S, (end - start) / 2)
+
+    def watch_threads(process: psutil.Process, role: str) -> None:
+        for thread in process.threads():
+            readings, now, total = threads[thread.id], time.monotonic(), thread.user_time + thread.system_time
+            readings.append((now, total))
+            while now - readings[0][0] >= window_s:
+                then, earlier = readings.popleft()
+                if (share := (total - earlier) / (now - then)) > usage.busiest_share:
+                    usage.busiest_share, usage.busiest_role = share, role
 
     def sample() -> None:
         for pid in [cluster.pid(name) for name in cluster.running]:
@@ -42,6 +66,7 @@ async def measure(cluster: LocalCluster, start: float, end: float) -> Usage:
                     usage.cpu_s[role] = usage.cpu_s.get(role, 0) + total - spent.get(process, 0)
                     spent[process] = total
                     rss += process.memory_info().rss
+                    watch_threads(process, role)
             usage.peak_rss_bytes = max(usage.peak_rss_bytes, rss)
 
     await asyncio.sleep(start - time.time())

@@ -28,7 +28,7 @@ from galewatch.lab.check.observe import Observer
 from galewatch.lab.check.record import Fault, Run, start_record
 from galewatch.lab.fleet.inventory import Fleet
 from galewatch.lab.fleet.target import MockTarget, Quirk
-from galewatch.lab.fleet.workload import Burst, Workload
+from galewatch.lab.fleet.workload import SPIKES, Burst, Workload
 
 PROBE_EVERY_S = 0.25
 OVERLOAD_EVERY_S = 120
@@ -53,12 +53,20 @@ class Plan:
     """Whether a person on call gives orders, answers pages, and edits the policy and the inventory."""
     churn: float = 0.0
     """Changes to the inventory, a second."""
+    spikes: float = SPIKES
 
     @property
     def workload(self) -> Workload:
         starts = range(OVERLOAD_EVERY_S // 2, int(self.duration_s - OVERLOAD_S), OVERLOAD_EVERY_S)
         bursts = tuple(Burst(start, OVERLOAD_S, self.overload) for start in starts)
-        return Workload(self.seed, self.scale, self.duration_s, bursts=bursts, changes_per_s=self.churn)
+        return Workload(
+            self.seed,
+            self.scale,
+            self.duration_s,
+            bursts=bursts,
+            changes_per_s=self.churn,
+            spikes=self.spikes,
+        )
 
     def target(self, host: str = "127.0.0.1", port: int = 0) -> MockTarget:
         # A target that answers 202 can be followed up only by settling.

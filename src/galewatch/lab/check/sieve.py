@@ -1,8 +1,9 @@
 """Drops the samples that can change nothing, in bulk, so that Python steps through only the rest.
 
-A sample is *routine* if it is healthy under every condition that an action rests on, comes in order and in
-time, and repeats none of the last few. One is dropped only deep inside a stretch of routine ones, where its
-series is clear, and has the same last few samples by the time they matter.
+A sample is *unusual* if it may complete a run that fires, or is out of order, late, valueless or a repeat.
+The few before it are kept. So are all after it, until its series has *settled*: it has gone some way with
+nothing unusual, and has just had a whole healthy run. What lies between is dropped. The series is clear
+throughout, whatever lone spikes it has, and has the same last few samples by the time they matter.
 """
 
 from collections.abc import Sequence
@@ -12,7 +13,7 @@ from numpy.typing import NDArray
 
 from galewatch.lab.check.conditions import WINDOW
 from galewatch.lab.check.fleet import Series
-from galewatch.lab.check.policy import Kind, Policy, Premise
+from galewatch.lab.check.policy import Condition, Kind, Policy, Premise
 from galewatch.lab.check.scan import SAMPLE, Samples
 
 _LONG_AGO = 2**40
@@ -23,6 +24,9 @@ class Sieve:
         self.first_heard = np.full(series.count, np.iinfo(np.int64).max)
         """The position of each series' first sample with a value."""
         self._healthy = np.tile([-np.inf, np.inf], (series.count, 1))
+        self._harmless = self._healthy.copy()
+        """The values, bounds included, that count towards no run that fires."""
+        self._fires_after = np.full(series.count, WINDOW)
         self._whole = np.zeros(series.count, np.bool_)
         """The series of which nothing more is dropped."""
         self._silent_after_s = min(policy.unknown_after_s for policy in policies)
@@ -35,25 +39,37 @@ class Sieve:
                     block = slice(numbers.start, numbers.stop)
                     low, high = condition.clears.interval
                     self._healthy[block] = self._healthy[block].clip(low, high)
+                    self._note_firing(block, condition)
                     self._whole[block] |= premise.state == "clear" and not _follows_firing(
                         policy, kind, premise
                     )
                     run = max(run, condition.samples)
-        self._settles_after = 2 * WINDOW + run
-        """So many routine samples end any run and refill the window, even if some prove to be repeats."""
-        self._calm = np.full(series.count, _LONG_AGO)
-        """How many routine samples each series has sent in a row."""
+        self._run, self._settles_after = run, 2 * WINDOW + run
+        """So many samples end any run and refill the window, even if some prove to be repeats."""
+        self._since = {
+            "unusual": np.full(series.count, _LONG_AGO),
+            **{what: np.zeros(series.count, np.int64) for what in ("settled", "harmless", "unhealthy")},
+        }
+        """How many samples each series has sent since the last of each kind."""
         self._recent = np.zeros((series.count, WINDOW), SAMPLE)
         """Each series' last samples, oldest first. Position 0 stands for none."""
         self._kept = [np.empty(0, SAMPLE)]
         self._lapsing = [np.empty(0, np.int64)]
+
+    def _note_firing(self, block: slice, condition: Condition) -> None:
+        low, high = condition.fires.interval
+        harmless = (high, np.inf) if low == -np.inf else (-np.inf, low)
+        self._harmless[block, 0] = self._harmless[block, 0].clip(min=harmless[0])
+        self._harmless[block, 1] = self._harmless[block, 1].clip(max=harmless[1])
+        self._fires_after[block] = self._fires_after[block].clip(max=condition.samples)
 
     def keep_all(self, series: list[int]) -> None:
         self._whole[series] = True
 
     def add(self, samples: Samples, edited: NDArray[np.bool_]) -> None:
         """`edited` marks the series that an edit has touched meanwhile, whose next samples matter too."""
-        self._calm[edited] = 0
+        self._since["unusual"][edited] = 0
+        self._since["settled"][edited] = _LONG_AGO
         valued = ~np.isnan(samples["value"])
         np.minimum.at(self.first_heard, samples["series"][valued], samples["position"][valued])
         # Lay out each series' new samples behind its last few, so that a sample's predecessors are above it.
@@ -74,17 +90,28 @@ class Sieve:
         after_silence = follows & (time[new] - np.minimum(ts, time)[new - 1] > self._silent_after_s)
         self._lapsing += [position[new[irregular]], position[new[after_silence] - 1]]
         healthy = (self._healthy[own, 0] < value[new]) & (value[new] < self._healthy[own, 1])
-        unusual = new[irregular | after_silence | edited[own] | ~healthy]
+        harmless = (self._harmless[own, 0] <= value[new]) & (value[new] <= self._harmless[own, 1])
 
-        # The row of each one's latest unusual sample, which for an earlier page lies above its series' rows.
-        latest = np.full(len(rows), -2 * _LONG_AGO)
-        latest[unusual] = unusual
-        latest = np.maximum.accumulate(latest)[new]
-        first = np.repeat(starts + WINDOW, counts)
-        calm = np.where(latest >= first, new - latest, self._calm[own] + new - first + 1)
-        self._calm[numbers] = calm[np.cumsum(counts) - 1]
+        index, firsts = np.arange(len(new)), np.cumsum(counts) - counts
+        first = np.repeat(firsts, counts)
+
+        def since(what: str, marked: NDArray[np.bool_]) -> NDArray[np.int64]:
+            """For each sample, how far back its series' last marked one is, on this page or before."""
+            latest = np.maximum.accumulate(np.where(marked, index, -1))
+            back = np.where(latest >= first, index - latest, self._since[what][own] + index - first + 1)
+            self._since[what][numbers] = back[firsts + counts - 1]
+            return back
+
+        was_settled = self._since["settled"][numbers] < self._since["unusual"][numbers]
+        may_fire = since("harmless", harmless) >= self._fires_after[own]
+        is_unusual = irregular | after_silence | edited[own] | may_fire
+        unusual, calm = new[is_unusual], since("unusual", is_unusual)
+        settles = (calm >= self._settles_after) & (since("unhealthy", ~healthy) >= self._run)
+        settled = since("settled", settles) < calm
+        settled_before = np.roll(settled, 1)
+        settled_before[firsts] = was_settled
         keep = np.zeros(len(rows), np.bool_)
-        keep[new[calm <= self._settles_after]] = True
+        keep[new[~(settled & settled_before)]] = True
         keep[unusual[:, None] - np.arange(1, WINDOW + 1)] = True
         self._kept.append(rows[keep])
 

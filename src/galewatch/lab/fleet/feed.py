@@ -11,24 +11,31 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.lab.fleet.churn import Churn
+from galewatch.lab.fleet.noise import BUSY_PERIOD_S, COARSE_CLOCK_MS, TEXT_SHARE, Level, Noise
 from galewatch.lab.fleet.script import Mark, Script
 from galewatch.lab.fleet.series import Signal
 from galewatch.lab.fleet.workload import Floats, Ints
 
-_VALUES = {  # The healthy values and the bad ones, as whole numbers, and how many digits follow the point.
-    Signal.HW_ERRORS: (range(1), range(11, 400), 0),
-    Signal.QUOTA_USED: (range(50, 950), range(1_550, 4_000), 3),
-    Signal.ERROR_RATE: (range(150), range(600, 6_000), 4),
-    Signal.LATENCY_MS: (range(150, 2_800), range(5_200, 30_000), 1),
+_VALUES = {  # The values of each `Level`, as whole numbers, and how many digits follow the point.
+    Signal.HW_ERRORS: (range(1), range(1, 11), range(11, 400), 0),
+    Signal.QUOTA_USED: (range(50, 950), range(1_000, 1_501), range(1_550, 4_000), 3),
+    Signal.ERROR_RATE: (range(150), range(200, 501), range(600, 6_000), 4),
+    Signal.LATENCY_MS: (range(150, 2_800), range(3_000, 5_001), range(5_200, 30_000), 1),
 }
 _PALETTES = [
-    [f"{value / 10**digits:.{digits}f}}}\n" for value in values]
-    for *both, digits in _VALUES.values()
-    for values in both
-] + [["}\n"]]
-"""The end of a line. Palette `2 * signal` is healthy, the next is bad, and the last is for marks."""
-_ENDINGS = np.array([ending for palette in _PALETTES for ending in palette], "S8")
-_NUMBERS = np.array([float(ending.rstrip(b"}\n") or "nan") for ending in _ENDINGS])
+    [f"{value / 10**digits:.{digits}f}" for value in values]
+    for *levels, digits in _VALUES.values()
+    for values in levels
+] + [[""]]
+"""Palette `len(Level) * signal + level` has that signal's values. The last is for marks."""
+_VALUE_TEXTS = [value for palette in _PALETTES for value in palette]
+_ENDINGS = np.array(
+    [f"{value}{end}" for end in ("}\n", ',"text":"retrying"}\n') for value in _VALUE_TEXTS], "S"
+)
+"""The ends of lines: every value alone, and then every value with a text."""
+_NUMBERS = np.array([float(value or "nan") for value in _VALUE_TEXTS] * 2)
+_DISTINCT = 8
+"""So many samples of a series in a row differ in value, so that one under a repeated timestamp is no copy."""
 _PALETTE_SIZE = np.array([len(palette) for palette in _PALETTES])
 _PALETTE_START = _PALETTE_SIZE.cumsum() - _PALETTE_SIZE
 _FORMS = {
@@ -46,9 +53,17 @@ class Feed:
     """The events of some subjects, in the order in which they happen. The same calls give the same bytes."""
 
     def __init__(
-        self, script: Script, subjects: NDArray[np.bool_], seed: int, churn: Churn | None = None
+        self,
+        script: Script,
+        subjects: NDArray[np.bool_],
+        seed: int,
+        churn: Churn | None = None,
+        text: bool = True,
     ) -> None:
-        """Its rows are the script's own series, then the churn's stints, then the marks."""
+        """Its rows are the script's own series, then the churn's stints, then the marks.
+
+        Without `text`, no sample has any, as `columns` needs.
+        """
         series, pace = script.series, script.series.pace
         mine = np.flatnonzero(subjects[series.subject])
         stints = [stint for stint in churn.stints if subjects[stint.owner]] if churn else []
@@ -59,8 +74,13 @@ class Feed:
         self._phase = np.concatenate(
             [series.phase[mine], [s.phase for s in stints], pace.beats([m.time_s for m in marks])]
         )
-        palettes = [2 * stint.signal for stint in stints] + [len(_PALETTES) - 1] * len(marks)
-        self._palette = np.concatenate([2 * series.signal[mine], np.array(palettes, np.int64)])
+        signals = [stint.signal for stint in stints] + [len(Signal)] * len(marks)
+        signal = np.concatenate([series.signal[mine], np.array(signals, np.int64)])
+        self._palette, self._is_sample = len(Level) * signal, signal < len(Signal)
+        self._noise, self._text_share = Noise(script.workload.spikes), TEXT_SHARE * text
+        self._keys = self._random.integers(0, 2**64, len(signal), np.uint64)
+        is_busy = (signal >= Signal.ERROR_RATE) & (self._period <= BUSY_PERIOD_S)
+        self._clock_ms = np.where(is_busy, COARSE_CLOCK_MS, 1)
 
         moved_at = churn.moved_at if churn else {}
         starts_s = [0.0] * len(mine) + [stint.start_s for stint in stints] + [0.0] * len(marks)
@@ -76,7 +96,9 @@ class Feed:
             + [_mark_text(script, mark) for mark in marks],
             "S",
         )
-        self._lines = np.zeros(len(texts), [("s", "S16"), ("ms", "S4"), ("text", texts.dtype), ("end", "S8")])
+        self._lines = np.zeros(
+            len(texts), [("s", "S16"), ("ms", "S4"), ("text", texts.dtype), ("end", _ENDINGS.dtype)]
+        )
         self._lines["text"] = texts
 
         # A sample is bad if an odd number of these edges are at or before it.
@@ -109,19 +131,35 @@ class Feed:
         order = beats.argsort()
         rows = np.repeat(due, counts)[order]
 
-        palette = self._palette[rows]
+        return rows, self._endings(rows, samples[order]), beats[order]
+
+    def _endings(self, rows: Ints, samples: Ints) -> Ints:
+        is_sample = self._is_sample[rows]
+        levels = self._noise.levels(self._keys[rows], samples) * is_sample
         scripted = np.flatnonzero(self._scripted[rows])
-        palette[scripted] += (
-            self._edges.searchsorted(rows[scripted] << 32 | samples[order[scripted]], "right") & 1
+        at = rows[scripted] << 32 | samples[scripted]
+        before, bad, after = (self._edges.searchsorted(at + step, "right") % 2 == 1 for step in (-1, 0, 1))
+        # A spike next to a scripted run would lengthen it, and so change the story.
+        levels[scripted[(before | after) & (levels[scripted] == Level.BAD)]] = Level.HEALTHY
+        levels[scripted[bad]] = Level.BAD
+
+        palette = self._palette[rows] + levels
+        size, (shade, text) = _PALETTE_SIZE[palette], self._random.random((len(rows), 2)).T
+        value = (shade * (size // _DISTINCT)).astype(np.int64) * _DISTINCT + samples % _DISTINCT
+        has_text = is_sample & (text < self._text_share)
+        return np.asarray(
+            _PALETTE_START[palette] + np.minimum(value, size - 1) + has_text * len(_VALUE_TEXTS)
         )
-        shade = (self._random.random(len(rows)) * _PALETTE_SIZE[palette]).astype(np.int64)
-        return rows, _PALETTE_START[palette] + shade, beats[order]
+
+    def _stamps_ms(self, rows: Ints, unix_times: Floats) -> Ints:
+        exact = (unix_times * 1000).astype(np.int64)
+        return np.asarray(exact - exact % self._clock_ms[rows])
 
     def render(self, rows: Ints, endings: Ints, unix_times: Floats) -> bytes:
         """Taken events as JSON Lines. `unix_times` must not fall."""
         if not len(rows):
             return b""
-        seconds, milliseconds = np.divmod((unix_times * 1000).astype(np.int64), 1000)
+        seconds, milliseconds = np.divmod(self._stamps_ms(rows, unix_times), 1000)
         openings = np.array([f'{{"ts":{second}' for second in range(seconds[0], seconds[-1] + 1)], "S16")
         lines = self._lines.take(rows)
         lines["s"] = openings.take(seconds - seconds[0])
@@ -131,7 +169,7 @@ class Feed:
 
     def columns(self, rows: Ints, endings: Ints, unix_times: Floats) -> bytes:
         """The events that `render` gives, as rows, times and values, all doubles. Not for marks."""
-        return np.stack([rows, np.floor(unix_times * 1000) / 1000, _NUMBERS.take(endings)]).tobytes()
+        return np.stack([rows, self._stamps_ms(rows, unix_times) / 1000, _NUMBERS.take(endings)]).tobytes()
 
     def names(self) -> list[dict[str, str]]:
         """Each row's series, for a feed without marks."""

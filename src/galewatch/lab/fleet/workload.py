@@ -11,6 +11,9 @@ Ints = NDArray[np.int64]
 
 EVENTS_PER_S = 60_000
 INCIDENTS_PER_S = 10
+CHANGES_PER_S = 100
+SPIKES, SPIKES_MAX = 0.01, 0.35
+"""Drawn independently, and never three in a row, no more than 38% of samples can spike."""
 TAIL_S = 17.0
 """Traffic goes on this long after the run, so that its last actions too get their 15 s under load."""
 
@@ -42,8 +45,12 @@ class Workload(msgspec.Struct, frozen=True):
     changes_per_s: float = 0.0
     """To the inventory. `churn.py` says what they are."""
     changes_per_patch: int = 1
+    spikes: float = SPIKES
+    """The share of healthy samples that are past their firing threshold. `noise.py` has the rest."""
 
     def __post_init__(self) -> None:
+        if not 0 <= self.spikes <= SPIKES_MAX:
+            raise InvalidInput(f"a share of {self.spikes:g} spikes is outside 0 to {SPIKES_MAX:g}")
         free_from = 0.0
         for burst in self.bursts:
             if burst.start_s < free_from or burst.end_s > self.duration_s:
