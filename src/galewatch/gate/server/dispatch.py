@@ -53,7 +53,7 @@ class Dispatcher:
             if index <= after:
                 break
             if group in groups or act.id in held:
-                acts[act.id] = act
+                acts.setdefault(act.id, act)  # The newest change comes first, and may be the action's end.
         return Work(
             index=gate.clock.index,
             position=gate.clock.position,
