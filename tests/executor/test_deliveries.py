@@ -55,7 +55,18 @@ def test_a_page_is_repeated_while_it_stands_and_then_resolved_once():
 
 def test_raising_a_key_again_resolves_the_old_page_and_sends_the_new():
     sent = run(lambda now: [(page(1 if now < 10 else 2, "same"), {})], 20)
-    assert sent == [(0, "page", 1), (10, "page", 2), (10, "resolve", 1)]
+    assert sent == [(0, "page", 1), (10, "page", 2), (11, "resolve", 1)]
+
+
+def test_the_old_page_is_not_resolved_until_the_new_one_is_taken():
+    sent = run(lambda now: [(page(1 if now < 10 else 2, "same"), {})], 100, lambda sent: sent.number == 1)
+    assert "resolve" not in {step for _, step, _ in sent}
+
+
+def test_sending_a_flood_looks_at_each_page_once(monkeypatch):
+    looks, is_due = Counter(), Deliveries._is_due
+    monkeypatch.setattr(Deliveries, "_is_due", lambda *given: looks.update("n") or is_due(*given))
+    assert len(run(lambda now: [(page(number), {}) for number in range(2000)], 1)) == looks["n"] == 2000
 
 
 def test_a_page_that_moves_to_another_machine_is_not_resolved():

@@ -13,6 +13,7 @@ from galewatch.actuators.pager import Page
 REPEAT_EVERY_S = 60.0
 RETRY_MAX_S = 15.0
 SENDS_AT_ONCE = 16
+REQUEUE_EVERY_S = 0.5
 UNLISTED_PATIENCE_S = 60.0
 """After this long with no new listing, a page is sent though another machine may have sent it."""
 
@@ -40,7 +41,10 @@ class Deliveries:
         self._first_repeat_s = REPEAT_EVERY_S * phase
         self._all: dict[tuple[str, int], Delivery] = {}
         self._listed: set[tuple[str, int]] = set()
-        self._listed_at = -math.inf
+        self._listed_at = self._queued_at = -math.inf
+        self._queue: list[Delivery] = []
+        """Those that were due at `_queued_at`, the most urgent last. It saves a search for each send."""
+        self._sending = 0
 
     def show(
         self, page: Page, now: float, *, wait_s: float = 0, taken: bool = False, stands: bool = True
@@ -59,24 +63,31 @@ class Deliveries:
 
     def keep_only_shown(self, now: float, elsewhere: set[int]) -> None:
         """Ends a listing that was true at `now`. What it left out is resolved, or else is `elsewhere`."""
+        awaited = {key for key, number in self._listed if not self._all[key, number].taken}
         for name, delivery in list(self._all.items()):
             if name in self._listed:
                 continue
             if not delivery.taken or delivery.due == math.inf or delivery.page.number in elsewhere:
                 del self._all[name]
-            elif delivery.stands:
+            # A key that was raised again must not look resolved while its new page is on the way.
+            elif delivery.stands and delivery.page.key not in awaited:
                 delivery.stands, delivery.due = False, now
-        self._listed, self._listed_at = set(), now
+        self._listed, self._listed_at, self._queued_at = set(), now, -math.inf
 
     def start(self, now: float) -> list[tuple[Delivery, Step]]:
-        room = SENDS_AT_ONCE - sum(delivery.sending for delivery in self._all.values())
-        due = [d for d in self._all.values() if not d.sending and self._is_due(d, now)]
-        chosen = sorted(due, key=lambda d: (d.taken, d.failures, d.due))[: max(room, 0)]
-        for delivery in chosen:
-            delivery.sending = True
-        return [(delivery, delivery.step) for delivery in chosen]
+        if now - self._queued_at >= REQUEUE_EVERY_S:
+            due = [d for d in self._all.values() if not d.sending and self._is_due(d, now)]
+            self._queue = sorted(due, key=lambda d: (d.taken, d.failures, d.due))[::-1]
+            self._queued_at = now
+        chosen = []
+        while self._queue and self._sending < SENDS_AT_ONCE:
+            delivery = self._queue.pop()
+            delivery.sending, self._sending = True, self._sending + 1
+            chosen.append((delivery, delivery.step))
+        return chosen
 
     def finish(self, delivery: Delivery, step: Step, now: float, *, taken: bool) -> None:
+        self._sending -= 1
         delivery.sending, delivery.taken = False, delivery.taken or taken
         delivery.failures = 0 if taken else delivery.failures + 1
         if not taken:

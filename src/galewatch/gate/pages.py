@@ -2,11 +2,15 @@
 
 A page stands for as long as some *source* (a blocked need, a target, a signal) gives it as a reason, and is
 resolved when none does. A source that joins a standing page raises it again, but ever more rarely, so a
-thousand blocked drains are a few notifications and not a thousand.
+thousand blocked drains are a few notifications and not a thousand. A page about an event has no source, and
+stands for an hour.
+
+A standing page is never dropped. Once `STANDING_MAX` stand, each further cause joins an *overflow page*, of
+which there is one for each first word of a key: `more failed`, `more unknown`.
 """
 
 import heapq
-from collections import Counter
+from collections import defaultdict
 from typing import NamedTuple
 
 import msgspec
@@ -14,7 +18,8 @@ from msgspec.structs import replace
 
 from galewatch.gate.clock import Clock
 
-PAGES_MAX = 4096
+STANDING_MAX = 8192
+RESOLVED_MAX = 4096
 TARGETS_NAMED_MAX = 20
 KEPT_S = 3600.0
 """A resolved page is listed this long. So is one about an event, which nothing resolves."""
@@ -42,12 +47,13 @@ class Cause(NamedTuple):
 
 
 class PageState(msgspec.Struct):
+    """Nothing depends on the order of these dictionaries."""
+
     listed: dict[str, Page] = {}
-    """The most recently raised comes last."""
     sources: dict[str, list[str]] = {}
-    """The keys that each gives."""
+    """The keys that each gives. A list is replaced, never changed."""
     news: dict[str, Cause] = {}
-    """For a standing page, its newest source that nobody has been told of."""
+    """For a standing page, its newest cause that nobody has been told of."""
     raised: int = 0
 
 
@@ -56,86 +62,131 @@ def _target_in(source: str) -> str:
     return source.partition(":" if source.startswith("target ") else "\n")[2]
 
 
+def _overflow_key(key: str) -> str:
+    return f"more {key.partition(' ')[0]}"
+
+
 class Pages:
     def __init__(self, state: PageState, clock: Clock) -> None:
         self._state, self._clock = state, clock
-        self._sources = Counter(key for keys in state.sources.values() for key in keys)
         self.changed = False
+        self._standing = {key for key, page in state.listed.items() if not page.resolved}
+        self._undelivered = {page.number: key for key, page in state.listed.items() if not page.delivered}
+        self._givers = defaultdict[str, set[str]](set)
+        """The sources of each key."""
+        self._overflowed = defaultdict[str, set[str]](set)
+        """For each overflow page, the keys that have a source and no page of their own."""
+        for source, keys in state.sources.items():
+            for key in keys:
+                self._givers[key].add(source)
+                if key not in self._standing:
+                    self._overflowed[_overflow_key(key)].add(key)
 
-    def notify(self, cause: Cause, repeats: int = 0) -> None:
+    def notify(self, cause: Cause) -> None:
         """Raises a page, whether or not its key stands."""
-        state, clock = self._state, self._clock
-        state.raised += 1
-        state.listed.pop(cause.key, None)
-        state.news.pop(cause.key, None)
-        if len(state.listed) >= PAGES_MAX:
-            del state.listed[next(iter(state.listed))]
-        summary, details, others = cause.summary, cause.details, self._sources[cause.key] - 1
-        if others > 0:
-            targets = (_target_in(source) for source, keys in state.sources.items() if cause.key in keys)
-            summary += f" (and {others} more)"
-            details = details | {"targets": ", ".join(heapq.nsmallest(TARGETS_NAMED_MAX, targets))}
-        state.listed[cause.key] = Page(
-            cause.key, summary, details, clock.steady, False, state.raised, clock.time, False, repeats
-        )
-        self.changed = True
+        key, overflow_key = cause.key, _overflow_key(cause.key)
+        if key in self._standing or len(self._standing) < STANDING_MAX:
+            self._raise(cause)
+            self._leave_overflow(key)
+            return
+        if key in self._givers:
+            self._overflowed[overflow_key].add(key)
+        summary = f"Over {STANDING_MAX:,} pages stand, so more like this one share a page: {cause.summary}"
+        shared = Cause(overflow_key, summary, cause.details)
+        if overflow_key in self._standing:
+            self._state.news[overflow_key] = shared
+        else:
+            self._raise(shared)
 
     def warn(self, cause: Cause) -> None:
         """Raises a page, unless its key stands."""
-        if (page := self._state.listed.get(cause.key)) is None or page.resolved:
+        if cause.key not in self._standing:
             self.notify(cause)
 
     def give(self, source: str, causes: list[Cause]) -> None:
         """Replaces all that a source has to say."""
-        state, keys = self._state, [cause.key for cause in causes]
-        before = state.sources.get(source, [])
+        state, by_key = self._state, {cause.key: cause for cause in causes}
+        keys, before = list(by_key), state.sources.get(source, [])
         if keys == before:
             return
         if keys:
             state.sources[source] = keys
         else:
             del state.sources[source]
-        for cause in causes:
-            if cause.key not in before:
-                self._sources[cause.key] += 1
-                page = state.listed.get(cause.key)
-                if page is None or page.resolved:
-                    self.notify(cause)
+        for key, cause in by_key.items():
+            if key not in before:
+                self._givers[key].add(source)
+                if key in self._standing:
+                    state.news[key] = cause
                 else:
-                    state.news[cause.key] = cause
-        for key in before:
-            if key not in keys:
-                self._sources[key] -= 1
-                if not self._sources[key]:
-                    del self._sources[key]
-                    self._resolve(key)
+                    self.notify(cause)
+        for key in set(before).difference(keys):
+            self._givers[key].remove(source)
+            if not self._givers[key]:
+                del self._givers[key]
+                self._resolve(key)
+                self._leave_overflow(key)
 
     def sources(self, prefix: str) -> list[str]:
-        return [source for source in self._state.sources if source.startswith(prefix)]
-
-    def _resolve(self, key: str) -> None:
-        self._state.news.pop(key, None)
-        if page := self._state.listed.get(key):
-            self._state.listed[key] = replace(page, resolved=True, steady=self._clock.steady)
-            self.changed = True
+        return sorted(source for source in self._state.sources if source.startswith(prefix))
 
     def delivered(self, numbers: list[int]) -> None:
-        listed, wanted = self._state.listed, set(numbers)
-        for key, page in listed.items():
-            if page.number in wanted and not page.delivered:
-                listed[key], self.changed = replace(page, delivered=True), True
+        listed = self._state.listed
+        for number in numbers:
+            if (key := self._undelivered.pop(number, None)) is not None:
+                listed[key], self.changed = replace(listed[key], delivered=True), True
 
     def review(self) -> None:
         """Call it about once a second."""
-        state, steady = self._state, self._clock.steady
-        for key, page in list(state.listed.items()):
-            age_s = steady - page.steady
-            if key in state.news:
-                if age_s >= min(AGAIN_FIRST_S * 6 ** min(page.repeats, 8), AGAIN_LAST_S):
-                    self.notify(state.news[key], page.repeats + 1)
-            elif age_s > KEPT_S and page.delivered and key not in self._sources:
-                if page.resolved:
-                    del state.listed[key]
-                    self.changed = True
-                else:
-                    self._resolve(key)
+        listed, news, steady = self._state.listed, self._state.news, self._clock.steady
+        for key in sorted(news):
+            if (page := listed.get(key)) is None:  # 0.5.0 dropped standing pages in a flood.
+                self.notify(news.pop(key))
+            elif steady - page.steady >= min(AGAIN_FIRST_S * 6 ** min(page.repeats, 8), AGAIN_LAST_S):
+                self._raise(news[key], page.repeats + 1)
+        for page in [page for page in listed.values() if page.delivered and steady - page.steady > KEPT_S]:
+            if page.resolved:
+                self._forget(page)
+            elif page.key not in self._givers and page.key not in self._overflowed:
+                self._resolve(page.key)
+        if (surplus := len(listed) - len(self._standing) - RESOLVED_MAX) > 0:
+            resolved = (page for page in listed.values() if page.resolved)
+            for page in heapq.nsmallest(surplus, resolved, lambda p: (not p.delivered, p.steady, p.number)):
+                self._forget(page)
+
+    def _raise(self, cause: Cause, repeats: int = 0) -> None:
+        state, clock, (key, summary, details) = self._state, self._clock, cause
+        keys = self._overflowed.get(key, [key])
+        if len(sources := {source for one in keys for source in self._givers.get(one, ())}) > 1:
+            targets = heapq.nsmallest(TARGETS_NAMED_MAX, map(_target_in, sources))
+            summary += f" (and {len(sources) - 1} more)"
+            details = details | {"targets": ", ".join(targets)}
+        if earlier := state.listed.get(key):
+            self._forget(earlier)
+        state.raised += 1
+        state.news.pop(key, None)
+        state.listed[key] = Page(
+            key, summary, details, clock.steady, False, state.raised, clock.time, False, repeats
+        )
+        self._standing.add(key)
+        self._undelivered[state.raised], self.changed = key, True
+
+    def _leave_overflow(self, key: str) -> None:
+        overflow_key = _overflow_key(key)
+        if key in (keys := self._overflowed.get(overflow_key, set())):
+            keys.remove(key)
+            if not keys:
+                del self._overflowed[overflow_key]
+                self._resolve(overflow_key)
+
+    def _resolve(self, key: str) -> None:
+        if key in self._standing:
+            listed = self._state.listed
+            self._standing.remove(key)
+            self._state.news.pop(key, None)
+            listed[key], self.changed = replace(listed[key], resolved=True, steady=self._clock.steady), True
+
+    def _forget(self, page: Page) -> None:
+        del self._state.listed[page.key]
+        self._undelivered.pop(page.number, None)
+        self.changed = True
