@@ -18,7 +18,7 @@ from botocore.exceptions import BotoCoreError, ClientError
 
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import InvalidInput, Malformed, Unavailable
-from galewatch.log import api, archive
+from galewatch.log import api, archive, object_store
 from galewatch.log.archive import Archive
 from galewatch.log.archive_setting import ArchiveChange, Archives
 from galewatch.log.disk import Folder, read_file
@@ -318,6 +318,21 @@ def test_s3_needs_no_list_permission_and_may_be_under_object_lock(aws_keys):
         disk, local = sealed_by_a_log_of(b"ours")
         bucket.check(["a"])
         assert bucket.fetch(bucket.take(disk, local).object_name) == read_file(disk, local.name)
+        server.shutdown()
+
+
+def test_expired_keys_are_a_failure_of_the_archive_and_renewed_ones_are_found(aws_keys, monkeypatch):
+    monkeypatch.setattr(object_store, "RECONNECT_EVERY_S", 0)
+    monkeypatch.setenv("AWS_CREDENTIAL_EXPIRATION", "2020-01-01T00:00:00Z")
+    with ThreadingHTTPServer(("127.0.0.1", 0), _StrictBucket) as server:
+        server.objects = {}
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        bucket = archive_at(f"http://127.0.0.1:{server.server_port}/evidence")
+        with pytest.raises(Unavailable, match="expired"):
+            bucket.check(["a"])
+        monkeypatch.delenv("AWS_CREDENTIAL_EXPIRATION")
+        bucket.check(["a"])
+        assert len(server.objects) == 1
         server.shutdown()
 
 

@@ -1,6 +1,7 @@
 """The actuators that one executor has open, and whether this machine can use each."""
 
 import asyncio
+import logging
 import math
 import time
 from collections.abc import Iterator
@@ -16,6 +17,8 @@ from galewatch.actuators.open import open_actuator
 from galewatch.errors import InvalidInput
 from galewatch.executor.core import Call
 from galewatch.trouble import Trouble
+
+log = logging.getLogger(__name__)
 
 PROBE_EVERY_S = 1.0
 IDLE_PROBE_EVERY_S = 30.0
@@ -33,6 +36,15 @@ class Target:
         self.failing: tuple[float, float, str] | None = None
         """The first and the last of an unbroken run of useless answers, and the last one's note."""
         self.calls = 0
+        self._surprise = ""
+
+    def surprised_by(self, error: Exception) -> str:
+        """The note for a failure that the actuator did not foresee. Its own text could hold a password."""
+        note = f"calling it raised {type(error).__name__}, which this machine has logged"
+        if note != self._surprise:
+            self._surprise = note
+            log.error("the actuator %s failed", credentials.address_of(self.setting), exc_info=error)
+        return note
 
     def note(self, reply: Reply, now: float) -> None:
         if reply.outcome is Outcome.UNSENT:
@@ -73,12 +85,15 @@ class Targets:
         if target is None or target.actuator is None:
             return Reply(Outcome.UNSENT)
         target.calls += 1
-        if call.verb == "abort":
-            reply = await target.actuator.abort(call.attempt, call.reason)
-        elif call.verb == "settle":
-            reply = await target.actuator.settle(call.attempt)
-        else:
-            reply = await target.actuator.execute(call.attempt)
+        try:
+            if call.verb == "abort":
+                reply = await target.actuator.abort(call.attempt, call.reason)
+            elif call.verb == "settle":
+                reply = await target.actuator.settle(call.attempt)
+            else:
+                reply = await target.actuator.execute(call.attempt)
+        except Exception as error:
+            reply = Reply(Outcome.LOST, target.surprised_by(error))
         target.calls -= 1
         target.note(reply, time.monotonic())
         return reply
@@ -94,14 +109,20 @@ class Targets:
 
     async def _tend(self, target: Target) -> None:
         url = partial(self._url, target.setting)
-        actuator, probed = await asyncio.to_thread(open_actuator, target.setting, url), -math.inf
+        actuator: Actuator | None = None
+        probed = -math.inf
         while target.setting in self._wanted or target.calls:
             if target.unreachable or time.monotonic() - probed >= IDLE_PROBE_EVERY_S:
-                target.unreachable = await actuator.probe()
+                try:
+                    actuator = actuator or await asyncio.to_thread(open_actuator, target.setting, url)
+                    target.unreachable = await actuator.probe()
+                except Exception as error:
+                    target.unreachable = target.surprised_by(error)
                 target.actuator, probed = actuator, time.monotonic()
             await asyncio.sleep(PROBE_EVERY_S)
         del self._targets[target.setting]
-        await actuator.close()
+        if actuator:
+            await actuator.close()
 
     def _url(self, setting: str) -> URL:
         """A former setting that differs only in its password is the same actuator: it wants the new one."""

@@ -3,13 +3,20 @@
 import base64
 import contextlib
 import hashlib
+import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Protocol
+from typing import TYPE_CHECKING, Protocol
 from urllib.parse import urlsplit
 
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.log.disk import Folder, replace_file
+
+if TYPE_CHECKING:
+    from types_boto3_s3 import S3Client
+
+RECONNECT_EVERY_S = 10.0
+"""While a bucket fails, its keys are looked up again this often: they may have been renewed."""
 
 
 class ObjectStore(Protocol):
@@ -60,7 +67,7 @@ def _failing_as_unavailable(*errors: type[Exception]) -> Iterator[None]:
     try:
         yield
     except errors as error:
-        raise Unavailable(f"the archive failed: {error}") from None
+        raise Unavailable(f"the archive failed: {str(error) or type(error).__name__}") from None
 
 
 class _SharedFolder:
@@ -104,32 +111,19 @@ class _Bucket:
     """Credentials and region come from wherever the AWS tools look for them."""
 
     def __init__(self, address: str, cluster: str) -> None:
-        import boto3  # Here, because it takes longer to import than all the rest of the log.
-        from botocore.config import Config
-        from botocore.exceptions import BotoCoreError, ClientError
-
-        endpoint, self._bucket, prefix = _locate(address)
+        self._endpoint, self._bucket, prefix = _locate(address)
         self._prefix = "/".join([*prefix, cluster, ""])
-        self._errors = (BotoCoreError, ClientError)
-        config = Config(
-            connect_timeout=1,
-            read_timeout=10,
-            retries={"total_max_attempts": 1},
-            # We compare every byte ourselves, and not every compatible server knows the newer checksums.
-            request_checksum_calculation="when_required",
-            response_checksum_validation="when_required",
-        )
-        with _failing_as_unavailable(*self._errors, ValueError):
-            self._client = boto3.Session().client("s3", endpoint_url=endpoint, config=config)
+        self._client: S3Client | None = None
+        self._connected_at = 0.0
 
     def create(self) -> None:
         """A prefix needs no making."""
 
     def size(self, name: str) -> int | None:
-        with _failing_as_unavailable(*self._errors):
+        with self._calling() as client:
             try:
-                return self._client.head_object(Bucket=self._bucket, Key=self._prefix + name)["ContentLength"]
-            except self._client.exceptions.ClientError as error:
+                return client.head_object(Bucket=self._bucket, Key=self._prefix + name)["ContentLength"]
+            except client.exceptions.ClientError as error:
                 # To a caller without s3:ListBucket, S3 reports a missing object as forbidden.
                 if error.response["ResponseMetadata"]["HTTPStatusCode"] not in (403, 404):
                     raise
@@ -138,16 +132,42 @@ class _Bucket:
     def read(self, name: str, offset: int, length: int) -> bytes:
         if length <= 0:
             return b""
-        with _failing_as_unavailable(*self._errors):
+        with self._calling() as client:
             wanted = f"bytes={offset}-{offset + length - 1}"
-            return self._client.get_object(Bucket=self._bucket, Key=self._prefix + name, Range=wanted)[
-                "Body"
-            ].read()
+            found = client.get_object(Bucket=self._bucket, Key=self._prefix + name, Range=wanted)
+            return found["Body"].read()
 
     def put(self, name: str, data: bytes) -> None:
         # A bucket under Object Lock refuses an upload without a checksum. Every server knows this one.
         checksum = base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
-        with _failing_as_unavailable(*self._errors):
-            self._client.put_object(
-                Bucket=self._bucket, Key=self._prefix + name, Body=data, ContentMD5=checksum
-            )
+        with self._calling() as client:
+            client.put_object(Bucket=self._bucket, Key=self._prefix + name, Body=data, ContentMD5=checksum)
+
+    @contextlib.contextmanager
+    def _calling(self) -> Iterator["S3Client"]:
+        """boto3's failures share no class: expired keys raise `RuntimeError`, a bad answer `KeyError`."""
+        with _failing_as_unavailable(Exception):
+            if (client := self._client) is None:
+                client = self._client = _new_client(self._endpoint)
+                self._connected_at = time.monotonic()
+            try:
+                yield client
+            except Exception:
+                if time.monotonic() - self._connected_at >= RECONNECT_EVERY_S:
+                    self._client = None
+                raise
+
+
+def _new_client(endpoint: str | None) -> "S3Client":
+    import boto3  # Here, because it takes longer to import than all the rest of the log.
+    from botocore.config import Config
+
+    config = Config(
+        connect_timeout=1,
+        read_timeout=10,
+        retries={"total_max_attempts": 1},
+        # We compare every byte ourselves, and not every compatible server knows the newer checksums.
+        request_checksum_calculation="when_required",
+        response_checksum_validation="when_required",
+    )
+    return boto3.Session().client("s3", endpoint_url=endpoint, config=config)
