@@ -145,6 +145,54 @@ def test_a_wrong_token_and_a_missing_role_are_explained(console, cluster):
     console.shows("#confirm-error", "does not have the role operate")
 
 
+HOLD_BACK_ANSWERS = """
+const real = fetch;
+window.held = [];
+window.fetch = async (path, options) => {
+  const answer = await real(path, options);
+  if (options.method === "POST") await new Promise((release) => held.push(release));
+  return answer;
+};
+"""
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_a_slow_answer_to_an_earlier_order_leaves_the_next_dialog_alone(console, cluster, is_refused):
+    run = console.browser.execute_script
+    console.sign_in(cluster.access["token"])
+    ok(cluster, "hold", "h195", "-m", "the old reason")
+    console.shows("#controls", "the old reason")
+    run(HOLD_BACK_ANSWERS)
+    console.click("#controls button", "Release")
+    if is_refused:
+        ok(cluster, "hold", "h195", "-m", "a new reason")
+    console.confirm()
+    eventually(lambda: run("return held.length"), "the answer")
+    console.click("#confirm-back", "Go back")
+    console.click("#switch button", "Stop all actions")
+    assert console.all("#confirm-send")[0].is_enabled()
+    console.browser.execute_async_script("held.pop()(); setTimeout(arguments[0], 500)")
+    if is_refused:
+        console.shows("#late-failures", "Nothing was lifted")
+        ok(cluster, "release", "h195")
+    assert console.all("#confirm")[0].is_displayed()
+    assert console.all("#confirm-error")[0].text == ""
+
+
+def test_a_stop_stays_in_view_without_a_quorum(console, cluster):
+    console.sign_in(cluster.access["token"])
+    ok(cluster, "stop", "-m", "a drill")
+    try:
+        console.shows("#banners", "stopped all actions: a drill")
+        with cluster.paused("log", "n3", "n4", "n5"):
+            console.shows("#banners", "This page is out of date")
+            assert "stopped all actions: a drill" in console.all("#banners")[0].text
+    finally:
+        cluster.wait_ready()
+        ok(cluster, "resume")
+    eventually(lambda: "stopped" not in console.all("#banners")[0].text, "the banner to go")
+
+
 def test_a_lost_quorum_is_shown_and_recovered_from(console, cluster):
     console.sign_in(cluster.access["token"])
     console.shows("#figures", "Decisions")

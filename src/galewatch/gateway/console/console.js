@@ -4,7 +4,7 @@ import { actionOf, followActions, outcomeBadge } from "./actions.js";
 import { get, getLines, post, token } from "./api.js";
 import { showDecision } from "./decision.js";
 import { byId, clock, html, quiet, show } from "./dom.js";
-import { showHealth, showOverview } from "./overview.js";
+import { forgetStop, showHealth, showOverview } from "./overview.js";
 
 const POLL_MS = 1000;
 const DECISIONS_KEPT = 500;
@@ -14,6 +14,7 @@ const OVERTAKEN = "Nothing was lifted: someone has set this again since you open
 let decisions = [];
 let generation = null;
 let wake = () => {};
+let dialogsOpened = 0;
 
 const chosen = () => Number(/^#([1-9]\d*)$/.exec(location.hash)?.[1]) || null;
 
@@ -48,6 +49,10 @@ async function readDecisions(total) {
 // Asks for a reason, and sends one order. If that fails, the dialog stays open with the cause.
 // `body` is fixed when the dialog opens, so its `prefix` is that of the stop or hold that the person saw.
 function order(title, path, body = {}) {
+  const opening = ++dialogsOpened;
+  // Every order uses the one dialog, so an answer may touch it only while it still shows this order.
+  const isShown = () => opening === dialogsOpened && byId("confirm").open;
+  byId("confirm-send").disabled = false;
   byId("confirm-title").textContent = title;
   byId("reason").value = byId("confirm-error").textContent = "";
   byId("confirm-form").onsubmit = async (event) => {
@@ -55,15 +60,23 @@ function order(title, path, body = {}) {
     byId("confirm-send").disabled = true;
     try {
       await post(path, { ...body, reason: byId("reason").value });
-      byId("confirm").close();
+      if (isShown()) byId("confirm").close();
     } catch (error) {
       const doubt = error.status < 500 ? "" : ". It may or may not have taken effect.";
-      byId("confirm-error").textContent = error.code === "stale" ? OVERTAKEN : error.message + doubt;
+      const cause = error.code === "stale" ? OVERTAKEN : error.message + doubt;
+      if (isShown()) byId("confirm-error").textContent = cause;
+      else showLateFailure(title, cause);
     }
-    byId("confirm-send").disabled = false;
+    if (isShown()) byId("confirm-send").disabled = false;
     wake();
   };
   byId("confirm").showModal();
+}
+
+function showLateFailure(title, cause) {
+  const banner = html("p", { "data-state": "down" }, `The order “${title}” failed: ${cause} `,
+    html("button", { click: () => banner.remove() }, "Dismiss"));
+  byId("late-failures").append(banner);
 }
 
 async function refresh() {
@@ -93,6 +106,7 @@ function showSignedIn(signedIn) {
 
 function signOut(cause) {
   token.forget();
+  forgetStop();
   byId("sign-in-error").textContent = cause;
   showSignedIn(false);
 }

@@ -7,6 +7,9 @@ const RATE_OVER_POLLS = 6;
 const VETO_ENDS = { recovery: "A veto, until its symptom has gone", deploy: "A veto, until the next deploy" };
 
 const heads = [];
+let stop = null;
+
+export const forgetStop = () => (stop = null);
 
 export function showHealth(status, overview, trouble) {
   const state = !status ? "down" : status.ready && !trouble ? "ready" : "not ready";
@@ -18,7 +21,9 @@ export function showHealth(status, overview, trouble) {
       name, leads && html("small", {}, "leader"), problem && html("small", {}, "unwell"))));
   const unwell = machines.filter(([, problem]) => problem).map(([name, problem]) => `${name}: ${problem}`);
 
-  const { stop, actuator } = overview?.controls ?? { actuator: true };
+  // Without a quorum there is no overview. A stop stays in view until one shows that it was lifted.
+  stop = overview ? overview.controls.stop : status?.stop ?? stop;
+  const actuator = !overview || overview.controls.actuator;
   const banner = (state, ...text) => html("p", { "data-state": state }, text);
   show("banners", [trouble, stop, actuator, unwell], () => [
     trouble && banner("down", `This page is out of date: ${trouble}. Trying again; any other machine serves it too.`),
@@ -33,8 +38,8 @@ export function showOverview(status, overview, order) {
   const { controls, counts } = overview;
   const button = (label, style, ...asked) => html("button", { class: style, click: () => order(...asked) }, label);
 
-  show("switch", controls.stop, (stop) => stop
-    ? button("Resume", "primary", `Lift this stop? ${signed(stop)}`, "/v1/resume", { prefix: stop.prefix })
+  show("switch", controls.stop, (seen) => seen
+    ? button("Resume", "primary", `Lift this stop? ${signed(seen)}`, "/v1/resume", { prefix: seen.prefix })
     : button("Stop all actions", "danger", "Stop all actions, fleet-wide?", "/v1/stop"));
 
   const figures = [
