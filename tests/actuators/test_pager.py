@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import socket
 import time
 
 import pytest
@@ -12,14 +13,14 @@ from galewatch.actuators.pager import Page, Pager
 from tests.actuators.test_webhook import respond, serving
 from tests.executor.receiver import running_receiver
 from tests.monitoring import alertmanager, fetch
-from tests.programs import eventually
+from tests.programs import eventually, free_port
 
 PAGE = Page("failed drain_host h1", "look", time.time(), {"the host": "h1"}, 7)
 
 
 def send(url, page, **update):
     async def scenario():
-        pager = Pager(lambda: URL(url))
+        pager = Pager(lambda: list(map(URL, url.split())))
         why_not = await (pager.update(page, **update) if update else pager.page(page))
         await pager.close()
         return why_not
@@ -30,7 +31,7 @@ def send(url, page, **update):
 def to_webhook(answer, page):
     async def scenario():
         async with serving(answer) as (url, received):
-            pager = Pager(lambda: URL(url))
+            pager = Pager(lambda: [URL(url)])
             why_not = await pager.page(page)
             for resolved in False, True:
                 await pager.update(page, resolved=resolved)
@@ -85,3 +86,52 @@ def test_alertmanager_notifies_of_each_failure_and_its_end_and_recovers_from_a_r
             assert send(url, PAGE, resolved=True) is None
             eventually(lambda: notified("7", "resolved"), "the resolution")
             assert [alert["labels"]["number"] for alert in json.loads(fetch(url))] == ["8"]
+
+
+def test_every_listed_alertmanager_gets_the_page_and_one_that_is_down_is_named(tmp_path):
+    config = {"route": {"receiver": "r"}, "receivers": [{"name": "r"}]}
+    down = f"127.0.0.1:{free_port()}"
+    with alertmanager(tmp_path / "a", config) as one, alertmanager(tmp_path / "b", config) as other:
+        urls = [f"http://{address}/api/v2/alerts" for address in (down, one, other)]
+        assert send(" ".join(urls), PAGE) is None
+        assert [len(json.loads(fetch(url))) for url in urls[1:]] == [1, 1]
+
+        async def failing():
+            pager = Pager(lambda: list(map(URL, urls)))
+            found = await pager.failing_peers()
+            await pager.close()
+            return found
+
+        (named,) = asyncio.run(failing())
+        assert named.startswith(f"http://{down} (cannot connect")
+    assert "cannot connect" in send(" ".join(urls), PAGE)
+
+
+def test_each_address_of_an_alertmanagers_name_gets_the_page(monkeypatch):
+    port, addresses, reached = free_port(), ["127.0.0.1", "127.0.0.2"], []
+    found = [(socket.AF_INET, socket.SOCK_STREAM, 6, "", (address, port)) for address in addresses]
+    real = socket.getaddrinfo
+    monkeypatch.setattr(
+        socket, "getaddrinfo", lambda host, *more: found if host == "peers.test" else real(host, *more)
+    )
+
+    async def take(request):
+        reached.append((request.transport.get_extra_info("sockname")[0], request.host))
+        return web.Response()
+
+    async def scenario():
+        runner = web.ServerRunner(web.Server(take))
+        await runner.setup()
+        for address in addresses:
+            await web.TCPSite(runner, address, port).start()
+        pager = Pager(lambda: [URL(f"http://peers.test:{port}/api/v2/alerts")])
+        assert await pager.page(PAGE) is None
+        await pager.close()
+        await runner.cleanup()
+
+    asyncio.run(scenario())
+    assert sorted(reached) == [(address, f"peers.test:{port}") for address in addresses]
+
+
+def test_a_url_that_cannot_go_on_the_wire_is_a_failure_to_page_and_no_crash():
+    assert send(f"http://ann:пароль@127.0.0.1:{free_port()}/hook", PAGE)

@@ -3,11 +3,12 @@
 import asyncio
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from galewatch.actuators import api, credentials
-from galewatch.cluster.config import Cluster, Machine, Port, Site
+from galewatch.cluster.config import Cluster, Machine, Port, ReasonerSettings, Site
 from galewatch.errors import InvalidInput
 from galewatch.executor.settings import Settings
 from galewatch.gate.controls import Controls
@@ -41,6 +42,8 @@ def site_in(folder, name="n1", machines=None, **fields):
         ("actuator", "http://ann:123#word@a", "%23"),
         ("pager", "http://a/#credentials=../cluster.json", "%23"),
         ("pager", "kubernetes:///config", "must start with http"),
+        ("pager", "http://a/api/v2/alerts http://b/hook", "only Alertmanagers"),
+        ("reasoner", '{"seed": ' + "[" * 4000, "JSON"),
         ("archive", "relative", "absolute"),
         ("reasoner", "quick", "JSON"),
         ("reasoner", '{"mean_s": 1}', "mean_s"),
@@ -132,3 +135,32 @@ def test_a_machine_fetches_credentials_that_it_missed_and_remembers_its_pager(tm
 
     asyncio.run(scenario())
     assert str(credentials.resolve(lacks.folder, pager)) == SECRET_URL
+
+
+@pytest.mark.parametrize("between", [" ", ",", ", "])
+def test_the_pager_may_list_alertmanagers_each_with_its_own_password(tmp_path, between):
+    urls = [f"https://ann:hunter{n}@am{n}.example:9093/api/v2/alerts" for n in (1, 2)]
+    setting = settings.prepare(tmp_path, "pager", between.join(urls), POLICY)
+    assert "hunter" not in setting
+    assert list(map(str, credentials.resolve_all(tmp_path, setting))) == urls
+    assert settings.founding(site_in(tmp_path, pager=setting))["pager"] == setting
+    with pytest.raises(InvalidInput, match="must hold"):
+        credentials.resolve_all(tmp_path, setting.replace("am2.", "other."))
+
+
+def test_a_webhooks_query_may_hold_urls(tmp_path):
+    setting = settings.prepare(tmp_path, "pager", "https://chat.example/?see=http://a,http://b", POLICY)
+    assert len(credentials.resolve_all(tmp_path, setting)) == 1
+
+
+def test_the_reasoner_errs_only_when_asked_to(tmp_path):
+    logged, _ = settings.check("reasoner", '{"median_s": 2, "p99_s": 8}', POLICY, "1")
+    for text in logged, "{}":  # The second is what replicas read when it is unset.
+        assert msgspec.json.decode(text, type=ReasonerSettings).error == 0
+
+
+def test_errors_that_were_turned_on_after_init_are_named(tmp_path):
+    erring, cluster = '{"error": 0.05}', site_in(tmp_path).cluster
+    controls = Controls(settings={"reasoner": Setting("reasoner", erring)})
+    assert [warning.key for warning in settings.differences(cluster, controls)] == ["reasoner_errs"]
+    assert settings.differences(cluster, replace(controls, founded_with={"reasoner": erring})) == []

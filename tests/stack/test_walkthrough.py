@@ -35,7 +35,9 @@ def test_a_bad_host_is_cordoned_once_while_the_leader_dies_and_uncordoned_when_i
             plane.create_node(f"node-{number}")
         url = plane.actuator_url
         cluster = stack.enter_context(
-            running_cluster(tmp_path, actuator=url, reasoner=ReasonerSettings(), extra=["--from", url])
+            running_cluster(
+                tmp_path, actuator=url, reasoner=ReasonerSettings(error=0.05), extra=["--from", url]
+            )
         )
 
         # 2. Start the exporter and Prometheus.

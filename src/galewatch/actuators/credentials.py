@@ -4,6 +4,8 @@ The credentials are the user, the password and the query, and a pager's path too
 their keys there. The whole URL goes into the file `DIR/secrets/NAME`, and the setting is what is left:
 `https://host/path#credentials=NAME`. The file is read at each call. It must name the setting's own address,
 so a setting cannot send a password anywhere else.
+
+A pager's setting may list several URLs: the peers of an Alertmanager cluster. They share one file.
 """
 
 import re
@@ -13,25 +15,32 @@ from yarl import URL
 
 from galewatch.actuators.api import Credentials
 from galewatch.actuators.http import parse_http_url
+from galewatch.actuators.pager import ALERTMANAGER_PATH, is_alertmanager
 from galewatch.cluster.folder import write_file
 from galewatch.errors import InvalidInput
 
 _MARKER = "#credentials="
 _NAME = re.compile(r"\w[\w.-]{0,63}", re.ASCII)
+_BETWEEN_URLS = re.compile(r"(?:,?\s+|(?<=/alerts),)(?=https?://)", re.IGNORECASE)
+"""A comma alone may be part of a webhook's query."""
 
 
 def split(text: str, role: str, name: str) -> tuple[str, Credentials | None]:
     """The setting for a URL and, if it has credentials, what to keep under `name`."""
-    url = parse_http_url(text, role)
-    address = url.origin() if role == "pager" and not url.raw_fragment else _address(url)
-    has_credentials = (
-        bool(url.raw_user or url.raw_password or url.raw_query_string) or url.path != address.path
+    urls = _parse(text, role) if role == "pager" else [parse_http_url(text, role)]
+    has_fragment = any(url.raw_fragment for url in urls)
+    addresses = [url.origin() if role == "pager" and not has_fragment else _address(url) for url in urls]
+    has_credentials = any(
+        url.raw_user or url.raw_password or url.raw_query_string or url.path != address.path
+        for url, address in zip(urls, addresses, strict=True)
     )
-    if url.raw_fragment and (has_credentials or not _NAME.fullmatch(name_in(text) or "")):
+    if has_fragment and (has_credentials or not _NAME.fullmatch(name_in(text) or "")):
         raise InvalidInput(f"the {role} URL has a '#'. In a password or a query, write that as %23")
+    if len(urls) > 1 and not has_fragment and not all(map(is_alertmanager, urls)):
+        raise InvalidInput(f"only Alertmanagers can be listed, and each URL must end in {ALERTMANAGER_PATH}")
     if not has_credentials:
         return text, None
-    return f"{address}{_MARKER}{name}", Credentials(name, text)
+    return f"{' '.join(map(str, addresses))}{_MARKER}{name}", Credentials(name, text)
 
 
 def name_in(setting: str) -> str | None:
@@ -60,13 +69,25 @@ def read(folder: Path, name: str) -> Credentials:
 
 def resolve(folder: Path, setting: str) -> URL:
     """The URL to call, with its credentials. Raises `InvalidInput` if their file is missing or wrong."""
-    address, name = URL(address_of(setting)), name_in(setting)
+    return resolve_all(folder, setting)[0]
+
+
+def resolve_all(folder: Path, setting: str) -> list[URL]:
+    """The same, for a setting that may list several."""
+    addresses, name = _parse(address_of(setting), "setting's"), name_in(setting)
     if name is None:
-        return address
-    url = parse_http_url(read(folder, name).url, name)
-    if _address(address) not in (_address(url), url.origin()):
-        raise InvalidInput(f"{_path(folder, name)} must hold {address}, with its credentials")
-    return url
+        return addresses
+    urls = _parse(read(folder, name).url, name)
+    if len(urls) != len(addresses) or any(
+        _address(address) not in (_address(url), url.origin())
+        for url, address in zip(urls, addresses, strict=True)
+    ):
+        raise InvalidInput(f"{_path(folder, name)} must hold {address_of(setting)}, with its credentials")
+    return urls
+
+
+def _parse(text: str, role: str) -> list[URL]:
+    return [parse_http_url(one, role) for one in _BETWEEN_URLS.split(text)]
 
 
 def _address(url: URL) -> URL:

@@ -78,15 +78,25 @@ class Caller:
         self._session: aiohttp.ClientSession | None = None  # A session can be made only on a running loop.
 
     async def call(
-        self, method: str, url: URL, body: object = None, headers: Mapping[str, str] | None = None
+        self,
+        method: str,
+        url: URL,
+        body: object = None,
+        headers: Mapping[str, str] | None = None,
+        *,
+        address: str | None = None,
     ) -> Answer:
-        """Send `body` as JSON. Raises `NoAnswer`."""
+        """Send `body` as JSON. `address` chooses among those of the URL's host. Raises `NoAnswer`."""
+        where, tls_name = url, None
+        if address:
+            where, tls_name = url.with_host(address), url.raw_host if url.scheme == "https" else None
+            headers = {"Host": url.with_user(None).raw_authority, **(headers or {})}
         if self._session is None:
             connector = aiohttp.TCPConnector(force_close=True, limit=CONNECTIONS_MAX, ssl=self._tls)
             self._session = aiohttp.ClientSession(connector=connector, timeout=self._timeout)
         try:
             async with self._session.request(
-                method, url, json=body, headers=headers, allow_redirects=False
+                method, where, json=body, headers=headers, allow_redirects=False, server_hostname=tls_name
             ) as response:
                 wait = response.headers.get("Retry-After", "")
                 wait_s = float(wait) if wait.isascii() and wait.isdigit() else 0
@@ -96,7 +106,8 @@ class Caller:
             raise NoAnswer(Outcome.UNSENT, f"cannot connect to {url.origin()}: {error.__cause__}") from error
         except aiohttp.ConnectionTimeoutError as error:
             raise NoAnswer(Outcome.UNSENT, f"cannot connect to {url.origin()}: timed out") from error
-        except (aiohttp.ClientError, TimeoutError) as error:
+        # A `ValueError` is a URL that cannot go on the wire, such as one with a password outside Latin-1.
+        except (aiohttp.ClientError, OSError, ValueError) as error:
             raise NoAnswer(Outcome.LOST, f"no answer from {url.origin()}: {type(error).__name__}") from error
 
     async def close(self) -> None:

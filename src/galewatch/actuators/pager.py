@@ -3,8 +3,11 @@
 Unlike an action, a page is better sent twice than never. Its key and number let the receiver merge repeats.
 """
 
+import asyncio
 import re
-from collections.abc import Callable
+import socket
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 
@@ -17,6 +20,7 @@ from galewatch.errors import InvalidInput
 ALERTMANAGER_PATH = "/api/v2/alerts"
 ALERT_LIFETIME = timedelta(hours=4)
 """Far longer than the time between two sendings, so that an outage of ours does not resolve an alert."""
+PEERS_MAX = 16
 KEY_MAX, TEXT_MAX, DETAILS_MAX = 255, 1024, 32
 BRIEF_MAX = 100
 """For a receiver that turns down the whole page. Some take no more than a text message would."""
@@ -32,35 +36,68 @@ class Page:
     """New each time that the gate raises the key. A machine's own trouble has none."""
 
 
+def is_alertmanager(url: URL) -> bool:
+    return url.path.rstrip("/").endswith(ALERTMANAGER_PATH)
+
+
 class Pager:
-    def __init__(self, url: Callable[[], URL]) -> None:
-        """A URL that ends in `/api/v2/alerts` is an Alertmanager. Any other gets each page as JSON."""
-        self._url = url
-        self._caller = Caller()
+    def __init__(self, urls: Callable[[], list[URL]]) -> None:
+        """`urls` gives one webhook, which gets each page as JSON, or the peers of an Alertmanager cluster."""
+        self._urls = urls
+        self._caller, self._peer_callers = Caller(), defaultdict[tuple[URL, str | None], Caller](Caller)
+        """Each peer has connections of its own, so that one which hangs cannot use up the others'."""
+        self._calls: set[asyncio.Task[str | None]] = set()
 
     async def page(self, page: Page) -> str | None:
-        """Why the receiver did not take the page, or `None` if it did."""
+        """Why no receiver took the page, or `None` if one did."""
         return await self._send(page, first=True, resolved=False)
 
     async def update(self, page: Page, *, resolved: bool) -> str | None:
         """Says whether a delivered page still stands. A plain webhook would take that for another page."""
         return await self._send(page, first=False, resolved=resolved)
 
+    async def failing_peers(self) -> list[str]:
+        """Sends each listed peer no alerts, and says why any did not take that. Pages hide such a failure."""
+        try:
+            urls = self._urls()
+        except InvalidInput:
+            return []
+        peers = urls if len(urls) > 1 else []
+        failures = await asyncio.gather(*(self._to_alertmanager(url, []) for url in peers))
+        return [f"{url.origin()} ({why})" for url, why in zip(peers, failures, strict=True) if why]
+
     async def close(self) -> None:
-        await self._caller.close()
+        await asyncio.gather(*self._calls)
+        for caller in self._caller, *self._peer_callers.values():
+            await caller.close()
 
     async def _send(self, page: Page, *, first: bool, resolved: bool) -> str | None:
         try:
-            url = self._url()
-            if url.path.rstrip("/").endswith(ALERTMANAGER_PATH):
-                answer = await self._caller.call("POST", url, [_as_alert(page, resolved)])
-            elif first:
-                answer = await self._to_webhook(url, page)
-            else:
-                return None
-        except (NoAnswer, InvalidInput) as error:
+            urls = self._urls()
+        except InvalidInput as error:
             return str(error)
-        return None if 200 <= answer.status < 300 else f"the pager answered {answer.quoted}"
+        if is_alertmanager(urls[0]):
+            alerts = [_as_alert(page, resolved)]
+            return await self._any_of(self._to_alertmanager(url, alerts) for url in urls)
+        return await _why_not(self._to_webhook(urls[0], page)) if first else None
+
+    async def _to_alertmanager(self, url: URL, alerts: list[dict[str, object]]) -> str | None:
+        """Peers do not pass alerts on, so a name with several addresses is sent them at each."""
+        return await self._any_of(
+            _why_not(self._peer_callers[url.origin(), address].call("POST", url, alerts, address=address))
+            for address in await _addresses_of(url)
+        )
+
+    async def _any_of(self, calls: Iterable[Coroutine[None, None, str | None]]) -> str | None:
+        """Makes all the calls, and returns as soon as one has succeeded. The others go on."""
+        tasks, why_not = list(map(asyncio.create_task, calls)), None
+        for task in tasks:
+            self._calls.add(task)
+            task.add_done_callback(self._calls.discard)
+        for ended in asyncio.as_completed(tasks):
+            if (why_not := await ended) is None:
+                break
+        return why_not
 
     async def _to_webhook(self, url: URL, page: Page) -> Answer:
         whole = {
@@ -74,6 +111,24 @@ class Pager:
             return answer
         brief = {"key": _short_key(page.key, BRIEF_MAX), "summary": shorten(page.summary, BRIEF_MAX)}
         return await self._caller.call("POST", url, brief | {"details": {}})
+
+
+async def _why_not(call: Awaitable[Answer]) -> str | None:
+    try:
+        answer = await call
+    except NoAnswer as error:
+        return str(error)
+    return None if 200 <= answer.status < 300 else f"the pager answered {answer.quoted}"
+
+
+async def _addresses_of(url: URL) -> list[str | None]:
+    """`[None]` leaves the choice to the call, which also says what is wrong with a name that has none."""
+    try:
+        found = await asyncio.get_running_loop().getaddrinfo(url.raw_host, url.port, type=socket.SOCK_STREAM)
+    except (OSError, ValueError):
+        return [None]
+    addresses = sorted({str(place[0]) for *_, place in found})
+    return [*addresses[:PEERS_MAX]] if len(addresses) > 1 else [None]
 
 
 def shorten(text: str, length: int) -> str:

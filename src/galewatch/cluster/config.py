@@ -50,7 +50,8 @@ class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class ReasonerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     median_s: float = 2.0
     p99_s: float = 8.0
-    error: float = 0.05
+    error: float = 0.0
+    """How often it errs on purpose. Only benchmarks and the demo want that."""
     correlation: float = 0.0
     seed: int = 0
 

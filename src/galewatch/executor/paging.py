@@ -30,6 +30,7 @@ log = logging.getLogger(__name__)
 LOOK_EVERY_S = 1.0
 CONFIRM_EVERY_S = 10.0
 """How often a listing of pages that has not changed is checked against the head of the log."""
+PROBE_PEERS_EVERY_S = 15.0
 TURN_S = 5.0
 """How long each zone has to deliver a page and log that, before the next one tries."""
 
@@ -37,7 +38,8 @@ TURN_S = 5.0
 class Paging:
     def __init__(self, site: Site, log_client: LogClient, gates: GateClient, settings: Settings) -> None:
         self._site, self._log, self._gates, self._settings = site, log_client, gates, settings
-        self._pager = Pager(self._pager_url)
+        self._pager = Pager(self._pager_urls)
+        self.troubles: list[Trouble] = []
         self._of_gate = Deliveries((site.machine.zone + 1) / ZONES)
         self._of_machine = Deliveries(1)
         self.trouble_pages = TroublePages(site.machine.name)
@@ -120,8 +122,17 @@ class Paging:
         deliveries.finish(delivery, step, time.monotonic(), taken=why_not is None)
         self._tell()
 
-    def _pager_url(self) -> URL:
-        return credentials.resolve(self._site.folder, self._settings.pager or "")
+    async def watch_peers(self) -> NoReturn:
+        failed_before = False
+        while True:
+            failing = await self._pager.failing_peers()
+            trouble = Trouble("pager_peer", f"An Alertmanager takes no pages: {', '.join(failing)}")
+            self.troubles = [trouble] if failing and failed_before else []  # A restart is no trouble.
+            failed_before = bool(failing)
+            await asyncio.sleep(PROBE_PEERS_EVERY_S)
+
+    def _pager_urls(self) -> list[URL]:
+        return credentials.resolve_all(self._site.folder, self._settings.pager or "")
 
     def _tell(self) -> None:
         self._news = True

@@ -68,6 +68,7 @@ class ExecutorServer:
                 self._settings.keep_applied(),
                 self._paging.follow_gate(self._core.turn),
                 self._paging.follow_machine(self._troubles),
+                self._paging.watch_peers(),
                 self._paging.keep_sending(self._tasks),
             ):
                 self._tasks.create_task(job)
@@ -139,7 +140,8 @@ class ExecutorServer:
         return await self._bell.wait(lambda: self._index >= head.stop_index, 2 * api.WAIT_S)
 
     async def _troubles(self) -> list[Trouble]:
-        return [*await self._health.troubles(self._settings.discovers), *self._targets.troubles()]
+        of_others = await self._health.troubles(self._settings.discovers)
+        return [*of_others, *self._targets.troubles(), *self._paging.troubles]
 
     async def _tell_troubles(self, _: None) -> executor_api.Troubles:
         return self._paging.trouble_pages.told

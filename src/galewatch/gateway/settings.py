@@ -22,6 +22,8 @@ from galewatch.trouble import Trouble
 
 VALUE_MAX = 4096
 REASONER_S_MAX = 3600
+_ONCE_THE_DEFAULT = ReasonerSettings(error=0.05)
+"""Up to 0.5.0, `cluster.json` had this where nobody had chosen a reasoner."""
 
 
 def check(name: SettingName, value: str, policy: Policy, tag: str) -> tuple[str, Credentials | None]:
@@ -82,9 +84,20 @@ def founding(site: Site) -> dict[SettingName, str]:
 
 
 def differences(cluster: Cluster, controls: Controls) -> list[Trouble]:
-    """Where `cluster.json` was edited to disagree with the log. Its editor may think that is in force."""
+    """Where the log's settings may not be what a person thinks, as after an edit of `cluster.json`."""
     found = []
+    error, at_init = (
+        _error_in(text) for text in (controls.setting("reasoner"), controls.founded_with.get("reasoner"))
+    )
+    if error and not at_init:
+        summary = (
+            f"The reasoner errs on purpose in {error:.0%} of its calls. Unless this is a benchmark,"
+            " run `galewatch settings set reasoner` again with no `error`."
+        )
+        found.append(Trouble("reasoner_errs", summary))
     for name, written in _in_file(cluster).items():
+        if name == "reasoner" and cluster.reasoner == _ONCE_THE_DEFAULT:
+            continue
         logged = controls.setting(name) or (_as_text(ReasonerSettings()) if name == "reasoner" else "")
         here, there, at_first = (
             _shown(name, v) for v in (written, logged, controls.founded_with.get(name, ""))
@@ -124,7 +137,7 @@ def _is_http(value: str) -> bool:
 def _reasoner(text: str) -> str:
     try:
         reasoner = msgspec.json.decode(text, type=ReasonerSettings)
-    except msgspec.DecodeError as error:
+    except (msgspec.DecodeError, RecursionError) as error:
         raise InvalidInput(
             f"the reasoner must be JSON like {_as_text(ReasonerSettings())}: {error}"
         ) from None
@@ -135,6 +148,10 @@ def _reasoner(text: str) -> str:
             "the reasoner's error and correlation must be from 0 to 1, and its seed fit 64 bits"
         )
     return _as_text(reasoner)
+
+
+def _error_in(setting: str | None) -> float:
+    return msgspec.json.decode(setting or "{}", type=ReasonerSettings).error
 
 
 def _as_text(reasoner: ReasonerSettings) -> str:
