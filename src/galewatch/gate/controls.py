@@ -32,7 +32,7 @@ class Controls(msgspec.Struct):
     """How many decisions there were when the generation began."""
     settings: dict[SettingName, Setting] = {}
     follower: Follow | None = None
-    source_read: Moment = Moment(0, 0)
+    source_read: Moment = Moment(0.0, 0.0)
     """When the inventory's source was last read, or was set."""
     source_notes: bytes = b""
     """The follower's own, from its last `SourceRead`."""
