@@ -1,8 +1,14 @@
 """Variants: the series that share one signal and one subject, such as the disks of a host.
 
-Each row of a frame carries its variant as one number, so the fold needs no labels. From the top, it has 32
-bits of a hash of the labels that tell variants apart, 14 of a hash of the replica label, and 2 of the
-`Origin`. Two variants that differ only in the replica label are *twins*: an HA pair's views of one thing.
+Each row of a frame carries its variant as one number, so the fold needs no labels. `native/conditions.h` has
+the same layout.
+
+    bits 0-1    the `Origin`
+    bits 2-15   a hash of the replica label. Variants that differ only here are *twins*: an HA pair's views
+    bits 16-47  a hash of the other labels
+    bits 48-60  the *family*: a hash of those labels less the scraper's, such as `instance` and `pod`. When
+                an exporter moves, its series end, and others of the same families take their places
+    bits 61-62  a mark on this one row, which is no part of the variant
 """
 
 import enum
@@ -33,14 +39,32 @@ PLAIN = 0
 """The one variant of events that come as JSON Lines."""
 UNLABELLED = 1 << 2
 """Plus an origin: a variant with unknown labels, as in 0.4.0's data. The next to report takes it over."""
+
+ENDED = 1 << 61
+"""Marks the end of a series, such as Prometheus's stale marker."""
+GAP = 2 << 61
+"""Marks the start time of a delta counter's point. If no point ended there, the counter read zero."""
+MARKS = 3 << 61
 EARLY = 2 << 2
-"""Marks a fact or a deploy whose subject the gateway did not know. It may join the inventory soon."""
+"""Frames of 0.5.0 have this in place of the variant of a row that `mark_early` would mark."""
 
 
-def variant(origin: Origin, labels: Mapping[str, str], replica: str | None = None) -> int:
-    """`labels` are those left once the signal, the subject and the replica have been named."""
-    which = (xxhash.xxh32_intdigest(_encode(labels)) or 1) << 16 | origin
+def variant(
+    origin: Origin,
+    labels: Mapping[str, str],
+    replica: str | None = None,
+    scraper: Mapping[str, str] | None = None,
+) -> int:
+    """`labels` are those left once the signal, the subject, the replica and the scraper have been named."""
+    family = xxhash.xxh32_intdigest(_encode(labels))
+    identity = xxhash.xxh32_intdigest(_encode({**labels, **scraper})) if scraper else family
+    which = (family & 0x1FFF or 1) << 48 | (identity or 1) << 16 | origin
     return which | (xxhash.xxh32_intdigest(replica.encode()) & 0x3FFF or 1) << 2 if replica else which
+
+
+def mark_early(variants: _Variants) -> _Variants:
+    """For facts and deploys whose subject the gateway did not know. It may join the inventory soon."""
+    return variants | MARKS
 
 
 def origin_of(variant: _Variants) -> _Variants:

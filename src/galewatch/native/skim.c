@@ -133,12 +133,14 @@ static int64_t skim_span(struct skim *state, int64_t end) {
         }
         uint64_t number = numbers[at];
         if (number >= table.series_count) return UNKNOWN_SERIES;
-        const int64_t variant = variants ? variants[at] : 0;
+        int64_t variant = variants ? variants[at] : 0;
         if (table.quiet[number] <= STATED) {
-            if (table.quiet[number] == IGNORED && variant != EARLY) continue;
+            if (table.quiet[number] == IGNORED && variant != EARLY && variant >> 61 != 3) continue;
             why = STATEMENT;
             break;
         }
+        if (variant >> 61 == 2) continue;
+        variant &= ((int64_t)1 << 61) - 1;
         // A notification says what is so now, whenever its alert began.
         const bool alert = (variant & ORIGIN_BITS) == ALERT;
         const double value = values[at], ts = times[at] < time && !alert ? times[at] : time;
