@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-BUILT_FROM := pyproject.toml setup.py $(wildcard src/galewatch/native/*.[ch])
+BUILT_FROM := pyproject.toml setup.py $(wildcard src/*/native/*.[ch])
 
 .PHONY: demo test lint
 

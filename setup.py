@@ -1,4 +1,4 @@
-"""Builds `galewatch.native` with the C compiler in the `ziglang` package, so the machine needs none."""
+"""Builds the C libraries with the compiler in the `ziglang` package, so the machine needs none."""
 
 import runpy
 import subprocess
@@ -8,8 +8,7 @@ from pathlib import Path
 from setuptools import Extension, setup
 from setuptools.command.build_ext import build_ext
 
-FOLDER = Path("src/galewatch/native")
-SOURCES = runpy.run_path(str(FOLDER / "sources.py"))
+PACKAGES = "galewatch", "galewatch_0_5_0"
 # Every machine must compute the same bits: no fused arithmetic, and nothing particular to this processor.
 FLAGS = [
     "-std=c11",
@@ -25,19 +24,28 @@ FLAGS = [
 ]
 
 
+def library(package: str) -> Extension:
+    folder = Path("src", package, "native")
+    checksum = runpy.run_path(str(folder / "sources.py"))["checksum"]()
+    sources = sorted(map(str, folder.glob("*.c")))
+    return Extension(
+        f"{package}.native.libkernels", sources, extra_compile_args=[f"-DSOURCES_CHECKSUM={checksum}u"]
+    )
+
+
 class BuildLibrary(build_ext):
     def get_ext_filename(self, fullname: str) -> str:
-        return str(Path(*fullname.split(".")).with_name(SOURCES["LIBRARY"]))
+        return str(Path(*fullname.split(".")).with_suffix(".so"))
 
     def build_extension(self, extension: Extension) -> None:
         target = Path(self.get_ext_fullpath(extension.name))
         target.parent.mkdir(parents=True, exist_ok=True)
-        compiler = [sys.executable, "-m", "ziglang", "cc", f"-DSOURCES_CHECKSUM={SOURCES['checksum']()}u"]
+        compiler = [sys.executable, "-m", "ziglang", "cc", *extension.extra_compile_args]
         subprocess.run([*compiler, *FLAGS, *extension.sources, "-o", target], check=True)
 
 
 setup(
-    ext_modules=[Extension("galewatch.native.libkernels", sorted(map(str, FOLDER.glob("*.c"))))],
+    ext_modules=[library(package) for package in PACKAGES],
     cmdclass={"build_ext": BuildLibrary},
     options={"build_ext": {"force": True}},
 )

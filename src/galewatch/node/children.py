@@ -22,7 +22,6 @@ MODULES = {
     "executor": "galewatch.executor.server",
     "gateway": "galewatch.gateway.server",
     "discovery": "galewatch.discovery.process",
-    "migrate": "galewatch.migrate.process",
 }
 SUCCESS = "with status 0"
 RESTART_AFTER_S = 0.5

@@ -19,7 +19,7 @@ from typing import NoReturn
 from galewatch.cluster import certificates
 from galewatch.cluster.config import STARTED_WITH, Port, Site
 from galewatch.cluster.folder import write_file
-from galewatch.migrate import start as migration
+from galewatch.gate.released import old_folder, old_settings
 from galewatch.node import children
 from galewatch.node.children import Child
 from galewatch.node.peers import Peers
@@ -40,7 +40,7 @@ async def serve(site: Site) -> None:
     os.environ[STARTED_WITH] = site.fingerprint()
     with locked(site.data):
         install.prepare(site)
-        migration.check(site)
+        old_folder.check(site)
         supervisor = Supervisor(dataclasses.replace(site, instance=secrets.token_hex(8)))
         await _until_signal(supervisor.run())
 
@@ -48,7 +48,7 @@ async def serve(site: Site) -> None:
 async def serve_all(sites: list[Site]) -> None:
     """Runs several machines on this one. A machine that ends stays down, and the rest go on."""
     for site in sites:
-        migration.check(site)
+        old_folder.check(site)
 
     async def run() -> None:
         async with asyncio.TaskGroup() as group:
@@ -75,12 +75,13 @@ class Supervisor:
             self._server.generation = max(self._server.generation, int(self._superseded.read_text()))
         self._server.on(machine.STATUS, self._status)
         self._server.on(machine.DISCOVER, self._discover)
+        old_settings.serve(self._site, self._server)
         await _first(self._server.serve(Port.SUPERVISOR), self._take_part())
 
     async def _take_part(self) -> NoReturn:
         site = self._site
         if self._server.generation == site.cluster.generation:
-            running = [self._migrate(), self._discover_if_wanted()]
+            running = [self._clear_old_files(), self._discover_if_wanted()]
             running += [child.keep_running() for child in self._children]
             await _first(self._watch_peers(), self._switch.serve(), self._execute_unless_halted(), *running)
         # The port stays open, so that other old members learn of the recovery from this one.
@@ -93,11 +94,8 @@ class Supervisor:
             )
             await asyncio.sleep(REMIND_EVERY_S)
 
-    async def _migrate(self) -> None:
-        async def convert() -> bool:
-            return await children.run("migrate", self._site) == children.SUCCESS
-
-        await migration.take_part(self._site, self._server, convert)
+    async def _clear_old_files(self) -> None:
+        await old_folder.clear_once_converted(self._site)
         await asyncio.Event().wait()  # A job that returns would end the machine.
 
     async def _watch_peers(self) -> None:

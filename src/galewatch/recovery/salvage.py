@@ -18,13 +18,13 @@ from pathlib import Path
 
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.gate.history import files
+from galewatch.gate.released import old_folder
 from galewatch.log import segment
 from galewatch.log.attestations import Attested, Seal
 from galewatch.log.entries import Entry
 from galewatch.log.ledger import ORIGIN, Ledger, Members
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
-from galewatch.migrate import checkpoint
 from galewatch.recovery.remains import Remains, entries_in
 
 
@@ -101,7 +101,7 @@ def _has_snapshot(seal: Seal, sources: list[Remains]) -> bool:
 
 def _old_checkpoints(sources: list[Remains]) -> list[tuple[int, Path]]:
     """The index and data folder of each sound one, newest first."""
-    found = [(checkpoint.index(remains.data), remains.data) for remains in sources]
+    found = [(old_folder.checkpoint_index(remains.data), remains.data) for remains in sources]
     return sorted(((index, data) for index, data in found if index), reverse=True)
 
 

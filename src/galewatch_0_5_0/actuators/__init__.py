@@ -1,0 +1,1 @@
+"""The ways out: actuators change the fleet, and pagers call a person."""

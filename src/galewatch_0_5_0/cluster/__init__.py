@@ -1,0 +1,1 @@
+"""A cluster folder: its machines, addresses, secrets and certificates."""

@@ -1,0 +1,1 @@
+"""Events: how they are parsed, packed into frames, and folded into conditions and premises."""

@@ -1,0 +1,1 @@
+"""Every decision ever made, and the files that seals name."""

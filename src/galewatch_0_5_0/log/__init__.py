@@ -1,0 +1,1 @@
+"""The replicated log: Raft, its store, positions, producer deduplication and log time."""

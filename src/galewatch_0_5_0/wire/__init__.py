@@ -1,0 +1,1 @@
+"""Calls between Galewatch processes: framed MessagePack over TCP or mutual TLS."""
