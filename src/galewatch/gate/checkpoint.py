@@ -1,20 +1,28 @@
-"""A gate's whole state, as a seal stores it."""
+"""A gate's whole state as a seal stores it, and which parts of that outlast a change of rules."""
 
-from typing import Literal
+from typing import Final, Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from galewatch.capture import Parts, capture
+from galewatch.cluster.config import Machine
 from galewatch.evidence.observations import OBSERVED_BULK
+from galewatch.evidence.retraction import Retraction
 from galewatch.gate.arbiter.arbiter import ArbiterState
-from galewatch.gate.memory import (
-    Memory,
-)
+from galewatch.gate.arbiter.cases import Case
+from galewatch.gate.lasting import Watch
+from galewatch.gate.levels import QUIET
+from galewatch.gate.memory import Memory
 from galewatch.gate.partition.partition import PartitionState
+from galewatch.gate.timers import NEVER
+
+FORMAT: Final = 3
+"""A release that changes this layout raises it, and adds a step to `upgrades.py`."""
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
-    format: Literal[2]
+    format: Literal[3]
     world: bytes
     memory: Memory
     partition: PartitionState
@@ -41,5 +49,44 @@ _BULK = (
 """What a capture encodes later. The fold replaces their items, and never changes one."""
 
 
+def encode(saved: Checkpoint) -> bytes:
+    return b"".join(saved.capture())
+
+
 def decode(content: bytes) -> Checkpoint:
     return msgspec.msgpack.decode(content, type=Checkpoint)
+
+
+# Lasting state
+
+_WORKING = (
+    *(f"memory.{name}" for name in ("digest", "clock", "roster", "answers", "chores_steady")),
+    "arbiter.silent_hosts",
+    "arbiter.silent_series",
+)
+"""What follows from the log's entries or from the evidence, or matters for a moment only."""
+
+
+class Effect(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A record changed the world or the evidence. One that was refused, or was a repeat, has no effect."""
+
+    retraction: Retraction | None = None
+
+
+class Noted(msgspec.Struct, frozen=True):
+    """The rows that marks carry beside those of a checkpoint, under the path `noted`."""
+
+    machines: list[Machine] | None = None
+    effects: dict[int, Effect] = {}
+    """By position."""
+
+
+def watch(memory: Memory, arbiter: ArbiterState) -> Watch:
+    return Watch({"memory": memory, "arbiter": arbiter}, _WORKING, {"arbiter.cases": lasting_part})
+
+
+def lasting_part(case: Case) -> Case | None:
+    """That a need rests after a decision, and its place in a queue. Else it would be decided again."""
+    if not (case.rests or case.escalations):
+        return None
+    return replace(case, level=QUIET, slot=None, awaits={}, wake_at=NEVER)

@@ -8,27 +8,30 @@ have changed, and the arbiter hears that, then the record, and then decides what
 """
 
 from collections.abc import Iterable
+from operator import attrgetter
 
 import msgspec
-import xxhash
 from msgspec.structs import replace
 
 from galewatch.capture import Parts
 from galewatch.errors import Refusal
 from galewatch.evidence.retraction import retract
 from galewatch.evidence.samples import Samples
-from galewatch.gate import records
+from galewatch.gate import checkpoint as checkpoints
+from galewatch.gate import lasting, records
+from galewatch.gate.actions import Act
 from galewatch.gate.answers import Answers
 from galewatch.gate.arbiter import edits
 from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
-from galewatch.gate.checkpoint import Checkpoint, decode
+from galewatch.gate.checkpoint import Checkpoint, Effect
 from galewatch.gate.controls import check_tenants
 from galewatch.gate.memory import (
     RETRACTIONS_MAX,
     Memory,
     Retracted,
+    remember,
 )
-from galewatch.gate.output import Output
+from galewatch.gate.output import Output, Step
 from galewatch.gate.pages import Cause
 from galewatch.gate.partition.partition import Partition
 from galewatch.log.entries import Entry, Kind
@@ -44,24 +47,30 @@ class Gate:
     def __init__(self, checkpoint: bytes | None = None, *, world: World | None = None) -> None:
         """With no checkpoint it stands before the first entry, and may already know a `world`."""
         self._output = Output()
-        saved = decode(checkpoint) if checkpoint else None
+        saved = checkpoints.decode(checkpoint) if checkpoint else None
         self.memory = saved.memory if saved else Memory()
         self.world, self.clock = (
             World.unpack(saved.world) if saved else world or World.empty(),
             self.memory.clock,
         )
+        self.decides_after = 0
+        """Up to this index another release had the log, and this one only catches up with it."""
+        arbiter_state = saved.arbiter if saved else ArbiterState()
+        self._lasting = checkpoints.watch(self.memory, arbiter_state)
         self._answers = Answers(self.memory)
         self.partition = Partition(
             self.world, self.clock, self.memory.roster, saved.partition if saved else None
         )
-        self.arbiter = Arbiter(self.world, self.memory, saved.arbiter if saved else ArbiterState())
+        self.arbiter = Arbiter(self.world, self.memory, arbiter_state)
 
     @property
     def digest(self) -> str:
         return self.memory.digest
 
     def _state(self) -> Checkpoint:
-        return Checkpoint(2, self.world.pack(), self.memory, self.partition.save(), self.arbiter.state)
+        return Checkpoint(
+            checkpoints.FORMAT, self.world.pack(), self.memory, self.partition.save(), self.arbiter.state
+        )
 
     def checkpoint(self) -> bytes:
         return b"".join(self.capture())
@@ -101,7 +110,17 @@ class Gate:
             self.arbiter.orders.stop_unasked(f"set aside {entry.first}", cause)
             self.arbiter.postpone()
         self._output.ordered = True
-        self._collect(entry)
+        self._collect()
+        output, self._output = self._output, Output()
+        return output
+
+    def take_over(self) -> Output:
+        """For a gate that was rebuilt with no levels, at a change of rules. It decides nothing."""
+        self.partition.examine_all(self.arbiter.state.cases)
+        self.arbiter.review_all()
+        self.arbiter.hear(self.partition.step())
+        self.arbiter.postpone()
+        self._collect()
         output, self._output = self._output, Output()
         return output
 
@@ -116,12 +135,18 @@ class Gate:
         record = records.unpack_record(entry.payload) if entry.holds_record else None
         if entry.kind is Kind.TICK and entry.payload:
             self.memory.totals.era = entry.payload.hex()
+        is_catching_up = entry.index <= self.decides_after
+        if is_catching_up and isinstance(record, records.Join | records.Report):
+            record = None  # Those votes were cast under other rules.
         self._do_chores()
         self._tell_partition(record)
         self.arbiter.hear(self.partition.step())
         self._tell_arbiter(record)
-        self.arbiter.settle()
-        self._collect(entry)
+        if is_catching_up:
+            self.arbiter.postpone()
+        else:
+            self.arbiter.settle()
+        self._collect()
 
     def _tell_partition(self, record: records.Record | None) -> None:
         roster = self.memory.roster
@@ -162,16 +187,12 @@ class Gate:
             case _ if isinstance(record, records.Control):
                 self._answers.order(record, lambda: arbiter.orders.obey(record))
 
-    def _collect(self, entry: Entry) -> None:
-        output, arbiter, memory = self._output, self.arbiter, self.memory
+    def _collect(self) -> None:
+        output, arbiter = self._output, self.arbiter
         decided, acts = arbiter.sequence.decided, arbiter.targets.acts
-        if decided or acts:
-            memory.digest = xxhash.xxh3_64_hexdigest(
-                msgspec.msgpack.encode((memory.digest, memory.totals, acts))
-            )
-            output.digests.append((entry.index, memory.digest))
-            output.decisions += decided
-            output.acts.update((act.id, act) for act in acts)
+        output.decisions += decided
+        output.acts.update((act.id, act) for act in acts)
+        self._extend_digest([line for _, line, _ in decided], acts)
         output.targets |= arbiter.retitled
         output.needs.update(arbiter.cases.asked, self.partition.asked)
         output.paged |= arbiter.pages.changed
@@ -179,6 +200,21 @@ class Gate:
         for taken in decided, acts, arbiter.retitled, arbiter.cases.asked, self.partition.asked:
             taken.clear()
         arbiter.pages.changed = arbiter.vetoes.changed = self._answers.ordered = False
+
+    def _extend_digest(self, decisions: list[bytes], acts: list[Act]) -> None:
+        memory, index = self.memory, self.clock.index
+        if self._answers.ordered:
+            self._lasting.note(
+                "noted", "machines", [worker.machine for worker in memory.roster.workers.values()]
+            )
+        rows = self._lasting.take()
+        rows.decisions = decisions
+        rows.ended = sorted((act for act in acts if act.finished is not None), key=attrgetter("number"))
+        if rows != lasting.NO_ROWS:
+            rows.origin = b"" if memory.digest else Gate().checkpoint()
+            encoded = msgspec.msgpack.encode(rows)
+            memory.digest = lasting.digest_after(memory.digest, index, encoded)
+            self._output.steps.append(Step(index, memory.digest, encoded, bool(decisions or acts)))
 
     def _do_chores(self) -> None:
         before, now = self.memory.chores_steady, self.clock.steady
@@ -196,8 +232,9 @@ class Gate:
 
     def _retract(self, order: records.Retract) -> None:
         retract(self.partition.seen, order.retraction, self.clock.position)
-        self.memory.retractions.append(Retracted(self.clock.position, order.retraction))
-        del self.memory.retractions[:-RETRACTIONS_MAX]
+        position = self.clock.position
+        remember(self.memory.retractions, position, Retracted(position, order.retraction), RETRACTIONS_MAX)
+        self._lasting.note("noted.effects", position, Effect(order.retraction))
         # No vote counts again until its worker has read this record from the log, and rechecked.
         self.memory.roster.end_sessions()
 
@@ -254,4 +291,5 @@ class Gate:
             output.closed_catalogs += filter(None, [touched.closed])
             output.catalog_reshaped |= touched.grew or touched.closed is not None
         output.catalog_reshaped |= policy is not None
+        self._lasting.note("noted.effects", self.clock.position, Effect())
         output.edits.append(Edit(self.clock.position, self.clock.time, policy, patch))

@@ -37,7 +37,7 @@ class Retracted(msgspec.Struct, frozen=True):
 class Memory(msgspec.Struct):
     cluster: str = ""
     digest: str = ""
-    """A rolling hash of all decisions and all changes to actions. Gates compare it in their marks."""
+    """A rolling hash of every change to the lasting state. Gates compare it in their marks."""
     policy_text: str = ""
     clock: Clock = msgspec.field(default_factory=Clock)
     roster: Roster = msgspec.field(default_factory=Roster)
@@ -52,7 +52,8 @@ class Memory(msgspec.Struct):
     """The last changes of the inventory that each has made, as the log keeps its batches."""
     answers: dict[int, Answer] = {}
     """By position."""
-    retractions: list[Retracted] = []
+    retractions: dict[int, Retracted] = {}
+    """By position."""
     chores_steady: float = 0
 
 

@@ -1,6 +1,7 @@
 """What the gate hands to its process after folding some entries."""
 
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from galewatch.evidence.samples import Samples
 from galewatch.gate.actions import Act
@@ -8,6 +9,17 @@ from galewatch.gate.decisions import Decision
 from galewatch.policy.catalog import Naming
 from galewatch.policy.topology import ClosedEpoch
 from galewatch.policy.world import Edit, Need
+
+
+class Step(NamedTuple):
+    """An entry that changed the lasting state."""
+
+    index: int  # type: ignore[assignment]
+    digest: str
+    rows: bytes
+    """Encoded `lasting.Rows`."""
+    is_awaited: bool
+    """It decided something or changed an action, so it is marked at once and held back until then."""
 
 
 @dataclass
@@ -19,8 +31,7 @@ class Output:
     acts: dict[str, Act] = field(default_factory=dict)
     targets: set[str] = field(default_factory=set)
     needs: set[Need] = field(default_factory=set)
-    digests: list[tuple[int, str]] = field(default_factory=list)
-    """For each entry that decided something or changed an action: its index, and the digest after it."""
+    steps: list[Step] = field(default_factory=list)
     edits: list[Edit] = field(default_factory=list)
     named: list[tuple[int, list[Naming]]] = field(default_factory=list)
     """Each new version of the catalog that named slots, with those names."""

@@ -14,7 +14,7 @@ from galewatch.policy.schema import Params, Policy, Target
 from galewatch.policy.world import Need, target_key
 
 FORMAT = b"\x01"
-RULES = 5
+RULES = 6
 """The version of the gate's rules. Seals name it, and a gate folds only what follows a seal of its own."""
 
 Mode = Literal["live", "approve", "shadow"]

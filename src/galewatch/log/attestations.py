@@ -7,15 +7,17 @@ race between them:
     Mark      "my output up to here has this digest"    two that match confirm it
     Failure   "I cannot fold this entry"                two set it aside, unless it is confirmed
     Vote      "this snapshot is on my disk"             three that match make a seal
-    Release   "I run this version of the rules"         three of a later version end the present one
+    Waiting   "I run later rules, and hold this state"  three fence the present rules, and then replace them
 
 The log's ledger keeps the result, so that a wiped member knows it before it folds anything. A gate starts
-from the ledger's copy, and applies later entries to it as it reads them.
+from the ledger's copy, and applies the entries that it reads to that.
 
 Invariants:
 - `confirmed` only moves forward, along one history: a mark counts only if it agrees with what is confirmed.
-- An entry is set aside, and the rules change, only after `confirmed`. Either begins a new epoch, in which
-  nothing that was said before counts.
+- An entry is set aside only after `confirmed`, and the rules change exactly there. Either begins a new epoch,
+  in which nothing that was said before counts.
+- Until the rules change, `Waiting` alters nothing but `waiting`, which lasts for one leader's term. So an
+  upgrade that is abandoned leaves no trace, even for a release that cannot read that statement.
 """
 
 from bisect import bisect_right
@@ -26,6 +28,8 @@ import msgspec
 from galewatch.log.entries import Entry, Kind
 
 VOTES_TO_SEAL = 3
+RULES_OF_0_5_0 = 5
+"""Its marks and its ledger did not name their rules."""
 SEALS_KEPT_EVERY = 1, 16, 256, 4096
 """Two seals are kept at each of these spacings. A backup's snapshots may be hours newer than its log, and
 still have one in common with it."""
@@ -63,9 +67,17 @@ class Mark(_Statement, frozen=True):
     """The member waits for this index to be confirmed, so the others should mark it too."""
     through: int = 0
     digests: Digests = []
+    rules: int = RULES_OF_0_5_0
 
     def digest_at(self, index: int) -> str | None:
         return digest_at(self.digests, index) if index <= self.through else None
+
+
+class MarkWithRows(Mark, frozen=True, tag="mark"):
+    """A mark as the gates write it. The ledger reads only the fields above."""
+
+    rows: bytes = b""
+    """What the steps in `digests` changed: see `gate/lasting.py`."""
 
 
 class Failure(_Statement, frozen=True):
@@ -77,17 +89,22 @@ class Vote(_Statement, frozen=True):
     seal: Seal
 
 
-class Release(_Statement, frozen=True):
+class Waiting(_Statement, frozen=True):
+    """With the present rules, it takes back the member's last such statement."""
+
     rules: int
+    seal: Seal | None = None
+    """The state at `confirmed` in that release's layout, once the member holds it and has loaded it."""
 
 
-Attestation = Mark | Failure | Vote | Release
+Attestation = Mark | Failure | Vote | Waiting
 _decoder: msgspec.msgpack.Decoder[Attestation] = msgspec.msgpack.Decoder(Attestation)
 
 
 class Attested(msgspec.Struct):
     index: int = 0
     """Of the last entry applied."""
+    term: int = 0
     epoch: int = 0
     confirmed: int = 0
     """Output up to this index may leave a gate whose digest there is `digest`."""
@@ -99,13 +116,17 @@ class Attested(msgspec.Struct):
     """The indexes of the entries that no gate or replica may fold."""
     seals: list[Seal] = []
     """Oldest first, and all under the present rules."""
-    ends_at: int | None = None
-    """The last entry under the present rules, once three members are waiting with later ones."""
+    marked_under: int = RULES_OF_0_5_0
+    """The rules of the marks that last matched."""
+    taken_over_at: int = 0
+    """The entry that put the present rules in place of others. They decide nothing up to there."""
+
     # The newest statement of each member, for as long as it can still count.
     marks: dict[str, Mark] = {}
     failures: dict[str, int] = {}
     votes: dict[str, Seal] = {}
-    releases: dict[str, int] = {}
+    waiting: dict[str, Waiting] = {}
+    """In the order in which they were made."""
 
     @property
     def sealed(self) -> int:
@@ -113,16 +134,20 @@ class Attested(msgspec.Struct):
         return self.seals[-1].index if self.seals else 0
 
     @property
-    def rules(self) -> int | None:
-        return self.seals[-1].rules if self.seals else None
+    def rules(self) -> int:
+        """Under which the output so far was made. It means nothing until some has been confirmed."""
+        return self.seals[-1].rules if self.seals else self.marked_under
 
     @property
-    def next_rules(self) -> int | None:
-        waiting = list(self.releases.values())
-        return next((rules for rules in waiting if waiting.count(rules) >= VOTES_TO_SEAL), None)
+    def is_fenced(self) -> bool:
+        """Whether three members wait with the same later rules. Meanwhile nothing more is confirmed."""
+        rules = [one.rules for one in self.waiting.values()]
+        return any(rules.count(one) >= VOTES_TO_SEAL for one in rules)
 
     def apply(self, entry: Entry) -> None:
         self.index = entry.index
+        if entry.term != self.term:
+            self.term, self.waiting = entry.term, {}
         if entry.kind is not Kind.MARK:
             return
         try:
@@ -132,14 +157,16 @@ class Attested(msgspec.Struct):
         match statement:
             case _ if statement.epoch != self.epoch:
                 pass
+            case Waiting():
+                self._on_waiting(statement)
+            case _ if self.is_fenced:
+                pass
             case Mark():
                 self._on_mark(statement)
             case Failure():
                 self._on_failure(statement)
             case Vote():
                 self._on_vote(statement)
-            case Release():
-                self._on_release(statement)
 
     def _on_mark(self, mark: Mark) -> None:
         self.wanted = max(self.wanted, mark.wanted)
@@ -147,16 +174,19 @@ class Attested(msgspec.Struct):
             return
         self.marks[mark.member] = mark
         for other in list(self.marks.values()):
-            index = min(mark.through, other.through, self.ends_at or self.index)
+            index = min(mark.through, other.through, self.index)
             digest = mark.digest_at(index)
-            agree = other.member != mark.member and digest == other.digest_at(index)
+            agree = other.member != mark.member and (digest, mark.rules) == (
+                other.digest_at(index),
+                other.rules,
+            )
             if agree and digest is not None and index > self.confirmed:
-                self.confirmed_by = mark.member, other.member
+                self.confirmed_by, self.marked_under = (mark.member, other.member), mark.rules
                 self._confirm(index, digest)
 
     def _extends_confirmed(self, mark: Mark) -> bool:
-        agrees = not self.confirmed or mark.digest_at(self.confirmed) == self.digest
-        return agrees and mark.through > self.confirmed
+        agrees = (mark.digest_at(self.confirmed), mark.rules) == (self.digest, self.rules)
+        return (agrees or not self.confirmed) and mark.through > self.confirmed
 
     def _confirm(self, index: int, digest: str) -> None:
         self.confirmed, self.digest = index, digest
@@ -180,8 +210,8 @@ class Attested(msgspec.Struct):
             return
         if seal.index > self.confirmed:
             self._confirm(seal.index, seal.digest)
-        if seal.hands_over:
-            self.seals, self.ends_at, self.releases = [seal], None, {}
+        if seal.hands_over:  # Only 0.5.0 voted so, when it had converted a log of 0.4.0.
+            self.seals = [seal]
             self._begin_epoch()
         else:
             self.seals = _thinned([*self.seals, seal])
@@ -189,21 +219,21 @@ class Attested(msgspec.Struct):
 
     def _may_seal(self, seal: Seal) -> bool:
         if not self.confirmed:
-            return True  # The first seal of a new cluster, or of one whose log began before there were marks.
-        if seal.index <= self.sealed or (seal.index >= self.confirmed and seal.digest != self.digest):
-            return False
-        if seal.hands_over:
-            return (seal.index, seal.rules) == (self.ends_at, self.next_rules)
-        return self.ends_at is None
+            return True
+        agrees = seal.index < self.confirmed or seal.digest == self.digest
+        return agrees and seal.index > self.sealed and seal.rules == self.rules and not seal.hands_over
 
-    def _on_release(self, release: Release) -> None:
-        self.releases.pop(release.member, None)
-        if self.rules is not None and release.rules > self.rules:
-            self.releases[release.member] = release.rules
-        if self.next_rules is not None:
-            self.ends_at = self.ends_at or self.index
-        elif self.ends_at is not None:  # A member went back to its old release before the hand-over.
-            self.ends_at = None
+    def _on_waiting(self, statement: Waiting) -> None:
+        self.waiting.pop(statement.member, None)
+        if self.confirmed and statement.rules <= self.rules:
+            return
+        self.waiting[statement.member], seal = statement, statement.seal
+        # 0.4.0 had no marks, so there the seal itself says where that release ended.
+        if seal is None or (self.confirmed and seal.index != self.confirmed):
+            return
+        if [one.seal for one in self.waiting.values()].count(seal) >= VOTES_TO_SEAL:
+            self.confirmed, self.digest, self.taken_over_at = seal.index, seal.digest, self.index
+            self.seals, self.waiting = [seal], {}
             self._begin_epoch()
 
     def _begin_epoch(self) -> None:

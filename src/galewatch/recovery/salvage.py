@@ -162,4 +162,12 @@ def _rewound(later: Attested, index: int) -> Attested:
     seals = [seal for seal in later.seals if seal.index <= index]
     confirmed, digest = (seals[-1].index, seals[-1].digest) if seals else (0, "")
     set_aside = [one for one in later.set_aside if one <= index]
-    return Attested(index, later.epoch + 1, confirmed, digest, set_aside=set_aside, seals=seals)
+    return Attested(
+        index=index,
+        epoch=later.epoch + 1,
+        confirmed=confirmed,
+        digest=digest,
+        set_aside=set_aside,
+        seals=seals,
+        taken_over_at=min(later.taken_over_at, index),
+    )

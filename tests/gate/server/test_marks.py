@@ -7,11 +7,11 @@ import msgspec
 import pytest
 
 from galewatch.gate.history.rows import History
-from galewatch.gate.output import Output
+from galewatch.gate.output import Output, Step
 from galewatch.gate.server import confirmer
 from galewatch.gate.server.confirmer import Confirmer, Diverged, Restart
 from galewatch.gate.server.fold import Failed, Fold
-from galewatch.log.attestations import Attested, Failure, Mark, Release, Seal, Vote
+from galewatch.log.attestations import Attested, Failure, Mark, Seal, Vote, Waiting
 from galewatch.log.entries import Entry, Kind
 
 
@@ -52,13 +52,13 @@ class ToyGate:
         for one in entries:
             if one.kind is Kind.RECORD:
                 self.digest += self.outcome
-                output.digests.append((one.index, self.digest))
+                output.steps.append(Step(one.index, self.digest, b"", True))
             self.clock.index = one.index
         return output
 
     def set_aside(self, one):
         self.clock.index, self.digest = one.index, self.digest + "set aside"
-        return Output(digests=[(one.index, self.digest)])
+        return Output(steps=[Step(one.index, self.digest, b"", True)])
 
 
 def start(name, log):
@@ -230,13 +230,13 @@ def test_bytes_that_are_no_statement_change_nothing():
     log = Log()
     for payload in b"", b"\xc1", msgspec.msgpack.encode(["mark", 1]):
         log.append(Kind.MARK, payload)
-    assert log.attested == Attested(index=3)
+    assert log.attested == Attested(index=3, term=1)
 
 
 def test_a_gate_with_no_output_marks_only_when_another_waits_and_so_exposes_a_phantom():
     log = Log(5)
     faulty, *sound = (Confirmer(name, Attested(), 0, "") for name in "abc")
-    faulty.folded(5, [(3, "phantom")])
+    faulty.folded(5, [Step(3, "phantom", b"", True)])
     for one in sound:
         one.folded(5, [])
         assert one.mark() is None
@@ -249,17 +249,27 @@ def test_a_gate_with_no_output_marks_only_when_another_waits_and_so_exposes_a_ph
     assert faulty.released == 2
 
 
-def test_a_long_backlog_is_confirmed_in_marks_of_bounded_size(monkeypatch):
-    monkeypatch.setattr(confirmer, "DIGESTS_PER_MARK_MAX", 4)
+@pytest.mark.parametrize("limit", [("DIGESTS_PER_MARK_MAX", 4), ("ROWS_PER_MARK_BYTES_MAX", 25)])
+def test_a_long_backlog_is_confirmed_in_marks_of_bounded_size(monkeypatch, limit):
+    monkeypatch.setattr(confirmer, *limit)
     log, both = Log(20), [Confirmer(name, Attested(), 0, "") for name in "ab"]
     for one in both:
-        one.folded(20, [(index, str(index)) for index in range(1, 21)])
+        one.folded(20, [Step(index, str(index), bytes(10), True) for index in range(1, 21)])
     while marks := [made for one in both if (made := one.mark())]:
         assert max(len(made.digests) for made in marks) <= 4
         log.say(*marks)
         for one in both:
             one.read(log.entries)
     assert [one.released for one in both] == [20, 20]
+
+
+def test_steps_that_nobody_awaits_hold_nothing_back_and_are_marked_once_they_are_many():
+    one = Confirmer("a", Attested(), 0, "")
+    for index in range(1, confirmer.UNMARKED_STEPS_MAX + 1):
+        assert one.mark() is None
+        one.folded(index, [Step(index, str(index), b"", False)])
+        assert one.released == index
+    assert one.mark().through == confirmer.UNMARKED_STEPS_MAX
 
 
 def test_passes_are_cut_where_a_seal_is_due_and_round_entries_that_need_care():
@@ -330,25 +340,61 @@ def test_few_seals_are_kept_and_a_log_shares_one_with_a_disk_that_is_hours_newer
             assert number - max(one.number for one in shared) <= 32 * newer_by
 
 
-def ended_rules():
-    log = Log(5)
-    log.say(*votes(seal(4), "abc"), Release("a", 0, 6), Release("b", 0, 6))
-    assert log.attested.ends_at is None
-    return log, log.say(Release("c", 0, 6)).ends_at
+# Changing the rules
 
 
-def test_nothing_past_the_end_of_the_old_rules_is_confirmed_and_the_hand_over_is_there():
-    log, end = ended_rules()
-    log.tick(5)
-    assert log.say(mark("d", end + 5), mark("e", end + 5)).confirmed == end
-    for wrong in seal(end + 1), seal(end - 1, rules=6, hands_over=True), seal(end, rules=7, hands_over=True):
-        assert log.say(*votes(wrong, "dea")).rules == 5
-    right = seal(end, rules=6, hands_over=True)
-    attested = log.say(*votes(right, "dea"))
-    assert (attested.seals, attested.epoch, attested.ends_at) == ([right], 1, None)
+def fenced():
+    log = Log(9)
+    log.say(*votes(seal(4), "abc"), mark("d", 6), mark("e", 6), Waiting("a", 0, 6), Waiting("b", 0, 6))
+    assert not log.attested.is_fenced
+    assert log.say(Waiting("c", 0, 6)).is_fenced
+    return log
+
+
+def offers(offered, members):
+    return [Waiting(member, 0, offered.rules, offered) for member in members]
+
+
+def test_after_the_fence_nothing_is_confirmed_sealed_or_set_aside():
+    log = fenced()
+    attested = log.say(
+        mark("d", 9), mark("e", 9), *votes(seal(6), "cde"), Failure("d", 0, 8, ""), Failure("e", 0, 8, "")
+    )
+    assert (attested.confirmed, attested.sealed, attested.set_aside) == (6, 4, [])
+
+
+def test_the_rules_change_only_at_the_last_confirmed_entry_and_when_three_hold_the_same_state():
+    log, right = fenced(), seal(6, rules=6, hands_over=True)
+    for wrong in seal(5, rules=6, hands_over=True), seal(7, rules=6, hands_over=True):
+        assert log.say(*offers(wrong, "abc")).rules == 5
+    assert log.say(*offers(right, "ab"), *offers(seal(6, "other", 6, True), "c")).rules == 5
+    attested = log.say(*offers(right, "c"))
+    assert (attested.seals, attested.epoch, attested.is_fenced) == ([right], 1, False)
+    assert attested.taken_over_at == len(log.entries)
+
+
+def test_marks_under_other_rules_than_the_logs_count_for_nothing():
+    log = fenced()
+    log.say(*offers(seal(6, rules=6, hands_over=True), "abc"))
+    assert log.say(mark("d", 9, epoch=1), mark("e", 9, epoch=1)).confirmed == 6
+
+
+def test_the_first_marks_say_under_which_rules_a_log_began():
+    later = [msgspec.structs.replace(mark(member, 3), rules=8) for member in "ab"]
+    assert Log(3).say(later[0], mark("c", 3)).confirmed == 0
+    assert Log(3).say(*later).rules == 8
 
 
 def test_the_old_rules_go_on_if_a_member_goes_back_before_the_hand_over():
-    log, end = ended_rules()
-    log.say(Release("a", 0, 5))
-    assert log.say(mark("d", end + 1, epoch=1), mark("e", end + 1, epoch=1)).confirmed == end + 1
+    log = fenced()
+    log.say(Waiting("a", 0, 5))
+    assert log.say(mark("d", 9), mark("e", 9)).confirmed == 9
+
+
+def test_an_abandoned_upgrade_leaves_no_trace_after_the_next_election():
+    log, untouched = fenced(), Log(9)
+    log.say(*offers(seal(6, rules=6, hands_over=True), "ab"))
+    untouched.say(*votes(seal(4), "abc"), mark("d", 6), mark("e", 6))
+    for one in log, untouched:
+        one.attested.apply(msgspec.structs.replace(entry(99), term=2))
+    assert log.attested == untouched.attested

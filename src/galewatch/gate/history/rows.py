@@ -10,12 +10,14 @@ Invariant: rows and chunks depend on the log alone, so every member makes the sa
 """
 
 from bisect import bisect_left
+from collections.abc import Iterable
 from operator import attrgetter
 
 import msgspec
 
 from galewatch.gate.history.files import Files
 from galewatch.gate.output import Output
+from galewatch.policy.topology import ClosedEpoch
 
 CHUNK_ROWS = 1024
 _LEVEL = 6
@@ -98,7 +100,10 @@ class History(msgspec.Struct):
         ended = [act for act in output.acts.values() if act.finished is not None]
         ended.sort(key=attrgetter("finished_position", "number"))
         self.actions.recent += [Row(act.number, act.finished or 0, msgspec.json.encode(act)) for act in ended]
-        self.catalogs.recent += [Row(one.last_version, 0.0, one.catalog) for one in output.closed_catalogs]
+        self.record_catalogs(output.closed_catalogs)
+
+    def record_catalogs(self, closed: Iterable[ClosedEpoch]) -> None:
+        self.catalogs.recent += [Row(one.last_version, 0.0, one.catalog) for one in closed]
 
     def write_full_chunks(self, files: Files) -> None:
         """Blocks, and changes this history, so it is for one that nothing else is using."""

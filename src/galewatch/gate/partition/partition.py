@@ -98,6 +98,12 @@ class Partition:
         """Puts a need's level into the next batch, unless the arbiter has it."""
         self._due.add(need)
 
+    def examine_all(self, needs: Iterable[Need]) -> None:
+        """Those, and all whose evidence is not quiet. For a partition that was restored with no polls."""
+        self._due.update(needs)
+        for series in self.seen.notable():
+            self._due.update(self.seen.world.needs_reading(series))
+
     def hear(self, report: Report, worker: Worker) -> None:
         for withdrawal in report.withdrawals:
             if withdrawal.need in self.polls and (replica := self._replica(withdrawal, worker)):
@@ -153,9 +159,7 @@ class Partition:
         for need, poll in self.polls.items():
             if need.kind in changed:
                 self.polls[need] = replace(poll, votes={})
-        self._due.update(self.polls)
-        for series in self.seen.notable():
-            self._due.update(world.needs_reading(series))
+        self.examine_all(self.polls)
         self._time = 0
 
     def follow(self, touched: Touched) -> None:

@@ -9,10 +9,16 @@ from collections import deque
 from collections.abc import Iterable
 from operator import itemgetter
 
-from galewatch.log.attestations import Attested, Digests, Mark, digest_at
+from galewatch.gate import lasting, records
+from galewatch.gate.output import Step
+from galewatch.log.attestations import Attested, Digests, MarkWithRows, digest_at
 from galewatch.log.entries import Entry
 
 DIGESTS_PER_MARK_MAX = 256
+ROWS_PER_MARK_BYTES_MAX = 1 << 20
+"""Before compression. One step's rows are never split."""
+UNMARKED_STEPS_MAX = 64
+"""Steps that nobody awaits are marked once there are so many, so that no decision queues behind them."""
 
 
 class Restart(Exception):
@@ -30,6 +36,8 @@ class Confirmer:
         self._index = self.confirmed = index
         """`confirmed` is the newest index at which this gate was found to agree with two members."""
         self._digests: Digests = [(index, digest)]
+        self._rows: dict[int, bytes] = {}
+        """Of the steps that have yet to be confirmed, by index."""
         self._held: deque[int] = deque()
         """The indexes at which there is output that waits for confirmation."""
         self._asked = 0
@@ -67,14 +75,19 @@ class Confirmer:
             self._note_confirmation()
             self._check()
 
-    def folded(self, index: int, digests: Digests) -> None:
+    def folded(self, index: int, steps: Iterable[Step]) -> None:
         self._index = index
-        self._digests += digests
-        self._held.extend(changed for changed, _ in digests)
+        for step in steps:
+            self._digests.append((step.index, step.digest))
+            self._rows[step.index] = step.rows
+            if step.is_awaited:
+                self._held.append(step.index)
         self._check()
+        if len(self._rows) >= UNMARKED_STEPS_MAX and self._asked <= self.confirmed:
+            self.ask_for(index)
 
     def hold(self) -> None:
-        """Makes the present state wait for confirmation, for a change that the digest does not cover."""
+        """Makes the present state wait for confirmation, whether or not the digest has changed."""
         if self._index > (self._held[-1] if self._held else self.confirmed):
             self._held.append(self._index)
 
@@ -82,13 +95,18 @@ class Confirmer:
         """Gets an entry that has been folded confirmed, for one answer's sake. It holds back no other."""
         self._asked = max(self._asked, index)
 
-    def mark(self) -> Mark | None:
+    def mark(self) -> MarkWithRows | None:
         """None unless some member waits for output that this gate has folded and not yet marked."""
         attested, wanted = self.attested, self.wanted
-        if not wanted:
+        if not wanted or attested.is_fenced:
             return None
-        digests, beyond = self._digests[:DIGESTS_PER_MARK_MAX], self._digests[DIGESTS_PER_MARK_MAX:][:1]
-        through = beyond[0][0] - 1 if beyond else self._index
+        digests, through, rows, size = self._digests[:1], self._index, {}, 0
+        for index, digest in self._digests[1:]:
+            if len(digests) == DIGESTS_PER_MARK_MAX or size > ROWS_PER_MARK_BYTES_MAX:
+                through = index - 1
+                break
+            digests.append((index, digest))
+            rows[index], size = self._rows[index], size + len(self._rows[index])
         standing, needed = attested.marks.get(self.member), min(wanted, through)
         if (
             standing
@@ -96,7 +114,8 @@ class Confirmer:
             and attested.wanted >= wanted
         ):
             return None
-        return Mark(self.member, self.epoch, wanted, through, digests)
+        packed = lasting.pack_steps(rows)
+        return MarkWithRows(self.member, self.epoch, wanted, through, digests, records.RULES, packed)
 
     def _note_confirmation(self) -> None:
         if self.attested.epoch != self.epoch:
@@ -110,6 +129,9 @@ class Confirmer:
             if (ours := digest_at(self._digests, index)) != theirs:
                 raise Diverged(f"at entry {index} two members have the digest {theirs}, and this one {ours}")
             self.confirmed = index
-            del self._digests[: bisect_right(self._digests, index, key=itemgetter(0)) - 1]
+            passed = bisect_right(self._digests, index, key=itemgetter(0))
+            for step_index, _ in self._digests[1:passed]:
+                del self._rows[step_index]
+            del self._digests[: passed - 1]
             while self._held and self._held[0] <= index:
                 self._held.popleft()

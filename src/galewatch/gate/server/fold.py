@@ -58,6 +58,7 @@ class Fold:
     ) -> None:
         """`period` is the number of the seal at which the gate stands. `suspects` are folded one by one."""
         self.gate, self.history, self.suspects = gate, history, suspects
+        gate.decides_after = attested.taken_over_at
         self.confirmer = Confirmer(member, attested, gate.clock.index, gate.digest)
         self.read_index, self._period = gate.clock.index, period
         self._sealed_period, self._unsealed_work = period, 0
@@ -80,13 +81,12 @@ class Fold:
         """Takes in their marks at once, and cuts them wherever the gate must stop or take special care."""
         self.confirmer.read(entries)
         self.read_index += len(entries)
-        ends_at = self.attested.ends_at
-        return self._cut([entry for entry in entries if ends_at is None or entry.index <= ends_at])
+        return self._cut(entries)
 
     def _cut(self, entries: list[Entry]) -> Iterator[Pass]:
         start = held_records = 0
         for end, entry in enumerate(entries, 1):
-            seals = self._is_seal_due(entry) or entry.index == self.attested.ends_at
+            seals = self._is_seal_due(entry)
             held_records += entry.holds_record
             full = held_records == PASS_RECORDS_MAX or entry.last - entries[start].first >= PASS_POSITIONS_MAX
             alone = self.is_alone(entry.index) or self.is_alone(entry.index + 1)
@@ -124,18 +124,15 @@ class Fold:
             while made_at.last < made[0].position:
                 made_at = next(later)
             self._unreleased.append(made_at.index)
-        self.confirmer.folded(gate.clock.index, output.digests)
+        self.confirmer.folded(gate.clock.index, output.steps)
         if output.ordered or output.paged:
             self.confirmer.hold()
         return output
 
     def capture(self, period: int) -> Candidate:
-        gate, hands_over = self.gate, self.gate.clock.index == self.attested.ends_at
-        rules = self.attested.next_rules if hands_over else None
-        place = period, gate.clock.index, gate.clock.position, gate.digest
-        return Candidate(
-            Seal(*place, "", rules or records.RULES, hands_over), self.history.copy(), gate.capture()
-        )
+        gate = self.gate
+        seal = Seal(period, gate.clock.index, gate.clock.position, gate.digest, "", records.RULES)
+        return Candidate(seal, self.history.copy(), gate.capture())
 
 
 def _work(entry: Entry) -> int:

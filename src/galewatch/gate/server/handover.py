@@ -1,84 +1,164 @@
-"""How a gate takes over a log that was folded under other rules, which it does not have.
+"""How a gate takes over a log that was folded under an earlier release's rules, which it does not have.
 
-From the release before: once three members wait with the new rules, the log ends the old ones at that entry.
-The two old gates fold up to there and vote for a seal. A waiting member copies its files and votes too.
+1. It states in the log that it is waiting. Three such statements are a *fence*: nothing more is confirmed.
+2. It rebuilds the state at the last confirmed entry, in today's layout, and writes that as a snapshot.
+3. It loads the snapshot, and states that it holds it. Three that match make the first seal of the new rules.
 
-From a release without seals: a converter calls `write_first_seal` on any member, whose gate then votes for
-it. The others copy it, or have made the same themselves.
-
-Either way three members hold the snapshot before it counts, and nothing before it is ever folded again.
+Until then nothing has changed, and the earlier release can go on. No earlier gate has to be running.
 """
 
 import asyncio
 import contextlib
-from collections.abc import Iterable
-from pathlib import Path
+import logging
+from collections.abc import AsyncIterator, Callable
 
-import msgspec
-
+from galewatch.cluster.config import Site
 from galewatch.errors import Malformed, Unavailable
+from galewatch.evidence import passes
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.gate.history import snapshot
-from galewatch.gate.history.files import FOLDER, Files
+from galewatch.gate.history.files import Files
 from galewatch.gate.history.repair import Repair
-from galewatch.gate.history.rows import History, Row
-from galewatch.log import records as log_records
-from galewatch.log.attestations import Attestation, Attested, Release, Seal, Vote
-from galewatch.log.disk import Folder, replace_file
+from galewatch.gate.history.rows import History
+from galewatch.gate.released import convert as released
+from galewatch.gate.reopen import MarkedRows, Reopening
+from galewatch.gate.server import fold
+from galewatch.gate.server.follower import attest
+from galewatch.log.attestations import RULES_OF_0_5_0, Attested, Seal, Waiting
+from galewatch.log.client import LogClient
+from galewatch.log.entries import Entry
 
-_FIRST_SEAL = "first-seal"
-_SEAL = msgspec.msgpack.Decoder(Seal)
+log = logging.getLogger(__name__)
 
-
-def write_first_seal(data: Path, gate: Gate, decisions: Iterable[Row], actions: Iterable[Row]) -> Seal:
-    """Makes `gate` the start of a log that has no seal, once three members hold it. Safe to call again.
-
-    `gate` stands at the last entry that this release must not fold. `decisions` are all that were made up to
-    there, by number from 1, and `actions` those that had ended, as the JSON of an `Act` with its `number`.
-    It blocks. Call it before the member's gate starts, or while that waits with no seal.
-    """
-    files, history = Files(data, draft="first"), History()
-    for rows, given in (history.decisions, decisions), (history.actions, actions):
-        for row in given:
-            if rows is history.decisions and row.number != history.total + 1:
-                raise Malformed(f"decision {history.total + 1} is missing, and {row.number} is in its place")
-            rows.recent.append(row)
-            history.write_full_chunks(files)
-    name = snapshot.write(files, gate.clock.index, history, gate.capture())
-    seal = Seal(0, gate.clock.index, gate.clock.position, gate.digest, name, records.RULES, hands_over=True)
-    with contextlib.closing(Folder(data / FOLDER)) as folder:
-        replace_file(folder, _FIRST_SEAL, log_records.encode(seal))
-    return seal
+POLL_S = 0.1
+AGAIN_AFTER_S = 15.0
+"""A snapshot is made anew after this long: members that could not all fetch the same seal may differ."""
+REASON_CHARACTERS_MAX = 300
 
 
-async def next_statement(
-    member: str, attested: Attested, data: Path, files: Files, repair: Repair
-) -> Attestation | None:
-    """What a member that cannot fold the log should append now, to bring the hand-over closer."""
-    if attested.rules is not None and attested.releases.get(member) != records.RULES:
-        return Release(member, attested.epoch, records.RULES)
-    own = None if attested.seals else _own_first_seal(data)
-    if own and own.snapshot not in files:
-        await asyncio.to_thread(files.look_again)  # Another process wrote it.
-    for seal in filter(None, (*_proposed(attested), own)):
-        if attested.votes.get(member) == seal:
-            break
-        with contextlib.suppress(Unavailable):  # Its only holder may have died since it voted.
-            history, _ = await asyncio.to_thread(snapshot.parse, await repair.content(seal.snapshot))
-            if await repair.fetch_all(history.chunk_names) and seal.snapshot in files:
-                return Vote(member, attested.epoch, seal)
-    return None
+class HandOver:
+    def __init__(
+        self, site: Site, client: LogClient, files: Files, repair: Repair, set_back: Callable[[str], None]
+    ) -> None:
+        """`set_back` is told why this gate does not answer yet."""
+        self._site, self._log, self._files, self._repair = site, client, files, repair
+        self._name, self._set_back = site.machine.name, set_back
+        self._own: Seal | None = None
+        self._loaded: Seal | None = None
 
+    async def is_due(self, attested: Attested) -> bool:
+        if attested.confirmed:
+            return attested.rules < records.RULES
+        return await released.began_under(self._log, attested)
 
-def _proposed(attested: Attested) -> list[Seal]:
-    """Old gates must agree with each other. Of first seals, the earliest that can be fetched wins."""
-    votes = [seal for seal in attested.votes.values() if seal.hands_over and seal.rules == records.RULES]
-    return [seal for seal in votes if not attested.seals or votes.count(seal) > 1]
+    async def withdraw(self, attested: Attested) -> None:
+        """Lifts the fence, if this member has gone back from a later release."""
+        if self._name in attested.waiting:
+            await attest(self._log, Waiting(self._name, attested.epoch, records.RULES))
 
+    async def take_part(self, since: Attested) -> None:
+        """Returns once the log has been taken over, or more of it has been confirmed."""
+        self._own, attested = None, since
+        self._set_back("it waits for a hand-over, which needs three upgraded members")
+        converting: asyncio.Task[None] | None = None
+        try:
+            while attested.confirmed == since.confirmed and attested.epoch == since.epoch:
+                if converting is None and attested.is_fenced:
+                    converting = asyncio.create_task(self._keep_converting(attested))
+                ours = Waiting(self._name, attested.epoch, records.RULES, await self._choice(attested))
+                if attested.waiting.get(self._name) != ours:
+                    await attest(self._log, ours)
+                await asyncio.sleep(POLL_S)
+                attested = await self._log.attested((await self._log.barrier()).index)
+        finally:
+            if converting:
+                converting.cancel()
 
-def _own_first_seal(data: Path) -> Seal | None:
-    try:
-        return log_records.decode(_SEAL, (data / FOLDER / _FIRST_SEAL).read_bytes())[0]
-    except (FileNotFoundError, Malformed):
+    async def _choice(self, attested: Attested) -> Seal | None:
+        """Its own snapshot. But 0.4.0's state comes from each member's own checkpoint, so no two conversions
+        need match. There the first that a member offers serves all."""
+        offered = [] if attested.confirmed else [one.seal for one in attested.waiting.values()]
+        for seal in filter(None, [*offered, self._own]):
+            with contextlib.suppress(Unavailable):  # Its only holder may have died since it offered it.
+                if seal == self._loaded or await self._load(seal):
+                    self._loaded = seal
+                    return seal
         return None
+
+    async def _load(self, seal: Seal) -> bool:
+        """Whether this member holds the snapshot and its history, and can start from it."""
+        content = await self._repair.content(seal.snapshot)
+        try:
+            history, gate = await asyncio.to_thread(load, content)
+        except Exception as error:
+            self._complain(f"it cannot load {seal.snapshot}", error)
+            return False
+        is_the_seals = (gate.clock.index, gate.digest) == (seal.index, seal.digest)
+        return (
+            is_the_seals
+            and await self._repair.fetch_all(history.chunk_names)
+            and seal.snapshot in self._files
+        )
+
+    async def _keep_converting(self, attested: Attested) -> None:
+        while True:
+            try:
+                self._own = await asyncio.to_thread(self._write, await self._reopen(attested))
+                log.info("converted the earlier release's state at position %d", self._own.position)
+            except Unavailable as error:
+                self._set_back(f"it cannot convert the earlier release's state yet: {error}")
+                await asyncio.sleep(10 * POLL_S)
+                continue
+            except Exception as error:
+                self._complain("it cannot convert the earlier release's state, which is unchanged", error)
+            if self._own and not attested.confirmed:
+                return
+            await asyncio.sleep(AGAIN_AFTER_S)
+
+    def _complain(self, what: str, error: Exception) -> None:
+        log.error(what, exc_info=error)
+        self._set_back(f"{what}: {type(error).__name__}: {error}"[:REASON_CHARACTERS_MAX])
+
+    def _write(self, reopening: Reopening) -> Seal:
+        gate = reopening.finish()
+        name = snapshot.write(self._files, gate.clock.index, reopening.history, gate.capture())
+        period = int(gate.clock.steady // fold.SEAL_EVERY_S)
+        return Seal(period, gate.clock.index, gate.clock.position, gate.digest, name, records.RULES, True)
+
+    async def _reopen(self, attested: Attested) -> Reopening:
+        if attested.rules == RULES_OF_0_5_0:  # Its marks carry no rows, so it takes that release's own fold.
+            content = await released.convert(self._site, self._log, self._files, self._repair, attested)
+            return await asyncio.to_thread(Reopening, *snapshot.parse(content), [], attested.digest)
+        for seal in reversed(attested.seals):
+            try:
+                return await self._from_marks(attested, seal)
+            except (Unavailable, Malformed) as error:
+                if seal.hands_over:
+                    raise
+                log.warning("passing over the seal at position %d: %s", seal.position, error)
+        return await self._from_marks(attested, None)
+
+    async def _from_marks(self, attested: Attested, seal: Seal | None) -> Reopening:
+        history, sealed, marked, start = History(), None, MarkedRows(), seal.index if seal else 0
+        if seal:
+            history, sealed = snapshot.parse(await self._repair.content(seal.snapshot))
+        async for entries in self._entries(start, attested.index):
+            marked.read(entries)
+        steps = marked.between(seal.digest if seal else "", attested.digest)
+        reopening = await asyncio.to_thread(Reopening, history, sealed, steps, attested.digest)
+        async for entries in self._entries(start, attested.confirmed):
+            await asyncio.to_thread(reopening.refold, entries, attested.set_aside)
+        return reopening
+
+    async def _entries(self, after: int, last: int) -> AsyncIterator[list[Entry]]:
+        while after < last:
+            entries = await self._log.entries(after + 1, passes.READ_WAIT_S, passes.READ_BYTES_MAX)
+            yield entries[: last - after]
+            after += len(entries)
+
+
+def load(content: bytes) -> tuple[History, Gate]:
+    """Of a snapshot in today's layout. It blocks."""
+    history, saved = snapshot.parse(content)
+    return history, Gate(saved)

@@ -17,18 +17,18 @@ from galewatch.errors import Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
 from galewatch.gate.gate import Gate
-from galewatch.gate.history import snapshot
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.reader import Reader
 from galewatch.gate.history.repair import Repair
 from galewatch.gate.history.rows import History
-from galewatch.gate.server import fold, handover
+from galewatch.gate.server import fold
 from galewatch.gate.server.confirmer import Diverged, Restart
 from galewatch.gate.server.fold import Failed, Fold
 from galewatch.gate.server.follower import Follower, attest
+from galewatch.gate.server.handover import REASON_CHARACTERS_MAX, HandOver, load
 from galewatch.gate.server.queries import HELD, UNHELD, Queries
 from galewatch.gate.server.suspects import Suspects, keep_watchdog_fed
-from galewatch.log.attestations import Attested, Failure, Mark, Release
+from galewatch.log.attestations import Attested, Failure, Mark, Seal
 from galewatch.log.client import LogClient
 from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Method, Server
@@ -50,7 +50,6 @@ TROUBLE_AFTER_S = 45.0
 UNSEALED_S_MAX = 600.0
 DIVERGENCES_TO_PAGE = 3
 DIVERGENCES_WITHIN_S = 3600.0
-REASON_CHARACTERS_MAX = 300
 
 
 async def serve(site: Site) -> NoReturn:
@@ -64,6 +63,10 @@ class GateProcess:
         self._files, self._suspects = Files(site.data), Suspects(site.data)
         self._files.make_folder()
         self._repair = Repair(site, self._files, self._log, GateClient(site, self._log))
+        self._hand_over = HandOver(site, self._log, self._files, self._repair, self._set_back)
+        self._started_from: str | None = None
+        self._distrusted: set[str | None] = set()
+        """The snapshots from which this gate came to disagree with the marks. None is the log's start."""
         self._fold: Fold | None = None
         self._queries: Queries | None = None
         self._setback: tuple[float, str] | None = None
@@ -93,6 +96,7 @@ class GateProcess:
         if isinstance(restart, Failed):
             await self._after_failure(restart, started.confirmer.epoch)
         elif isinstance(restart, Diverged):
+            self._distrusted.add(self._started_from)
             self._divergences.append(asyncio.get_running_loop().time())
             self._set_back(f"it disagrees with its peers, and starts over: {restart}")
             await asyncio.sleep(WATCH_EVERY_S)
@@ -114,49 +118,40 @@ class GateProcess:
         while True:
             attested = await self._attested()
             with contextlib.suppress(Unavailable):
-                if await self._shares_rules(attested):
+                if await self._hand_over.is_due(attested):
+                    await self._hand_over.take_part(attested)
+                    continue
+                if attested.confirmed and attested.rules > records.RULES:
+                    self._set_back(
+                        f"the cluster has moved on to rules {attested.rules}: upgrade this machine"
+                    )
+                else:
+                    await self._hand_over.withdraw(attested)
                     if started := await self._from_newest_seal(attested):
                         return started
-                    self._set_back(f"nobody has supplied its snapshot, {attested.seals[-1].snapshot}")
+                    self._set_back(f"it cannot start from the snapshot {attested.seals[-1].snapshot}")
             await asyncio.sleep(2 * RETRY_S)
 
-    async def _shares_rules(self, attested: Attested) -> bool:
-        """If the log is under other rules than this release's, it also does its part in the hand-over."""
-        if attested.rules == records.RULES or (attested.rules is None and await self._began_with_marks()):
-            if self._name in attested.releases:  # It has gone back from a later release.
-                await attest(self._log, Release(self._name, attested.epoch, records.RULES))
-            return True
-        if (attested.rules or 0) > records.RULES:
-            self._set_back(f"the cluster has moved on to rules {attested.rules}: upgrade this machine")
-            return False
-        self._set_back(
-            "it waits for a hand-over, which needs three upgraded members and two on the release before"
-            if attested.seals
-            else "it waits for three members to convert the data of the release before"
-        )
-        step = await handover.next_statement(self._name, attested, self._site.data, self._files, self._repair)
-        if step:
-            await attest(self._log, step)
-        return False
-
-    async def _began_with_marks(self) -> bool:
-        """Opening ticks have carried a payload since the release that brought marks."""
-        return bool((await self._log.entries_at(1, 1))[0].payload)
-
     async def _from_newest_seal(self, attested: Attested) -> Fold | None:
-        """After a restore, the newest snapshots may be nowhere. An older one only means a longer replay."""
-        gate, history, period = Gate(), History(), 0
+        """A snapshot may be nowhere, as after a restore, or be unsound. An older one only takes longer."""
         for seal in reversed(attested.seals):
-            try:
-                history, checkpoint = snapshot.parse(await self._repair.content(seal.snapshot))
-            except Unavailable as error:
-                if seal.hands_over:
-                    return None
-                log.warning("passing over the seal at position %d: %s", seal.position, error)
-            else:
-                gate, period = await asyncio.to_thread(Gate, checkpoint), seal.number
-                break
-        return Fold(self._name, attested, gate, history, period, self._suspects.indexes)
+            if seal.snapshot not in self._distrusted and (loaded := await self._snapshot_of(seal)):
+                self._started_from = seal.snapshot
+                return Fold(self._name, attested, loaded[1], loaded[0], seal.number, self._suspects.indexes)
+        if None in self._distrusted or any(seal.hands_over for seal in attested.seals):
+            self._distrusted.clear()  # Nothing is left to try, so the fault may have been this process's own.
+            return None
+        self._started_from = None
+        return Fold(self._name, attested, Gate(), History(), 0, self._suspects.indexes)
+
+    async def _snapshot_of(self, seal: Seal) -> tuple[History, Gate] | None:
+        try:
+            return await asyncio.to_thread(load, await self._repair.content(seal.snapshot))
+        except Exception as error:
+            if not isinstance(error, Unavailable):
+                self._distrusted.add(seal.snapshot)
+            log.warning("passing over the seal at position %d: %r", seal.position, error)
+            return None
 
     # Following
 
@@ -190,7 +185,7 @@ class GateProcess:
             latest = await self._attested()
             if latest.epoch != started.confirmer.epoch:
                 raise Restart(f"epoch {latest.epoch} has begun")
-            if latest.sealed > started.gate.clock.index:
+            if latest.sealed > started.gate.clock.index and latest.seals[-1].snapshot not in self._distrusted:
                 await asyncio.sleep(BEHIND_A_SEAL_S)
                 if latest.sealed > started.gate.clock.index and latest.seals[-1].snapshot in self._files:
                     raise Restart(f"it is far behind the seal at position {latest.seals[-1].position}")

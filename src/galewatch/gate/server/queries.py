@@ -192,7 +192,7 @@ class Queries:
 
     async def _retractions(self, index: int) -> list[Retracted]:
         await self._reach(index)
-        return self._gate.memory.retractions
+        return list(self._gate.memory.retractions.values())
 
 
 _Table = dict[Method[Any, Any], Callable[[Queries, Any], Awaitable[object]]]

@@ -63,16 +63,16 @@ class Sealer:
             except OSError as error:
                 log.warning("decisions stay in memory and nothing is sealed for now: %s", error)
                 await asyncio.sleep(RETRY_S)
-                if candidate and candidate.seal.hands_over:  # No later entry will bring another chance.
-                    self.offer(candidate.seal.number)
 
     async def _seal(self, candidate: Candidate) -> None:
         fold, (seal, history, checkpoint) = self._fold, candidate
         name = await asyncio.to_thread(snapshot.write, self._files, seal.index, history, checkpoint)
         seal = self._written = replace(seal, snapshot=name)
         self.check()
+        fold.confirmer.ask_for(seal.index)  # Then the marks hold every row, should this snapshot be lost.
+        self._bell.ring()
         while not self._candidate and fold.attested.sealed < seal.index:
-            if await self._bell.wait(lambda: fold.confirmer.released >= seal.index, RETRY_S):
+            if await self._bell.wait(lambda: fold.confirmer.confirmed >= seal.index, RETRY_S):
                 with contextlib.suppress(Unavailable):
                     await self._attest(Vote(fold.confirmer.member, fold.confirmer.epoch, seal))
                     break

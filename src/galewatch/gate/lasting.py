@@ -1,0 +1,176 @@
+"""Finds the rows of the gate's lasting state that one step has changed, for the marks to carry.
+
+*Lasting* state is what must survive a change of rules: decisions, actions, budgets, holds, pages, keys and
+the like. With its changes in the log, a later release can rebuild it without knowing how this one decided
+(`reopen.py`). The evidence is folded again, and votes and open slots are dropped, so neither is logged.
+
+A row is addressed as in a checkpoint: by the dotted path of a struct or a dictionary, and a key in that.
+
+Invariant: a watched field is a dictionary or holds a frozen value, and a dictionary's values are frozen too.
+A change in place would go unseen.
+"""
+
+from collections.abc import Callable, Collection, Mapping, MutableMapping
+from operator import attrgetter
+from typing import Any
+
+import msgspec
+import xxhash
+import zstandard
+
+_ABSENT: Any = object()
+
+Trim = Callable[[Any], object]
+"""Gives the part of a row that lasts, or None if none does."""
+
+
+class Rows(msgspec.Struct, omit_defaults=True):
+    """What one step changed. This layout is the same in every release."""
+
+    origin: bytes = b""
+    """In a log's first step: the checkpoint of a blank gate, for a log that ends before its first seal."""
+    removed: dict[str, dict[Any, None]] = {}
+    put: dict[str, dict[Any, Any]] = {}
+    """Applied after `removed`, so a row that is in both moves to the end of its table."""
+    decisions: list[bytes] = []
+    """As JSON."""
+    ended: list[Any] = []
+    """The actions that ended."""
+
+    def apply_to(self, state: dict[str, Any]) -> None:
+        """`state` is a checkpoint of the release that wrote the rows, decoded without types."""
+        for path, keys in self.removed.items():
+            table = _table_at(state, path)
+            for key in keys:
+                table.pop(key, None)
+        for path, rows in self.put.items():
+            _table_at(state, path).update(rows)
+
+
+NO_ROWS = Rows()
+
+
+def _table_at(state: dict[str, Any], path: str) -> dict[Any, Any]:
+    for name in path.split("."):
+        state = state.setdefault(name, {})
+    return state
+
+
+def digest_after(digest: str, index: int, rows: bytes) -> str:
+    """Each digest covers the one before, so a confirmed one vouches for every row that led to it."""
+    return xxhash.xxh3_64_hexdigest(b"%s %d %s" % (digest.encode(), index, rows))
+
+
+def pack_steps(steps: dict[int, bytes]) -> bytes:
+    """Some steps' encoded rows by the index of their entry, as a mark carries them."""
+    return zstandard.compress(msgspec.msgpack.encode(steps), 1) if steps else b""
+
+
+def unpack_steps(packed: bytes) -> dict[int, bytes]:
+    return msgspec.msgpack.decode(zstandard.decompress(packed), type=dict[int, bytes]) if packed else {}
+
+
+class Table(dict[Any, Any], MutableMapping[Any, Any]):
+    """A dictionary that remembers which keys have been written."""
+
+    def __init__(self, rows: Mapping[Any, Any]) -> None:
+        super().__init__(rows)
+        self.before: dict[Any, Any] = {}
+        """What each written key held when the step began."""
+        self.deleted: set[Any] = set()
+
+    def __setitem__(self, key: Any, value: Any) -> None:
+        self.before.setdefault(key, self.get(key, _ABSENT))
+        dict.__setitem__(self, key, value)
+
+    def __delitem__(self, key: Any) -> None:
+        self.before.setdefault(key, dict.pop(self, key))
+        self.deleted.add(key)
+
+    def pop(self, key: Any, default: Any = _ABSENT, /) -> Any:
+        if default is not _ABSENT and key not in self:
+            return default
+        value = self[key]
+        del self[key]
+        return value
+
+    # A dictionary's own versions of these would bypass the three above.
+    clear, popitem = MutableMapping.clear, MutableMapping.popitem
+    setdefault, update = MutableMapping.setdefault, MutableMapping.update
+
+
+class Watch:
+    """Turns the dictionaries of some structs into `Table`s, so call it before anything else holds one."""
+
+    def __init__(
+        self, structs: Mapping[str, msgspec.Struct], working: Collection[str], trims: Mapping[str, Trim]
+    ) -> None:
+        """All are by path. `working` names the fields that do not last."""
+        self._tables: dict[str, Table] = {}
+        self._scalars: list[_Scalars] = []
+        self._trims, self._noted = trims, dict[str, dict[Any, Any]]()
+        for path, struct in structs.items():
+            self._watch(path, struct, working)
+
+    def _watch(self, path: str, struct: msgspec.Struct, working: Collection[str]) -> None:
+        scalars = []
+        for name, value in msgspec.structs.asdict(struct).items():
+            if (inner := f"{path}.{name}") in working:
+                continue
+            if isinstance(value, dict):
+                self._tables[inner] = Table(value)
+                setattr(struct, name, self._tables[inner])
+            elif isinstance(value, msgspec.Struct) and not value.__struct_config__.frozen:
+                self._watch(inner, value, working)
+            elif isinstance(value, list | set):
+                raise TypeError(f"{inner} can change in place: make it a dictionary or a tuple")
+            else:
+                scalars.append(name)
+        if scalars:
+            self._scalars.append(_Scalars(path, struct, scalars))
+
+    def note(self, path: str, key: object, value: object) -> None:
+        """Adds a row that no watched struct holds."""
+        self._noted.setdefault(path, {})[key] = value
+
+    def take(self) -> Rows:
+        """What has changed since the last call. Keys are sorted, so the order of writes is no matter."""
+        rows, self._noted = Rows(put=self._noted), {}
+        for scalars in self._scalars:
+            if changed := scalars.take():
+                rows.put[scalars.path] = changed
+        for path, table in self._tables.items():
+            if table.before:
+                self._take_from(path, table, rows)
+        return rows
+
+    def _take_from(self, path: str, table: Table, rows: Rows) -> None:
+        trim = self._trims.get(path)
+        for key in sorted(table.before):
+            old, new = table.before[key], table.get(key, _ABSENT)
+            if trim:
+                old = _ABSENT if old is _ABSENT else trim(old) or _ABSENT
+                new = _ABSENT if new is _ABSENT else trim(new) or _ABSENT
+            if is_removed := old is not _ABSENT and (new is _ABSENT or key in table.deleted):
+                rows.removed.setdefault(path, {})[key] = None
+            if new is not _ABSENT and (is_removed or new != old):
+                rows.put.setdefault(path, {})[key] = new
+        table.before.clear()
+        table.deleted.clear()
+
+
+class _Scalars:
+    """A struct's other fields, which are few enough to compare at every step."""
+
+    def __init__(self, path: str, struct: msgspec.Struct, names: list[str]) -> None:
+        self.path, self._struct, self._names = path, struct, names
+        self._read = attrgetter(*names, "__class__")  # With a single name it would not give a tuple.
+        self._last = self._read(struct)
+
+    def take(self) -> dict[str, object]:
+        last, self._last = self._last, self._read(self._struct)
+        if last == self._last:
+            return {}
+        return {
+            name: new for name, old, new in zip(self._names, last, self._last, strict=False) if new != old
+        }

@@ -1,0 +1,130 @@
+"""Rebuilds the state that an earlier release's gates had confirmed, without their rules. It does no IO.
+
+    a seal + the rows in its confirmed marks ──upgrade──▶ today's layout ──fold the evidence again──▶ a gate
+
+The rows give all that was decided. The evidence is folded from the seal by today's code, under exactly the
+edits and retractions that the earlier gates accepted. Whatever was not confirmed never left a gate, and is
+dropped. `journal/reopening.md` has the designs that lose something.
+"""
+
+import contextlib
+from collections.abc import Iterable
+from itertools import groupby
+from typing import Any
+
+import msgspec
+import zstandard
+
+from galewatch.errors import Malformed
+from galewatch.evidence.retraction import retract
+from galewatch.evidence.samples import Samples
+from galewatch.gate import checkpoint, lasting, records, upgrades
+from galewatch.gate.checkpoint import Checkpoint, Effect, Noted
+from galewatch.gate.gate import Gate
+from galewatch.gate.history.rows import History, Row
+from galewatch.gate.lasting import Rows
+from galewatch.gate.partition.partition import Partition
+from galewatch.gate.roster import Roster
+from galewatch.log.attestations import MarkWithRows
+from galewatch.log.entries import Entry, Kind
+from galewatch.policy.world import World
+
+_marks = msgspec.msgpack.Decoder(MarkWithRows)
+
+
+class MarkedRows:
+    """Every step that any mark has carried, even a faulty gate's. Digests lead to the confirmed ones."""
+
+    def __init__(self) -> None:
+        self._steps: dict[str, tuple[str, bytes]] = {}
+        """By the digest after a step: the digest before it, and its rows."""
+
+    def read(self, entries: Iterable[Entry]) -> None:
+        for entry in entries:
+            if entry.kind is Kind.MARK:
+                with contextlib.suppress(msgspec.DecodeError, zstandard.ZstdError):  # Not a sound mark.
+                    self._read(_marks.decode(entry.payload))
+
+    def _read(self, mark: MarkWithRows) -> None:
+        for index, rows in lasting.unpack_steps(mark.rows).items():
+            if (before := mark.digest_at(index - 1)) is not None:
+                self._steps[lasting.digest_after(before, index, rows)] = before, rows
+
+    def between(self, first: str, last: str) -> list[Rows]:
+        """The steps that lead from one digest to another."""
+        found = []
+        while last != first:
+            if last not in self._steps:
+                raise Malformed(f"no mark in the log holds the rows that have the digest {last}")
+            last, rows = self._steps[last]
+            found.append(msgspec.msgpack.decode(rows, type=Rows))
+        return found[::-1]
+
+
+class Reopening:
+    """Give it the entries after the seal as far as the last confirmed one, and then `finish`."""
+
+    def __init__(self, history: History, sealed: bytes | None, steps: list[Rows], digest: str) -> None:
+        """`sealed` is None before a log's first seal. `digest` is the one after the last of the `steps`."""
+        state: dict[str, Any] = msgspec.msgpack.decode(sealed or steps[0].origin)
+        self.history = history
+        for rows in steps:
+            rows.apply_to(state)
+            self._record(rows)
+        upgrades.upgrade(state)
+        self._noted = msgspec.convert(state.pop("noted", {}), Noted)
+        self._saved = saved = checkpoint.decode(msgspec.msgpack.encode(state))
+        saved.memory.digest = digest
+        self.clock, self._world = saved.memory.clock, World.unpack(saved.world)
+        self._partition = Partition(self._world, self.clock, Roster(), saved.partition)
+
+    def _record(self, rows: Rows) -> None:
+        for line in rows.decisions:
+            decision = msgspec.json.decode(line)
+            self.history.decisions.recent.append(Row(decision["number"], decision["time"], line))
+        for act in rows.ended:
+            self.history.actions.recent.append(Row(act["number"], act["finished"], msgspec.json.encode(act)))
+
+    def refold(self, entries: Iterable[Entry], set_aside: list[int]) -> None:
+        for is_skipped, run in groupby(entries, lambda entry: entry.index in set_aside):
+            if is_skipped:
+                for entry in run:
+                    self.clock.advance(entry)
+            else:
+                self._refold(list(run))
+
+    def _refold(self, entries: list[Entry]) -> None:
+        fold_before = self._partition.seen.folding(Samples.read(entries))
+        for entry in entries:
+            if effect := entry.holds_record and self._noted.effects.get(entry.first):
+                fold_before(entry.first)
+            self.clock.advance(entry)
+            if effect:
+                self._repeat(records.unpack_record(entry.payload), effect)
+        fold_before(self.clock.position + 1)
+
+    def _repeat(self, record: records.Record, effect: Effect) -> None:
+        if effect.retraction:
+            retract(self._partition.seen, effect.retraction, self.clock.position)
+        if isinstance(record, records.Configure):
+            self._world.version += 1
+            if record.policy:
+                self._world = self._world.with_policy(record.policy)
+                self._partition.follow_policy(self._world)
+        if isinstance(record, records.Configure | records.Change) and record.patch:
+            touched = self._world.apply(records.unpack_patch(record.patch))
+            self._partition.follow(touched)
+            self.history.record_catalogs(filter(None, [touched.closed]))
+
+    def finish(self) -> Gate:
+        saved, memory = self._saved, self._saved.memory
+        machines = self._noted.machines or [worker.machine for worker in memory.roster.workers.values()]
+        memory.roster = Roster()
+        memory.roster.replace_all(machines, self.clock)
+        memory.roster.place(self._world.groups, self.clock)
+        state = Checkpoint(
+            checkpoint.FORMAT, self._world.pack(), memory, self._partition.save(), saved.arbiter
+        )
+        gate = Gate(checkpoint.encode(state))
+        self.history.record(gate.take_over())
+        return gate

@@ -1,0 +1,43 @@
+"""Brings a checkpoint from any released layout to today's, one format at a time.
+
+Each step works on plain MessagePack data, so it needs none of the earlier release's code. It also drops the
+working state, such as votes and levels, whose layout is free to change.
+"""
+
+from collections.abc import Callable
+from typing import Any
+
+from galewatch.errors import Malformed
+from galewatch.gate import checkpoint
+
+Plain = dict[str, Any]
+
+
+def upgrade(state: Plain) -> None:
+    while (found := state["format"]) != checkpoint.FORMAT:
+        if found not in STEPS:
+            raise Malformed(
+                f"a snapshot has format {found}, and this release reads up to {checkpoint.FORMAT}"
+            )
+        STEPS[found](state)
+        state["format"] = found + 1
+
+
+def drop_working_state(state: Plain) -> None:
+    """Of formats 2 and 3."""
+    state["memory"]["answers"] = {}
+    state["partition"] = {"observed": state["partition"]["observed"]}
+    state["arbiter"] = {name: state["arbiter"][name] for name in ("targets", "cases")}
+    for case in state["arbiter"]["cases"].values():
+        for name in "level", "slot", "awaits", "wake_at":
+            case.pop(name, None)
+
+
+def _from_0_5_0(state: Plain) -> None:
+    drop_working_state(state)
+    memory = state["memory"]
+    memory["retractions"] = {one["position"]: one for one in memory["retractions"]}
+
+
+STEPS: dict[int, Callable[[Plain], None]] = {2: _from_0_5_0}
+"""By the format that each starts from."""
