@@ -25,7 +25,7 @@ def lose_every_fact(replica: Replica) -> None:
 
 
 def main() -> None:
-    stage = Stage(Workload(scale=0.25, duration_s=1800), ReasonerSettings(), step_s=0.5)
+    stage = Stage(Workload(scale=0.25, duration_s=1800), ReasonerSettings(error=0.05), step_s=0.5)
     stage.run_until(WARM_UP_S)
     whole, *others = stage.replicas
     cases = [(damage, grafting) for damage in (falsify_a_fact, lose_every_fact) for grafting in (True, False)]

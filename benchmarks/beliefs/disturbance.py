@@ -31,7 +31,9 @@ def main(folder: Path, rebuilding: bool = False, seed: int = 1, duration: float 
             cluster.kill(name)
         print(f"{len(times)} rebuilds took {sum(times):.0f} s", flush=True)
 
-    plan = make_plan(Scenario.ORDINARY, seed=seed, scale=1, reasoner=ReasonerSettings(), duration_s=duration)
+    plan = make_plan(
+        Scenario.ORDINARY, seed=seed, scale=1, reasoner=ReasonerSettings(error=0.05), duration_s=duration
+    )
     with patch("galewatch.lab.bench.run.inject_faults", disturb):
         asyncio.run(run_local(plan, folder, TargetMode(), 1, print))
     bench_report(folder / "record")

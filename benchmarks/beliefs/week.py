@@ -44,7 +44,7 @@ def reachable_bytes(*roots: object) -> int:
 
 def main() -> None:
     workload = Workload(scale=0.005, duration_s=DAYS * DAY_S)
-    stage = Stage(workload, ReasonerSettings(), STEP_S, keeps_log=False)
+    stage = Stage(workload, ReasonerSettings(error=0.05), STEP_S, keeps_log=False)
     outcomes: Counter[str] = Counter()
     stage.on_decision = lambda decision: outcomes.update([decision.outcome])
     for day in range(DAYS):

@@ -61,7 +61,7 @@ async def watch_storm(cluster, record, start, fault):
 
 
 async def run(options):
-    reasoner = ReasonerSettings(seed=options.seed)
+    reasoner = ReasonerSettings(error=0.05, seed=options.seed)
     plan = make_plan(
         Scenario.THROUGHPUT if options.flood else Scenario.STORM,
         seed=options.seed,

@@ -70,7 +70,9 @@ def is_faulty(faults, host, start, end):
 
 def replay(faults, rack_size):
     policy = msgspec.structs.replace(parse_policy(default_policy_text()), unknown_after_s=1000 * DAY_S)
-    rehearsal = Rehearsal(policy, make_inventory(faults, rack_size), start=0, reasoner=ReasonerSettings())
+    rehearsal = Rehearsal(
+        policy, make_inventory(faults, rack_size), start=0, reasoner=ReasonerSettings(error=0.05)
+    )
     reporting = defaultdict(set)
     for host, *changes in faults:
         for change in filter(math.isfinite, changes):

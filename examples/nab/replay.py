@@ -55,7 +55,7 @@ def main():
     options = parser.parse_args()
     policy, (events, windows) = parse_policy(options.policy.read_bytes()), read_series(options.folder)
     inventory = Inventory([Host(host, "aws") for host in windows], [], [])
-    rehearsal = Rehearsal(policy, inventory, min(events), ReasonerSettings())
+    rehearsal = Rehearsal(policy, inventory, min(events), ReasonerSettings(error=0.05))
     for at, batch in sorted(events.items()):
         rehearsal.run_until(at)
         rehearsal.send(batch)

@@ -42,7 +42,7 @@ class Trial:
             Workload(seed, duration_s=duration_s, bursts=(STORM,) if scenario == "storm" else ())
         )
         inventory = parse_inventory(msgspec.json.encode(script.fleet.inventory()))
-        settings = ReasonerSettings(seed=seed, correlation=correlation)
+        settings = ReasonerSettings(error=0.05, seed=seed, correlation=correlation)
         self.rehearsal = rehearsal = Rehearsal(parse_policy(policy_text), inventory, START, settings)
         self.gate, self.subjects = rehearsal._gate, {name: n for n, name in enumerate(script.fleet.names)}
         if scenario == "two-down":

@@ -19,7 +19,9 @@ from galewatch.log.entries import Kind
 FRAME_EVENTS = 4000
 
 gc.disable()
-stage = Stage(Workload(1, float(sys.argv[1]), 15, None, bursts=(Burst(3),)), ReasonerSettings(), 0.03)
+stage = Stage(
+    Workload(1, float(sys.argv[1]), 15, None, bursts=(Burst(3),)), ReasonerSettings(error=0.05), 0.03
+)
 pace = stage.script.series.pace
 while stage.now < 17:
     stage.now += 0.03

@@ -172,7 +172,7 @@ async def run(options: argparse.Namespace) -> tuple[float, list[tuple[float, flo
             print(f"{name} peak MB: {peaks_mb(cluster, name)}", flush=True)
 
     async with plan.target() as target, cluster:
-        await cluster.init(inventory, target.url, ReasonerSettings(seed=options.seed))
+        await cluster.init(inventory, target.url, ReasonerSettings(error=0.05, seed=options.seed))
         with pinned(options.cores):
             for name in cluster.names:
                 cluster.start(name)

@@ -22,7 +22,7 @@ from galewatch.lab.check.api import Inventory, Status
 
 READY_WITHIN_S = 180.0
 _GALEWATCH = (sys.executable, "-m", "galewatch")
-_USUAL_REASONER = ReasonerSettings()
+_USUAL_REASONER = ReasonerSettings(error=0.05)
 
 
 class LocalCluster:
