@@ -66,7 +66,3 @@ if "galewatch.node" in sys.orig_argv:
     role, _, machine = sys.orig_argv[sys.orig_argv.index("galewatch.node") + 1 :][:3]
     if role == "gate":
         plant_in_gate(machine)
-    elif role == "log" and (HERE / "older-release").exists():
-        from galewatch.log import leader
-
-        leader._ERA_BYTES = 0

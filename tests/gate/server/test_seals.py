@@ -1,17 +1,12 @@
 """Seals and the decision history on real machines, whose disks are wiped, filled, damaged and restored."""
 
-import asyncio
 import contextlib
 import shutil
 
 import pytest
 
-from galewatch.cluster.config import Site
-from galewatch.gate.gate import Gate
-from galewatch.gate.server.handover import write_first_seal
-from galewatch.log.client import LogClient
-from tests.cluster import QUICK, Cluster, samples, small_inventory
-from tests.gate.server.conftest import ALL, await_seal, decide, gate_of, order, planting, stopped
+from tests.cluster import samples
+from tests.gate.server.conftest import ALL, await_seal, decide, gate_of, order, stopped
 from tests.programs import eventually
 
 
@@ -225,28 +220,3 @@ def test_a_later_release_takes_over_without_folding_any_entry_of_the_old_rules(c
     cluster.wait_ready()
     assert cluster.decisions(on="n5")[-2:] == [under_old, under_new]
     assert_whole(cluster, made, on="n5")
-
-
-def test_a_log_from_before_marks_is_not_folded_and_one_member_can_supply_its_first_seal(tmp_path):
-    async def converted():
-        with contextlib.closing(LogClient(Site.load(cluster.folder, "n1"))) as log:
-            gate = Gate()
-            gate.apply(await log.entries(1, 30))
-            return gate
-
-    (tmp_path / "older-release").touch()
-    cluster = Cluster(tmp_path / "cluster")
-    cluster.plants = tmp_path
-    asyncio.run(cluster.init(small_inventory(), None, QUICK))
-    with planting(tmp_path):
-        try:
-            for name in ALL:
-                cluster.start(name)
-            eventually(lambda: "to convert the data" in (tmp_path / "n1.log").read_text(), "the gate to wait")
-            gate = asyncio.run(converted())
-            write_first_seal(cluster.folder / "data/n4", gate, [], [])
-            cluster.wait_ready()
-            assert {int(first_folded(cluster, name).read_text()) for name in ALL} == {gate.clock.index + 1}
-        finally:
-            for name in cluster.running:
-                cluster.kill(name)

@@ -10,6 +10,8 @@ from collections.abc import Iterator
 from typing import NamedTuple
 from unittest import mock
 
+import msgspec
+
 from galewatch.evidence.samples import Samples
 from galewatch.gate.gate import Gate
 from galewatch.gate.output import Output
@@ -71,11 +73,23 @@ class GateAudit:
             for sample in self._samples.get(index, ()):
                 self._timeline.marks["gate: states were compared"] += 1
                 if sample.set_aside == _up_to(index, set_aside) and sample.checkpoint != true:
-                    raise Broken(
-                        f"gates differ: {sample.host}'s state at entry {index} does not follow from the log"
-                    )
+                    where = first_difference(sample.checkpoint, true)
+                    raise Broken(f"gates differ: {sample.host}'s at entry {index} and the log's, in {where}")
             if self._timeline.chance(_SAMPLED_SHARE):
                 gate = Gate(true)
+
+
+def first_difference(one: bytes, other: bytes) -> str:
+    """Where two checkpoints differ."""
+
+    def within(ours: object, theirs: object, path: str) -> str:
+        if isinstance(ours, dict) and isinstance(theirs, dict) and list(ours) == list(theirs):
+            for key in ours:
+                if msgspec.msgpack.encode(ours[key]) != msgspec.msgpack.encode(theirs[key]):
+                    return within(ours[key], theirs[key], f"{path}/{key}")
+        return f"{path}: {ours!r:.300} and {theirs!r:.300}"
+
+    return within(msgspec.msgpack.decode(one), msgspec.msgpack.decode(other), "")
 
 
 def entries_set_aside(entries: list[Entry]) -> list[int]:
