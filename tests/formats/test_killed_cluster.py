@@ -182,7 +182,7 @@ def test_any_three_finish_a_conversion_that_was_cut_short_and_lose_no_stop(folde
             obstacle.touch()  # Nothing can be written there.
             cluster.start(name)
         output = folder.with_name("n1.log")
-        eventually(lambda: "migrate process ended with status 1" in output.read_text(), "a failure")
+        eventually(lambda: "cannot convert the earlier release" in output.read_text(), "a failure")
         words = "stop", "--local", "-c", folder
         subprocess.run([sys.executable, "-m", "galewatch", *words], check=True, capture_output=True)
     finally:
