@@ -1,91 +1,132 @@
-"""Makes each request take effect once, and keeps its answer for the gateway that is waiting."""
+"""Makes each request take effect once, however many copies of it reach the log, and however late.
+
+A request has a *fingerprint*, which all its copies share. It may also have a *name* that its sender chose and
+must not use for anything else: a producer's number, or the key of an action. The answer is kept as a receipt:
+
+    accepted    under the name, or else the fingerprint. A repeat gets that answer, and other content 409.
+    refused     under the fingerprint alone. No copy can apply later, and the name is free for another try.
+
+A request with neither a key nor a producer cannot be told from its copies, and is obeyed each time.
+"""
 
 from collections.abc import Callable
 
-import msgspec
 import xxhash
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.gate import records
-from galewatch.gate.memory import (
-    ANSWERS_MAX,
-    KEYS_MAX,
-    PRODUCERS_MAX,
-    Answer,
-    Memory,
-    remember,
-)
-from galewatch.log import ledger
-from galewatch.log.entries import Batch, Refused
+from galewatch.gate.memory import Answer, Memory, Receipt, remember
+from galewatch.log.ledger import BATCHES_REMEMBERED, out_of_turn
+from galewatch.log.orders import content_hash
+from galewatch.log.settings import Settings
+
+ANSWERS_MAX = 8192
+RECEIPTS_MAX = 40_000
+PATCH_RECEIPTS_MAX = 262_144
+"""Patches have a table of their own, or a stream of them would soon push out every order's receipt."""
+PRODUCERS_MAX = Settings.producers_max
+MESSAGE_CHARACTERS_MAX = 2000
 
 
 class Answers:
     def __init__(self, memory: Memory) -> None:
         self._memory = memory
         self.ordered = False
-        """Whether an order has been answered since the gate last looked."""
+        """Whether an order other than a patch has been answered since the gate last looked."""
 
-    def order(self, order: records.Order, obey: Callable[[], int | None]) -> None:
-        """An order that has a key takes effect once. Its repeats get the first answer, even a refusal."""
-        memory, position = self._memory, self._memory.clock.position
-        identity = (
-            _hash(replace(order, prefix=None) if isinstance(order, records.Switch) else order)
-            if order.key
-            else 0
-        )
-        if (answer := memory.orders.get(identity)) is None:
-            try:
-                answer = Answer(obey(), position=position)
-            except InvalidInput as error:
-                answer = _refusal(error)
-            if order.key:
-                remember(memory.orders, identity, answer, KEYS_MAX)
-        remember(memory.answers, position, answer, ANSWERS_MAX)
-        self.ordered = True
-
-    def request(self, request: records.Request, decide: Callable[[], int]) -> None:
-        self.order(replace(request, key=""), lambda: self._decided(request, decide))
-
-    def _decided(self, request: records.Request, decide: Callable[[], int]) -> int:
-        """Its key is used up only by a decision, so one that was stale can be sent again."""
-        content = _hash((request.kind, request.target, request.params, request.override_hold_down))
-        earlier, number = self._memory.requests.get(request.key, (content, 0))
-        if earlier != content:
-            raise Refusal(
-                "conflict", f"the key {request.key!r} was used for another action: decision {number}"
-            )
-        if not number:
-            number = decide()
-            remember(self._memory.requests, request.key, (content, number), KEYS_MAX)
-        return number
-
-    def change(self, change: records.Change, apply: Callable[[], None]) -> None:
+    def once(self, order: records.Order, obey: Callable[[], Answer | None]) -> None:
+        """Calls `obey` unless this is a repeat. It must change nothing if it raises `InvalidInput`."""
+        memory = self._memory
         try:
-            answer = self._changed(change, apply)
-        except InvalidInput as error:
+            answer = self._answer(order, obey)
+        except Refusal as error:
             answer = _refusal(error)
-        remember(self._memory.answers, self._memory.clock.position, answer, ANSWERS_MAX)
+        remember(memory.answers, memory.clock.position, answer, ANSWERS_MAX)
+        self.ordered |= not isinstance(order, records.Change)
 
-    def _changed(self, change: records.Change, apply: Callable[[], None]) -> Answer:
-        """A producer numbers its changes as it does its batches. One that is refused uses up no number."""
-        producers, name, position = self._memory.producers, change.producer, self._memory.clock.position
-        batch = Batch(1, name, change.seq, xxhash.xxh3_64_intdigest(change.patch))
-        if name is not None and (verdict := ledger.judge(producers.get(name), batch)):
-            if isinstance(verdict, Refused):
-                raise Refusal(verdict.code, verdict.message)
-            return Answer(position=verdict.first)
-        apply()
-        if name is not None:
-            remember(
-                producers, name, ledger.extend(producers.pop(name, None), batch, position), PRODUCERS_MAX
-            )
-        return Answer(position=position)
+    def _answer(self, order: records.Order, obey: Callable[[], Answer | None]) -> Answer:
+        memory, is_patch = self._memory, isinstance(order, records.Change)
+        producer, seq = (order.producer, order.seq) if isinstance(order, records.Change) else (None, 0)
+        if not order.key and producer is None:
+            return self._obeyed(obey)
+        receipts = memory.patch_receipts if is_patch else memory.receipts
+        fingerprint = str(content_hash(_as_sent(order)))
+        name, content = _name_and_content(order) or (fingerprint, 0)
+        if receipt := receipts.get(name):
+            if receipt.content != content:
+                raise _name_is_taken(order, receipt.answer)
+            return receipt.answer
+        if receipt := receipts.get(fingerprint):
+            return receipt.answer
+        # This refusal leaves no receipt: after a gap, a producer is meant to send the same patch again.
+        if producer is not None and seq != (last := memory.last_numbers.get(producer, 0)) + 1:
+            refused = out_of_turn(producer, seq, last)
+            raise Refusal(refused.code, refused.message)
+        answer = self._obeyed(obey)
+        if answer.error:
+            name, content = fingerprint, 0
+        elif producer is not None:
+            self._count(producer, seq)
+        remember(receipts, name, Receipt(content, answer), PATCH_RECEIPTS_MAX if is_patch else RECEIPTS_MAX)
+        return answer
+
+    def _obeyed(self, obey: Callable[[], Answer | None]) -> Answer:
+        try:
+            return replace(obey() or Answer(), position=self._memory.clock.position)
+        except InvalidInput as error:
+            return _refusal(error)
+
+    def _count(self, producer: str, seq: int) -> None:
+        """Notes a producer's newest number. The one that has been silent the longest makes room."""
+        numbers, receipts = self._memory.last_numbers, self._memory.patch_receipts
+        numbers.pop(producer, None)
+        numbers[producer] = seq
+        receipts.pop(patch_name(producer, seq - BATCHES_REMEMBERED), None)
+        if len(numbers) > PRODUCERS_MAX:
+            last = numbers.pop(oldest := next(iter(numbers)))
+            for old in range(max(0, last - BATCHES_REMEMBERED), last):
+                receipts.pop(patch_name(oldest, old + 1), None)
+
+
+def patch_name(producer: str, seq: int) -> str:
+    return f"{seq} {producer}"
+
+
+def action_name(key: str) -> str:
+    return f"action {key}"
+
+
+def _name_and_content(order: records.Order) -> tuple[str, int] | None:
+    match order:
+        case records.Change(producer=str(producer)):
+            return patch_name(producer, order.seq), xxhash.xxh3_64_intdigest(order.patch)
+        case records.Request():
+            content = order.kind, order.target, order.params, order.override_hold_down
+            return action_name(order.key), content_hash(content)
+    return None
+
+
+def _name_is_taken(order: records.Order, first: Answer) -> Refusal:
+    if isinstance(order, records.Change):
+        return Refusal("conflict", f"batch {order.seq} of producer {order.producer!r} had other content")
+    return Refusal(
+        "conflict", f"the key {order.key!r} was used for another action: decision {first.decision}"
+    )
+
+
+def _as_sent(order: records.Order) -> object:
+    """Leaves out what a gateway filled in, which may differ from one copy to the next."""
+    match order:
+        case records.Hold(is_guess=True):
+            return replace(order, prefix=None, of="host", is_guess=False)
+        case records.Switch():
+            return replace(order, prefix=None)
+        case records.Configure() | records.Retract():
+            return type(order).__name__, order.author, order.key  # The key ends in a hash of the request.
+    return order
 
 
 def _refusal(error: InvalidInput) -> Answer:
-    return Answer(None, error.code if isinstance(error, Refusal) else "invalid", str(error))
-
-
-def _hash(content: object) -> int:
-    return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(content, order="sorted"))
+    code = error.code if isinstance(error, Refusal) else "invalid"
+    return Answer(error=code, message=str(error)[:MESSAGE_CHARACTERS_MAX])

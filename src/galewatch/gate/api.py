@@ -247,7 +247,7 @@ DECISIONS: Method[Read, Decisions] = Method("decisions", Read, Decisions)
 ACTION: Method[ActionLookup, bytes | None] = Method("action", ActionLookup, bytes | None)
 ANSWER: Method[Lookup, Answer | None] = Method("answer", Lookup, Answer | None)
 CHANGED: Method[Lookup, Answer | None] = Method("changed", Lookup, Answer | None)
-"""The answer to a `Change`. Like the acknowledgement of evidence, it waits for no marks."""
+"""The answer to a `Change`. An acceptance, like that of evidence, waits for no marks. A refusal does."""
 NAMES: Method[NamesWanted, Names] = Method("names", NamesWanted, Names)
 """It does not wait for news. News costs a round of marks, so ask about once a second."""
 ALIASES: Method[int, Aliases] = Method("aliases", int, Aliases)

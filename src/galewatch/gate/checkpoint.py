@@ -36,10 +36,9 @@ class Checkpoint(msgspec.Struct, frozen=True):
 _BULK = (
     *(
         "world",
-        "memory.requests",
-        "memory.orders",
-        "memory.answers",
-        "memory.producers",
+        "memory.receipts",
+        "memory.patch_receipts",
+        "memory.last_numbers",
         "arbiter.targets",
         "arbiter.cases",
         "partition.polls",
@@ -60,7 +59,7 @@ def decode(content: bytes) -> Checkpoint:
 # Lasting state
 
 _WORKING = (
-    *(f"memory.{name}" for name in ("digest", "clock", "roster", "answers", "chores_steady")),
+    *(f"memory.{name}" for name in ("digest", "clock", "roster", "chores_steady")),
     "arbiter.silent_hosts",
     "arbiter.silent_series",
 )

@@ -12,7 +12,7 @@ import time
 import xxhash
 
 from galewatch.cluster.config import ZONES, Machine, Port, Site
-from galewatch.errors import InvalidInput, Refusal, Unavailable
+from galewatch.errors import Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.memory import Answer
 from galewatch.log.client import LogClient
@@ -65,12 +65,7 @@ class GateClient:
                 await asyncio.sleep(0.1)
         if answer is None:
             raise Unavailable(f"the record is at position {stored.first}, but the gate has not answered it")
-        if answer.error:
-            raise (
-                InvalidInput(answer.message)
-                if answer.error == "invalid"
-                else Refusal(answer.error, answer.message)
-            )
+        answer.raise_if_refused()
         return answer
 
     async def ask(self, method: Method[Req, Rep], request: Req, timeout_s: float = _ANSWER_S) -> Rep:

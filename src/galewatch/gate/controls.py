@@ -1,5 +1,7 @@
 """What operators have set: the stop switch, holds, each kind's mode, the cluster's settings, and tokens."""
 
+from collections.abc import Iterable
+from typing import get_args
 from urllib.parse import parse_qs
 
 import msgspec
@@ -67,6 +69,10 @@ class Controls(msgspec.Struct):
     def hold_on(self, of: Target, target: str, kind: str | None = None) -> Hold | None:
         """The hold on one kind of action or, with no kind, the one on all."""
         return self.holds.get(hold_name(of, target, kind)) if self.holds else None
+
+    def types_on_hold(self, target: str, kinds: Iterable[str]) -> list[Target]:
+        """Which of a host, a tenant and a service with this id are on hold, wholly or for these kinds."""
+        return [of for of in get_args(Target) if any(self.hold_on(of, target, k) for k in (None, *kinds))]
 
     def set_stop(self, order: Stop, position: int) -> None:
         self._admit("stop", order, order.stopped, position)

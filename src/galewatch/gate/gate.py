@@ -11,27 +11,21 @@ from collections.abc import Iterable
 from operator import attrgetter
 
 import msgspec
-from msgspec.structs import replace
 
 from galewatch.capture import Parts
 from galewatch.errors import Refusal
 from galewatch.evidence.retraction import retract
 from galewatch.evidence.samples import Samples
 from galewatch.gate import checkpoint as checkpoints
-from galewatch.gate import lasting, records
+from galewatch.gate import lasting, records, retractions
 from galewatch.gate.actions import Act
 from galewatch.gate.answers import Answers
 from galewatch.gate.arbiter import edits
 from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
 from galewatch.gate.checkpoint import Checkpoint, Effect
 from galewatch.gate.controls import check_tenants
-from galewatch.gate.memory import (
-    RETRACTIONS_MAX,
-    Memory,
-    Retracted,
-    remember,
-)
-from galewatch.gate.output import Output, Step
+from galewatch.gate.memory import Answer, Memory, remember
+from galewatch.gate.output import Output, Revision, Step
 from galewatch.gate.pages import Cause
 from galewatch.gate.partition.partition import Partition
 from galewatch.log.entries import Entry, Kind
@@ -159,14 +153,13 @@ class Gate:
             case records.Request():
                 self.partition.examine(Need(record.kind, record.target))
             case records.Configure():
-                self._answers.order(record, lambda: self._configure(record))
+                self._answers.once(record, lambda: self._configure(record))
             case records.Change():
-                self._answers.change(record, lambda: self._change(record))
+                self._answers.once(record, lambda: self._change(record))
             case records.Enlist():
-                self._answers.order(record, lambda: self._enlist(record))
+                self._answers.once(record, lambda: self._enlist(record))
             case records.Retract():
-                # Replicas that read the log again know of no keys, so a repeat is applied here too.
-                self._answers.order(replace(record, key=""), lambda: self._retract(record))
+                self._answers.once(record, lambda: self._retract(record))
 
     def _tell_arbiter(self, record: records.Record | None) -> None:
         arbiter = self.arbiter
@@ -183,9 +176,9 @@ class Gate:
             case records.Warn():
                 arbiter.pages.warn(Cause(record.key, record.summary, {}))
             case records.Request():
-                self._answers.request(record, lambda: arbiter.requests.decide(record))
+                self._answers.once(record, lambda: Answer(arbiter.requests.decide(record)))
             case _ if isinstance(record, records.Control):
-                self._answers.order(record, lambda: arbiter.orders.obey(record))
+                self._answers.once(record, lambda: arbiter.orders.obey(record))
 
     def _collect(self) -> None:
         output, arbiter = self._output, self.arbiter
@@ -231,10 +224,10 @@ class Gate:
         self.memory.roster.place(self.world.groups, self.clock)
 
     def _retract(self, order: records.Retract) -> None:
-        retract(self.partition.seen, order.retraction, self.clock.position)
-        position = self.clock.position
-        remember(self.memory.retractions, position, Retracted(position, order.retraction), RETRACTIONS_MAX)
-        self._lasting.note("noted.effects", position, Effect(order.retraction))
+        retraction = retractions.resolve(order, self.world)
+        retract(self.partition.seen, retraction, self.clock.position)
+        remember(self.memory.retractions, self.clock.position, retraction, retractions.RETRACTIONS_MAX)
+        self._lasting.note("noted.effects", self.clock.position, Effect(retraction))
         # No vote counts again until its worker has read this record from the log, and rechecked.
         self.memory.roster.end_sessions()
 
@@ -245,8 +238,10 @@ class Gate:
             raise Refusal("stale", "its sender no longer follows the inventory's source")
         self._edit(None, records.unpack_patch(change.patch))
 
-    def _configure(self, configure: records.Configure) -> None:
+    def _configure(self, configure: records.Configure) -> Answer:
         world, memory = self.world, self.memory
+        if not (configure.policy or configure.patch):
+            return Answer(unchanged=True)
         if configure.replaces != world.version:
             cause = f"the configuration is now at version {world.version}"
             raise Refusal(
@@ -264,6 +259,7 @@ class Gate:
             memory.controls.founded_with[name] = value
         if configure.founders:
             self._enlist(records.Enlist(configure.founders))
+        return Answer()
 
     def _edit(self, policy: Policy | None, patch: Patch | None, is_founding: bool = False) -> None:
         """Only a worker that must read series whose past it has not seen starts a new session."""
@@ -280,6 +276,7 @@ class Gate:
             output.paged |= self.arbiter.pages.changed
             self.arbiter = Arbiter(self.world, memory, self.arbiter.state)
             self.arbiter.review_all()
+            output.revisions.append(Revision(self.clock.index, self.world.catalog.version, None))
             if not set(self.world.reading_rules()) <= set(old.reading_rules()):
                 memory.roster.end_partial_sessions(len(self.world.groups))
         if patch:
@@ -287,9 +284,7 @@ class Gate:
             self.partition.follow(touched)
             self.arbiter.follow(touched)
             memory.roster.follow(self.world.groups, touched)
-            output.named += [(self.world.catalog.version, touched.named)] * bool(touched.named)
+            output.revisions.append(Revision(self.clock.index, self.world.catalog.version, touched))
             output.closed_catalogs += filter(None, [touched.closed])
-            output.catalog_reshaped |= touched.grew or touched.closed is not None
-        output.catalog_reshaped |= policy is not None
         self._lasting.note("noted.effects", self.clock.position, Effect())
         output.edits.append(Edit(self.clock.position, self.clock.time, policy, patch))

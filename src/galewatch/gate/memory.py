@@ -1,32 +1,45 @@
 """What the whole gate remembers, beside its partition's and its arbiter's own state."""
 
+from functools import cached_property
 from typing import TypeVar
 
 import msgspec
 
+from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate.arbiter.sequence import Totals
 from galewatch.gate.clock import Clock
 from galewatch.gate.controls import Controls
 from galewatch.gate.pages import PageState
 from galewatch.gate.roster import Roster
-
-ANSWERS_MAX = 8192
-PRODUCERS_MAX = 10_000
-KEYS_MAX = 20_000
-RETRACTIONS_MAX = 256
+from galewatch.policy.schema import Target
 
 K = TypeVar("K")
 V = TypeVar("V")
 
 
-class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
+class Answer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """What became of an operator's record."""
 
     decision: int | None = None
     error: str | None = None
     message: str = ""
     position: int = 0
+    of: Target | None = None
+    """What a hold's target was taken to be."""
+    unchanged: bool = False
+    """The policy or inventory was in force already."""
+
+    def raise_if_refused(self) -> None:
+        if self.error:
+            raise InvalidInput(self.message) if self.error == "invalid" else Refusal(self.error, self.message)
+
+
+class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """See `answers.py`."""
+
+    content: int
+    answer: Answer
 
 
 class Retracted(msgspec.Struct, frozen=True):
@@ -34,7 +47,7 @@ class Retracted(msgspec.Struct, frozen=True):
     retraction: Retraction
 
 
-class Memory(msgspec.Struct):
+class Memory(msgspec.Struct, dict=True):
     cluster: str = ""
     digest: str = ""
     """A rolling hash of every change to the lasting state. Gates compare it in their marks."""
@@ -44,17 +57,18 @@ class Memory(msgspec.Struct):
     controls: Controls = msgspec.field(default_factory=Controls)
     totals: Totals = msgspec.field(default_factory=Totals)
     pages: PageState = msgspec.field(default_factory=PageState)
-    requests: dict[str, tuple[int, int]] = {}
-    """By the key of an operator's own action: a hash of what it asked for, and its decision."""
-    orders: dict[int, Answer] = {}
-    """By a hash of any other order and its key."""
-    producers: dict[str, bytes] = {}
-    """The last changes of the inventory that each has made, as the log keeps its batches."""
-    answers: dict[int, Answer] = {}
-    """By position."""
-    retractions: dict[int, Retracted] = {}
-    """By position."""
+    receipts: dict[str, Receipt] = {}
+    patch_receipts: dict[str, Receipt] = {}
+    last_numbers: dict[str, int] = {}
+    """Of each producer of patches. In these three tables the oldest comes first, and is forgotten first."""
+    retractions: dict[int, Retraction] = {}
+    """The latest, by position."""
     chores_steady: float = 0
+
+    @cached_property
+    def answers(self) -> dict[int, Answer]:
+        """The latest, by position, for the gateways that are waiting. No checkpoint holds them."""
+        return {}
 
 
 def remember(table: dict[K, V], key: K, value: V, limit: int) -> None:

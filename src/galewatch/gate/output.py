@@ -6,8 +6,7 @@ from typing import NamedTuple
 from galewatch.evidence.samples import Samples
 from galewatch.gate.actions import Act
 from galewatch.gate.decisions import Decision
-from galewatch.policy.catalog import Naming
-from galewatch.policy.topology import ClosedEpoch
+from galewatch.policy.topology import ClosedEpoch, Touched
 from galewatch.policy.world import Edit, Need
 
 
@@ -22,6 +21,15 @@ class Step(NamedTuple):
     """It decided something or changed an action, so it is marked at once and held back until then."""
 
 
+class Revision(NamedTuple):
+    """A patch or a new policy, as those who name and number series must hear of it."""
+
+    log_index: int
+    catalog_version: int
+    touched: Touched | None
+    """None for a policy."""
+
+
 @dataclass
 class Output:
     """What applying some entries changed."""
@@ -33,10 +41,7 @@ class Output:
     needs: set[Need] = field(default_factory=set)
     steps: list[Step] = field(default_factory=list)
     edits: list[Edit] = field(default_factory=list)
-    named: list[tuple[int, list[Naming]]] = field(default_factory=list)
-    """Each new version of the catalog that named slots, with those names."""
-    catalog_reshaped: bool = False
-    """It has grown, begun an epoch or met a new policy, so `named` is not all that happened to it."""
+    revisions: list[Revision] = field(default_factory=list)
     closed_catalogs: list[ClosedEpoch] = field(default_factory=list)
     paged: bool = False
     ordered: bool = False

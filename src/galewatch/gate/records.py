@@ -1,5 +1,7 @@
 """Control records: everything in the log that is not an event. Each takes effect at its one position."""
 
+# ruff: noqa: RUF012 (it cannot see that these are structs, whose defaults are copied)
+
 from typing import Literal
 
 import msgspec
@@ -9,11 +11,14 @@ from galewatch.errors import Malformed
 from galewatch.evidence.frame import zstd
 from galewatch.evidence.retraction import Retraction
 from galewatch.log.entries import Entry
+from galewatch.log.orders import FORMAT as FORMAT
+from galewatch.log.orders import Order as Order
+from galewatch.log.orders import Tagged as Tagged
+from galewatch.log.orders import pack_record as pack_record
 from galewatch.policy.inventory import Inventory, Patch
 from galewatch.policy.schema import Params, Policy, Target
 from galewatch.policy.world import Need, target_key
 
-FORMAT = b"\x01"
 RULES = 6
 """The version of the gate's rules. Seals name it, and a gate folds only what follows a seal of its own."""
 
@@ -22,10 +27,6 @@ Learnt = Literal["running", "started", "done", "failed", "overruled", "refused",
 """`running` says only that the claimant is still at work. `started` says that the target has begun."""
 SettingName = Literal["actuator", "pager", "reasoner", "archive", "inventory"]
 Role = Literal["send", "read", "operate"]
-
-
-class Tagged(msgspec.Struct, frozen=True, tag=str.lower, omit_defaults=True):
-    pass
 
 
 # From replicas
@@ -134,13 +135,6 @@ class Warn(Tagged, frozen=True):
 # From operators
 
 
-class Order(Tagged, frozen=True, kw_only=True):
-    author: str = ""
-    reason: str = ""
-    key: str = ""
-    """Chosen by the sender. An order under a key that was used before gets that order's answer."""
-
-
 class Configure(Order, frozen=True):
     replaces: int
     """The version that this was made against. If another came first, this one is refused."""
@@ -209,6 +203,8 @@ class Hold(Switch, frozen=True):
     """A veto also ends by itself."""
     deploy: int = 0
     """The position of the deploy whose rollback it vetoes."""
+    is_guess: bool = False
+    """The sender gave no `of`. That is then a gateway's guess, and the gate works it out for itself."""
 
     @property
     def name(self) -> str:
@@ -242,6 +238,7 @@ class Retract(Order, frozen=True):
     signal: str
     subject: dict[Target, str]
     retraction: Retraction
+    """The gate fills in its series."""
 
 
 class Setting(Order, frozen=True):
@@ -292,28 +289,11 @@ class Revoke(Order, frozen=True):
 Control = (
     Stop | Hold | SetMode | Approve | Resolve | Setting | Follow | SourceRead | NewGeneration | Grant | Revoke
 )
-Record = (
-    Join
-    | Report
-    | Claim
-    | Result
-    | Steps
-    | Paged
-    | Warn
-    | Configure
-    | Change
-    | Enlist
-    | Retract
-    | Request
-    | Control
-)
+AnyOrder = Configure | Change | Enlist | Retract | Request | Control
+Record = Join | Report | Claim | Result | Steps | Paged | Warn | AnyOrder
 
 
 _decoder: msgspec.msgpack.Decoder[Record] = msgspec.msgpack.Decoder(Record)
-
-
-def pack_record(record: Record) -> bytes:
-    return FORMAT + msgspec.msgpack.encode(record)
 
 
 def unpack_record(payload: bytes) -> Record:

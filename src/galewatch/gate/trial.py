@@ -5,7 +5,7 @@ import logging
 
 from msgspec.structs import replace
 
-from galewatch.errors import InvalidInput, Refusal
+from galewatch.errors import InvalidInput
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.gate.memory import Answer
@@ -25,12 +25,7 @@ def try_out(configure: records.Configure, world: World) -> None:
     finally:
         # A gate's parts refer to one another. Left to the collector's own pace, dozens would pile up.
         gc.collect()
-    if answer.error:
-        raise (
-            InvalidInput(answer.message)
-            if answer.error == "invalid"
-            else Refusal(answer.error, answer.message)
-        )
+    answer.raise_if_refused()
 
 
 def _fold(configure: records.Configure, world: World) -> Answer:

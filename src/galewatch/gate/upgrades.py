@@ -9,6 +9,7 @@ from typing import Any
 
 from galewatch.errors import Malformed
 from galewatch.gate import checkpoint
+from galewatch.gate.upgrade import memory_from_0_5_0
 
 Plain = dict[str, Any]
 
@@ -25,7 +26,6 @@ def upgrade(state: Plain) -> None:
 
 def drop_working_state(state: Plain) -> None:
     """Of formats 2 and 3."""
-    state["memory"]["answers"] = {}
     state["partition"] = {"observed": state["partition"]["observed"]}
     state["arbiter"] = {name: state["arbiter"][name] for name in ("targets", "cases")}
     for case in state["arbiter"]["cases"].values():
@@ -35,8 +35,7 @@ def drop_working_state(state: Plain) -> None:
 
 def _from_0_5_0(state: Plain) -> None:
     drop_working_state(state)
-    memory = state["memory"]
-    memory["retractions"] = {one["position"]: one for one in memory["retractions"]}
+    state["memory"] = memory_from_0_5_0(state["memory"])
 
 
 STEPS: dict[int, Callable[[Plain], None]] = {2: _from_0_5_0}

@@ -7,10 +7,10 @@ A patch names no version and moves none, or nobody could replace anything in a f
 
 import asyncio
 import contextlib
-import logging
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from galewatch.cluster.config import Port
 from galewatch.discovery import api as discovery
@@ -18,7 +18,7 @@ from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.trial import SMALL_PATCH_BYTES, try_out
 from galewatch.gateway.backend import SLOW_S, Backend
-from galewatch.gateway.controls import key_of, settings_at_head
+from galewatch.gateway.controls import IDEMPOTENCY_KEY, key_of, key_with_content, obey, settings_at_head
 from galewatch.gateway.haste import Haste
 from galewatch.gateway.http import BACKEND, authorize, json_response, numbering, query_number, read_body
 from galewatch.gateway.settings import check_kinds
@@ -26,8 +26,6 @@ from galewatch.policy.inventory import INVENTORY_BYTES_MAX, Inventory, Patch, pa
 from galewatch.policy.parse import POLICY_BYTES_MAX
 from galewatch.policy.world import World
 from galewatch.wire.rpc import Link
-
-log = logging.getLogger(__name__)
 
 WORLD = "application/vnd.galewatch.world.v1"
 ENTRIES = "application/vnd.galewatch.entries.v1"
@@ -74,12 +72,13 @@ async def put_policy(request: web.Request) -> web.Response:
     author, backend, replaces = authorize(request, "operate"), request.app[BACKEND], _replaces(request)
     text = await read_body(request, POLICY_BYTES_MAX)
     configure = await asyncio.to_thread(backend.configure, replaces, author, text)
-    settings = await settings_at_head(backend)
+    key, settings = f"{key_with_content(request, text)} {replaces}", await settings_at_head(backend)
     if configure.policy_text == settings.policy_text:
-        return json_response(Applied(settings.version, changed=False))
+        return await _apply(request, backend.configure(replaces, author), key, settings.version)
     assert configure.policy
     check_kinds(settings.controls.setting("actuator"), configure.policy)
-    return await _apply(backend, configure, await _world(backend))
+    await asyncio.to_thread(try_out, configure, await _world(backend))
+    return await _apply(request, configure, key, settings.version)
 
 
 @routes.get("/v1/inventory")
@@ -95,21 +94,27 @@ async def put_inventory(request: web.Request) -> web.Response:
     """Logs only how it differs from the inventory in force, as one record."""
     author, backend, replaces = authorize(request, "operate"), request.app[BACKEND], _replaces(request)
     async with _turn(request):
-        inventory = await asyncio.to_thread(parse_inventory, await read_body(request, INVENTORY_BYTES_MAX))
-        for _ in range(DIFFERENCES_TRIED - 1):
+        text = await read_body(request, INVENTORY_BYTES_MAX)
+        inventory, key = await asyncio.to_thread(parse_inventory, text), key_with_content(request, text)
+        del text
+        configure = backend.configure(replaces, author)
+        for attempt in range(1, DIFFERENCES_TRIED):
             # A patch that came in between may not go with the difference, which is then taken again.
             with contextlib.suppress(Refusal):
-                return await _replace(backend, backend.configure(replaces, author), inventory)
-        return await _replace(backend, backend.configure(replaces, author), inventory)
+                return await _replace(request, configure, inventory, f"{key} {replaces} {attempt}")
+        return await _replace(request, configure, inventory, f"{key} {replaces}")
 
 
-async def _replace(backend: Backend, configure: records.Configure, inventory: Inventory) -> web.Response:
-    world = await _world(backend)
+async def _replace(
+    request: web.Request, configure: records.Configure, inventory: Inventory, key: str
+) -> web.Response:
+    world = await _world(request.app[BACKEND])
+    version = world.version
     patch = await asyncio.to_thread(lambda: Patch.between(world.topology.inventory(), inventory))
-    if patch == Patch():
-        return json_response(Applied(world.version, changed=False))
-    packed = await asyncio.to_thread(records.pack_patch, patch)
-    return await _apply(backend, msgspec.structs.replace(configure, patch=packed), world)
+    if patch != Patch():
+        configure = replace(configure, patch=await asyncio.to_thread(records.pack_patch, patch))
+        await asyncio.to_thread(try_out, configure, world)
+    return await _apply(request, configure, key, version)
 
 
 @routes.patch("/v1/inventory")
@@ -121,10 +126,11 @@ async def patch_inventory(request: web.Request) -> web.Response:
     else:
         async with _turn(request):
             packed, patience_s = await _tried(backend, text), SLOW_S
-    change = records.Change(packed, producer, seq, author=author)
+    key = key_of(request) if IDEMPOTENCY_KEY in request.headers else ""
+    change = records.Change(packed, producer, seq, author=author, key=key)
     with request.app[HASTE].change() as hurry:
         answer = await backend.order(
-            change, resend=producer is not None, patience_s=patience_s, answered_by=api.CHANGED, hurry=hurry
+            change, resend=bool(producer or key), patience_s=patience_s, answered_by=api.CHANGED, hurry=hurry
         )
     return json_response(Patched(answer.position))
 
@@ -162,13 +168,12 @@ def _replaces(request: web.Request) -> int:
     return version
 
 
-async def _apply(backend: Backend, configure: records.Configure, world: World) -> web.Response:
-    """The trial uses up `world`."""
-    await asyncio.to_thread(try_out, configure, world)
-    await backend.order(configure, patience_s=SLOW_S)
-    version, what = configure.replaces + 1, "policy" if configure.policy else "inventory"
-    log.info("%s replaced the %s", configure.author, what, extra={"version": version})
-    return json_response(Applied(version, changed=True))
+async def _apply(request: web.Request, configure: records.Configure, key: str, version: int) -> web.Response:
+    """One that changes nothing is logged too, so that a late copy of it cannot undo what came since."""
+    answer = await obey(request, replace(configure, key=key), SLOW_S)
+    return json_response(
+        Applied(version if answer.unchanged else configure.replaces + 1, not answer.unchanged)
+    )
 
 
 async def _packed_world(backend: Backend) -> bytes:

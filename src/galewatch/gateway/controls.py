@@ -16,6 +16,7 @@ import secrets
 from typing import Annotated, Any, Literal, TypeVar, get_args
 
 import msgspec
+import xxhash
 from aiohttp import web
 from msgspec import Meta
 from msgspec.structs import replace
@@ -38,7 +39,9 @@ from galewatch.wire.fanout import Fanout
 log = logging.getLogger(__name__)
 
 APPROVAL_S_MAX = 7 * 86_400
+IDEMPOTENCY_KEY = "Idempotency-Key"
 KEY_MAX = 200
+UNREPORTED = "digest", "patch", "policy", "policy_text"
 HANG_UP_S = 0.005
 """A hang-up that came with a request is read in a later turn of the event loop. This lets that turn pass."""
 
@@ -146,27 +149,35 @@ async def settings_at_head(backend: Backend) -> api.Settings:
 
 def key_of(request: web.Request, given: str = "") -> str:
     """An order that comes with no key gets one, so that this machine can send it to the log again."""
-    key = given or request.headers.get("Idempotency-Key") or secrets.token_hex(16)
+    key = given or request.headers.get(IDEMPOTENCY_KEY) or secrets.token_hex(16)
     if len(key) > KEY_MAX or not key.isprintable():
         raise InvalidInput(f"an order's key must be at most {KEY_MAX} printable characters")
     return key
 
 
-async def obey(
-    request: web.Request, order: records.Control | records.Retract | records.Enlist
-) -> Answer | None:
-    """Logs an order that has its key, and gives the gate's answer. A stop waits for none."""
+def key_with_content(request: web.Request, body: bytes, given: str = "") -> str:
+    """For a record that the gateway works out from the body, so that two copies of it may differ."""
+    return f"{key_of(request, given)} {xxhash.xxh3_64_hexdigest(body)}"
+
+
+async def obey(request: web.Request, order: records.AnyOrder, patience_s: float = 2) -> Answer:
+    """Logs an order that has its key, and gives the gate's answer."""
+    await check_sender_waits(request)
+    answer = await request.app[BACKEND].order(order, resend=True, patience_s=patience_s)
+    report(order)
+    return answer
+
+
+async def check_sender_waits(request: web.Request) -> None:
     await asyncio.sleep(HANG_UP_S)
     if request.transport is None or request.transport.is_closing():
         raise Unavailable("the order's sender has gone")
-    backend, answer = request.app[BACKEND], None
-    if isinstance(order, records.Stop) and order.stopped:
-        await backend.log.append(Kind.STOP, records.pack_record(order), resend=True)
-    else:
-        answer = await backend.order(order, resend=True)
-    fields = {name: value for name, value in msgspec.to_builtins(order).items() if name != "digest"}
-    log.info("%s ordered %s", order.author, fields["type"], extra={"order": fields})
-    return answer
+
+
+def report(order: records.Order) -> None:
+    fields = msgspec.to_builtins(order, builtin_types=[bytes])
+    shown = {name: value for name, value in fields.items() if name not in UNREPORTED}
+    log.info("%s ordered %s", order.author, fields["type"], extra={"order": shown})
 
 
 def _signed(request: web.Request, given: Reasoned) -> dict[str, Any]:
@@ -204,7 +215,10 @@ async def get_controls(request: web.Request) -> web.Response:
 @routes.post("/v1/stop")
 async def post_stop(request: web.Request) -> web.Response:
     given = await _read(request, SwitchOrder, SwitchOrder())
-    await obey(request, records.Stop(True, **_signed(request, given)))
+    order = records.Stop(True, **_signed(request, given))
+    await check_sender_waits(request)
+    await request.app[BACKEND].log.append(Kind.STOP, records.pack_record(order), resend=True)
+    report(order)
     return json_response({"stopped": True})
 
 
@@ -219,26 +233,18 @@ async def post_resume(request: web.Request) -> web.Response:
 @routes.post("/v1/release")
 async def post_hold(request: web.Request) -> web.Response:
     hold, held = await _read(request, HoldOrder), request.path == "/v1/hold"
-    of = hold.of or _type_of(hold.target, request.app[BACKEND])
-    prefix = None if held else await _prefix(request, hold)
-    await obey(
-        request, records.Hold(of, hold.target, held, hold.kind, prefix=prefix, **_signed(request, hold))
-    )
-    return json_response({"of": of, "target": hold.target, "held": held})
+    of = hold.of or await _likely_type(hold.target, request.app[BACKEND])
+    prefix, signed = None if held else await _prefix(request, hold), _signed(request, hold)
+    order = records.Hold(of, hold.target, held, hold.kind, is_guess=not hold.of, prefix=prefix, **signed)
+    return json_response({"of": (await obey(request, order)).of or of, "target": hold.target, "held": held})
 
 
-def _type_of(target: str, backend: Backend) -> Target:
-    """A hold outlasts its target's place in the inventory."""
-    on_hold = {hold.of for hold in backend.settings.controls.holds.values() if hold.target == target}
-    types = [
-        of for of in get_args(Target) if of in on_hold or target in backend.names.index.catalog.names(of)
-    ]
-    if not types:
-        raise InvalidInput(f"target: the inventory has no host, tenant or service {target!r}")
-    if len(types) > 1:
-        raise InvalidInput(f"of: {target!r} names a {' and a '.join(types)}, so say which")
-    found: Target = types[0]
-    return found
+async def _likely_type(target: str, backend: Backend) -> Target:
+    """Only for those who read the order in the log. The gate decides what the target is."""
+    await backend.names.refresh(await backend.head_index())
+    settings, catalog = backend.settings, backend.names.index.catalog
+    known: list[Target] = [of for of in get_args(Target) if target in catalog.names(of)]
+    return (settings.controls.types_on_hold(target, settings.policy.actions) or known or ["host"])[0]
 
 
 @routes.post("/v1/mode")

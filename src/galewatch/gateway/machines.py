@@ -13,7 +13,7 @@ from galewatch.cluster.folder import check_machines, parse_machine, write_json
 from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gateway.backend import Backend
-from galewatch.gateway.controls import settings_at_head
+from galewatch.gateway.controls import key_of, obey, settings_at_head
 from galewatch.gateway.http import BACKEND, authorize, json_response, read_json
 
 MACHINES_MAX = 500
@@ -73,17 +73,16 @@ async def add_machine(request: web.Request) -> web.Response:
     new, machines = parse_machine(addition.machine, addition.zone, holds_log=False), await _enlisted(backend)
     if machines.get(new.name) != new:
         _check_newcomer(backend, new, list(machines.values()))
-        await backend.order(records.Enlist([new], author=author), resend=True)
+    await obey(request, records.Enlist([new], author=author, key=key_of(request)))
     return json_response(new)
 
 
 @routes.delete("/v1/machines/{name}")
 async def remove_machine(request: web.Request) -> web.Response:
     author, backend, name = authorize(request, "operate"), request.app[BACKEND], request.match_info["name"]
-    if machine := (await _enlisted(backend)).get(name):
-        if machine.holds_log:
-            raise Refusal("conflict", f"{name} holds the log, so it can be replaced but not removed")
-        await backend.order(records.Enlist(without=[name], author=author), resend=True)
+    if (machine := (await _enlisted(backend)).get(name)) and machine.holds_log:
+        raise Refusal("conflict", f"{name} holds the log, so it can be replaced but not removed")
+    await obey(request, records.Enlist(without=[name], author=author, key=key_of(request)))
     return json_response({"removed": name})
 
 
@@ -105,7 +104,7 @@ async def replace_machine(request: web.Request) -> web.Response:
         await backend.log.replace_member(name, new, timeout_s=0)
     except Unavailable:
         return json_response({"replaced": False})
-    await backend.order(records.Enlist([new], [name], author=author), resend=True)
+    await obey(request, records.Enlist([new], [name], author=author, key=key_of(request)))
     return json_response({"replaced": True})
 
 

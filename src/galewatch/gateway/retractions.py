@@ -7,22 +7,25 @@ from typing import Annotated
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import api
 from galewatch.gate.decisions import Decision
 from galewatch.gate.records import Retract, unpack_record
+from galewatch.gate.retractions import RETRACTIONS_MAX
 from galewatch.gateway.backend import Backend
+from galewatch.gateway.controls import Reasoned, key_with_content, obey
 from galewatch.gateway.decisions import read_decision
 from galewatch.gateway.http import BACKEND, authorize, json_response, read_json
 from galewatch.gateway.scan import PARTS, Sought, scan
 from galewatch.gateway.why import read_proposal
 from galewatch.log.entries import Entry
 from galewatch.policy.catalog import Key
-from galewatch.policy.schema import Policy, Target
+from galewatch.policy.inventory import Id
+from galewatch.policy.schema import Policy
 
-SERIES_MAX = 2000
 DECISIONS_SEARCHED_MAX = 200_000
 DECISIONS_PER_READ = 1000
 
@@ -31,15 +34,14 @@ Position = Annotated[int, msgspec.Meta(ge=1, le=2**63 - 1)]
 routes = web.RouteTableDef()
 
 
-class Wanted(msgspec.Struct, forbid_unknown_fields=True):
-    signal: str
+class Wanted(Reasoned):
+    signal: Id
     first: Position
     last: Position | None = None
     """The head of the log, if it is left out."""
-    service: str | None = None
-    host: str | None = None
-    tenant: str | None = None
-    reason: Annotated[str, msgspec.Meta(max_length=1000)] = ""
+    service: Id | None = None
+    host: Id | None = None
+    tenant: Id | None = None
 
 
 @routes.post("/v1/retractions")
@@ -51,27 +53,21 @@ async def post_retraction(request: web.Request) -> web.Response:
         raise InvalidInput(
             f"{wanted.first} to {last} is not a range of the log, which ends at {head.position}"
         )
-    subject = _subject(wanted, backend.settings.policy)
-    await backend.gates.ask_any(api.REACH, head.index)
-    series = await backend.gates.ask_any(api.SERIES, api.About(wanted.signal, subject))
-    if not series:
-        names = " on ".join(f"{of} {name!r}" for of, name in subject.items())
-        raise InvalidInput(f"the inventory has no series of {wanted.signal} for {names}")
-    if len(series) > SERIES_MAX:
-        raise InvalidInput(f"that is {len(series)} series, and one retraction takes at most {SERIES_MAX}")
-    version = (await backend.names.refresh(head.index)).catalog.version
-    retraction = Retraction(series, wanted.first, last, (await _entry_at(backend, last)).time, version)
-    record = Retract(wanted.signal, subject, retraction, author=author, reason=wanted.reason)
-    position = (await backend.order(record, resend=True)).position
-    return json_response(await _account(backend, position, record))
+    subject = {of: name for of in PARTS if (name := getattr(wanted, of)) is not None}
+    span = Retraction([], wanted.first, last, (await _entry_at(backend, last)).time)
+    key = key_with_content(request, msgspec.json.encode(wanted), wanted.key)
+    answer = await obey(
+        request, Retract(wanted.signal, subject, span, author=author, reason=wanted.reason, key=key)
+    )
+    return json_response(await _account(backend, answer.position))
 
 
 @routes.get("/v1/retractions")
 async def get_retractions(request: web.Request) -> web.Response:
     authorize(request, "read")
     backend = request.app[BACKEND]
-    recent = await backend.gates.ask_any(api.RETRACTIONS, await backend.head_index())
-    return json_response([_describe(one.position, await _read(backend, one.position)) for one in recent])
+    recent = await _recent(backend)
+    return json_response([_describe(position, await _read(backend, position, recent)) for position in recent])
 
 
 @routes.get(r"/v1/retractions/{position:[1-9]\d{0,17}}")
@@ -80,29 +76,13 @@ async def get_retraction(request: web.Request) -> web.Response:
     backend, position = request.app[BACKEND], int(request.match_info["position"])
     if position > (await backend.log.barrier()).position:
         raise web.HTTPNotFound(text=f"the log has not reached position {position}")
-    return json_response(await _account(backend, position, await _read(backend, position)))
+    return json_response(await _account(backend, position))
 
 
-def _subject(wanted: Wanted, policy: Policy) -> dict[Target, str]:
-    signal = policy.signals.get(wanted.signal)
-    if signal is None:
-        raise InvalidInput(
-            f"{wanted.signal!r} is not one of the policy's signals: {', '.join(policy.signals)}"
-        )
-    if signal.role == "deploy":
-        raise InvalidInput(
-            "a deploy cannot be retracted: send a deploy event with the version that is running"
-        )
-    given: dict[Target, str | None] = {
-        "service": wanted.service,
-        "host": wanted.host,
-        "tenant": wanted.tenant,
-    }
-    subject = {of: name for of, name in given.items() if name is not None}
-    allowed = {"service", "host"} if signal.of == "instance" else {signal.of}
-    if not subject or not subject.keys() <= allowed:
-        raise InvalidInput(f"{wanted.signal} needs a {' or a '.join(sorted(allowed))}, and no other subject")
-    return subject
+async def _recent(backend: Backend) -> dict[int, Retraction]:
+    """Those that took effect, by position."""
+    recent = await backend.gates.ask_any(api.RETRACTIONS, await backend.head_index())
+    return {one.position: one.retraction for one in recent}
 
 
 async def _entry_at(backend: Backend, position: int) -> Entry:
@@ -110,12 +90,19 @@ async def _entry_at(backend: Backend, position: int) -> Entry:
     return entry
 
 
-async def _read(backend: Backend, position: int) -> Retract:
+async def _read(backend: Backend, position: int, recent: dict[int, Retraction]) -> Retract:
+    """With its series. The gate has forgotten those of an old one, so today's stand in for them."""
     entry = await _entry_at(backend, position)
     record = unpack_record(entry.payload) if entry.holds_record else None
-    if not isinstance(record, Retract):
-        raise web.HTTPNotFound(text=f"position {position} holds no retraction")
-    return record
+    is_forgotten = len(recent) == RETRACTIONS_MAX and position < min(recent)
+    if not isinstance(record, Retract) or not (position in recent or is_forgotten):
+        raise web.HTTPNotFound(text=f"position {position} holds no retraction that took effect")
+    retraction = recent.get(position, record.retraction)
+    if not retraction.series and record.subject and record.signal in backend.settings.policy.signals:
+        series = await backend.gates.ask_any(api.SERIES, api.About(record.signal, record.subject))
+        version = (await backend.names.refresh(await backend.head_index())).catalog.version
+        retraction = replace(retraction, series=series, catalog_version=version)
+    return replace(record, retraction=retraction)
 
 
 def _describe(position: int, record: Retract) -> dict[str, object]:
@@ -134,8 +121,9 @@ def _describe(position: int, record: Retract) -> dict[str, object]:
 # The decisions that relied on it
 
 
-async def _account(backend: Backend, position: int, record: Retract) -> dict[str, object]:
+async def _account(backend: Backend, position: int) -> dict[str, object]:
     await backend.names.refresh(await backend.head_index())
+    record = await _read(backend, position, await _recent(backend))
     policy, retraction = backend.settings.policy, record.retraction
     keys = await backend.names.keys_of(retraction.series, retraction.catalog_version)
     names = {of: {key[at] for key in keys} for at, of in enumerate(("service", "host", "tenant"), 1)}

@@ -13,6 +13,7 @@ import msgspec
 from galewatch.cluster.config import Machine
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger import Members
+from galewatch.log.orders import pack_record as pack_record
 
 RESTORED = "most of the log's members have lost their witnesses, as after a restore from backups"
 MOVED = "most of the log's members are not at the addresses that it knew, as in a copy of the cluster"
@@ -25,11 +26,6 @@ class _NewGeneration(msgspec.Struct, frozen=True, tag="generation"):
     cause: str
     machines: list[Machine]
     author: str = "the log"
-
-
-def pack_record(record: msgspec.Struct) -> bytes:
-    """In the gate's first format, which every later release must read."""
-    return b"\x01" + msgspec.msgpack.encode(record)
 
 
 def next_generation(previous: int, now: float) -> int:

@@ -66,22 +66,31 @@ def judge(history: bytes | None, batch: Batch) -> Stored | Refused | None:
     last = _SEQ.unpack_from(history)[0] if history else 0
     if batch.seq == last + 1:
         return None
-    if history is None:
-        return Refused(
-            "gap", f"producer {batch.producer!r} is not known, so its next batch is 1, not {batch.seq}"
-        )
-    if batch.seq > last:
-        return Refused("gap", f"the next batch of producer {batch.producer!r} is {last + 1}, not {batch.seq}")
-    offset = len(history) - (last - batch.seq + 1) * _BATCH.size
-    if offset < _SEQ.size:
-        message = (
-            f"batch {batch.seq} of producer {batch.producer!r} is too old to check: its next is {last + 1}"
-        )
-        return Refused("too_old", message)
+    offset = len(history or b"") - (last - batch.seq + 1) * _BATCH.size
+    if history is None or batch.seq > last or offset < _SEQ.size:
+        return out_of_turn(batch.producer or "", batch.seq, last)
     first, count, digest = _BATCH.unpack_from(history, offset)
     if (count, digest) != (batch.count, batch.digest & _DIGEST_MASK):
         return Refused("conflict", f"batch {batch.seq} of producer {batch.producer!r} had other content")
     return Stored(first, count)
+
+
+def out_of_turn(producer: str, seq: int, last: int) -> Refused:
+    """For a number that is neither the producer's next, nor one whose answer is remembered."""
+    if not last:
+        return Refused("gap", f"producer {producer!r} is not known, so its next batch is 1, not {seq}")
+    if seq > last:
+        return Refused("gap", f"the next batch of producer {producer!r} is {last + 1}, not {seq}")
+    return Refused(
+        "too_old", f"batch {seq} of producer {producer!r} is too old to check: its next is {last + 1}"
+    )
+
+
+def batches_in(history: bytes) -> Iterator[tuple[int, int, int]]:
+    """Each one's number, first position and digest, oldest first."""
+    batches = list(_BATCH.iter_unpack(history[_SEQ.size :]))
+    for seq, (first, _, digest) in enumerate(batches, _SEQ.unpack_from(history)[0] - len(batches) + 1):
+        yield seq, first, digest
 
 
 def extend(history: bytes | None, batch: Batch, first: int) -> bytes:

@@ -1,5 +1,7 @@
 """What each of an operator's orders does. It takes effect whole, or raises and changes nothing."""
 
+from typing import get_args
+
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput, Refusal
@@ -11,8 +13,9 @@ from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.rules import STOP_QUEUE
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.controls import check_tenants
-from galewatch.gate.memory import Memory
+from galewatch.gate.memory import Answer, Memory
 from galewatch.gate.pages import Cause, Pages
+from galewatch.policy.schema import Target
 from galewatch.policy.world import World, target_key
 
 STOP_SOURCE = "stop"
@@ -25,13 +28,13 @@ class Orders:
         self._world, self._memory, self._clock, self._controls = world, memory, memory.clock, memory.controls
         self._targets, self._cases, self._lifecycle, self._pages = targets, cases, lifecycle, pages
 
-    def obey(self, order: records.Control) -> None:
+    def obey(self, order: records.Control) -> Answer | None:
         controls = self._controls
         match order:
             case records.Stop():
                 self._stop(order)
             case records.Hold():
-                self._hold(order)
+                return self._hold(order)
             case records.SetMode():
                 self._check_kind(order.kind)
                 controls.set_mode(order, self._clock.position)
@@ -63,6 +66,7 @@ class Orders:
                 controls.grant(order)
             case records.Revoke():
                 controls.revoke(order)
+        return None
 
     def _note_source_read(self) -> None:
         self._controls.source_read = self._clock.now
@@ -89,7 +93,9 @@ class Orders:
         self._stop(records.Stop(True, author=AGENT, reason=reason))
         self._pages.give(STOP_SOURCE, [Cause(key, f"All actions are stopped until you resume: {reason}", {})])
 
-    def _hold(self, order: records.Hold) -> None:
+    def _hold(self, order: records.Hold) -> Answer:
+        if order.is_guess:
+            order = replace(order, of=self._type_of(order.target), is_guess=False)
         if order.held and order.target not in self._world.targets[order.of]:
             raise InvalidInput(f"the inventory has no {order.of} {order.target!r}")
         if order.held and order.kind is not None:
@@ -98,6 +104,18 @@ class Orders:
                 raise InvalidInput(f"{order.kind} is taken on a {of}, and {order.target} is a {order.of}")
         self._controls.hold(order, self._clock.position)
         self._targets.changed.add(target_key(order.of, order.target))
+        return Answer(of=order.of)
+
+    def _type_of(self, target: str) -> Target:
+        """A hold outlasts its target's place in the inventory, so it counts here too."""
+        on_hold = self._controls.types_on_hold(target, self._world.policy.actions)
+        types = [of for of in get_args(Target) if of in on_hold or target in self._world.targets[of]]
+        if not types:
+            raise InvalidInput(f"target: the inventory has no host, tenant or service {target!r}")
+        if len(types) > 1:
+            raise InvalidInput(f"of: {target!r} names a {' and a '.join(types)}, so say which")
+        found: Target = types[0]
+        return found
 
     def _check_kind(self, kind: str) -> None:
         if kind not in self._world.policy.actions:

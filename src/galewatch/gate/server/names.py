@@ -24,14 +24,18 @@ class RecentNames:
         """The catalog has not changed after this entry."""
 
     def publish(self, output: Output) -> None:
-        if output.named or output.catalog_reshaped:
+        named = [
+            (r.catalog_version, r.touched.named) for r in output.revisions if r.touched and r.touched.named
+        ]
+        reshaped = any(not r.touched or r.touched.grew or r.touched.closed for r in output.revisions)
+        if named or reshaped:
             self.changed_index = self._gate.clock.index
-        if output.catalog_reshaped:
+        if reshaped:
             self._recent.clear()
             self._since, self._count = self._gate.world.catalog.version, 0
             return
-        self._recent += output.named
-        self._count += sum(len(named) for _, named in output.named)
+        self._recent += named
+        self._count += sum(len(some) for _, some in named)
         while self._count > NAMINGS_KEPT:
             self._since, dropped = self._recent.popleft()
             self._count -= len(dropped)

@@ -1,7 +1,7 @@
 """What a gate that has caught up answers to workers, executors and gateways.
 
 Invariant: no answer leaves until marks confirm all the output that it could show. Exempt are the workers'
-feeds, which only lead to proposals, and the answer to a change of the inventory.
+feeds, which only lead to proposals, and the acceptance of a change of the inventory.
 """
 
 import asyncio
@@ -17,6 +17,7 @@ from galewatch.gate.history.reader import Reader
 from galewatch.gate.memory import Answer, Retracted
 from galewatch.gate.output import Output
 from galewatch.gate.overview import overview
+from galewatch.gate.retractions import series_about
 from galewatch.gate.server.aliases import RecentAliases
 from galewatch.gate.server.dispatch import Dispatcher
 from galewatch.gate.server.follower import Follower
@@ -155,6 +156,12 @@ class Queries:
         await self._confirmed(lookup.index)  # Even a refusal must not be set aside later.
         return answer
 
+    async def _changed(self, lookup: api.Lookup) -> Answer | None:
+        answer = await self._logged_answer(lookup)
+        if answer and answer.error:  # Its sender may now do otherwise, so no gate may ever apply it.
+            await self._confirmed(lookup.index)
+        return answer
+
     async def _logged_answer(self, lookup: api.Lookup) -> Answer | None:
         if not lookup.hurry:
             await self._wait(lambda: self._gate.clock.index >= lookup.index, passes.LINGER_S)
@@ -187,12 +194,11 @@ class Queries:
         world = self._gate.world
         if about.signal not in world.policy.signals:
             raise Unavailable(f"{self._name}'s gate does not know the signal {about.signal!r} yet")
-        each = [set(world.series_about(about.signal, of, name)) for of, name in about.subject.items()]
-        return sorted(set.intersection(*each))
+        return series_about(world, about.signal, about.subject)
 
     async def _retractions(self, index: int) -> list[Retracted]:
         await self._reach(index)
-        return list(self._gate.memory.retractions.values())
+        return [Retracted(*one) for one in self._gate.memory.retractions.items()]
 
 
 _Table = dict[Method[Any, Any], Callable[[Queries, Any], Awaitable[object]]]
@@ -215,7 +221,7 @@ UNHELD: _Table = {
     api.OPEN_FEED: Queries._open_feed,
     api.PULL_FEED: Queries._pull_feed,
     api.REACH: Queries._reach,
-    api.CHANGED: Queries._logged_answer,
+    api.CHANGED: Queries._changed,
     api.CLOSED_CATALOG: Queries._closed_catalog,
     api.DECISIONS: Queries._decisions,  # It reads only those that have been released.
 }

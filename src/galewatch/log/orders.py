@@ -1,0 +1,27 @@
+"""What the log knows of people's orders. Most are for the gate, and it reads only their type."""
+
+import msgspec
+import xxhash
+
+FORMAT = b"\x01"
+"""Comes before the MessagePack of every record."""
+
+
+class Tagged(msgspec.Struct, frozen=True, tag=str.lower, omit_defaults=True):
+    pass
+
+
+class Order(Tagged, frozen=True, kw_only=True):
+    author: str = ""
+    reason: str = ""
+    key: str = ""
+    """Chosen by the sender. The same order under the same key takes effect once."""
+
+
+def pack_record(record: msgspec.Struct) -> bytes:
+    return FORMAT + msgspec.msgpack.encode(record)
+
+
+def content_hash(content: object) -> int:
+    """Receipts are stored under it, so it must stay the same from one release to the next."""
+    return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(content, order="sorted"))
