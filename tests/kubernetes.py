@@ -7,6 +7,7 @@ import subprocess
 import urllib.error
 import urllib.request
 from contextlib import ExitStack, contextmanager
+from functools import cached_property
 from pathlib import Path
 
 from tests.programs import conda, eventually, free_port, running
@@ -37,16 +38,21 @@ class ControlPlane:
         kind = "application/merge-patch+json" if method == "PATCH" else "application/json"
         headers = {"Authorization": f"Bearer {self.admin_token}", "Content-Type": kind}
         url, data = f"https://127.0.0.1:{self.port}/{path}", body and json.dumps(body).encode()
-        tls = ssl.create_default_context(cafile=self.folder / "certs/apiserver.crt")
-        direct = urllib.request.build_opener(
-            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls)
-        )
         try:
-            with direct.open(urllib.request.Request(url, data, headers, method=method), timeout=30) as answer:
+            with self._direct.open(
+                urllib.request.Request(url, data, headers, method=method), timeout=30
+            ) as answer:
                 return json.load(answer)
         except urllib.error.HTTPError as error:
             assert error.code in (404, 409), error.read()
             return None
+
+    @cached_property
+    def _direct(self):
+        tls = ssl.create_default_context(cafile=self.folder / "certs/apiserver.crt")
+        return urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls)
+        )
 
     @contextmanager
     def outage(self):
@@ -79,6 +85,20 @@ class ControlPlane:
         assert result.returncode == 0, result.stderr
         return result.stdout
 
+    def helm(self, major, *arguments):
+        """Run that major version of Helm as a person with every right."""
+        program = conda(f"helm{major}", f"kubernetes-helm={major}") / "helm"
+        env = {"HOME": str(self.folder), "KUBECONFIG": str(self.admin_config)}
+        result = subprocess.run([program, *map(str, arguments)], env=env, capture_output=True, text=True)
+        assert result.returncode == 0, result.stderr
+        return result.stdout
+
+    def stock_chart(self):
+        """What `helm create` gives. Its version label is fixed, whatever image a release sets."""
+        if not (chart := self.folder / "web").exists():
+            self.helm(4, "create", chart)
+        return chart
+
     def get(self, *arguments):
         return json.loads(self.kubectl("get", *arguments, "--output=json"))
 
@@ -88,7 +108,8 @@ class ControlPlane:
 
     def create_node(self, name):
         metadata = {"name": name, "labels": {"kubernetes.io/hostname": name}}
-        self.create({"apiVersion": "v1", "kind": "Node", "metadata": metadata})
+        status = {"conditions": [{"type": "Ready", "status": "True"}]}
+        self.call("POST", "api/v1/nodes", {"metadata": metadata, "status": status})
 
     def is_cordoned(self, node):
         return self.get("node", node)["spec"].get("unschedulable", False)

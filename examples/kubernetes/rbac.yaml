@@ -9,13 +9,13 @@ metadata: {name: galewatch}
 rules:
   # To follow the cluster: `init --from kubernetes://...`
   - {apiGroups: [""], resources: [nodes, namespaces, pods], verbs: [list, watch]}
-  - {apiGroups: [apps], resources: [deployments, statefulsets], verbs: [list, watch]}
+  - {apiGroups: [apps], resources: [deployments, replicasets, statefulsets, controllerrevisions], verbs: [list, watch]}
   # To act on it: `--actuator kubernetes://...`
   - {apiGroups: [""], resources: [nodes], verbs: [get, update]}
   - {apiGroups: [""], resources: [pods], verbs: [list]}
   - {apiGroups: [""], resources: [pods/eviction], verbs: [create]}
-  - {apiGroups: [apps], resources: [deployments], verbs: [get, update]}
-  - {apiGroups: [apps], resources: [replicasets], verbs: [list]}
+  - {apiGroups: [apps], resources: [deployments, statefulsets], verbs: [get, update]}
+  - {apiGroups: [apps], resources: [replicasets, statefulsets, controllerrevisions], verbs: [list]}
   - {apiGroups: [""], resources: [resourcequotas], verbs: [create]}
   - {apiGroups: [""], resources: [resourcequotas], resourceNames: [galewatch-throttle], verbs: [get, update]}
 ---

@@ -5,8 +5,8 @@ Only `VOID` allows another attempt, and only `UNSENT` allows the same one to be 
 """
 
 import enum
-from collections.abc import Mapping
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import Protocol
 
 
@@ -22,6 +22,17 @@ class Attempt:
     params: Mapping[str, object]
     known_bad: tuple[str, ...] = ()
     """For a rollback, the versions between `to` and `from` that were seen failing."""
+    templates: Mapping[str, str] = field(default_factory=dict)
+    """For a rollback, the service's `templates` in the inventory."""
+
+
+@dataclass(frozen=True, slots=True)
+class Standing:
+    """An action that has ended, and is in force."""
+
+    id: str
+    kind: str
+    target: str
 
 
 class Outcome(enum.StrEnum):
@@ -63,6 +74,9 @@ class Actuator(Protocol):
 
         An attempt that was cut short has `FAILED`. One that cannot be stopped is still `RUNNING`.
         """
+
+    async def tend(self, in_force: Sequence[Standing]) -> dict[str, str]:
+        """Look after these. Returns the id of each that someone else has undone, with a note of how."""
 
     async def probe(self) -> str | None:
         """Why this machine cannot use the target now, or `None` if it can. It changes nothing there."""

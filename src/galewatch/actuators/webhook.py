@@ -1,13 +1,13 @@
 """The webhook actuator: `POST URL/execute` and `POST URL/settle`."""
 
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Literal
 
 import msgspec
 from yarl import URL
 
-from galewatch.actuators.base import Attempt, Outcome, Reply
+from galewatch.actuators.base import Attempt, Outcome, Reply, Standing
 from galewatch.actuators.http import Answer, Caller, NoAnswer
 from galewatch.errors import InvalidInput
 
@@ -52,6 +52,10 @@ class Webhook:
         reply = await self._settle(attempt, abort=reason)
         # A target that allows no unknown field turns the question down.
         return await self._settle(attempt) if reply.outcome is Outcome.CANNOT_SETTLE else reply
+
+    async def tend(self, in_force: Sequence[Standing]) -> dict[str, str]:
+        """The contract has no route for this."""
+        return {}
 
     async def probe(self) -> str | None:
         """The contract has no route for this, so the target is troubled only after a call has failed."""

@@ -222,7 +222,9 @@ class Executor:
 
     def _call(self, job: Job, verb: Verb) -> Call:
         act = job.act
-        attempt = Attempt(act.id, act.attempt, act.fence, act.kind, act.target, act.params, act.known_bad)
+        attempt = Attempt(
+            act.id, act.attempt, act.fence, act.kind, act.target, act.params, act.known_bad, act.templates
+        )
         return Call(verb, attempt, self._actuator_of(act), job.ticket, act.abort)
 
     def _actuator_of(self, act: Act) -> str:

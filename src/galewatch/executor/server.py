@@ -17,6 +17,7 @@ from galewatch.executor.health import Health
 from galewatch.executor.paging import Paging
 from galewatch.executor.settings import Settings
 from galewatch.executor.targets import Targets
+from galewatch.executor.tending import keep_tending
 from galewatch.gate import api, work
 from galewatch.gate.client import GateClient
 from galewatch.gate.records import Claim, Result, Steps
@@ -65,6 +66,7 @@ class ExecutorServer:
                 self._follow(),
                 self._keep_stepping(),
                 self._keep_posting(),
+                keep_tending(self._log, self._gates, self._settings, self._targets, self._core.turn),
                 self._settings.keep_applied(),
                 self._paging.follow_gate(self._core.turn),
                 self._paging.follow_machine(self._troubles),

@@ -12,7 +12,7 @@ from pathlib import Path
 from yarl import URL
 
 from galewatch.actuators import credentials
-from galewatch.actuators.base import Actuator, Outcome, Reply
+from galewatch.actuators.base import Actuator, Outcome, Reply, Standing
 from galewatch.actuators.open import open_actuator
 from galewatch.errors import InvalidInput
 from galewatch.executor.core import Call
@@ -97,6 +97,10 @@ class Targets:
         target.calls -= 1
         target.note(reply, time.monotonic())
         return reply
+
+    async def tend(self, setting: str, in_force: list[Standing]) -> dict[str, str]:
+        target = self._targets.get(setting)
+        return await target.actuator.tend(in_force) if target and target.actuator else {}
 
     def troubles(self) -> Iterator[Trouble]:
         for setting, target in self._targets.items():

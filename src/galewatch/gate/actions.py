@@ -27,6 +27,8 @@ class Act(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """The position of the deploy that it rolls back."""
     known_bad: tuple[str, ...] = ()
     """The versions that it goes back past, all of which were seen to fail."""
+    templates: dict[str, str] = {}
+    """For a rollback, the service's `templates`, by which an actuator tells its versions apart."""
     state: State = "pending"
     attempt: int = 1
     releases: int = 0

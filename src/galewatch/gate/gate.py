@@ -171,6 +171,8 @@ class Gate:
             case records.Steps():
                 for step in record.steps:
                     arbiter.hear_executor(step)
+            case records.Reverted():
+                arbiter.hear_reverted(record)
             case records.Paged():
                 arbiter.pages.delivered(record.numbers)
             case records.Warn():

@@ -115,6 +115,15 @@ class Result(Tagged, frozen=True):
     """The target's own words."""
 
 
+class Reverted(Tagged, frozen=True):
+    """The target shows that someone has undone an action which had ended, and was in force."""
+
+    action: str
+    kind: str
+    target: str
+    note: str
+
+
 class Steps(Tagged, frozen=True):
     """Several of one executor's records, which cost the log one entry."""
 
@@ -290,7 +299,7 @@ Control = (
     Stop | Hold | SetMode | Approve | Resolve | Setting | Follow | SourceRead | NewGeneration | Grant | Revoke
 )
 AnyOrder = Configure | Change | Enlist | Retract | Request | Control
-Record = Join | Report | Claim | Result | Steps | Paged | Warn | AnyOrder
+Record = Join | Report | Claim | Result | Steps | Reverted | Paged | Warn | AnyOrder
 
 
 _decoder: msgspec.msgpack.Decoder[Record] = msgspec.msgpack.Decoder(Record)

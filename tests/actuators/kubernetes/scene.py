@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import json
 
-from galewatch.actuators.base import Attempt, Outcome
+from galewatch.actuators.base import Attempt, Outcome, Standing
 from galewatch.actuators.kubernetes.actuator import Kubernetes
 from tests.programs import eventually
 
@@ -39,6 +39,11 @@ def abort(plane, attempt):
 
 def settle(plane, attempt):
     return reply(plane, "settle", attempt).outcome
+
+
+def tend(plane, attempt):
+    """How someone has undone it, if anyone has."""
+    return reply(plane, "tend", [Standing(attempt.id, attempt.kind, attempt.target)]).get(attempt.id)
 
 
 def drained(plane, node):

@@ -3,15 +3,17 @@
 import asyncio
 import base64
 import json
+import os
 import socket
 import ssl
 import subprocess
 import sys
+import tempfile
 
 import pytest
 
 from galewatch.actuators.base import Outcome
-from galewatch.actuators.kubernetes import KINDS
+from galewatch.actuators.kubernetes import KINDS, kubeconfig
 from galewatch.actuators.kubernetes.actuator import CHANGES, Kubernetes
 from galewatch.actuators.kubernetes.kubeconfig import read_kubeconfig
 from galewatch.errors import InvalidInput
@@ -78,6 +80,60 @@ def test_a_server_name_under_an_old_authority_is_accepted_by_a_strict_python(
     configure(AS_AGENT, {"certificate-authority": "client.crt"})
     assert "certificate verify failed" in reply(plane, "probe")
     configure(AS_AGENT, {"certificate-authority": "client.crt", "tls-server-name": SERVER_NAME})
+    drained(plane, name)
+
+
+@pytest.mark.parametrize(
+    ("word", "verifies"), [("no", True), ("Off", True), ('"false"', True), ("yes", False)]
+)
+def test_only_a_yes_turns_verification_off(plane, configure, word, verifies):
+    configure(AS_AGENT, {"certificate-authority": None, "insecure-skip-tls-verify": "WORD"})
+    plane.agent_config.write_text(plane.agent_config.read_text().replace('"WORD"', word))
+
+    assert ("certificate verify failed" in (reply(plane, "probe") or "")) == verifies
+
+
+def test_an_empty_field_does_not_hide_the_authoritys_file(plane, configure):
+    configure(AS_AGENT, {"certificate-authority-data": ""})
+    assert reply(plane, "probe") is None
+
+
+@pytest.mark.parametrize("hangs", [False, True])
+def test_failed_probes_leave_no_descriptor_file_or_process(plane, configure, monkeypatch, tmp_path, hangs):
+    """The plugin hangs, or gives a new certificate each time, which the server does not take."""
+
+    async def descriptors_after_each_probe():
+        actuator, counts = Kubernetes(plane.agent_config), []
+        for _ in range(4):
+            assert await actuator.probe()
+            await asyncio.sleep(0.05)  # A connection closes in the background.
+            counts.append(len(os.listdir("/proc/self/fd")))
+        return counts
+
+    version, plugin, litter = "client.authentication.k8s.io/v1", tmp_path / "plugin", tmp_path / "litter"
+    status = {"clientCertificateData": "certificate $$", "clientKeyData": "key $$"}
+    credential = json.dumps({"apiVersion": version, "kind": "ExecCredential", "status": status})
+    script = "exec sleep 60" if hangs else f"cat <<END\n{credential}\nEND"
+    plugin.write_text(f"#!/bin/sh\necho $$ >> {tmp_path}/pids\n{script}")
+    plugin.chmod(0o700)
+    configure({"exec": {"apiVersion": version, "command": str(plugin)}})
+    litter.mkdir()
+    monkeypatch.setattr(tempfile, "tempdir", str(litter))
+    monkeypatch.setattr(kubeconfig, "PLUGIN_TIMEOUT_S", 0.3 if hangs else 30)
+
+    counts = asyncio.run(descriptors_after_each_probe())
+    assert counts[-1] <= counts[0]
+    assert not list(litter.iterdir())
+    assert not [pid for pid in (tmp_path / "pids").read_text().split() if os.path.exists(f"/proc/{pid}")]
+
+
+def test_a_credential_plugin_may_give_a_certificate(plane, name, configure):
+    files = {"clientCertificateData": "client.crt", "clientKeyData": "accounts.key"}
+    status = {field: (plane.folder / file).read_text() for field, file in files.items()}
+    (plane.folder / "credential.json").write_text(json.dumps({"status": status}))
+    plugin = {"command": "cat", "args": [str(plane.folder / "credential.json")]}
+    configure({"exec": {"apiVersion": "client.authentication.k8s.io/v1", **plugin}})
+
     drained(plane, name)
 
 
@@ -155,7 +211,9 @@ def test_a_wrong_address_is_not_taken_for_a_deleted_node(plane, name, configure)
     ("user", "cluster", "cause"),
     [
         ({"tokenFile": "missing"}, {}, "No such file"),
-        ({"exec": {"args": []}}, {}, "'command' is missing"),
+        ({"exec": {"args": []}}, {}, "missing required field `command`"),
+        (AS_AGENT, {"insecure-skip-tls-verify": "never"}, "must be true or false"),
+        (AS_AGENT, {"insecure-skip-tls-verify": True}, "would ignore that"),
         ({"as-groups": "one"}, {}, "as-groups"),
         (AS_AGENT, {"server": None}, "server"),
         (AS_AGENT, {"proxy-url": "socks5://127.0.0.1"}, "proxy-url"),

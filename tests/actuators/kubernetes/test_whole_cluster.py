@@ -40,6 +40,21 @@ def test_a_persons_uncordon_ends_the_drain(plane, cluster):
     assert not plane.is_cordoned("h0")
 
 
+def test_an_uncordon_after_the_drain_frees_its_budget_and_pages(plane, cluster):
+    def standing_pages():
+        return [page["key"] for page in cluster.json("GET", "/v1/overview")["pages"] if not page["resolved"]]
+
+    plane.create_node("h5")
+    cluster.send(samples("hw_errors", 25, host="h5"))
+    assert cluster.ended(cluster.decided("drain_host", "h5")) == "done"
+    plane.kubectl("uncordon", "h5")
+
+    eventually(lambda: "reverted drain_host h5" in standing_pages(), "the page")
+    assert "h5" not in [force["target"] for force in cluster.json("GET", "/v1/overview")["in_force"]]
+    assert "h5" in [hold["target"] for hold in cluster.json("GET", "/v1/controls")["holds"]]
+    assert not plane.is_cordoned("h5")
+
+
 def test_a_recovery_ends_the_drain(plane, cluster):
     drain = held_drain(plane, cluster, "h10")
     cluster.send(samples("hw_errors", 0, host="h10"))

@@ -1,4 +1,4 @@
-"""The Kubernetes actuator. Hosts are nodes, services are Deployments, and tenants are namespaces.
+"""The Kubernetes actuator. Hosts are nodes, services are workloads, and tenants are namespaces.
 
 This file imports nothing, because the client library takes over a second to load.
 """

@@ -9,17 +9,21 @@ Each object carries a mark: the latest attempt on it, and how that attempt stand
 4. Work that follows an edit is done only under a `running` mark. An abort ends that mark, for every machine.
 """
 
-from collections.abc import Awaitable, Callable
+import contextlib
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
-from galewatch.actuators.base import Attempt, Outcome, Reply
+from galewatch.actuators.base import Attempt, Outcome, Reply, Standing
 from galewatch.actuators.kubernetes.api import Api, ApiError, Connector, Object, Unreachable
 from galewatch.actuators.kubernetes.change import Change, Declined, annotations, labels
 from galewatch.actuators.kubernetes.drain import Drain, Undrain
 from galewatch.actuators.kubernetes.mark import MARK_LABEL, Mark
 from galewatch.actuators.kubernetes.rollback import Rollback
 from galewatch.actuators.kubernetes.throttle import Throttle, Unthrottle
+
+T = TypeVar("T")
 
 ACTION_ANNOTATION = "galewatch.io/action"  # For people. It is never read back.
 NOTE_ANNOTATION = "galewatch.io/note"
@@ -50,6 +54,16 @@ class Kubernetes:
     async def abort(self, attempt: Attempt, reason: str) -> Reply:
         return await self._call(partial(_settle, attempt, reason))
 
+    async def tend(self, in_force: Sequence[Standing]) -> dict[str, str]:
+        undone = {}
+        with contextlib.suppress(Unreachable):
+            async with self._connector.session() as api:
+                for standing in in_force:
+                    with contextlib.suppress(ApiError, Declined):  # It is looked at again soon.
+                        if note := await _tend(standing, api):
+                            undone[standing.id] = note
+        return undone
+
     async def probe(self) -> str | None:
         try:
             async with self._connector.session() as api:
@@ -59,7 +73,7 @@ class Kubernetes:
         return None
 
     async def close(self) -> None:
-        """No connection outlives its call."""
+        self._connector.log_out()
 
     async def _call(self, work: Callable[[Api], Awaitable[Reply]]) -> Reply:
         api = None
@@ -98,13 +112,23 @@ async def _settle(attempt: Attempt, abort_reason: str | None, api: Api) -> Reply
         return Reply(Outcome.LOST, str(error))
 
 
+async def _tend(standing: Standing, api: Api) -> str | None:
+    attempt = Attempt(standing.id, 0, 0, standing.kind, standing.target, {})
+    change = _change_for(attempt, api)
+    target = await change.read()
+    mark = Mark.on(target)
+    is_ours = mark is not None and mark.action == Mark.of(attempt, mark.state).action
+    was_deleted = "resourceVersion" not in target["metadata"]  # A quota is read as a new one then.
+    return await change.tend(target) if is_ours or was_deleted else None
+
+
 def _change_for(attempt: Attempt, api: Api) -> Change:
     if attempt.kind not in CHANGES:
         raise Declined(f"the Kubernetes actuator does only {', '.join(CHANGES)}")
     return CHANGES[attempt.kind](api, attempt)
 
 
-async def _despite_conflicts(step: Callable[[], Awaitable[Reply]]) -> Reply:
+async def _despite_conflicts(step: Callable[[], Awaitable[T]]) -> T:
     """Start a step again, from its read, if the object changed before its write."""
     for _ in range(WRITE_TRIES - 1):
         try:
@@ -119,7 +143,10 @@ async def _make_edit(change: Change) -> Reply:
     target = await change.read()
     mark = Mark.on(target)
     if mark is None or mark.precedes(change.attempt):
-        return await _record(change, target, await change.edit(target))
+        reply = await _record(change, target, await change.edit(target))
+        with contextlib.suppress(ApiError, Unreachable):
+            await _despite_conflicts(change.tidy)
+        return reply
     if mark.state is not Outcome.VOID and mark == Mark.of(change.attempt, mark.state):
         return _recorded(mark, target)  # Our write landed, and the conflict came from the library's resend.
     raise Declined(f"it is fenced off by the label {MARK_LABEL}={mark}")

@@ -12,10 +12,10 @@ from typing import Any, Generic, TypeVar
 
 import aiohttp
 import msgspec
-from kubernetes_asyncio.client import ApiClient, Configuration
+from kubernetes_asyncio.client import ApiClient
 
 from galewatch.actuators.http import read_bounded
-from galewatch.actuators.kubernetes.kubeconfig import Kubeconfig, read_kubeconfig
+from galewatch.actuators.kubernetes.kubeconfig import Login, read_kubeconfig
 from galewatch.errors import InvalidInput
 
 Object = dict[str, Any]
@@ -42,7 +42,7 @@ class ApiError(Exception):
     def __init__(self, status: int, body: bytes) -> None:
         try:
             failure = msgspec.json.decode(body, type=_Status)
-        except msgspec.DecodeError:
+        except (msgspec.DecodeError, ValueError, RecursionError):
             failure = _Status(body.decode(errors="replace"))
         causes = failure.details.causes
         words = " ".join([failure.message, *(cause.message for cause in causes if status == 429)])
@@ -143,6 +143,16 @@ class Api:
     async def create(self, collection: str, body: Object) -> Object:
         return await self._call("POST", collection, {"fieldManager": FIELD_MANAGER}, body)
 
+    async def evict(self, pod: Object) -> None:
+        """`pod` is its metadata."""
+        eviction = {
+            "apiVersion": "policy/v1",
+            "kind": "Eviction",
+            "metadata": {"name": pod["name"], "namespace": pod["namespace"]},
+            "deleteOptions": {"preconditions": {"uid": pod["uid"]}},  # Spares a replacement of the same name.
+        }
+        await self.create(f"api/v1/namespaces/{pod['namespace']}/pods/{pod['name']}/eviction", eviction)
+
     async def write(self, collection: str, changed: Object) -> None:
         """Store an object. Fails with 409 if anyone else has changed or created it since it was read."""
         metadata = changed["metadata"]
@@ -188,7 +198,7 @@ class Api:
                 answer = await read_bounded(response, ANSWER_BYTES_MAX)
         except aiohttp.ClientResponseError as error:  # Its text has the proxy's URL, password included.
             raise Unreachable(f"no answer from the API server: {error.status} {error.message}") from error
-        except (aiohttp.ClientError, OSError, ValueError, msgspec.DecodeError) as error:
+        except (aiohttp.ClientError, OSError, ValueError, RecursionError, msgspec.DecodeError) as error:
             raise Unreachable(f"no answer from the API server: {str(error) or 'timed out'}") from error
         if response.status == 401:
             raise Unreachable("the API server answered 401: it does not take the kubeconfig's credentials")
@@ -200,7 +210,7 @@ class Connector:
 
     def __init__(self, kubeconfig_path: Path) -> None:
         self._path = kubeconfig_path
-        self._login: tuple[Kubeconfig, Configuration] | None = None
+        self._login: Login | None = None
         self._login_expires = 0.0
         self._logging_in = asyncio.Lock()
         self._sessions = asyncio.Semaphore(SESSIONS_MAX)
@@ -213,18 +223,23 @@ class Connector:
                 async with client:
                     yield Api(client, namespace)
             except Unreachable:
-                self._login = None
+                self.log_out()
                 raise
+
+    def log_out(self) -> None:
+        """Open sessions go on."""
+        if self._login:
+            self._login.close()
+        self._login = None
 
     async def _new_client(self) -> tuple[ApiClient, str]:
         try:
             async with self._logging_in:
                 if self._login is None or time.monotonic() > self._login_expires:
-                    kubeconfig = read_kubeconfig(self._path)
-                    self._login = kubeconfig, await kubeconfig.log_in()
+                    self.log_out()
+                    self._login = await read_kubeconfig(self._path).log_in()
                     self._login_expires = time.monotonic() + LOGIN_LIFETIME_S
-                kubeconfig, configuration = self._login
-            client = ApiClient(configuration)
+                kubeconfig, client = self._login.kubeconfig, ApiClient(self._login.configuration)
         except InvalidInput as error:
             raise Unreachable(str(error)) from error
         except OSError as error:

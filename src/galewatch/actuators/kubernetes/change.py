@@ -39,6 +39,10 @@ class Change(abc.ABC):
     async def edit(self, target: Object) -> Reply:
         """Edit the object in memory, and say how the attempt stands once that is stored. Writes nothing."""
 
+    async def tidy(self) -> None:
+        """Make a write that should follow the edit at once. If it fails, `advance` must make it."""
+        return
+
     async def advance(self, target: Object) -> Reply:
         """Carry on after an edit that left the attempt running. Any machine may call this, at any time."""
         return Reply(Outcome.DONE)
@@ -50,6 +54,10 @@ class Change(abc.ABC):
     async def finish(self, target: Object) -> None:
         """Clear up after a running attempt, just before its end is stored with `target`."""
         return
+
+    async def tend(self, target: Object) -> str | None:
+        """Look after an action that has ended and is in force. If someone has undone it, say how."""
+        return None
 
 
 def checked(name: str) -> str:

@@ -75,6 +75,9 @@ class Drain(_NodeChange):
         if not _cordon_is_ours(target):
             annotations(target).pop(CORDON_ANNOTATION, None)
 
+    async def tend(self, target: Object) -> str | None:
+        return None if target["spec"].get("unschedulable") else "someone uncordoned the node"
+
     async def _pods(self) -> list[Object]:
         pods = await self.api.items("api/v1/pods", fieldSelector=f"spec.nodeName={self.name},{LIVE_PODS}")
         return [pod for pod in pods if _must_leave(pod)]
@@ -101,7 +104,7 @@ class Drain(_NodeChange):
             if Mark.on(node) != mark or _overruled(node) or time.monotonic() - asked > CHECK_LIFETIME_S:
                 break  # The next call finds out how the drain stands.
             try:
-                await self._evict(pod["metadata"])
+                await self.api.evict(pod["metadata"])
             except ApiError as error:
                 if error.gone or error.status == 409:  # 409: another pod has taken its name.
                     continue
@@ -109,15 +112,6 @@ class Drain(_NodeChange):
                     return Reply(Outcome.FAILED, f"could not evict {_name(pod)}: {error}")
                 obstacle = obstacle or f"; for {_name(pod)}, {error}"  # Usually a disruption budget.
         return Reply(Outcome.RUNNING, f"waiting for {some_of([_name(pod) for pod in pods])}{obstacle}")
-
-    async def _evict(self, pod: Object) -> None:
-        eviction = {
-            "apiVersion": "policy/v1",
-            "kind": "Eviction",
-            "metadata": {"name": pod["name"], "namespace": pod["namespace"]},
-            "deleteOptions": {"preconditions": {"uid": pod["uid"]}},  # Spares a replacement of the same name.
-        }
-        await self.api.create(f"api/v1/namespaces/{pod['namespace']}/pods/{pod['name']}/eviction", eviction)
 
 
 class Undrain(_NodeChange):

@@ -5,7 +5,7 @@ from datetime import datetime
 import msgspec
 from msgspec import field
 
-from galewatch.actuators.kubernetes.rollback import VERSION_LABEL, version_of
+from galewatch.actuators.kubernetes.templates import VERSION_LABEL, version_of
 
 
 class Fields(msgspec.Struct, rename="camel", gc=False):

@@ -106,6 +106,10 @@ class Arbiter:
                 self._due.add(act.key)
             self.review_targets()
 
+    def hear_reverted(self, news: records.Reverted) -> None:
+        self._lifecycle.reverted(news)
+        self.review_targets()
+
     def follow(self, touched: Touched) -> None:
         """A target that leaves takes its past and its budget with it, so one that returns is a new target."""
         targets, cases = self.targets, self.cases

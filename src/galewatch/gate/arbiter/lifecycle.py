@@ -25,7 +25,7 @@ from galewatch.gate.arbiter.vetoes import Vetoes
 from galewatch.gate.decisions import Ordered
 from galewatch.gate.memory import Memory
 from galewatch.gate.pages import Cause, Pages
-from galewatch.gate.records import Claim, Learnt, Result
+from galewatch.gate.records import Claim, Learnt, Result, Reverted
 from galewatch.gate.timers import NEVER
 from galewatch.policy.schema import COUNT_MAX
 from galewatch.policy.world import Need, World
@@ -262,6 +262,27 @@ class Lifecycle:
         if is_about_its_claim and result.incarnation != act.claimant:
             return  # That claim has since been given back.
         self._learn(replace(act, note=result.note[:NOTE_CHARACTERS_MAX] or act.note), result.outcome)
+
+    def reverted(self, news: Reverted) -> None:
+        """As if it had been overruled while it ran: its budget is free, and the agent does not try again."""
+        need = Need(news.kind, news.target)
+        if not self._world.knows(need):
+            return
+        key = self._world.key_of(need)
+        state = self._targets[key]
+        if (
+            state.unfinished
+            or news.kind not in state.in_force
+            or state.in_force[news.kind].action != news.action
+        ):
+            return
+        in_force = {kind: force for kind, force in state.in_force.items() if kind != news.kind}
+        self._targets.put(key, replace(state, in_force=in_force, settled_at=self._clock.position))
+        note = news.note[:NOTE_CHARACTERS_MAX]
+        self._vetoes.cast(need, AGENT, note)
+        if state.in_force[news.kind].by == AGENT and not self._cases[need].level.has_gone:
+            summary = f"{news.kind} of {news.target} was undone while its symptom lasts" + _quoted(note)
+            self._pages.notify(Cause(f"reverted {news.kind} {news.target}", summary, {"action": news.action}))
 
     def _learn(self, act: Act, outcome: Learnt) -> None:
         # While another executor may be having the attempt voided, what that one learns decides.

@@ -1,0 +1,61 @@
+"""Keeps a rollback from getting in the way of the tool that deploys the fix.
+
+The API server records which *manager* set each field (`managedFields`). A server-side apply, as by Helm 4,
+Flux or Argo CD, fails if it would change another manager's field, and removes only fields of its own. A
+rollback makes Galewatch the manager of whatever it changes, so it hands those fields back.
+
+That takes a second write: the server gives the fields that a write changes to the writer, whatever it says.
+"""
+
+import json
+
+from galewatch.actuators.kubernetes.api import FIELD_MANAGER, Object
+from galewatch.actuators.kubernetes.change import annotations
+
+LAST_APPLIED_ANNOTATION = "kubectl.kubernetes.io/last-applied-configuration"
+
+
+def hand_back_template(workload: Object) -> bool:
+    """Edits the object's `managedFields` in memory. False if there was nothing to hand back."""
+    entries = workload["metadata"].get("managedFields", ())
+    appliers = [
+        fields for entry in entries if entry["operation"] == "Apply" and (fields := _template_fields(entry))
+    ]
+    ours = [entry for entry in entries if entry.get("manager") == FIELD_MANAGER and _template_fields(entry)]
+    for entry in ours:
+        _bequeath(entry["fieldsV1"].pop("f:spec")["f:template"], appliers)
+        entry["fieldsV1"].get("f:metadata", {}).get("f:annotations", {}).pop(
+            f"f:{LAST_APPLIED_ANNOTATION}", None
+        )
+    return bool(ours)
+
+
+def note_as_applied(workload: Object) -> None:
+    """Has the next client-side `kubectl apply` remove what the restored template has and the fix lacks."""
+    try:
+        applied = json.loads(annotations(workload)[LAST_APPLIED_ANNOTATION])
+        applied["spec"]["template"] = workload["spec"]["template"]
+    except (KeyError, TypeError, ValueError, RecursionError):
+        return  # kubectl does not manage it.
+    annotations(workload)[LAST_APPLIED_ANNOTATION] = json.dumps(applied, separators=(",", ":")) + "\n"
+
+
+def _template_fields(entry: Object) -> Object:
+    fields: Object = entry.get("fieldsV1", {}).get("f:spec", {}).get("f:template", {})
+    return fields
+
+
+def _bequeath(fields: Object, heirs: list[Object]) -> None:
+    """Each field goes to the one heir that has the nearest part of the tree.
+
+    If several are as near, it goes to nobody. Any of them may then set it, while a shared field would make
+    each conflict with the others.
+    """
+    for key, inner in fields.items():
+        if nearer := [heir[key] for heir in heirs if key in heir]:
+            for owned in nearer:
+                if inner and not owned:
+                    owned["."] = {}  # A leaf stands for itself. A branch must say so.
+            _bequeath(inner, nearer)
+        elif len(heirs) == 1:
+            heirs[0][key] = inner
