@@ -148,7 +148,7 @@ class Rig:
                 began=self.time - began_s,
                 after=self.gate.arbiter.targets[self.gate.world.key_of(need)].settled_at,
                 dated_from=self.time,
-                round=self.gate.partition.poll(need).round,
+                round=self.gate.shard.poll(need).round,
                 summary="",
                 trace=[],
                 second=second,

@@ -119,9 +119,3 @@ def test_a_notice_of_the_restored_version_does_not_hide_that_the_rollback_did_no
     rig.errors("s4")
     rig.wait(60)
     assert list(rig.pages) == ["no better rollback_deploy"]
-
-
-def test_hosts_that_were_never_heard_are_not_all_read_again_in_one_step(rig):
-    rig.wait(1)
-    wakes = [poll.wake_at for need, poll in rig.gate.partition.polls.items() if need.kind == "undrain_host"]
-    assert len(set(wakes)) == len(wakes) == 40

@@ -116,6 +116,13 @@ def is_blind(need: Need, seen: Observations, time: float) -> bool:
     )
 
 
+def next_silence(need: Need, seen: Observations, time: float) -> float:
+    """When one of its series next falls silent, which may change what they say with no event."""
+    brief = seen.world.brief(need)
+    series = (one for _, its, _ in brief.premises for one in its) if brief else ()
+    return min((seen.next_silence(one, time) for one in series), default=math.inf)
+
+
 def explaining_fact(need: Need, seen: Observations) -> tuple[str | None, int]:
     """Why a declared fact makes this a look-alike, if one does, and where those facts last changed."""
     action, because, changed_at = seen.world.policy.actions[need.kind], None, 0

@@ -14,7 +14,7 @@ from galewatch.gate.arbiter.cases import Case
 from galewatch.gate.lasting import Watch
 from galewatch.gate.levels import QUIET
 from galewatch.gate.memory import Memory
-from galewatch.gate.partition.partition import PartitionState
+from galewatch.gate.partition.shard import ShardState
 from galewatch.gate.timers import NEVER
 
 FORMAT: Final = 3
@@ -25,7 +25,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
     format: Literal[3]
     world: bytes
     memory: Memory
-    partition: PartitionState
+    partition: ShardState
     arbiter: ArbiterState
 
     def capture(self) -> Parts:
@@ -41,7 +41,6 @@ _BULK = (
         "memory.last_numbers",
         "arbiter.targets",
         "arbiter.cases",
-        "partition.polls",
     ),
     *(f"partition.observed.{name}" for name in OBSERVED_BULK),
 )

@@ -14,6 +14,7 @@ import msgspec
 
 from galewatch.capture import Parts
 from galewatch.errors import Refusal
+from galewatch.evidence.observations import Observations
 from galewatch.evidence.retraction import retract
 from galewatch.evidence.samples import Samples
 from galewatch.gate import checkpoint as checkpoints
@@ -24,10 +25,11 @@ from galewatch.gate.arbiter import edits
 from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
 from galewatch.gate.checkpoint import Checkpoint, Effect
 from galewatch.gate.controls import check_tenants
+from galewatch.gate.levels import Batch
 from galewatch.gate.memory import Answer, Memory, remember
 from galewatch.gate.output import Output, Revision, Step
 from galewatch.gate.pages import Cause
-from galewatch.gate.partition.partition import Partition
+from galewatch.gate.partition.shard import Layout, Shard
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy.inventory import Patch
 from galewatch.policy.schema import Policy
@@ -35,10 +37,13 @@ from galewatch.policy.world import Edit, Need, World
 
 PAGES_EVERY_S = 1.0
 PLACE_EVERY_S = 5.0
+WHOLE = Layout()
 
 
 class Gate:
-    def __init__(self, checkpoint: bytes | None = None, *, world: World | None = None) -> None:
+    def __init__(
+        self, checkpoint: bytes | None = None, *, world: World | None = None, layout: Layout = WHOLE
+    ) -> None:
         """With no checkpoint it stands before the first entry, and may already know a `world`."""
         self._output = Output()
         saved = checkpoints.decode(checkpoint) if checkpoint else None
@@ -52,10 +57,15 @@ class Gate:
         arbiter_state = saved.arbiter if saved else ArbiterState()
         self._lasting = checkpoints.watch(self.memory, arbiter_state)
         self._answers = Answers(self.memory)
-        self.partition = Partition(
-            self.world, self.clock, self.memory.roster, saved.partition if saved else None
+        self.shard = self.partition = Shard(
+            self.world, self.clock, self.memory.roster, saved.partition if saved else None, layout
         )
+        self.shard.dismissals = self._lasting.table("partition.dismissals", self.shard.dismissals)
         self.arbiter = Arbiter(self.world, self.memory, arbiter_state)
+
+    @property
+    def seen(self) -> Observations:
+        return self.shard.seen
 
     @property
     def digest(self) -> str:
@@ -63,7 +73,7 @@ class Gate:
 
     def _state(self) -> Checkpoint:
         return Checkpoint(
-            checkpoints.FORMAT, self.world.pack(), self.memory, self.partition.save(), self.arbiter.state
+            checkpoints.FORMAT, self.world.pack(), self.memory, self.shard.save(), self.arbiter.state
         )
 
     def checkpoint(self) -> bytes:
@@ -77,7 +87,7 @@ class Gate:
         """The caller may have read their `samples` already."""
         entries = list(entries)
         samples = samples or Samples.read(entries)
-        fold_before = self.partition.seen.folding(samples)
+        fold_before = self.seen.folding(samples)
         for entry in entries:
             if is_step := entry.count and entry.kind is not Kind.EVENTS:
                 fold_before(entry.first)
@@ -110,9 +120,10 @@ class Gate:
 
     def take_over(self) -> Output:
         """For a gate that was rebuilt with no levels, at a change of rules. It decides nothing."""
-        self.partition.examine_all(self.arbiter.state.cases)
+        self.shard.examine_all()
+        self.shard.examine([*self.arbiter.state.cases, *self.arbiter.needs_in_play(self.world.policy)])
         self.arbiter.review_all()
-        self.arbiter.hear(self.partition.step())
+        self.arbiter.hear(self._batches())
         self.arbiter.postpone()
         self._collect()
         output, self._output = self._output, Output()
@@ -133,8 +144,8 @@ class Gate:
         if is_catching_up and isinstance(record, records.Join | records.Report):
             record = None  # Those votes were cast under other rules.
         self._do_chores()
-        self._tell_partition(record)
-        self.arbiter.hear(self.partition.step())
+        self._tell_shard(record)
+        self.arbiter.hear(self._batches())
         self._tell_arbiter(record)
         if is_catching_up:
             self.arbiter.postpone()
@@ -142,16 +153,19 @@ class Gate:
             self.arbiter.settle()
         self._collect()
 
-    def _tell_partition(self, record: records.Record | None) -> None:
+    def _batches(self) -> list[Batch]:
+        return self.shard.step()
+
+    def _tell_shard(self, record: records.Record | None) -> None:
         roster = self.memory.roster
         match record:
             case records.Report():
                 if worker := roster.hear(record, self.clock):
-                    self.partition.hear(record, worker)
+                    self.shard.hear(record, worker)
             case records.Join():
                 roster.join(record, self.clock)
             case records.Request():
-                self.partition.examine(Need(record.kind, record.target))
+                self.shard.examine([Need(record.kind, record.target)])
             case records.Configure():
                 self._answers.once(record, lambda: self._configure(record))
             case records.Change():
@@ -189,10 +203,10 @@ class Gate:
         output.acts.update((act.id, act) for act in acts)
         self._extend_digest([line for _, line, _ in decided], acts)
         output.targets |= arbiter.retitled
-        output.needs.update(arbiter.cases.asked, self.partition.asked)
+        output.needs.update(arbiter.cases.asked, self.shard.asked)
         output.paged |= arbiter.pages.changed
         output.ordered |= arbiter.vetoes.changed or self._answers.ordered
-        for taken in decided, acts, arbiter.retitled, arbiter.cases.asked, self.partition.asked:
+        for taken in decided, acts, arbiter.retitled, arbiter.cases.asked, self.shard.asked:
             taken.clear()
         arbiter.pages.changed = arbiter.vetoes.changed = self._answers.ordered = False
 
@@ -250,10 +264,11 @@ class Gate:
                 "conflict", f"{cause}, so nothing was applied: compare with that one, and try again"
             )
         policy, patch = configure.policy, records.unpack_patch(configure.patch) if configure.patch else None
+        in_play = self._vet(policy) if policy else []
         if policy:
-            edits.check(world.policy, policy, self.arbiter.state.targets, memory.controls)
             world.check(policy, patch or Patch())
         self._edit(policy, patch, is_founding=bool(configure.founders))
+        self.shard.examine(in_play)
         self.world.version += 1
         memory.cluster, memory.policy_text = configure.cluster, configure.policy_text or memory.policy_text
         for name, value in configure.settings.items():
@@ -262,6 +277,14 @@ class Gate:
         if configure.founders:
             self._enlist(records.Enlist(configure.founders))
         return Answer()
+
+    def _vet(self, policy: Policy) -> list[Need]:
+        """Refuses a policy that would orphan an action. Returns the needs whose levels must be told again.
+
+        This is the one thing that a shard learns from the arbiter, so a shard that runs ahead waits here.
+        """
+        edits.check(self.world.policy, policy, self.arbiter.state.targets, self.memory.controls)
+        return self.arbiter.needs_in_play(policy)
 
     def _edit(self, policy: Policy | None, patch: Patch | None, is_founding: bool = False) -> None:
         """Only a worker that must read series whose past it has not seen starts a new session."""
@@ -274,7 +297,7 @@ class Gate:
                 edits.follow_policy(
                     old.policy, policy, self.arbiter.state.targets, memory.controls, self.clock.position
                 )
-            self.partition.follow_policy(self.world)
+            self.shard.follow_policy(self.world)
             output.paged |= self.arbiter.pages.changed
             self.arbiter = Arbiter(self.world, memory, self.arbiter.state)
             self.arbiter.review_all()
@@ -283,7 +306,7 @@ class Gate:
                 memory.roster.end_partial_sessions(len(self.world.groups))
         if patch:
             touched = self.world.apply(patch)
-            self.partition.follow(touched)
+            self.shard.follow(touched)
             self.arbiter.follow(touched)
             memory.roster.follow(self.world.groups, touched)
             output.revisions.append(Revision(self.clock.index, self.world.catalog.version, touched))

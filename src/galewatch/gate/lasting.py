@@ -118,8 +118,7 @@ class Watch:
             if (inner := f"{path}.{name}") in working:
                 continue
             if isinstance(value, dict):
-                self._tables[inner] = Table(value)
-                setattr(struct, name, self._tables[inner])
+                setattr(struct, name, self.table(inner, value))
             elif isinstance(value, msgspec.Struct) and not value.__struct_config__.frozen:
                 self._watch(inner, value, working)
             elif isinstance(value, list | set):
@@ -128,6 +127,11 @@ class Watch:
                 scalars.append(name)
         if scalars:
             self._scalars.append(_Scalars(path, struct, scalars))
+
+    def table(self, path: str, rows: Mapping[Any, Any]) -> Table:
+        """The watched dictionary to use in place of `rows`."""
+        self._tables[path] = Table(rows)
+        return self._tables[path]
 
     def note(self, path: str, key: object, value: object) -> None:
         """Adds a row that no watched struct holds."""

@@ -1,12 +1,15 @@
 """What a partition tells the arbiter: what is true, and never what to do. Nothing flows the other way."""
 
+from collections.abc import Collection
+
 import msgspec
 
 from galewatch.evidence.premises import Symptoms
 from galewatch.evidence.redeploys import Repeat
 from galewatch.evidence.releases import Notice
 from galewatch.gate.support import Tally
-from galewatch.policy.world import Need
+from galewatch.policy.topology import Touched
+from galewatch.policy.world import Need, World
 
 
 class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -46,8 +49,22 @@ class Silence(msgspec.Struct, frozen=True):
 
 
 class Batch(msgspec.Struct):
-    """What has changed since the last step."""
+    """What has changed in one partition since the last step. No two partitions speak of the same need."""
 
+    partition: int
+    position: int
     levels: dict[Need, Level] = {}
     silent_hosts: dict[str, bool] = {}
     silence: Silence | None = None
+
+
+def needs_touched(world: World, touched: Touched, among: Collection[Need]) -> list[Need]:
+    """Those whose target a patch touched. It costs no more than the smaller of the patch and the needs."""
+    if len(touched.targets) < len(among):
+        return [need for need in world.needs_on_all(touched.targets) if need in among]
+    actions = world.policy.actions
+    return [
+        need
+        for need in among
+        if need.kind in actions and (actions[need.kind].target, need.target) in touched.targets
+    ]

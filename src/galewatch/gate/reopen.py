@@ -23,7 +23,7 @@ from galewatch.gate.checkpoint import Checkpoint, Effect, Noted
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.rows import History, Row
 from galewatch.gate.lasting import Rows
-from galewatch.gate.partition.partition import Partition
+from galewatch.gate.partition.shard import Layout, Shard
 from galewatch.gate.roster import Roster
 from galewatch.log.attestations import MarkWithRows
 from galewatch.log.entries import Entry, Kind
@@ -76,7 +76,7 @@ class Reopening:
         self._saved = saved = checkpoint.decode(msgspec.msgpack.encode(state))
         saved.memory.digest = digest
         self.clock, self._world = saved.memory.clock, World.unpack(saved.world)
-        self._partition = Partition(self._world, self.clock, Roster(), saved.partition)
+        self._shard = Shard(self._world, self.clock, Roster(), saved.partition, Layout())
 
     def _record(self, rows: Rows) -> None:
         for line in rows.decisions:
@@ -94,7 +94,7 @@ class Reopening:
                 self._refold(list(run))
 
     def _refold(self, entries: list[Entry]) -> None:
-        fold_before = self._partition.seen.folding(Samples.read(entries))
+        fold_before = self._shard.seen.folding(Samples.read(entries))
         for entry in entries:
             if effect := entry.holds_record and self._noted.effects.get(entry.first):
                 fold_before(entry.first)
@@ -105,15 +105,15 @@ class Reopening:
 
     def _repeat(self, record: records.Record, effect: Effect) -> None:
         if effect.retraction:
-            retract(self._partition.seen, effect.retraction, self.clock.position)
+            retract(self._shard.seen, effect.retraction, self.clock.position)
         if isinstance(record, records.Configure):
             self._world.version += 1
             if record.policy:
                 self._world = self._world.with_policy(record.policy)
-                self._partition.follow_policy(self._world)
+                self._shard.follow_policy(self._world)
         if isinstance(record, records.Configure | records.Change) and record.patch:
             touched = self._world.apply(records.unpack_patch(record.patch))
-            self._partition.follow(touched)
+            self._shard.follow(touched)
             self.history.record_catalogs(filter(None, [touched.closed]))
 
     def finish(self) -> Gate:
@@ -122,9 +122,7 @@ class Reopening:
         memory.roster = Roster()
         memory.roster.replace_all(machines, self.clock)
         memory.roster.place(self._world.groups, self.clock)
-        state = Checkpoint(
-            checkpoint.FORMAT, self._world.pack(), memory, self._partition.save(), saved.arbiter
-        )
+        state = Checkpoint(checkpoint.FORMAT, self._world.pack(), memory, self._shard.save(), saved.arbiter)
         gate = Gate(checkpoint.encode(state))
         self.history.record(gate.take_over())
         return gate

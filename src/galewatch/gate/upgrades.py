@@ -9,6 +9,7 @@ from typing import Any
 
 from galewatch.errors import Malformed
 from galewatch.gate import checkpoint
+from galewatch.gate.timers import NEVER
 from galewatch.gate.upgrade import memory_from_0_5_0
 
 Plain = dict[str, Any]
@@ -25,8 +26,8 @@ def upgrade(state: Plain) -> None:
 
 
 def drop_working_state(state: Plain) -> None:
-    """Of formats 2 and 3."""
-    state["partition"] = {"observed": state["partition"]["observed"]}
+    """Of format 3, or of one that has been brought that far."""
+    state["partition"] = {name: state["partition"][name] for name in ("observed", "dismissals")}
     state["arbiter"] = {name: state["arbiter"][name] for name in ("targets", "cases")}
     for case in state["arbiter"]["cases"].values():
         for name in "level", "slot", "awaits", "wake_at":
@@ -34,6 +35,11 @@ def drop_working_state(state: Plain) -> None:
 
 
 def _from_0_5_0(state: Plain) -> None:
+    state["partition"]["dismissals"] = {
+        need: {"count": poll["dismissals"], "review_at": poll.get("review_at", NEVER)}
+        for need, poll in state["partition"]["polls"].items()
+        if poll.get("dismissals")
+    }
     drop_working_state(state)
     state["memory"] = memory_from_0_5_0(state["memory"])
 

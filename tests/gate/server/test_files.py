@@ -1,13 +1,9 @@
 """The history's files, with no cluster."""
 
-import pytest
-
-from galewatch.errors import Malformed
 from galewatch.gate.gate import Gate
 from galewatch.gate.history import rows, snapshot
 from galewatch.gate.history.files import FOLDER, Files
 from galewatch.gate.history.rows import Row
-from galewatch.gate.server.handover import write_first_seal
 
 
 def decisions(*numbers):
@@ -42,19 +38,17 @@ def test_a_file_under_another_name_is_not_served(tmp_path):
     assert one not in files
 
 
-def test_a_first_seal_holds_the_rows_that_it_was_given_and_is_the_same_on_every_member(tmp_path, monkeypatch):
+def test_a_snapshot_holds_the_rows_that_it_was_given_and_is_the_same_on_every_member(tmp_path, monkeypatch):
+    def write(member):
+        history = rows.History()
+        history.decisions.recent, history.actions.recent = decisions(*range(1, 9)), decisions(5, 2)
+        return snapshot.write(Files(tmp_path / member), 0, history, Gate().capture())
+
     monkeypatch.setattr(rows, "CHUNK_ROWS", 3)
-    one, other = (
-        write_first_seal(tmp_path / n, Gate(), decisions(*range(1, 9)), decisions(5, 2)) for n in "ab"
-    )
-    assert one == other
+    name = write("a")
+    assert name == write("b")
     files = Files(tmp_path / "a")
-    history, checkpoint = snapshot.parse(files.content(one.snapshot))
+    history, checkpoint = snapshot.parse(files.content(name))
     assert (history.total, history.actions.recent) == (8, decisions(5, 2))
     assert files.content(history.chunk_with_decision(4).name).split() == [r.json for r in decisions(4, 5, 6)]
     assert checkpoint == b"".join(Gate().capture())
-
-
-def test_a_first_seal_is_refused_if_a_decision_is_missing(tmp_path):
-    with pytest.raises(Malformed, match="decision 3 is missing"):
-        write_first_seal(tmp_path, Gate(), decisions(1, 2, 4), [])

@@ -14,10 +14,11 @@ from galewatch.gate.arbiter.sequence import DecisionSequence
 from galewatch.gate.arbiter.slots import Slots
 from galewatch.gate.arbiter.targets import Targets, TargetState
 from galewatch.gate.arbiter.vetoes import Vetoes
-from galewatch.gate.levels import Batch, Level, Silence
+from galewatch.gate.levels import Batch, Level, Silence, needs_touched
 from galewatch.gate.memory import Memory
 from galewatch.gate.pages import Cause, Pages
 from galewatch.gate.timers import NEVER, soonest
+from galewatch.policy.schema import Policy
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World, split_key, target_key
 
@@ -52,26 +53,36 @@ class Arbiter:
         self.retitled: set[str] = set()
         """Targets whose standing the replicas have yet to hear of."""
 
-    def hear(self, batch: Batch) -> None:
-        """Brings everything up to the present, so that a record is judged by the evidence before it."""
-        for need, level in batch.levels.items():
-            self.cases.hear(need, self._after_redeploys(level))
-            self.vetoes.hear(need, level)
-            if (
-                need.kind in self._world.policy.actions
-                and (key := self._world.key_of(need)) in self.state.targets
-            ):
-                self._due.add(key)
-        for host, is_silent in batch.silent_hosts.items():
+    def hear(self, batches: list[Batch]) -> None:
+        """Brings everything up to the present, so that a record is judged by the evidence before it.
+
+        The batches are those of one step, in any order, from every partition that has news.
+        """
+        if late := [batch for batch in batches if batch.position != self._clock.position]:
+            raise AssertionError(f"a batch of position {late[0].position} came at {self._clock.position}")
+        levels = {need: level for batch in batches for need, level in batch.levels.items()}
+        for need in sorted(levels):
+            self._hear_level(need, levels[need])
+        for host, is_silent in sorted(pair for batch in batches for pair in batch.silent_hosts.items()):
             if is_silent:
                 self.state.silent_hosts[host] = None
             else:
                 self.state.silent_hosts.pop(host, None)
             self.cases.wake(self.holdings.update(target_key("host", host)))
-        if batch.silence:
-            self._notice(batch.silence)
+        for batch in batches:
+            if batch.silence:
+                self._notice(batch.silence)
         self._due.update(self.targets.timers.due(self._clock.time))
         self.review_targets()
+
+    def _hear_level(self, need: Need, level: Level) -> None:
+        self.cases.hear(need, self._after_redeploys(level))
+        self.vetoes.hear(need, level)
+        if (
+            need.kind in self._world.policy.actions
+            and (key := self._world.key_of(need)) in self.state.targets
+        ):
+            self._due.add(key)
 
     def _after_redeploys(self, level: Level) -> Level:
         """A rollback in shadow mode never ran, so no notice redeploys what it would have undone."""
@@ -119,7 +130,16 @@ class Arbiter:
                 self._due.add(key)
                 if name not in self._world.targets[of]:
                     targets.put(key, targets[key].after_leaving())
-        cases.due.update(need for need in self._world.needs_on_all(touched.targets) if need in cases.by_need)
+        cases.due.update(needs_touched(self._world, touched, cases.by_need))
+
+    def needs_in_play(self, policy: Policy) -> list[Need]:
+        """Those whose levels it must have under a policy: its cases, and all on targets that have a past."""
+        targets = map(split_key, self.state.targets)
+        actions = policy.actions.items()
+        return [
+            *self.state.cases,
+            *(Need(k, name) for of, name in targets for k, a in actions if a.target == of),
+        ]
 
     def review_all(self) -> None:
         """After a new policy."""

@@ -21,6 +21,7 @@ from galewatch.gate.arbiter.sequence import DecisionSequence
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.clock import Clock
 from galewatch.gate.decisions import Ordered, Outcome, Voter
+from galewatch.gate.levels import Level
 from galewatch.gate.pages import Cause, Pages
 from galewatch.gate.roster import Roster
 from galewatch.gate.support import Tally, Vote
@@ -80,7 +81,18 @@ class Slots:
                 summary = f"Decide whether {need.target} needs {need.kind}"
                 causes = [Cause(f"escalated {need.kind}", summary, {"target": need.target})]
         self._pages.give(f"need {need.kind}\n{need.target}", causes)
-        self._cases.put(need, None if case.level.is_quiet else case)
+        self._cases.put(need, case if self._is_worth_keeping(need, case.level) else None)
+
+    def _is_worth_keeping(self, need: Need, level: Level) -> bool:
+        """An undo's premises hold on every healthy target. They matter where there is, or may soon be,
+        something to undo."""
+        if level.is_quiet or not self._world.knows(need):
+            return False
+        if (undoes := self._world.policy.actions[need.kind].undoes) is None:
+            return True
+        state = self._targets[self._world.key_of(need)]
+        may_be_done = state.unfinished or self._cases[Need(undoes, need.target)].level.symptoms
+        return undoes in state.in_force or may_be_done is not None
 
     def confirm(self, worker: str, prefix: int) -> None:
         """Wakes the cases for which this report may have made a vote current.

@@ -1,7 +1,12 @@
 """One need's votes: which of them count, and whether the replicas should answer again.
 
-    waiting ◀──▶ split ──everyone has answered──▶ the next round
-       └───────────┴──▶ settled | dismissed ──review──▶ the next round, which takes four fifths
+| the votes                                 | mood      | what follows                                |
+|-------------------------------------------|-----------|---------------------------------------------|
+| are all for it, and too few               | waiting   |                                             |
+| disagree, or too few overturn a dismissal | split     | the reserves join                           |
+| are all in, and neither carry nor dismiss | split     | the next round: everyone reasons again      |
+| carry                                     | settled   | the arbiter may act                         |
+| dismiss                                   | dismissed | later a new round, which takes four fifths  |
 
 Invariant: each replica has one vote, whatever the number of rounds.
 """
@@ -9,9 +14,8 @@ Invariant: each replica has one vote, whatever the number of rounds.
 from typing import NamedTuple
 
 import msgspec
-from msgspec.structs import replace
 
-from galewatch.gate.levels import QUIET, Level
+from galewatch.gate.roster import group_of
 from galewatch.gate.support import (
     NOES_TO_DISMISS,
     VOTE_LASTS_S,
@@ -26,23 +30,12 @@ from galewatch.gate.timers import NEVER
 REVIEW_FIRST_S, REVIEW_LAST_S = 60.0, 3600.0
 
 
-class Poll(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
-    """What a partition remembers of one need."""
+class Dismissal(msgspec.Struct, frozen=True, gc=False):
+    """That the replicas have turned a need down. It lasts until the symptom has gone from every instance."""
 
-    votes: dict[str, Vote] = {}
-    """By replica."""
-    round: int = 0
-    """A replica whose answer is from an earlier round reasons again."""
-    mood: Mood = "waiting"
-    dismissals: int = 0
-    """Since its symptom last went. A flap of one series among many, or a move, does not start it afresh."""
+    count: int
     review_at: float = NEVER
-    went_at: int = 0
-    absent_since: float = NEVER
-    """When its symptom was found absent, if no event made it go. It has gone once a whole run says so."""
-    patched_at: int = 0
-    told: Level = QUIET
-    wake_at: float = NEVER
+    """Never, while the review is under way."""
 
 
 class Electorate(NamedTuple):
@@ -55,54 +48,71 @@ class Electorate(NamedTuple):
     """Of the workers that are voting."""
 
 
-def count(poll: Poll, began: int | None, electorate: Electorate, time: float) -> tuple[Poll, Tally | None]:
-    """`began` is where the episode did. Before there is one, the votes only steer the calls."""
-    if time >= poll.review_at or (began is None and poll.review_at < NEVER):
-        poll = replace(poll, round=poll.round + 1, review_at=NEVER)
-    ayes, noes = _sides(poll, began or 0, electorate, time)
-    needed = ayes_to_overturn(electorate.seats, electorate.alive) if poll.dismissals else 2
-    tally = Tally(ayes, noes, needed, is_dismissed=False)
-    if tally.carries(ayes):
-        return _with_mood(poll, "settled"), tally
-    if poll.review_at < NEVER:
-        return _with_mood(poll, "dismissed"), replace(tally, is_dismissed=True)
+class Poll(msgspec.Struct, omit_defaults=True, gc=False):
+    votes: dict[str, Vote] = {}
+    """By replica."""
+    round: int = 0
+    """A replica whose answer is from an earlier round reasons again."""
+    mood: Mood = "waiting"
 
-    answered = [vote for vote in ayes + noes if vote.round >= poll.round]
-    expected = electorate.alive if poll.dismissals else electorate.owners_alive
-    everyone = len(answered) >= expected and is_seconded(answered)
-    if began is not None and _dismisses(poll, tally, answered, everyone):
-        review_s = min(REVIEW_FIRST_S * 4 ** min(poll.dismissals, 8), REVIEW_LAST_S)
-        poll = replace(poll, mood="dismissed", dismissals=poll.dismissals + 1, review_at=time + review_s)
-        return poll, replace(tally, is_dismissed=True)
-    if everyone and began is not None:
-        poll = replace(poll, round=poll.round + 1)
-    if noes or poll.dismissals:
-        return _with_mood(poll, "split"), tally
-    return _with_mood(poll, "waiting"), None
+    def drop_lapsed(self, deciders: list[str], time: float) -> float:
+        """Drops the votes that are too old, or whose group has lost its seat. Returns the next lapse."""
+        self.votes = {
+            replica: vote
+            for replica, vote in self.votes.items()
+            if time - vote.began < VOTE_LASTS_S and group_of(replica) in deciders
+        }
+        return min((vote.began for vote in self.votes.values()), default=NEVER) + VOTE_LASTS_S
 
+    def count(
+        self, dismissal: Dismissal | None, began: int | None, electorate: Electorate, time: float
+    ) -> tuple[Tally | None, Dismissal | None]:
+        """Moves to the mood and round that the votes call for. Returns their tally, unless they are merely
+        too few, and the dismissal as it now stands.
 
-def _sides(
-    poll: Poll, began: int, electorate: Electorate, time: float
-) -> tuple[tuple[Vote, ...], tuple[Vote, ...]]:
-    """A replica that has not heard of the target's last action is answering an older question."""
-    after = max((vote.after for vote in poll.votes.values()), default=0)
-    ayes, noes = [], []
-    for vote in poll.votes.values():
-        if vote.after == after and vote.reasoned_at >= began and time - vote.began < VOTE_LASTS_S:
-            if not vote.act:
-                noes.append(vote)
-            elif electorate.sessions.get(vote.worker) == vote.session:
-                ayes.append(vote)
-    return tuple(ayes), tuple(noes)
+        `began` is where the episode did. Before there is one, the votes only steer the replicas' calls.
+        """
+        if dismissal and dismissal.review_at < NEVER and (time >= dismissal.review_at or began is None):
+            self.round, dismissal = self.round + 1, Dismissal(dismissal.count)
+        ayes, noes = self._sides(began or 0, electorate, time)
+        needed = ayes_to_overturn(electorate.seats, electorate.alive) if dismissal else 2
+        tally = Tally(ayes, noes, needed, is_dismissed=False)
+        if tally.carries(ayes):
+            self.mood = "settled"
+            return tally, dismissal
+        if began is not None and not (dismissal and dismissal.review_at < NEVER):
+            dismissal = self._close_round(tally, dismissal, electorate, time)
+        if dismissal and dismissal.review_at < NEVER:
+            self.mood = "dismissed"
+            return Tally(ayes, noes, needed, is_dismissed=True), dismissal
+        self.mood = "split" if noes or dismissal else "waiting"
+        return tally if self.mood == "split" else None, dismissal
 
+    def _sides(self, began: int, electorate: Electorate, time: float) -> tuple[tuple[Vote, ...], ...]:
+        """A replica that has not heard of the target's last action is answering an older question."""
+        after, ayes, noes = -1, list[Vote](), list[Vote]()
+        for vote in self.votes.values():
+            if vote.after > after:
+                after, ayes, noes = vote.after, [], []
+            if vote.after == after and vote.reasoned_at >= began and time - vote.began < VOTE_LASTS_S:
+                if not vote.act:
+                    noes.append(vote)
+                elif electorate.sessions.get(vote.worker) == vote.session:
+                    ayes.append(vote)
+        return tuple(ayes), tuple(noes)
 
-def _dismisses(poll: Poll, tally: Tally, answered: list[Vote], everyone: bool) -> bool:
-    noes = [vote for vote in answered if not vote.act]
-    if len(noes) >= NOES_TO_DISMISS and len(noes) > len(tally.ayes):
-        return True
-    # A review that fails leaves the dismissal. With too few alive to dismiss, all must say no twice.
-    return everyone and (poll.dismissals > 0 or (poll.round > 0 and not tally.ayes))
-
-
-def _with_mood(poll: Poll, mood: Mood) -> Poll:
-    return poll if poll.mood == mood else replace(poll, mood=mood)
+    def _close_round(
+        self, tally: Tally, earlier: Dismissal | None, electorate: Electorate, time: float
+    ) -> Dismissal | None:
+        """For votes that do not carry: dismisses the need, begins the next round, or waits for more."""
+        answered = [vote for vote in tally.ayes + tally.noes if vote.round >= self.round]
+        expected = electorate.alive if earlier else electorate.owners_alive
+        are_all_in = len(answered) >= expected and is_seconded(answered)
+        noes = sum(not vote.act for vote in answered)
+        is_outvoted = noes >= NOES_TO_DISMISS and noes > len(tally.ayes)
+        # A review that fails leaves the dismissal. With too few alive to outvote it, all must say no twice.
+        if is_outvoted or (are_all_in and (earlier or (self.round > 0 and not tally.ayes))):
+            count = earlier.count if earlier else 0
+            return Dismissal(count + 1, time + min(REVIEW_FIRST_S * 4 ** min(count, 8), REVIEW_LAST_S))
+        self.round += are_all_in
+        return earlier

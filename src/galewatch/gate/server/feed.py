@@ -140,7 +140,7 @@ class Feeds:
     def open(self, worker: str, session: str, remote: bool = False) -> Feed:
         gate, feed = self._gate, Feed(self, self._gate, worker, session, remote)
         self._seat({**self._feeds, worker: feed})
-        everything = (gate.arbiter.state.targets, gate.partition.polls) if feed.groups else ((), ())
+        everything = (gate.arbiter.state.targets, gate.shard.watches) if feed.groups else ((), ())
         feed.add(self._updates([feed], _Audience([feed], gate.world), *everything)[feed])
         return feed
 
@@ -199,7 +199,7 @@ class Feeds:
             for feed in audience.hearers(key):
                 updates[feed].standings[key] = standing
         for need in sorted(needs):
-            case, poll = gate.arbiter.cases[need], gate.partition.poll(need)
+            case, poll = gate.arbiter.cases[need], gate.shard.poll(need)
             question = Question(need, case.slot is not None, poll.round, poll.mood, case.parked)
             for feed in audience.hearers(need):
                 updates[feed].questions.append(question)

@@ -163,9 +163,6 @@ class Rehearsal:
         gate = self._gate
         if decided or self._unapplied or gate.arbiter.cases.open:
             return self.time
-        times = [
-            timers.next_at
-            for timers in (gate.partition.timers, gate.arbiter.cases.timers, gate.arbiter.targets.timers)
-        ]
+        times = [gate.shard.wakes_at, gate.arbiter.cases.timers.next_at, gate.arbiter.targets.timers.next_at]
         times += [stances.wakes_at for _, stances in self._replicas.values()]
         return min(*times, self._timers[0][0] if self._timers else math.inf)

@@ -1,0 +1,253 @@
+"""Some partitions that live in one process, and so share one fold of the evidence.
+
+It hands each event, vote and patch to the partitions that it concerns, and gathers their batches. It reads
+the clock and the roster, which follow from the log alone, and changes neither.
+"""
+
+import zlib
+from collections.abc import Collection, Iterable
+
+import msgspec
+
+from galewatch.cluster.config import ZONES
+from galewatch.evidence import redeploys
+from galewatch.evidence.observations import Observations, Observed
+from galewatch.gate.clock import Clock
+from galewatch.gate.levels import Batch, Silence, needs_touched
+from galewatch.gate.partition.partition import Partition
+from galewatch.gate.partition.polls import Dismissal, Electorate, Poll
+from galewatch.gate.partition.watches import Watch
+from galewatch.gate.records import Proposal, Report, Withdrawal
+from galewatch.gate.roster import Roster, Worker, replica_name
+from galewatch.gate.support import Vote
+from galewatch.policy.schema import Target
+from galewatch.policy.topology import Touched
+from galewatch.policy.world import Need, World
+
+HOSTS_EVERY_S = 1.0
+SILENCE_EVERY_S = 10.0
+SUMMARY_CHARACTERS_MAX = 500
+
+
+class Layout(msgspec.Struct, frozen=True):
+    """Into how many partitions the fleet is cut, and which of them a shard runs."""
+
+    partitions: int = 1
+    own: Collection[int] | None = None
+    """None for all."""
+
+
+class ShardState(msgspec.Struct):
+    """With `observed` alone, it is that of a shard which must be told to `examine_all`."""
+
+    observed: Observed
+    dismissals: dict[Need, Dismissal] = {}
+    watches: dict[Need, Watch] = {}
+    due: list[Need] = []
+    silent_hosts: list[str] = []
+    sessions: dict[str, str] = {}
+    time: float = 0
+    edited_at: dict[str, int] = {}
+
+
+class Shard:
+    def __init__(
+        self, world: World, clock: Clock, roster: Roster, saved: ShardState | None, layout: Layout
+    ) -> None:
+        self._clock, self._roster, self._layout = clock, roster, layout
+        self.dismissals = saved.dismissals if saved else {}
+        """Of all its partitions. The dictionary is never replaced, and its values are never changed."""
+        self._silent_hosts = set(saved.silent_hosts if saved else ())
+        self._sessions = saved.sessions if saved else {}
+        self.time = saved.time if saved else 0.0
+        """Of the last step. The clock may be further on than the events that are being folded."""
+        self._edited_at = saved.edited_at if saved else {}
+        """Where each kind of action last changed its meaning."""
+        self.asked: set[Need] = set()
+        """Needs whose round or mood the replicas have yet to hear of."""
+        self._is_patching = False
+        self.seen = Observations(world, self)
+        if saved:
+            self.seen.restore(saved.observed)
+        numbers = range(layout.partitions) if layout.own is None else sorted(layout.own)
+        watches: dict[int, dict[Need, Watch]] = {number: {} for number in numbers}
+        for need, watch in saved.watches.items() if saved else ():
+            watches[self._number_of(need)][need] = watch
+        self._partitions = {number: Partition(self, its) for number, its in watches.items()}
+        self.examine(saved.due if saved else ())
+
+    def save(self) -> ShardState:
+        due = sorted(need for partition in self._partitions.values() for need in partition.due)
+        return ShardState(
+            self.seen.save(),
+            self.dismissals,
+            self.watches,
+            due,
+            sorted(self._silent_hosts),
+            self._sessions,
+            self.time,
+            self._edited_at,
+        )
+
+    # Questions
+
+    @property
+    def watches(self) -> dict[Need, Watch]:
+        return {need: its for one in self._partitions.values() for need, its in one.watches.items()}
+
+    def poll(self, need: Need) -> Poll:
+        watch = partition.watches.get(need) if (partition := self._partition_of(need)) else None
+        return watch.poll if watch else Poll()
+
+    @property
+    def wakes_at(self) -> float:
+        return min(partition.timers.next_at for partition in self._partitions.values())
+
+    def electorate(self, deciders: list[str]) -> Electorate:
+        workers = [self._roster.workers[name] for name in self._sessions]
+        alive = [sum(group in worker.groups for worker in workers) for group in deciders]
+        return Electorate(ZONES * len(deciders), sum(alive), alive[0], self._sessions)
+
+    def _partition_of(self, need: Need) -> Partition | None:
+        """None if another shard has it."""
+        return self._partitions.get(self._number_of(need))
+
+    def _number_of(self, need: Need) -> int:
+        action = self.seen.world.policy.actions.get(need.kind) if self._layout.partitions > 1 else None
+        return self._number(action.target, need.target) if action else 0
+
+    def _number(self, of: Target, target: str) -> int:
+        return zlib.crc32(f"{of}:{target}".encode()) % self._layout.partitions
+
+    # Evidence
+
+    def moved(self, series: int, position: int) -> None:
+        if self.seen.changed_at(series) != position:
+            return  # A run has begun or broken, which matters only to the replicas.
+        self.examine(redeploys.needs_doubted(series, self.seen))
+        if self._is_patching:  # Only an event is a recovery. And a target that joins has nothing to undo.
+            undos = self.seen.world.undos.values()
+            self.examine(need for need in self.seen.world.needs_reading(series) if need.kind not in undos)
+            return
+        for need in self.seen.world.needs_reading(series):
+            if partition := self._partition_of(need):
+                partition.moved(need, position)
+
+    def examine(self, needs: Iterable[Need]) -> None:
+        """Reads their evidence again at the next step."""
+        for need in needs:
+            if partition := self._partition_of(need):
+                partition.due.add(need)
+
+    def examine_all(self) -> None:
+        """Whatever the evidence shows to be unwell. An undo's level takes `examine`."""
+        self.examine(self.dismissals)
+        for partition in self._partitions.values():
+            partition.due.update(partition.watches)
+        for series in self.seen.notable():
+            self.examine(self.seen.world.needs_reading(series))
+
+    # Votes
+
+    def hear(self, report: Report, worker: Worker) -> None:
+        for gone in report.withdrawals:
+            if (partition := self._partition_of(gone.need)) and (replica := self._replica(gone, worker)):
+                partition.withdraw(gone.need, replica)
+        for said in report.proposals:
+            partition = self._partition_of(said.need)
+            is_current = said.reasoned_at >= self._edited_at.get(said.need.kind, 0)
+            if partition and is_current and (replica := self._replica(said, worker)):
+                vote = Vote(
+                    replica,
+                    report.worker,
+                    report.session,
+                    self._clock.position,
+                    said.act,
+                    said.params,
+                    said.call,
+                    said.reasoned_at,
+                    min(said.began, self._clock.time),
+                    said.after,
+                    said.round,
+                    said.summary[:SUMMARY_CHARACTERS_MAX],
+                )
+                partition.vote(said.need, vote, said.dated_from)
+
+    def _replica(self, said: Proposal | Withdrawal, worker: Worker) -> str | None:
+        """None unless this worker runs a replica that has a seat on the need."""
+        if not self.seen.world.knows(said.need):
+            return None
+        deciders = self.seen.world.deciders(said.need)
+        if said.second and said.second not in deciders[1:]:
+            return None
+        group = said.second or deciders[0]
+        return replica_name(group, worker.machine.zone) if group in worker.groups else None
+
+    # Edits
+
+    def follow_policy(self, world: World) -> None:
+        """Votes on the kinds of action that it changes are void, even those still on their way."""
+        changed, position = world.changed_kinds(self.seen.world), self._clock.position
+        self.seen.follow_policy(world, position)
+        self._edited_at = {
+            k: position if k in changed else self._edited_at.get(k, 0) for k in world.policy.actions
+        }
+        for need, watch in self.watches.items():
+            if need.kind in changed:
+                watch.poll.votes = {}
+        self.examine_all()
+        self.time = 0  # Silence is looked at again at once.
+
+    def follow(self, touched: Touched) -> None:
+        """A need with no watch stays as it was, unless the evidence says that its series moved."""
+        world, position = self.seen.world, self._clock.position
+        self._is_patching = True
+        self.seen.follow(touched, position, self._clock.time)
+        self._is_patching = False
+        for partition in self._partitions.values():
+            for need in needs_touched(world, touched, partition.watches):
+                partition.patched(need, position)
+        # An undo may wait for its target's instances, of which some have come or gone.
+        policy = world.policy
+        for kind in world.undos.values():
+            action = policy.actions[kind]
+            if any(
+                policy.signals[policy.conditions[p.condition].signal].of == "instance" for p in action.when
+            ):
+                self.examine(Need(kind, name) for of, name in touched.targets if of == action.target)
+
+    # The step
+
+    def step(self) -> list[Batch]:
+        """A batch for each partition that has news."""
+        before, self.time, position = self.time, self._clock.time, self._clock.position
+        if (sessions := self._roster.sessions(self._clock)) != self._sessions:
+            self._sessions = sessions
+            for partition in self._partitions.values():
+                partition.count_again()
+        batches = {
+            number: Batch(number, position, levels)
+            for number, partition in self._partitions.items()
+            if (levels := partition.step(position))
+        }
+        if before // HOSTS_EVERY_S != self.time // HOSTS_EVERY_S:
+            for host, is_silent in self._hosts_gone_or_back().items():
+                if (number := self._number("host", host)) in self._partitions:
+                    batches.setdefault(number, Batch(number, position)).silent_hosts[host] = is_silent
+        if before // SILENCE_EVERY_S != self.time // SILENCE_EVERY_S and 0 in self._partitions:
+            batches.setdefault(0, Batch(0, position)).silence = self._silence()
+        return list(batches.values())
+
+    def _hosts_gone_or_back(self) -> dict[str, bool]:
+        """A host that will have fallen silent by the next look counts as silent now."""
+        ahead_s = min(HOSTS_EVERY_S, self.seen.world.policy.unknown_after_s / 10)
+        before, self._silent_hosts = self._silent_hosts, self.seen.silent_hosts(self.time + ahead_s)
+        return {host: host in self._silent_hosts for host in sorted(before ^ self._silent_hosts)}
+
+    def _silence(self) -> Silence:
+        seen, lost = self.seen, []
+        for series in sorted(seen.lost_firing(self.time)):
+            signal = seen.world.signal_of(series) or ""
+            of = seen.world.policy.signals[signal].of
+            lost.append((signal, seen.world.subject_name(series, "service" if of == "instance" else of)))
+        return Silence(seen.silence(self.time), lost)

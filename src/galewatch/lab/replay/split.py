@@ -1,0 +1,73 @@
+"""Folds a log as a gate of several shards would, to show that partitions need nothing from the arbiter.
+
+Each shard has its own world and evidence, and runs ahead of the arbiter by a distance that keeps changing.
+Its batches arrive as bytes, in any order. The decisions must be those of one gate with one partition.
+
+A new policy is the exception: only the arbiter knows if it would orphan an action, so shards wait there.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from random import Random
+
+import msgspec
+
+from galewatch.gate import records
+from galewatch.gate.gate import Gate
+from galewatch.gate.levels import Batch
+from galewatch.gate.partition.shard import Layout
+from galewatch.log.entries import Entry
+from galewatch.policy.schema import Policy
+from galewatch.policy.world import Need
+
+LEAD_ENTRIES_MAX = 200
+
+
+class _ArbiterOnly(Gate):
+    def __init__(self, random: Random) -> None:
+        super().__init__(layout=Layout(own=()))
+        self._random, self.mail = random, defaultdict[int, list[bytes]](list)
+
+    def _batches(self) -> list[Batch]:
+        mail = self.mail.pop(self.clock.position, [])
+        self._random.shuffle(mail)
+        return [msgspec.msgpack.decode(one, type=Batch) for one in mail]
+
+
+class _ShardOnly(Gate):
+    """Its own arbiter hears no level. It only keeps the settings, by which a patch may be refused."""
+
+    def __init__(self, layout: Layout, arbiter: _ArbiterOnly) -> None:
+        super().__init__(layout=layout)
+        self._real = arbiter
+
+    def _batches(self) -> list[Batch]:
+        self._real.mail[self.clock.position] += map(msgspec.msgpack.encode, self.shard.step())
+        return []
+
+    def _tell_arbiter(self, record: records.Record | None) -> None:
+        if not isinstance(record, records.Request):
+            super()._tell_arbiter(record)
+
+    def _vet(self, policy: Policy) -> list[Need]:
+        return self._real._vet(policy)
+
+
+def fold_split(entries: Sequence[Entry], partitions: int, shards: int, random: Random) -> Gate:
+    """`entries` begin with the log's first. Returns the gate that has the arbiter."""
+    arbiter = _ArbiterOnly(random)
+    owns = (range(number, partitions, shards) for number in range(min(shards, partitions)))
+    ahead = [_ShardOnly(Layout(partitions, own), arbiter) for own in owns]
+    barriers = [at for at, entry in enumerate(entries) if _has_policy(entry)]
+    while (done := arbiter.clock.index) < len(entries):
+        limit = next((at for at in barriers if at > done), len(entries))
+        for shard in ahead:
+            start = shard.clock.index
+            shard.apply(entries[start : min(limit, start + random.randint(0, LEAD_ENTRIES_MAX))])
+        arbiter.apply(entries[done : min(shard.clock.index for shard in ahead)])
+    return arbiter
+
+
+def _has_policy(entry: Entry) -> bool:
+    record = records.unpack_record(entry.payload) if entry.holds_record else None
+    return isinstance(record, records.Configure) and record.policy is not None

@@ -1,0 +1,110 @@
+"""Partitions need nothing from the arbiter or from one another, and a healthy target costs them nothing."""
+
+from random import Random
+
+import msgspec
+import pytest
+
+from galewatch.gate import records
+from galewatch.gate.checkpoint import decode
+from galewatch.gate.gate import Gate
+from galewatch.gate.partition.shard import Layout, ShardState
+from galewatch.lab.replay.split import fold_split
+from galewatch.policy.world import Need
+from tests.gate.test_random_orders import Walk
+
+
+@pytest.mark.parametrize("seed", range(100, 106))
+def test_any_number_of_partitions_with_late_serialised_batches_gives_the_same_decisions(seed):
+    walk = Walk(seed)
+    for _ in range(250):
+        walk.step()
+    rig = walk.rig
+    assert any(decision.action for decision in rig.decisions)
+    for partitions, shards in (1, 1), (2, 2), (64, 1), (64, 5):
+        split = fold_split(rig.entries, partitions, shards, Random(seed))
+        assert (split.memory.totals, split.memory.pages) == (rig.gate.memory.totals, rig.gate.memory.pages)
+        assert split.arbiter.state == rig.gate.arbiter.state
+
+
+def test_a_checkpoint_can_be_restored_with_another_number_of_partitions(rig):
+    rig.fail("h1", "h2", "h3")
+    for host in "h1", "h2", "h3":
+        rig.vote("drain_host", host, "y")
+    rig.gate = Gate(rig.gate.checkpoint(), layout=Layout(64))
+    assert rig.vote("drain_host", "h2", ".y") == ["act"]
+
+
+def is_idle(gate):
+    return not (gate.shard.watches or gate.arbiter.state.cases)
+
+
+def test_hosts_that_join_get_no_watch_or_case(rig):
+    rig.patch(hosts=[{"id": f"new{number}", "rack": "r"} for number in range(500)])
+    rig.wait(1)
+    assert is_idle(rig.gate)
+
+
+def test_an_undo_is_followed_only_while_there_is_something_to_undo(rig):
+    rig.fail("h1", "h2")
+    rig.do("drain_host", "h1")
+    rig.heal("h1")
+    rig.heal("h2")
+    rig.wait(31)
+    assert list(rig.gate.arbiter.state.cases) == [Need("undrain_host", "h1")]
+    rig.do("undrain_host", "h1")
+    for _ in range(2):
+        rig.wait(61)
+        rig.heal("h1")
+        rig.heal("h2")
+    rig.wait(0.1)
+    assert is_idle(rig.gate)
+
+
+def without_levels(gate):
+    """As an upgrade leaves it."""
+    saved, replace = decode(gate.checkpoint()), msgspec.structs.replace
+    shard = ShardState(saved.partition.observed, saved.partition.dismissals)
+    return Gate(b"".join(replace(saved, partition=shard, arbiter=replace(saved.arbiter, cases={})).capture()))
+
+
+def test_a_gate_that_lost_its_levels_works_them_out_again(rig):
+    rig.fail("h1")
+    rig.do("drain_host", "h1")
+    rig.heal("h1")
+    rig.fail("h9")
+    rig.wait(31)
+    levels = {need: case.level for need, case in rig.gate.arbiter.state.cases.items()}
+    rig.gate = without_levels(rig.gate)
+    rig.gate.take_over()
+    rig.wait(0.1)
+    assert rig.gate.arbiter.cases.open == levels.keys() == {("undrain_host", "h1"), ("drain_host", "h9")}
+    assert all(rig.gate.arbiter.cases[need].level.symptoms == its.symptoms for need, its in levels.items())
+
+
+def test_a_dismissal_outlives_the_votes_that_made_it(rig):
+    def vote(letters):
+        return rig.vote("rollback_deploy", "s4", letters, params={"from": "v2", "to": "v1"})
+
+    rig.bad_deploy("s4", "v2")
+    vote(".....")
+    assert vote("nnnnn") == ["no_action"]
+    rig.gate = without_levels(rig.gate)
+    rig.gate.take_over()
+    vote(".....")
+    assert "act" not in vote("yyy")
+    assert vote("...y")[-1] == "act"
+
+
+def test_a_gate_that_is_not_deciding_opens_no_slot_and_forgets_nothing(rig):
+    rig.gate.decides_after = 10**9
+    rig.fail("h1")
+    rig.record(records.Hold("host", "h2", True))
+    rig.fail("h2")
+    assert rig.vote("drain_host", "h1") == []
+    assert not (rig.decisions or rig.gate.memory.totals.slots)
+    rig.gate.decides_after = 0
+    rig.wait(0.1)
+    assert rig.gate.arbiter.cases.open == {("drain_host", "h1")}  # The votes from before count for nothing.
+    assert rig.vote("drain_host", "h1") == ["act"]
+    assert rig.outcomes("drain_host", "h2") == ["hold"]
