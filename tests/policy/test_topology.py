@@ -85,7 +85,7 @@ class Model:
         assert (set(keys), len(keys)) == (self.keys(), len(self.keys()))
         assert [world.series_named(*key) for key in keys] == present.tolist()
         for host in self.hosts.values():
-            assert topology.rack_sizes[host.rack] == sum(
+            assert topology.ready_in_rack[host.rack] == sum(
                 other.rack == host.rack for other in self.hosts.values()
             )
             services = {service.id for service in self.services.values() if host.id in service.hosts}

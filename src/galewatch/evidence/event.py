@@ -34,9 +34,13 @@ class Event(msgspec.Struct, gc=False, forbid_unknown_fields=True, omit_defaults=
     instance: str | None = None
 
 
+NO_INSTANCE, NO_HOST = 1, 2
+"""In place of a pod, on a listed instance's series: the event did not name the instance, or not its host."""
+
+
 def pod_number(name: str) -> int:
     """Tells apart the pods that telemetry names and the inventory does not list. 0 stands for none."""
-    return xxhash.xxh32_intdigest(name.encode()) or 1
+    return max(xxhash.xxh32_intdigest(name.encode()), NO_HOST + 1)
 
 
 class _TypedByHand(Event, gc=False):

@@ -8,6 +8,7 @@ rarely needs any, does not pay for text.
 import threading
 from collections.abc import Iterator, Sequence
 from functools import cached_property
+from itertools import repeat
 from operator import attrgetter
 from typing import Any, Literal
 
@@ -15,7 +16,7 @@ import msgspec
 import numpy as np
 import zstandard
 
-from galewatch.evidence.event import EXACT_BELOW, Event
+from galewatch.evidence.event import EXACT_BELOW, NO_HOST, NO_INSTANCE, Event
 from galewatch.evidence.variants import PLAIN, UNLABELLED, Origin
 from galewatch.log.entries import Entry
 from galewatch.native.library import Columns, Floats, Integers, new_columns
@@ -32,6 +33,8 @@ class Detail(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaul
     """The event's own names, when they are not exactly its series'."""
     integer: str | None = None
     """The value, when a double cannot hold it."""
+    instance: str | None = None
+    """The event's own. With no `key`, None stands for its series' own."""
 
 
 class Rows(msgspec.Struct, frozen=True):
@@ -50,6 +53,10 @@ class Rows(msgspec.Struct, frozen=True):
     """The first version of its catalog's epoch."""
     unmatched: Sequence[Key] = ()
     """Each event of a declared signal whose subject the gateway did not find. No part of the frame."""
+    pods: Integers | None = None
+    """Each row's `pod_number`, or 0, `NO_INSTANCE` or `NO_HOST`. None if all are 0."""
+    unmatched_instances: Sequence[str | None] = ()
+    """What each of `unmatched` gave as its instance."""
 
 
 class _Stored(msgspec.Struct, frozen=True, array_like=True):
@@ -60,6 +67,7 @@ class _Stored(msgspec.Struct, frozen=True, array_like=True):
     details: bytes
     variants: Packed | None = None
     """New in format 2."""
+    pods: Packed | None = None
 
 
 class _PerThread(threading.local):
@@ -85,10 +93,6 @@ def pack_frame(batches: Sequence[Rows]) -> bytes:
     ts, value = np.concatenate([r.ts for r in batches]), np.concatenate([r.value for r in batches])
     columns = [pack(column, [len(series)])[0] for column in (series, ts, value)]
     details = [rows.details for rows in batches]
-    variants = None
-    if any(rows.variants is not None for rows in batches):
-        each = [np.zeros_like(rows.series) if rows.variants is None else rows.variants for rows in batches]
-        (variants,) = pack(np.concatenate(each), [len(series)])
     return msgspec.msgpack.encode(
         _Stored(
             2,
@@ -96,9 +100,18 @@ def pack_frame(batches: Sequence[Rows]) -> bytes:
             [rows.source for rows in batches],
             _compressor.compress(msgspec.msgpack.encode(columns)),
             _compressor.compress(msgspec.msgpack.encode(details)) if any(details) else b"",
-            variants,
+            _pack_optional(batches, [rows.variants for rows in batches]),
+            _pack_optional(batches, [rows.pods for rows in batches]),
         )
     )
+
+
+def _pack_optional(batches: Sequence[Rows], columns: list[Integers | None]) -> Packed | None:
+    if all(column is None for column in columns):
+        return None
+    pairs = zip(batches, columns, strict=True)
+    whole = np.concatenate([np.zeros_like(rows.series) if its is None else its for rows, its in pairs])
+    return pack(whole, [len(whole)])[0]
 
 
 class Frame:
@@ -145,18 +158,29 @@ class Frame:
 
     def variants(self) -> Integers | None:
         """Each row's, or None if all are plain."""
-        stored, batches = self._stored, self.entry.batches
-        if stored.variants is None and (stored.format > 1 or not any(stored.sources)):
+        stored = self._stored
+        if stored.format > 1 or not any(stored.sources):
+            return self._unpack_optional(stored.variants)
+        counts = [batch.count for batch in self.entry.batches]
+        return self._kept(np.repeat(np.array(list(map(_unlabelled, stored.sources)), np.int64), counts))
+
+    def pods(self) -> Integers | None:
+        """As in `Rows`."""
+        return self._unpack_optional(self._stored.pods)
+
+    def _unpack_optional(self, packed: Packed | None) -> Integers | None:
+        if packed is None:
             return None
-        counts = [batch.count for batch in batches]
-        column: Integers
-        if stored.variants is None:
-            column = np.repeat(np.array(list(map(_unlabelled, stored.sources)), np.int64), counts)
-        else:
-            column = np.empty(sum(counts), np.int64)
-            unpack([stored.variants], [len(column)], column)
-        if self.entry.skipped:
-            column = column[np.repeat([n not in self.entry.skipped for n in range(len(batches))], counts)]
+        column = np.empty(sum(batch.count for batch in self.entry.batches), np.int64)
+        unpack([packed], [len(column)], column)
+        return self._kept(column)
+
+    def _kept(self, column: Integers) -> Integers:
+        batches, skipped = self.entry.batches, self.entry.skipped
+        if skipped:
+            column = column[
+                np.repeat([n not in skipped for n in range(len(batches))], [b.count for b in batches])
+            ]
         return column
 
     def sources(self) -> list[tuple[int, str | None]]:
@@ -178,13 +202,22 @@ class Frame:
         """Rows `start` to `stop`, as they were sent."""
         series, ts, value = self.columns
         series, ts, value = series[start:stop], ts[start:stop], value[start:stop]
-        events = list(map(Event, ts.tolist(), *catalog.names_of(series), _as_sent(value)))
+        signals, services, hosts, tenants = catalog.names_of(series)
+        instances, nothing = catalog.instance_ids_of(series), repeat(None)
+        if (pods := self.pods()) is not None:
+            for names, mark in (instances, NO_INSTANCE), (hosts, NO_HOST):
+                for row in np.flatnonzero(pods[start:stop] == mark).tolist():
+                    names[row] = None
+        fields = ts.tolist(), signals, services, hosts, tenants, _as_sent(value), nothing, nothing, instances
+        events = list(map(Event, *fields))
         for row, detail in self.details.items():
             if start <= row < stop:
                 event = events[row - start]
                 event.text, event.labels = detail.text, detail.labels
                 if detail.key is not None:
                     event.signal, event.service, event.host, event.tenant = detail.key
+                if detail.key is not None or detail.instance is not None:
+                    event.instance = detail.instance
                 if detail.integer is not None:
                     event.value = int(detail.integer)
         return events

@@ -1,20 +1,25 @@
 """From events, which name their series, to `Rows`, which number them."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
-from functools import cached_property, partial
-from itertools import starmap
+from functools import cached_property
+from itertools import repeat
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence.event import EXACT_BELOW, Event, parse_pieces
+from galewatch.evidence.event import EXACT_BELOW, NO_HOST, NO_INSTANCE, Event, parse_pieces, pod_number
 from galewatch.evidence.frame import Detail, Rows
-from galewatch.evidence.variants import EARLY
+from galewatch.evidence.variants import mark_early
 from galewatch.native.events import ODD, WORDED, SeriesTable
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import STRAY, Catalog, Key, Naming, needed_names
-from galewatch.policy.schema import Signal
+from galewatch.policy.schema import Signal, Subject
+
+Slots = Mapping[Subject, Sequence[int]]
+_Place = tuple[str | None, str | None, str | None]
+"""A service, a host and an instance's id. An event may lack either of the last two."""
 
 _DOUBLE_MAX = 1e308
 
@@ -33,30 +38,46 @@ class SeriesIndex:
         self._subjects |= {name: signal.of for name, signal in signals.items()}
         self._declared = set(signals)
         self._stated = {name for name, signal in signals.items() if signal.role != "sample"}
-        superseded = [False] + [block.of != self._subjects[block.signal] for block in catalog.blocks]
-        sizes = np.diff(catalog.starts, prepend=0)
-        self._absent = np.repeat(superseded, sizes) if any(superseded) else None
-        """The series that no condition reads. Their events carry their own names, as strays do."""
+        sizes, blocks = np.diff(catalog.starts, prepend=0), catalog.blocks
+        self._superseded = np.repeat([True, *(b.of != self._subjects[b.signal] for b in blocks)], sizes)
+        self._is_stated = np.repeat([False, *(block.signal in self._stated for block in blocks)], sizes)
+        self._set_absent(self._superseded.copy())
+
+    def _set_absent(self, absent: NDArray[np.bool_]) -> None:
+        self._absent = absent
+        """The series that no condition reads, and `STRAY`."""
+        self._spelt_out = absent | self._is_stated
+        """Those whose events carry their own names. A fact or a deploy must not be lost to an old number."""
 
     def follow(self, version: int, named: Iterable[Naming], present: NDArray[np.bool_]) -> None:
         """Catches up with the catalog within one epoch. `present` is the world's, at that version."""
-        catalog, series = self.catalog, list[int]()
+        self._assign(version, named)
+        self._set_absent(~present[: self.catalog.size])
+
+    def follow_changes(self, version: int, named: Iterable[Naming], joined: Slots, left: Slots) -> None:
+        """The same, for what one patch did."""
+        self._assign(version, named)
+        for slots_of, is_absent in (left, True), (joined, False):
+            for of, slots in slots_of.items():
+                series = self.catalog.series_of(of, slots)
+                self._absent[series] = self._superseded[series] | is_absent
+                self._spelt_out[series] = self._absent[series] | self._is_stated[series]
+
+    def _assign(self, version: int, named: Iterable[Naming]) -> None:
+        catalog, slots = self.catalog, defaultdict[Subject, list[int]](list)
         for naming in named:
             catalog.assign(naming)
-            series += catalog.series_of(naming.of, naming.slot)
-        if series:
-            self._add(np.array(series, np.int64))
+            slots[naming.of].append(naming.slot)
+        for of, its in slots.items():
+            self._add(catalog.series_of(of, its))
+        if "_completions" in self.__dict__:
+            self._add_completions(self._completions, slots["instance"])
         catalog.version = version
-        absent = self.named & ~present[: catalog.size]
-        self._absent = absent if absent.any() else None
 
     def _add(self, series: Integers) -> None:
-        self._table.add(list(_named(zip(*self.catalog.names_of(series), strict=True))), series)
+        keys = zip(*self.catalog.names_of(series), strict=True)
+        self._table.add(_named(keys, self.catalog.instance_ids_of(series)), series)
         self.named[series] = True
-
-    def find(self, keys: Iterable[Key]) -> Integers:
-        series: Integers = self._table.columns(list(_named(keys)))[0][0]
-        return series
 
     @cached_property
     def freed_at(self) -> Integers:
@@ -66,86 +87,169 @@ class SeriesIndex:
             catalog.freed_at(np.arange(catalog.size)) if catalog.freed else np.zeros(catalog.size, np.int64)
         )
 
-    def are_absent(self, keys: list[Key]) -> list[bool]:
-        """For each: whether its signal is declared, and its subject is not in the inventory."""
-        absent = self._are_absent(self.find(keys)).tolist() if keys else []
-        return [is_absent and key[0] in self._declared for key, is_absent in zip(keys, absent, strict=True)]
+    # Finding series
 
-    def _are_absent(self, series: Integers) -> NDArray[np.bool_]:
-        are_strays: NDArray[np.bool_] = series == STRAY
-        return are_strays if self._absent is None else are_strays | self._absent.take(series)
+    def find(self, keys: Iterable[Key], instances: Iterable[str | None] | None = None) -> Integers:
+        """The series that have exactly these names, whether or not their subjects are present."""
+        series: Integers = self._table.columns(_named(keys, instances))[0][0]
+        return series
 
-    def rows_of_columns(self, series: Integers, ts: Floats, value: Floats) -> Rows:
-        """Each of the series has a name."""
-        rows = np.flatnonzero(self._are_absent(series))
-        keys = self.catalog.keys_of(series[rows]) if len(rows) else []
-        details = [Detail(row, key=key) for row, key in zip(rows.tolist(), keys, strict=True)]
-        return self._finish(series, ts, value, details, None)
+    def locate(self, keys: Sequence[Key], instances: Sequence[str | None] = ()) -> tuple[Integers, Integers]:
+        """The series and the pods of events with these names. `STRAY` if the subject is not present."""
+        series, pods = self._locate(keys, instances or [None] * len(keys))
+        series[self._absent.take(series)] = STRAY
+        return series, pods
+
+    def _locate(self, keys: Sequence[Key], instances: Sequence[str | None]) -> tuple[Integers, Integers]:
+        """Where no present series has the names, this gives an absent one that does."""
+        subjects = [self._subjects.get(key[0]) for key in keys]
+        keys = list(map(needed_names, keys, subjects))
+        ids = [id_ or None if of == "instance" else None for id_, of in zip(instances, subjects, strict=True)]
+        series, pods = self.find(keys, ids), np.zeros(len(keys), np.int64)
+        rows, fuller_keys, fuller_ids, marks = list[int](), list[Key](), list[str | None](), list[int]()
+        for row in np.flatnonzero(self._absent.take(series)).tolist():
+            if subjects[row] == "instance":
+                signal, service, host, _ = keys[row]
+                for _, its_host, its_id in self._candidates(service, host, id_ := ids[row]):
+                    rows.append(row)
+                    fuller_keys.append((signal, service, its_host, None))
+                    fuller_ids.append(its_id)
+                    marks.append(NO_INSTANCE if not id_ else pod_number(id_) if host else NO_HOST)
+        if rows:
+            found, of_row = self.find(fuller_keys, fuller_ids), np.array(rows)
+            chosen = ~self._absent.take(found)
+            chosen &= np.bincount(of_row[chosen], minlength=len(keys)).take(of_row) == 1
+            series[of_row[chosen]], pods[of_row[chosen]] = found[chosen], np.array(marks)[chosen]
+        return series, pods
+
+    def _candidates(self, service: str | None, host: str | None, id_: str | None) -> Sequence[_Place]:
+        """The instances that an event may be about, though they do not have exactly its names."""
+        if host and id_:
+            return [(service, host, None)]
+        return self._completions.get((service, host or None, id_), ())
+
+    @cached_property
+    def _completions(self) -> dict[_Place, list[_Place]]:
+        """The listed instances, by names that lack the host or the id. Most senders never need it."""
+        completions = dict[_Place, list[_Place]]()
+        self._add_completions(completions, range(self.catalog.subjects("instance")))
+        return completions
+
+    def _add_completions(self, completions: dict[_Place, list[_Place]], instances: Iterable[int]) -> None:
+        for slot in filter(self.catalog.instance_ids.__getitem__, instances):
+            service, host, _, id_ = self.catalog.subject_names("instance", slot)
+            for partial in (service, host, None), (service, None, id_):
+                completions.setdefault(partial, []).append((service, host, id_))
+
+    def are_absent(self, keys: list[Key], instances: Sequence[str | None] = ()) -> list[bool]:
+        """For each: whether its signal is declared, and it names no one subject of the inventory."""
+        series = self.locate(keys, instances)[0].tolist() if keys else []
+        return [one == STRAY and key[0] in self._declared for key, one in zip(keys, series, strict=True)]
+
+    # Making rows
+
+    def rows_of_columns(
+        self,
+        series: Integers,
+        ts: Floats,
+        value: Floats,
+        source: str | None = None,
+        variants: Integers | None = None,
+        pods: Integers | None = None,
+        details: Iterable[Detail] = (),
+    ) -> Rows:
+        """A stray needs a detail with its key. Any other row gets one here, if it must carry its names."""
+        by_row = {detail.row: detail for detail in details}
+        rows = np.flatnonzero(self._spelt_out.take(series))
+        if len(rows):
+            keys, ids = self.catalog.keys_of(series[rows]), self.catalog.instance_ids_of(series[rows])
+            for row, key, id_ in zip(rows.tolist(), keys, ids, strict=True):
+                if (detail := by_row.get(row) or Detail(row)).key is None:
+                    by_row[row] = msgspec.structs.replace(detail, key=key, instance=detail.instance or id_)
+        if len(absent := np.flatnonzero(self._absent.take(series) & (series != STRAY))):
+            series, pods = series.copy(), np.zeros_like(series) if pods is None else pods.copy()
+            spelt = [by_row[row] for row in absent.tolist()]
+            series[absent], pods[absent] = self._locate(
+                [detail.key for detail in spelt if detail.key], [detail.instance for detail in spelt]
+            )
+        return self._finish(series, ts, value, list(by_row.values()), source, variants, pods)
 
     def rows(self, events: list[Event], source: str | None = None, variants: Sequence[int] = ()) -> Rows:
         """`variants` has one for each event, or is empty if all are plain."""
-        rows = self._rows([events], source)
-        if not variants:
-            return rows
-        if len(variants) != len(events):
+        if variants and len(variants) != len(events):
             raise ValueError(f"{len(events)} events came with {len(variants)} variants")
-        column = np.array(variants, np.int64)
-        if rows.variants is not None:
-            column[rows.variants == EARLY] = EARLY
-        return msgspec.structs.replace(rows, variants=column)
+        return self._rows([events], source, np.array(variants, np.int64) if variants else None)
 
     def rows_of_lines(self, body: bytes) -> Rows:
         """Each piece's events are dropped before the next is decoded, so they never leave the cache."""
-        return self._rows(parse_pieces(body), None)
+        return self._rows(parse_pieces(body), None, None)
 
-    def _rows(self, pieces: Iterable[list[Event]], source: str | None) -> Rows:
-        parts, details, first = [np.empty((3, 0), np.int64)], [], 0
+    def _rows(self, pieces: Iterable[list[Event]], source: str | None, variants: Integers | None) -> Rows:
+        parts, details, first = [np.empty((4, 0), np.int64)], [], 0
         for events in pieces:
             columns, marked = self._table.columns(events)
-            if self._absent is not None and (absent := self._absent.take(columns[0])).any():
-                columns[3, absent], marked = ODD, True
+            if (spelt_out := self._spelt_out.take(columns[0])).any():
+                columns[3, spelt_out], marked = ODD, True
             if marked:
                 details += self._details(events, columns, first)
-            parts.append(columns[:3])
+            parts.append(columns)
             first += len(events)
             del events
         whole = np.concatenate(parts, axis=1)
         doubles = whole.view(np.float64)
-        return self._finish(whole[0], doubles[1], doubles[2], details, source)
-
-    def _finish(
-        self, series: Integers, ts: Floats, value: Floats, details: list[Detail], source: str | None
-    ) -> Rows:
-        variants, unmatched, catalog = None, [], self.catalog
-        if keys := {d.row: d.key for d in details if d.key and d.key[0] in self._declared}:
-            rows = np.fromiter(keys, np.int64)
-            absent = rows[self._are_absent(series[rows])].tolist()
-            unmatched = [self._needed_names(keys[row]) for row in absent]
-            if early := [row for row in absent if keys[row][0] in self._stated and series[row] == STRAY]:
-                variants = np.zeros(len(series), np.int64)
-                variants[early] = EARLY
-        return Rows(
-            series, ts, value, details, catalog.version, source, variants, catalog.epoch_start, unmatched
-        )
+        return self._finish(whole[0], doubles[1], doubles[2], details, source, variants, whole[3])
 
     def _details(self, events: list[Event], columns: Integers, first: int) -> list[Detail]:
-        """What the columns cannot hold. It also corrects the columns of odd events."""
+        """What the columns cannot hold. It corrects those of odd events, and turns the marks into pods."""
         series, value, marks = columns[0], columns[2].view(np.float64), columns[3]
         worded, odd = (np.flatnonzero(marks == mark).tolist() for mark in (WORDED, ODD))
-        details = [Detail(first + row, events[row].text, events[row].labels) for row in worded]
+        details, keys = [Detail(first + row, events[row].text, events[row].labels) for row in worded], []
         for row in odd:
             e, integer = events[row], None
             if isinstance(e.value, int) and abs(e.value) >= EXACT_BELOW:
                 integer, value[row] = str(e.value), min(max(e.value, -_DOUBLE_MAX), _DOUBLE_MAX)
-            key = e.signal, e.service, e.host, e.tenant
-            details.append(Detail(first + row, e.text, e.labels, key, integer))
+            keys.append(key := (e.signal, e.service, e.host, e.tenant))
+            details.append(Detail(first + row, e.text, e.labels, key, integer, e.instance))
+        marks.fill(0)
         if odd:
-            series[odd] = self.find(self._needed_names(d.key) for d in details if d.key)
+            series[odd], marks[odd] = self._locate(keys, [events[row].instance for row in odd])
         return details
 
-    def _needed_names(self, key: Key) -> Key:
-        return needed_names(key, self._subjects.get(key[0]))
+    def _finish(
+        self,
+        series: Integers,
+        ts: Floats,
+        value: Floats,
+        details: list[Detail],
+        source: str | None,
+        variants: Integers | None,
+        pods: Integers | None,
+    ) -> Rows:
+        unmatched, instances, early, catalog = [], [], [], self.catalog
+        for detail in details:
+            if (key := detail.key) and key[0] in self._declared and self._absent[series[detail.row]]:
+                unmatched.append(needed_names(key, self._subjects[key[0]]))
+                instances.append(detail.instance)
+                if key[0] in self._stated and series[detail.row] == STRAY:
+                    early.append(detail.row)
+        if early:
+            variants = np.zeros_like(series) if variants is None else variants.copy()
+            variants[early] = mark_early(variants[early])
+        return Rows(
+            series,
+            ts,
+            value,
+            details,
+            catalog.version,
+            source,
+            variants,
+            catalog.epoch_start,
+            unmatched,
+            pods if pods is not None and pods.any() else None,
+            instances,
+        )
 
 
-def _named(keys: Iterable[Key]) -> Iterable[Event]:
-    return starmap(partial(Event, 0.0), keys)
+def _named(keys: Iterable[Key], instances: Iterable[str | None] | None) -> list[Event]:
+    ids = repeat(None) if instances is None else instances
+    return [Event(0.0, *key, None, None, None, id_) for key, id_ in zip(keys, ids, strict=False)]

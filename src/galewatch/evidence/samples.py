@@ -16,12 +16,14 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
+from galewatch.evidence.event import NO_HOST, NO_INSTANCE, pod_number
 from galewatch.evidence.frame import Frame
 from galewatch.evidence.releases import bounded
+from galewatch.evidence.variants import mark_early
 from galewatch.log.entries import Entry, Kind
 from galewatch.native.library import Columns, Floats, Integers, new_columns
 from galewatch.native.planes import Packed, pack, unpack
-from galewatch.policy.catalog import STRAY, Key
+from galewatch.policy.catalog import STRAY, Key, Names
 from galewatch.policy.world import World
 
 Span = tuple[int, float]
@@ -44,6 +46,8 @@ class PackedSamples(msgspec.Struct, frozen=True, array_like=True):
     variants: Packed | None
     strays: dict[int, Key]
     catalog_versions: list[int]
+    pods: Packed | None = None
+    stray_instances: dict[int, str] = {}
 
 
 _decoder = msgspec.msgpack.Decoder(PackedSamples)
@@ -74,7 +78,11 @@ class Samples:
     catalog_versions: list[int] = field(default_factory=list)
     """Under which each span was numbered. Empty if they are all of the present catalog."""
     frames: Sequence[Frame] = ()
-    """One for each span, if the run was read from the log. Then `annotate` fills the two dictionaries."""
+    """One for each span, if the run was read from the log. Then `annotate` fills the dictionaries."""
+    pods: Integers | None = None
+    """As in `Rows`. Once the run has been resolved, each is a `pod_number` or 0."""
+    stray_instances: dict[int, str] = field(default_factory=dict)
+    """The instances that `strays` named, by position."""
 
     @property
     def columns(self) -> Columns:
@@ -86,14 +94,15 @@ class Samples:
         frames = [Frame(entry) for entry in entries if entry.kind is Kind.EVENTS and entry.count]
         if not frames:
             return _NONE
-        columns, variants, start = Frame.columns_of(frames), None, 0
-        for frame in frames:
-            if (its := frame.variants()) is not None:
-                variants = np.zeros_like(columns[1]) if variants is None else variants
-                variants[start : start + len(its)] = its
-            start += frame.entry.count
-        spans = [(frame.entry.first, frame.entry.time) for frame in frames]
-        return cls(*columns, spans, {}, variants, {}, [frame.catalog_version for frame in frames], frames)
+        return cls(
+            *Frame.columns_of(frames),
+            spans=[(frame.entry.first, frame.entry.time) for frame in frames],
+            versions={},
+            variants=_joined(frames, [frame.variants() for frame in frames]),
+            catalog_versions=[frame.catalog_version for frame in frames],
+            frames=frames,
+            pods=_joined(frames, [frame.pods() for frame in frames]),
+        )
 
     def annotate(self, rows: Iterable[int], signals: Container[str]) -> None:
         """Looks up these rows' text, and their names if they are strays of one of these signals.
@@ -109,6 +118,8 @@ class Samples:
                 if detail.key[0] not in signals:
                     continue
                 self.strays[position] = detail.key
+                if detail.instance:
+                    self.stray_instances[position] = detail.instance
             if text := detail.text or detail.integer:
                 self.versions[position] = bounded(text)
 
@@ -128,12 +139,16 @@ class Samples:
 
     def select(self, rows: Integers | NDArray[np.bool_] | slice) -> "Samples":
         columns = self.positions[rows], self.series[rows], self.ts[rows], self.value[rows]
-        variants = None if self.variants is None else self.variants[rows]
-        return self.with_rows(columns, variants)
+        variants, pods = (None if column is None else column[rows] for column in (self.variants, self.pods))
+        return self.with_rows(columns, variants, pods)
 
-    def with_rows(self, columns: Sequence[NDArray[Any]], variants: Integers | None) -> "Samples":
+    def with_rows(
+        self, columns: Sequence[NDArray[Any]], variants: Integers | None, pods: Integers | None = None
+    ) -> "Samples":
         positions, series, ts, value = columns
-        return replace(self, positions=positions, series=series, ts=ts, value=value, variants=variants)
+        return replace(
+            self, positions=positions, series=series, ts=ts, value=value, variants=variants, pods=pods
+        )
 
     def split_after(self, position: int) -> tuple["Samples", "Samples"]:
         row = self.positions.searchsorted(position, "right")
@@ -151,7 +166,10 @@ class Samples:
             bounds = list(pairwise(accumulate(counts, initial=0)))
             for column, dtype in zip((self.positions - first, *self.columns[1:]), _PLAIN_TYPES, strict=True):
                 pieces.append([column[start:stop].astype(dtype).tobytes() for start, stop in bounds])
-        variants = [None] * len(counts) if self.variants is None else pack(self.variants, counts)
+        variants, pods = (
+            [None] * len(counts) if column is None else pack(column, counts)
+            for column in (self.variants, self.pods)
+        )
         return [
             PackedSamples(
                 offsets,
@@ -164,9 +182,11 @@ class Samples:
                 its,
                 self.strays,
                 self.catalog_versions,
+                its_pods,
+                self.stray_instances,
             )
-            for (offsets, series, ts, value), count, its in zip(
-                zip(*pieces, strict=True), counts, variants, strict=True
+            for (offsets, series, ts, value), count, its, its_pods in zip(
+                zip(*pieces, strict=True), counts, variants, pods, strict=True
             )
         ]
 
@@ -181,43 +201,113 @@ class Samples:
             else:
                 column[:] = np.frombuffer(one, dtype)
         np.add(columns[0], packed.spans[0][0], out=columns[0])
-        variants = None
-        if packed.variants is not None:
-            unpack([packed.variants], [packed.count], variants := np.empty(packed.count, np.int64))
-        return cls(*columns, packed.spans, packed.versions, variants, packed.strays, packed.catalog_versions)
+        return cls(
+            *columns,
+            spans=packed.spans,
+            versions=packed.versions,
+            variants=_unpacked(packed.variants, packed.count),
+            strays=packed.strays,
+            catalog_versions=packed.catalog_versions,
+            pods=_unpacked(packed.pods, packed.count),
+            stray_instances=packed.stray_instances,
+        )
+
+
+def _joined(frames: Sequence[Frame], columns: list[Integers | None]) -> Integers | None:
+    if all(column is None for column in columns):
+        return None
+    pairs = zip(frames, columns, strict=True)
+    return np.concatenate([np.zeros(f.entry.count, np.int64) if its is None else its for f, its in pairs])
+
+
+def _unpacked(packed: Packed | None, count: int) -> Integers | None:
+    if packed is None:
+        return None
+    unpack([packed], [count], column := np.empty(count, np.int64))
+    return column
 
 
 _NONE = Samples(*new_columns(0), [], {})
 
 
 class Resolver:
-    """A gateway learns of a change a moment after it commits, and its events count all the same. So a stray
-    may have a series by now. And after a long lag, a series' slot may have gone to another subject."""
+    """Reads each event as its names would be read at its position, whatever its gateway knew.
+
+    A patch can always overtake a frame. Then a stray may have a series by now, a number may have gone to
+    another subject, and a service and a host may stand for another instance.
+    """
 
     def __init__(self, samples: Samples) -> None:
-        self.samples = replace(samples, series=samples.series.copy())
-        """Its series are right as far as they have been resolved. The original's stay as they were sent."""
-        self._strays = samples.positions[samples.series == STRAY]
+        self._sent, count = samples, len(samples.series)
+        self._series = samples.series.copy()
+        self._variants = np.zeros(count, np.int64) if samples.variants is None else samples.variants.copy()
+        self._pods = np.zeros(count, np.int64)
+        if samples.pods is not None:
+            np.copyto(self._pods, samples.pods, where=samples.pods > NO_HOST)
+        self.samples = replace(samples, series=self._series, variants=self._variants, pods=self._pods)
+        """Right as far as they have been resolved. The original's columns stay as they were sent."""
+        self._may_differ = samples.pods is not None or not samples.series.all()
         self._done = 0
 
     def resolve_before(self, end: int, world: World) -> None:
         """The world must not have changed among the events since the last call."""
-        samples, catalog, spans = self.samples, world.catalog, self.samples.spans
+        sent, catalog, spans = self._sent, world.catalog, self._sent.spans
         start, self._done = self._done, bisect_left(spans, (end,), self._done)
-        for span, version in enumerate(samples.catalog_versions[start : self._done], start):
-            if version < catalog.epoch_start or (version < catalog.version and len(self._strays)):
+        for span, version in enumerate(sent.catalog_versions[start : self._done], start):
+            may_differ = self._may_differ or world.topology.listed
+            if version < catalog.epoch_start or (version < catalog.version and may_differ):
                 bounds = spans[span][0], spans[span + 1][0] if span + 1 < len(spans) else 2**63 - 1
-                self._put_right(bounds, version, world)
+                first, stop = sent.positions.searchsorted(bounds).tolist()
+                self._put_right(first, stop, version, world)
 
-    def _put_right(self, bounds: tuple[int, int], version: int, world: World) -> None:
-        samples, (first, stop) = self.samples, self._strays.searchsorted(bounds)
-        rows = samples.positions.searchsorted(self._strays[first:stop]).tolist() if first < stop else []
+    def _put_right(self, first: int, stop: int, version: int, world: World) -> None:
+        sent, series = self._sent, self._sent.series[first:stop]
+        was_freed = np.zeros(len(series), np.bool_)
         if version < world.catalog.epoch_start:
-            first, stop = samples.positions.searchsorted(bounds)
-            reused = first + np.flatnonzero(world.catalog.freed_at(samples.series[first:stop]) > version)
-            samples.series[reused] = STRAY
-            rows += reused.tolist()
-        samples.annotate(rows, world.policy.signals)
+            was_freed = world.catalog.freed_at(series) > version
+        doubtful = was_freed | ~world.present.take(series)
+        if sent.pods is not None:
+            unnamed = np.flatnonzero((sent.pods[first:stop] == NO_INSTANCE) & ~doubtful)
+            doubtful[unnamed] = world.share_a_host(series[unnamed])
+        rows = (first + np.flatnonzero(doubtful)).tolist()
+        sent.annotate((first + np.flatnonzero(was_freed | (series == STRAY))).tolist(), world.policy.signals)
         for row in rows:
-            if key := samples.strays.get(samples.positions.item(row)):
-                samples.series[row] = world.series_named(*key)
+            self._forward(row, version, bool(was_freed[row - first]), world)
+
+    def _forward(self, row: int, version: int, was_freed: bool, world: World) -> None:
+        sent, position = self._sent, self._sent.positions.item(row)
+        series, pod = sent.series.item(row), 0 if sent.pods is None else sent.pods.item(row)
+        names: Names | None
+        if (was_freed or series == STRAY) and (key := sent.strays.get(position)):
+            signal, names, pod = key[0], (*key[1:], sent.stray_instances.get(position)), 0
+        elif signal := world.signal_of(series) or "":
+            names = world.names_at(series, version, was_freed)
+        else:
+            return
+        found, pod = _series_and_pod(signal, names, pod, world) if names else (STRAY, 0)
+        if found == STRAY and not (was_freed or world.present[series]):
+            return  # Its number still has its names, by which a fact can wait for its subject.
+        self._series[row], self._pods[row] = found, pod
+        declared = world.policy.signals.get(signal)
+        if found == STRAY and was_freed and names and declared and declared.role != "sample":
+            sent.strays[position] = signal, *names[:3]
+            self._variants[row] = mark_early(self._variants.item(row))
+
+
+def _series_and_pod(signal: str, names: Names, pod: int, world: World) -> tuple[int, int]:
+    """`names` are those of the series that a gateway chose, and `pod` says how the event's differed."""
+    (service, host, tenant, id_), topology = names, world.topology
+    if pod == NO_INSTANCE:
+        id_, pod = None, 0
+    elif pod == NO_HOST:
+        host, pod = None, 0
+    elif pod:
+        id_ = next(
+            (one for one in topology.ids_at(service or "", host or "") if pod_number(one) == pod), None
+        )
+    series = world.series_named(signal, service, host, tenant, id_)
+    if series == STRAY or world.policy.signals[signal].of != "instance":
+        return series, 0
+    if topology.is_listed(world.instance_of(series)):
+        return STRAY if pod and not id_ else series, 0
+    return series, pod_number(id_) if id_ else pod

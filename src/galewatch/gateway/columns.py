@@ -1,22 +1,45 @@
 """Events as binary columns, which name their series by number.
 
-The catalog reuses the numbers of subjects that left long ago, and a sender may keep one for ever. So what a
-sender gets is 64 bits: the catalog's number, and above it the version at which that was last freed. It can
-only ever mean one series. For a number that was never reused the upper half is 0, and 32 bits will do.
+A sender may keep a number for ever. But the catalog reuses the numbers of subjects that left long ago, and a
+log that was recovered from a backup gives out again the numbers that it lost. So a sender's number has:
+
+    bits 0 to 24    the catalog's number
+    bits 25 to 31   a tag of the log's generation
+    bits 32 and up  the version at which the catalog's number was last freed, xor a longer tag
+
+Both tags are 0 in the first generation. A number that was never reused can do without the upper half.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
+import xxhash
 
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.event import FINER_THAN_SECONDS
 from galewatch.evidence.frame import Rows
 from galewatch.evidence.index import SeriesIndex
 from galewatch.native.library import Integers
-from galewatch.policy.catalog import Key
+from galewatch.policy.catalog import STRAY, Key
+
+_SERIES_BITS = 25
+_SERIES = (1 << _SERIES_BITS) - 1
+_LOWER_HALF = (1 << 32) - 1
 
 
-def numbers_of(keys: list[Key], index: SeriesIndex, bits: int) -> Integers:
-    series = index.find(keys)
+def _tags(generation: int, bits: int) -> int:
+    """Below 2^53, so that a client which reads JSON's numbers as doubles loses nothing."""
+    if not generation:
+        return 0
+    drawn = xxhash.xxh3_64_intdigest(str(generation).encode())
+    return ((drawn >> 43) << 32 if bits == 64 else 0) | (1 + drawn % 127) << _SERIES_BITS
+
+
+def numbers_of(
+    keys: list[Key], index: SeriesIndex, bits: int, generation: int = 0, instances: Sequence[str | None] = ()
+) -> Integers:
+    """0 for names that are not exactly those of a series."""
+    series = index.find(keys, instances or None)
     freed_at = index.freed_at.take(series)
     if bits < 64 and freed_at.any():
         raise Refusal(
@@ -24,7 +47,7 @@ def numbers_of(keys: list[Key], index: SeriesIndex, bits: int) -> Integers:
             f"item {int(freed_at.argmax()) + 1}: its number once meant another series, so it needs 64 bits:"
             " ask with ?bits=64 and send columns.v2, or send JSON Lines",
         )
-    return freed_at << 32 | series
+    return np.where(series == STRAY, STRAY, (freed_at << 32 | series) ^ _tags(generation, bits))
 
 
 class Columns:
@@ -35,8 +58,8 @@ class Columns:
         if rest:
             raise InvalidInput(f"columns take {size} bytes an event, and the body has {len(body)}")
         self._ts, self._value = ts, value = np.frombuffer(body, "<f8", 2 * count).reshape(2, count)
-        numbers = np.frombuffer(body, f"<u{bits // 8}", count, 16 * count).astype(np.int64)
-        self._series, self._freed_at = numbers & 0xFFFF_FFFF, numbers >> 32
+        self._numbers = np.frombuffer(body, f"<u{bits // 8}", count, 16 * count).astype(np.int64)
+        self._bits = bits
         for cause, bad in (
             ("its ts or value is not finite", ~(np.isfinite(ts) & np.isfinite(value))),
             ("its ts is not in seconds", (ts >= FINER_THAN_SECONDS[0]) & (ts < FINER_THAN_SECONDS[1])),
@@ -44,17 +67,21 @@ class Columns:
             if bad.any():
                 raise InvalidInput(f"row {int(bad.argmax()) + 1}: {cause}")
 
-    def rows(self, index: SeriesIndex) -> Rows:
+    def rows(self, index: SeriesIndex, generation: int = 0) -> Rows:
         """It also raises for a number that is newer than the index."""
-        series = self._series
-        freed_at = index.freed_at.take(series, mode="clip")
-        if (outdated := (freed_at > self._freed_at) & (series < index.catalog.size)).any():
-            raise Refusal(
-                "stale",
-                f"row {int(outdated.argmax()) + 1}: its series left the inventory, and its number has"
-                " expired: ask /v1/series again",
-            )
-        known = index.named.take(series, mode="clip") & (series < index.catalog.size)
-        if (wrong := ~known | (freed_at != self._freed_at)).any():
-            raise InvalidInput(f"row {int(wrong.argmax()) + 1}: its series has no such number")
-        return index.rows_of_columns(series, self._ts, self._value)
+        numbers = self._numbers ^ _tags(generation, self._bits)
+        series, held_freed_at = numbers & _LOWER_HALF, numbers >> 32
+        freed_at, in_range = index.freed_at.take(series, mode="clip"), series < index.catalog.size
+        wrong = ~(in_range & index.named.take(series, mode="clip")) | (freed_at != held_freed_at)
+        if not wrong.any():
+            return index.rows_of_columns(series, self._ts, self._value)
+        for cause, stale in (
+            ("its series left the inventory", in_range & (freed_at > held_freed_at)),
+            ("the cluster has been recovered", (series > _SERIES) & (self._numbers != 0) & bool(generation)),
+        ):
+            if stale.any():
+                row = int(stale.argmax()) + 1
+                raise Refusal(
+                    "stale", f"row {row}: {cause}, and its number has expired: ask /v1/series again"
+                )
+        raise InvalidInput(f"row {int(wrong.argmax()) + 1}: its series has no such number")

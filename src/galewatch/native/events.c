@@ -10,7 +10,7 @@
 
 typedef void *Object;
 
-enum { TS, SIGNAL, SERVICE, HOST, TENANT, VALUE, TEXT, LABELS, FIELDS };
+enum { TS, SIGNAL, SERVICE, HOST, TENANT, VALUE, TEXT, LABELS, INSTANCE, FIELDS };
 enum { WORDED = 1, ODD = 2 };
 
 typedef struct {
@@ -61,6 +61,14 @@ static uint64_t hash_name(const Python *py, uint64_t hash, const char *name, int
     return mix(py, hash, word);
 }
 
+// Returns 0 if the field is neither text nor None.
+static int hash_field(const Python *py, Object field, uint64_t *hash) {
+    intptr_t size = -1;
+    const char *name = field == py->none ? "" : py->as_utf8(field, &size);
+    if (name) *hash = hash_name(py, *hash, name, size);
+    return name != 0;
+}
+
 // Fetches one event's fields, and hashes its names. Returns 0 if it is not a whole event.
 static int read_event(const Python *py, Object events, int64_t row, Object *fields, uint64_t *hash) {
     Object *words = py->list_item(events, row);
@@ -68,13 +76,9 @@ static int read_event(const Python *py, Object events, int64_t row, Object *fiel
     for (int field = 0; field < FIELDS; field++)
         if (!(fields[field] = words[py->word_of[field]])) return 0;
     *hash = 0;
-    for (int field = SIGNAL; field <= TENANT; field++) {
-        intptr_t size = -1;
-        const char *name = fields[field] == py->none ? "" : py->as_utf8(fields[field], &size);
-        if (!name) return 0;
-        *hash = hash_name(py, *hash, name, size);
-    }
-    return 1;
+    for (int field = SIGNAL; field <= TENANT; field++)
+        if (!hash_field(py, fields[field], hash)) return 0;
+    return fields[INSTANCE] == py->none || hash_field(py, fields[INSTANCE], hash);
 }
 
 // Numbers the events' names as given. Returns how many came before a repeat, or -1 for something that is no event.

@@ -18,7 +18,7 @@ from galewatch.native.library import address, kernel
 WORDED, ODD = 1, 2
 """An event has text or labels. Or, whether it has or not, it has no series or a value of 2^53 or more."""
 
-_FIELDS = "ts", "signal", "service", "host", "tenant", "value", "text", "labels"
+_FIELDS = "ts", "signal", "service", "host", "tenant", "value", "text", "labels", "instance"
 _CALLS = (
     "PyList_GetItem",
     "PyObject_IsInstance",

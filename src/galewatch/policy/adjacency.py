@@ -5,6 +5,8 @@ import numpy as np
 from galewatch.policy.catalog import Numbers
 
 OVERLAY_SHARE_MAX = 0.25
+_FEW = 100
+"""Python's sets are quicker than NumPy for fewer items."""
 
 
 class Adjacency:
@@ -30,7 +32,9 @@ class Adjacency:
 
     def toggle(self, key: int, items: set[int]) -> None:
         """Removes those that it has, and adds the others."""
-        now = self._overlay[key] = np.array(
-            sorted(items.symmetric_difference(self.of(key).tolist())), np.int64
-        )
+        if len(before := self.of(key)) < _FEW:
+            now = np.array(sorted(items.symmetric_difference(before.tolist())), np.int64)
+        else:
+            now = np.setxor1d(before, np.fromiter(items, np.int64), assume_unique=True)
+        self._overlay[key] = now
         self.counts[key] = len(now)

@@ -7,7 +7,7 @@ Slots are reused, or a fleet that never stands still would grow the tables for e
 *epochs*. Within one, a slot has at most one name, so an epoch's last catalog reads every frame of that epoch.
 """
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import cached_property
 from typing import Any, NamedTuple, get_args
 
@@ -19,6 +19,12 @@ from galewatch.policy.schema import Policy, Subject, Target
 
 Key = tuple[str, str | None, str | None, str | None]
 """A series as an event names it: signal, service, host and tenant."""
+
+Names = tuple[str | None, str | None, str | None, str | None]
+"""A subject as an event names it: service, host, tenant and instance."""
+
+Name = str | tuple[int, int, str]
+"""A slot's. An instance's is the slots of its service and its host, and its id if it has one."""
 
 Numbers = NDArray[np.int64]
 
@@ -50,11 +56,11 @@ class Block(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Naming(NamedTuple):
-    """A blank slot gets a name. An instance's is the slots of its service and its host."""
+    """A blank slot gets a name."""
 
     of: Subject
     slot: int
-    name: str | tuple[int, int]
+    name: Name
 
 
 class Catalog(msgspec.Struct, dict=True):
@@ -70,12 +76,15 @@ class Catalog(msgspec.Struct, dict=True):
     """The first version of the present epoch."""
     freed: dict[Subject, bytes] = {}
     """See `freed_at`."""
+    instance_ids: list[str] = []
+    """Empty for an entry of a service's `hosts`."""
 
     def __post_init__(self) -> None:
         """Equal numbers share one object, which saves 50 MB at a million instances."""
         shared = [*range(max(len(self.services), len(self.hosts))), BLANK].__getitem__
         self.instance_services = list(map(shared, self.instance_services))
         self.instance_hosts = list(map(shared, self.instance_hosts))
+        self.instance_ids = self.instance_ids + [""] * (len(self.instance_hosts) - len(self.instance_ids))
 
     def names(self, of: Subject) -> list[str]:
         return {"host": self.hosts, "tenant": self.tenants, "service": self.services}[of]
@@ -83,6 +92,13 @@ class Catalog(msgspec.Struct, dict=True):
     def subjects(self, of: Subject) -> int:
         """How many slots it has, blank ones too."""
         return len(self.instance_hosts if of == "instance" else self.names(of))
+
+    def subject_names(self, of: Subject, slot: int) -> Names:
+        if of == "instance":
+            service, host = self.services[self.instance_services[slot]], self.hosts[self.instance_hosts[slot]]
+            return service, host, None, self.instance_ids[slot] or None
+        name = self.names(of)[slot]
+        return *needed_names(("", name, name, name), of)[1:], None
 
     def is_named(self, of: Subject) -> NDArray[np.bool_]:
         return self.instances["host"] != BLANK if of == "instance" else self._names[of].astype(np.bool_)
@@ -98,6 +114,12 @@ class Catalog(msgspec.Struct, dict=True):
     @cached_property
     def _names(self) -> dict[Subject, NDArray[np.object_]]:
         return {of: np.array(self.names(of), object) for of in get_args(Target)}
+
+    @cached_property
+    def _ids(self) -> NDArray[np.object_]:
+        ids = np.array(self.instance_ids, object)
+        ids[ids == ""] = None
+        return ids
 
     @cached_property
     def starts(self) -> Numbers:
@@ -124,6 +146,14 @@ class Catalog(msgspec.Struct, dict=True):
                 )
         return [column.tolist() for column in names]
 
+    def instance_ids_of(self, series: Numbers) -> list[str | None]:
+        """None for each that is not a listed instance's."""
+        ids = np.full(len(series), None, object)
+        for block, rows, slots in self._by_block(series):
+            if block.of == "instance":
+                ids[rows] = self._ids.take(slots)
+        return ids.tolist()  # type: ignore[no-any-return]
+
     def keys_of(self, series: Numbers) -> list[Key | None]:
         return [None if key[0] is None else key for key in zip(*self.names_of(series), strict=True)]
 
@@ -144,13 +174,13 @@ class Catalog(msgspec.Struct, dict=True):
             block, rows = self.blocks[number], np.flatnonzero(blocks == number)
             yield block, rows, series[rows] - self.starts[number] + block.start
 
-    def series_of(self, of: Subject, slot: int) -> list[int]:
-        """One for each signal that was ever declared of such a subject while the slot existed."""
-        return [
-            first + slot - block.start
-            for block, first in zip(self.blocks, self.starts.tolist(), strict=False)
-            if block.of == of and block.start <= slot < block.stop
-        ]
+    def series_of(self, of: Subject, slots: Sequence[int]) -> Numbers:
+        """For each slot: one for each signal that was ever declared of such a subject while it existed."""
+        numbers, found = np.array(slots, np.int64), [np.zeros(0, np.int64)]
+        for block, first in zip(self.blocks if slots else (), self.starts.tolist(), strict=False):
+            if block.of == of:
+                found.append(numbers[(block.start <= numbers) & (numbers < block.stop)] + first - block.start)
+        return np.concatenate(found)
 
     def series_among(self, signal: str, of: Subject, names: Mapping[Target, Collection[str]]) -> Numbers:
         """Those of a signal whose subject has one of these names in each respect, retired or not."""
@@ -179,8 +209,10 @@ class Catalog(msgspec.Struct, dict=True):
         if isinstance(name, str):
             self.names(of)[slot] = self._names[of][slot] = name
         else:
-            self.instance_services[slot], self.instance_hosts[slot] = name
-            self.instances["service"][slot], self.instances["host"][slot] = name
+            self.instance_services[slot], self.instance_hosts[slot], self.instance_ids[slot] = name
+            self.instances["service"][slot], self.instances["host"][slot] = name[:2]
+            if "_ids" in self.__dict__:
+                self._ids[slot] = name[2] or None
 
     def begin_epoch(self, blanked: list[tuple[Subject, int]]) -> None:
         self.epoch_start = self.version
@@ -188,13 +220,8 @@ class Catalog(msgspec.Struct, dict=True):
         for of in SUBJECTS:
             slots = [slot for its, slot in blanked if its == of]
             freed[of][slots] = self.version
-            if of == "instance":
-                self.instances["service"][slots] = self.instances["host"][slots] = BLANK
-                for slot in slots:
-                    self.instance_services[slot] = self.instance_hosts[slot] = BLANK
-            else:
-                for slot in slots:
-                    self.assign(Naming(of, slot, ""))
+            for slot in slots:
+                self.assign(Naming(of, slot, (BLANK, BLANK, "") if of == "instance" else ""))
         self.freed = {of: versions.astype("<i8").tobytes() for of, versions in freed.items()}
 
     def size_with(self, policy: Policy, more: dict[Subject, int]) -> int:
@@ -208,6 +235,7 @@ class Catalog(msgspec.Struct, dict=True):
             if of == "instance":
                 self.instance_services += [BLANK] * count
                 self.instance_hosts += [BLANK] * count
+                self.instance_ids += [""] * count
             else:
                 self.names(of).extend([""] * count)
         self.__dict__.clear()

@@ -11,11 +11,9 @@ from itertools import islice
 import msgspec
 import numpy as np
 
-from galewatch.policy.catalog import BLANK, SUBJECTS, Catalog, Naming
-from galewatch.policy.inventory import Inventory
+from galewatch.policy.catalog import BLANK, SUBJECTS, Catalog, Name, Naming
+from galewatch.policy.inventory import Inventory, Patch, Service
 from galewatch.policy.schema import Subject
-
-Name = str | tuple[int, int]
 
 SPARE_MIN: dict[Subject, int] = {"host": 256, "tenant": 256, "service": 256, "instance": 1024}
 """The least that a table grows by. It keeps a small fleet's epochs from being only a few changes long."""
@@ -24,11 +22,20 @@ FREED_SHARE = 0.75
 """An epoch frees only the older retired slots, since a gateway that lags may still be using the newer."""
 
 
+class Numbering(msgspec.Struct, frozen=True, omit_defaults=True):
+    """All the choices that one patch made about slots. Whoever repeats them can read the same frames."""
+
+    freed: tuple[tuple[Subject, int], ...] = ()
+    added: dict[Subject, int] = {}
+    named: tuple[Naming, ...] = ()
+
+
 class Slots:
     def __init__(self, catalog: Catalog, retired: Iterable[tuple[Subject, int]]) -> None:
         self.catalog = catalog
         self.retired = {(of, self.name_of(of, slot)): slot for of, slot in retired}
         """The oldest first. An instance comes before its service and its host."""
+        self._dictated: dict[tuple[Subject, Name], int] = {}
         self._find_blanks()
 
     def _find_blanks(self) -> None:
@@ -37,13 +44,19 @@ class Slots:
     def name_of(self, of: Subject, slot: int) -> Name:
         catalog = self.catalog
         if of == "instance":
-            return catalog.instance_services[slot], catalog.instance_hosts[slot]
+            return catalog.instance_services[slot], catalog.instance_hosts[slot], catalog.instance_ids[slot]
         return catalog.names(of)[slot]
 
+    def dictate(self, named: Iterable[Naming]) -> None:
+        """These names will get these blank slots."""
+        self._dictated = {(of, name): slot for of, slot, name in named}
+
     def take(self, of: Subject, name: Name, named: list[Naming]) -> int:
-        slot = self.retired.pop((of, name), None)
+        slot, blank = self.retired.pop((of, name), None), self._blank[of]
         if slot is None:
-            named.append(Naming(of, slot := self._blank[of].pop(), name))
+            slot = self._dictated.pop((of, name), blank[-1])
+            del blank[-1 if slot == blank[-1] else blank.index(slot)]
+            named.append(Naming(of, slot, name))
             self.catalog.assign(named[-1])
         return slot
 
@@ -75,21 +88,29 @@ class Slots:
             "tenant": (tenant.id for tenant in inventory.tenants),
             "service": (service.id for service in services),
             "instance": (
-                (slot(("service", one.id), BLANK), slot(("host", host), BLANK))
+                (slot(("service", one.id), BLANK), slot(("host", host), BLANK), id_)
                 for one in services
-                for host in one.hosts
+                for host, id_ in _places(one)
             ),
         }
         wanted = {of: sum((of, name) not in self.retired for name in names[of]) for of in SUBJECTS}
         return {of: lack for of, count in wanted.items() if (lack := count - len(self._blank[of])) > 0}
 
+    def growth_max(self, patch: Patch) -> dict[Subject, int]:
+        """A bound on the slots that a patch adds, which is far cheaper than planning it."""
+        given: dict[Subject, int] = {of: len(items) for of, items in patch.items().items()}
+        given["instance"] = sum(len(one.instances or one.hosts) for one in patch.services)
+        given["instance"] += sum(len(update.instances) for update in patch.updates)
+        return {of: max(count, self._step(of)) for of, count in given.items() if count}
+
     def _step(self, of: Subject) -> int:
         return max(SPARE_MIN[of], int(GROWTH * self.catalog.subjects(of)))
 
     def close_epoch(self, freed: list[tuple[Subject, int]]) -> bytes:
-        """Frees the oldest retired slots, as planned. Returns the epoch's last catalog, as JSON."""
+        """Frees some retired slots. Returns the epoch's last catalog, as JSON."""
         closed = msgspec.json.encode(msgspec.structs.asdict(self.catalog) | {"freed": {}})
-        self.retired = dict(islice(self.retired.items(), len(freed), None))
+        leaving = set(freed)
+        self.retired = {key: slot for key, slot in self.retired.items() if (key[0], slot) not in leaving}
         self.catalog.version += 1
         self.catalog.begin_epoch(freed)
         self._find_blanks()
@@ -97,3 +118,10 @@ class Slots:
 
     def follow_growth(self) -> None:
         self._find_blanks()
+
+
+def _places(service: Service) -> Iterable[tuple[str, str]]:
+    """Each instance's host and id."""
+    if service.instances is None:
+        return ((host, "") for host in service.hosts)
+    return ((instance.host, instance.id) for instance in service.instances)

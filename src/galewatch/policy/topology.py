@@ -1,41 +1,56 @@
-"""The inventory by slot, in a few arrays that change in place. A change costs what it touches.
+"""The inventory by slot, in a few arrays that change in place. `patching.py` makes the changes.
 
 Invariant: the same patches give the same slots, whether or not it was stored and loaded on the way.
 """
 
 import sys
-from collections import defaultdict
+from collections import Counter
 from collections.abc import Iterator, Mapping
-from typing import NamedTuple, TypeVar, get_args
+from typing import NamedTuple, get_args
 
 import msgspec
 import numpy as np
 import xxhash
 
-from galewatch.errors import Refusal
 from galewatch.policy.adjacency import Adjacency
+from galewatch.policy.aliases import Aliases
 from galewatch.policy.catalog import BLANK, SUBJECTS, Catalog, Naming, Numbers
-from galewatch.policy.inventory import Host, Inventory, Patch, Service, Tenant
+from galewatch.policy.former import FormerNames, Freed
+from galewatch.policy.inventory import Host, Instance, Inventory, Rollout, Service, Tenant, hosts_of
 from galewatch.policy.schema import Subject, Target
-from galewatch.policy.slots import Slots
+from galewatch.policy.slots import Numbering, Slots
 
 TARGETS: tuple[Target, ...] = get_args(Target)
-NO_GROUP = "default"
-"""It reasons about hosts and tenants while there is no service."""
-
-Value = TypeVar("Value")
+PARTITIONS = 64
+"""It never changes, because a target keeps its partition for life. A shard is any set of them."""
 
 _COLUMNS: dict[str, Subject] = {
     "group": "service",
     "tenant": "service",
-    "rank": "instance",  # Its place among its service's hosts.
+    "rank": "instance",  # It orders a service's instances as they were given.
+    "ready": "instance",
     **{f"{of} {role}": of for of in TARGETS if of != "service" for role in ("owner", "second")},
+    **{f"{of} partition": of for of in TARGETS},
 }
-"""Numbers by slot. A slot that is not live has `BLANK`."""
+"""Numbers by slot. A slot that is not live has `BLANK`, but keeps its `ready` and its partition."""
+
+
+def partition_of(name: str) -> int:
+    """Of a service's group, a host's rack, or a tenant."""
+    return xxhash.xxh3_64_intdigest(name.encode()) % PARTITIONS
+
+
+class Count(NamedTuple):
+    total: int
+    ready: int
+
+
+Census = Mapping[str | None, Count]
+"""A service's instances by version. None is for those that have no version of their own."""
 
 
 class Move(NamedTuple):
-    """One service's instances that a patch removed and added, in the order of its hosts."""
+    """One service's instances that a patch removed and added, in the order in which they were listed."""
 
     service: str
     left: list[int]
@@ -50,7 +65,7 @@ class ClosedEpoch(NamedTuple):
 
 
 class Touched(msgspec.Struct):
-    """What one patch did. Subjects are given by slot, and those that left still have their names."""
+    """What one patch did. Subjects are given by slot. Those that left still have their names and versions."""
 
     joined: dict[Subject, list[int]] = msgspec.field(default_factory=lambda: {of: [] for of in SUBJECTS})
     left: dict[Subject, list[int]] = msgspec.field(default_factory=lambda: {of: [] for of in SUBJECTS})
@@ -58,142 +73,192 @@ class Touched(msgspec.Struct):
     """Of the services that were there before and still are."""
     old_versions: dict[str, str] = {}
     """Of the services whose `version` changed."""
+    reversioned: dict[int, str | None] = {}
+    """The old version of each instance that stayed and has another."""
+    readiness: list[int] = []
+    """The instances that stayed, and became ready or ceased to be."""
+    old_census: dict[int, Census] = {}
+    """Of the services whose census changed."""
+    rollouts: list[int] = []
+    """The services whose `rollout` changed."""
+    host_readiness: list[str] = []
+    realiased: dict[tuple[Target, str], None] = {}
+    """Those whose aliases changed, or whose listed instances did. The patch need not name them."""
     targets: dict[tuple[Target, str], None] = {}
-    """Those that joined, left, or have other instances, services, rack or group."""
+    """Those that joined, left, or changed in a way that can bear on an action."""
     racks: dict[str, None] = {}
-    """Those that have more or fewer hosts."""
+    """Those that have more or fewer ready hosts."""
     regrouped: list[tuple[str, str]] = []
     """Pairs of groups. The second must now read series that have a past, which the first was reading."""
-    groups_changed: bool = False
+    new_groups: list[str] = []
+    dropped_groups: list[str] = []
+    """If there are any, the others have new numbers."""
     named: list[Naming] = []
     grew: bool = False
     """The catalog has more slots and series."""
     closed: ClosedEpoch | None = None
+    numbering: Numbering = Numbering()
+
+    @property
+    def groups_changed(self) -> bool:
+        return bool(self.new_groups or self.dropped_groups)
 
 
 class StoredTopology(msgspec.Struct, frozen=True):
+    """`Topology` says what each field holds."""
+
     catalog: Catalog
     retired: list[tuple[Subject, int]]
-    racks: list[str]
-    versions: list[str]
-    depends_on: dict[int, tuple[str, ...]]
-    groups: list[str]
-    columns: dict[str, bytes]
-    host_aliases: dict[str, tuple[str, ...]] = {}
-    service_aliases: dict[str, dict[str, str]] = {}
+    racks: list[str] = []
+    versions: list[str] = []
+    depends_on: dict[int, tuple[str, ...]] = {}
+    groups: list[str] = []
+    columns: dict[str, bytes] = {}
+    host_aliases: dict[str, dict[str, str]] = {}
+    service_aliases: dict[str | int, dict[str, str]] = {}
     gone: dict[int, tuple[str, ...]] = {}
     tenants_by_label: dict[str, bool] = {}
+    instance_versions: list[str | None] = []
+    listing: list[int] = []
+    unready_hosts: dict[str, bool] = {}
+    protected: dict[Target, dict[str, bool]] = {}
+    rollouts: dict[int, Rollout] = {}
+    templates: dict[int, dict[str, str]] = {}
+    version_by_label: dict[int, bool] = {}
+    former: list[Freed] = []
 
     @classmethod
     def of(cls, catalog: Catalog) -> "StoredTopology":
         """An empty inventory, in which whatever the catalog names is retired."""
         order: list[Subject] = ["instance", *TARGETS]
         retired = [(of, slot) for of in order for slot in np.flatnonzero(catalog.is_named(of)).tolist()]
-        return cls(catalog, retired, [], [], {}, [], {})
+        return cls(catalog, retired)
 
 
 class Topology(Mapping[str, Service]):
-    """As a mapping, it makes each `Service` when it is asked for."""
+    """As a mapping, it makes each `Service` when it is asked for.
+
+    Lists and dictionaries with whole numbers as keys go by slot. A dictionary leaves out empty values.
+    """
 
     def __init__(self, stored: StoredTopology) -> None:
         self.catalog, self.slots = stored.catalog, Slots(stored.catalog, stored.retired)
-        self._racks, self._versions = (
-            list(map(sys.intern, names)) for names in (stored.racks, stored.versions)
-        )
-        self._depends_on, self.groups = stored.depends_on, stored.groups
-        self._host_aliases, self._service_aliases = stored.host_aliases, stored.service_aliases
-        self.tenants_by_label = stored.tenants_by_label
-        self.gone = stored.gone
-        """By service: the hosts that it lists, but has stopped on."""
-        self._group_numbers = {group: number for number, group in enumerate(self.groups)}
+        self.former = FormerNames(stored.former)
+        self.racks = list(map(sys.intern, stored.racks))
+        self.versions = list(map(sys.intern, stored.versions))
+        self.instance_versions = [version and sys.intern(version) for version in stored.instance_versions]
+        self.depends_on, self.groups = stored.depends_on, stored.groups
+        self.aliases = Aliases(stored.host_aliases, stored.service_aliases)
+        self.tenants_by_label, self.unready_hosts = stored.tenants_by_label, stored.unready_hosts
+        self.protected = {of: stored.protected.get(of, {}) for of in TARGETS}
+        self.gone, self.rollouts, self.templates = stored.gone, stored.rollouts, stored.templates
+        self.version_by_label = stored.version_by_label
         self.columns = {
             name: np.frombuffer(stored.columns.get(name, b""), "<i4").astype(np.int64) for name in _COLUMNS
         }
-        self._fit_catalog()
+        # All that follows is derived.
+        self.group_numbers = {group: number for number, group in enumerate(self.groups)}
+        self.fit_catalog()
         self.targets: dict[Target, dict[str, int]] = {
             of: {self.catalog.names(of)[slot]: slot for slot in self.live(of).tolist()} for of in TARGETS
         }
         """Each target in the inventory, with its slot. The order means nothing."""
-        self.rack_sizes = defaultdict[str, int](int)
-        for rack in filter(None, self._racks):
-            self.rack_sizes[rack] += 1
+        self.ready_in_rack = Counter(
+            self.racks[slot] for host, slot in self.targets["host"].items() if host not in self.unready_hosts
+        )
+        ids = self.catalog.instance_ids
+        self.listed = {one: {ids[slot]: slot for slot in self.ranked(one)} for one in stored.listing}
+        """For each service that lists `instances`: their slots by id, in their order."""
+        self.censuses = {service: self._count(listed) for service, listed in self.listed.items()}
+        """Of the same services. Each is replaced when it changes."""
+
+    def _count(self, listed: dict[str, int]) -> Census:
+        versions = [self.instance_versions[slot] for slot in listed.values()]
+        are_ready = self.columns["ready"].take(list(listed.values())).tolist()
+        ready = Counter(version for version, is_ready in zip(versions, are_ready, strict=True) if is_ready)
+        return in_order({version: Count(n, ready[version]) for version, n in Counter(versions).items()})
 
     def store(self) -> StoredTopology:
-        retired = [(of, slot) for (of, _), slot in self.slots.retired.items()]
-        columns = {name: column.astype("<i4").tobytes() for name, column in self.columns.items()}
         return StoredTopology(
-            self.catalog,
-            retired,
-            self._racks,
-            self._versions,
-            self._depends_on,
-            self.groups,
-            columns,
-            self._host_aliases,
-            self._service_aliases,
-            self.gone,
-            self.tenants_by_label,
+            catalog=self.catalog,
+            retired=[(of, slot) for (of, _), slot in self.slots.retired.items()],
+            racks=self.racks,
+            versions=self.versions,
+            depends_on=self.depends_on,
+            groups=self.groups,
+            columns={name: column.astype("<i4").tobytes() for name, column in self.columns.items()},
+            host_aliases=self.aliases.of_hosts.held,
+            service_aliases=self.aliases.of_services.held,
+            gone=self.gone,
+            tenants_by_label=self.tenants_by_label,
+            instance_versions=self.instance_versions,
+            listing=list(self.listed),
+            unready_hosts=self.unready_hosts,
+            protected=self.protected,
+            rollouts=self.rollouts,
+            templates=self.templates,
+            version_by_label=self.version_by_label,
+            former=self.former.epochs,
         )
 
-    def _fit_catalog(self) -> None:
+    def fit_catalog(self) -> None:
         size = self.catalog.subjects
-        self._racks += [""] * (size("host") - len(self._racks))
-        self._versions += [""] * (size("service") - len(self._versions))
+        self.racks += [""] * (size("host") - len(self.racks))
+        self.versions += [""] * (size("service") - len(self.versions))
+        self.instance_versions += [None] * (size("instance") - len(self.instance_versions))
         for name, column in self.columns.items():
             self.columns[name] = np.pad(
                 column, (0, size(_COLUMNS[name]) - len(column)), constant_values=BLANK
             )
-        self._pack()
+        self.reindex()
 
-    def _pack(self) -> None:
+    def reindex(self) -> None:
         instances, services, size = self.live("instance"), self.live("service"), self.catalog.subjects
         self.instances = {
             of: Adjacency(instances, its[instances], size(of)) for of, its in self.catalog.instances.items()
         }
         """By service and by host."""
-        self._tenants_services = Adjacency(services, self.columns["tenant"][services], size("tenant"))
+        self.tenants_services = Adjacency(services, self.columns["tenant"][services], size("tenant"))
+        self.shares_host = np.zeros(size("instance"), np.bool_)
+        """By instance: whether its service has another on the same host."""
+        self.serving_hosts = np.bincount(self.survey(instances), minlength=size("service"))
+        """By service: how many hosts have a ready instance of it. The hosts themselves may not be ready."""
 
-    # Questions
+    def survey(self, instances: Numbers) -> Numbers:
+        """Sets `shares_host` for all instances of some services.
+
+        Returns each service once for each host where it has a ready instance.
+        """
+        owners = self.catalog.instances
+        places = owners["service"].take(instances) << 32 | owners["host"].take(instances)
+        order = places.argsort()
+        repeats = np.flatnonzero(np.diff(places[order]) == 0)
+        self.shares_host[instances] = False
+        self.shares_host[instances[order[repeats]]] = self.shares_host[instances[order[repeats + 1]]] = True
+        return distinct(places[self.columns["ready"].take(instances) == 1]) >> 32
+
+    # Targets
 
     def live(self, of: Subject) -> Numbers:
         column = {"instance": "rank", "service": "group"}.get(of) or f"{of} owner"
         return np.flatnonzero(self.columns[column] != BLANK)
 
     def rack_of(self, host: str) -> str:
-        return self._racks[self.targets["host"][host]]
+        return self.racks[self.targets["host"][host]]
 
     def version_of(self, service: str) -> str:
-        return self._versions[self.targets["service"][service]]
+        return self.versions[self.targets["service"][service]]
 
-    def host_aliases(self, host: str) -> tuple[str, ...] | None:
-        """None if there is no such host."""
-        return self._host_aliases.get(host, ()) if host in self.targets["host"] else None
+    def is_protected(self, of: Target, name: str) -> bool:
+        return name in self.protected[of]
 
-    def service_aliases(self, service: str) -> dict[str, str] | None:
-        return self._service_aliases.get(service, {}) if service in self else None
+    def partitions(self, of: Target) -> Numbers:
+        return self.columns[f"{of} partition"]
 
-    def instance(self, service: str, host: str) -> int | None:
-        slot, on = self.targets["service"].get(service), self.targets["host"].get(host)
-        if slot is None or on is None:
-            return None
-        running = self.instances["host"].of(on).tolist()
-        return next((one for one in running if self.catalog.instance_services[one] == slot), None)
-
-    def instances_of(self, of: Target, slot: int) -> Numbers:
-        if of != "tenant":
-            return self.instances[of].of(slot)
-        return np.concatenate(
-            [_NONE, *map(self.instances["service"].of, self._tenants_services.of(slot).tolist())]
-        )
-
-    def services_of(self, of: Target, target: str) -> Numbers:
-        """The slots of the services that an action on a target touches."""
-        slot = self.targets[of].get(target)
-        if slot is None or of == "service":
-            return _NONE if slot is None else np.array([slot])
-        if of == "tenant":
-            return self._tenants_services.of(slot)
-        return self.catalog.instances["service"].take(self.instances["host"].of(slot))
+    def partition(self, of: Target, name: str) -> int:
+        """Also of a target that has left, until its slot is freed."""
+        slot = self.targets[of].get(name)
+        return self.partitions(of).item(self.slots.retired[of, name] if slot is None else slot)
 
     def deciders(self, of: Target) -> tuple[Numbers, Numbers]:
         """By slot: the group that reasons about it, and the one that seconds it. They may be the same."""
@@ -202,261 +267,172 @@ class Topology(Mapping[str, Service]):
             (columns["group"],) * 2 if of == "service" else (columns[f"{of} owner"], columns[f"{of} second"])
         )
 
-    def __getitem__(self, name: str) -> Service:
-        slot, catalog, columns = self.targets["service"][name], self.catalog, self.columns
-        hosts = tuple(catalog.hosts[catalog.instance_hosts[instance]] for instance in self._ranked(slot))
-        group, tenant = (
-            self.groups[columns["group"].item(slot)],
-            catalog.tenants[columns["tenant"].item(slot)],
-        )
-        depends_on, aliases = self._depends_on.get(slot, ()), self._service_aliases.get(name, {})
-        version, gone = self._versions[slot], self.gone.get(slot, ())
-        return Service(name, group, tenant, hosts, version, depends_on, aliases, gone)
+    def services_of(self, of: Target, target: str) -> Numbers:
+        """The slots of the services that an action on a target touches, each once."""
+        slot = self.targets[of].get(target)
+        if slot is None or of == "service":
+            return _NONE if slot is None else np.array([slot])
+        if of == "tenant":
+            return self.tenants_services.of(slot)
+        return self._services_among(self.instances["host"].of(slot))
 
-    def _ranked(self, service: int) -> list[int]:
+    def services_served_by(self, host: str) -> Numbers:
+        """The slots of those that have a ready instance there."""
+        return self._services_among(self.ready_among(self.instances["host"].of(self.targets["host"][host])))
+
+    def _services_among(self, instances: Numbers) -> Numbers:
+        return distinct(self.catalog.instances["service"].take(instances))
+
+    # Instances
+
+    def lists_instances(self, service: int) -> bool:
+        return service in self.listed
+
+    def is_listed(self, instance: int) -> bool:
+        """Whether it has an id. If not, it is an entry of its service's `hosts`."""
+        return bool(self.catalog.instance_ids[instance])
+
+    def instance_version(self, instance: int) -> str | None:
+        return self.instance_versions[instance]
+
+    def is_ready(self, instance: int) -> bool:
+        """By its own account. Its host may not be."""
+        return self.columns["ready"].item(instance) == 1
+
+    def ready_among(self, instances: Numbers) -> Numbers:
+        ready: Numbers = instances[self.columns["ready"].take(instances) == 1]
+        return ready
+
+    def census(self, service: int) -> Census:
+        if (census := self.censuses.get(service)) is not None:
+            return census
+        total = self.instances["service"].counts.item(service)
+        return {None: Count(total, self.serving_hosts.item(service))} if total else {}
+
+    def instance(self, service: str, host: str | None, id_: str | None = None) -> int | None:
+        """The one that an event with these names is about. None if there is none, or if several could be."""
+        listed = self.listed.get(self.targets["service"].get(service, BLANK))
+        if id_ and listed is not None:
+            found = listed.get(id_)
+            return found if found is None or not host or self._host_of(found) == host else None
+        there = self._instances_at(service, host or "")
+        return there[0] if len(there) == 1 else None
+
+    def ids_at(self, service: str, host: str) -> list[str]:
+        """Of a service's listed instances on a host."""
+        return list(
+            filter(None, map(self.catalog.instance_ids.__getitem__, self._instances_at(service, host)))
+        )
+
+    def _instances_at(self, service: str, host: str) -> list[int]:
+        slot, on = self.targets["service"].get(service), self.targets["host"].get(host)
+        running = [] if slot is None or on is None else self.instances["host"].of(on).tolist()
+        return [one for one in running if self.catalog.instance_services[one] == slot]
+
+    def instances_of(self, of: Target, slot: int) -> Numbers:
+        if of != "tenant":
+            return self.instances[of].of(slot)
+        return np.concatenate(
+            [_NONE, *map(self.instances["service"].of, self.tenants_services.of(slot).tolist())]
+        )
+
+    def ranked(self, service: int) -> list[int]:
+        """Its instances, in the order in which they were given."""
         return sorted(self.instances["service"].of(service).tolist(), key=self.columns["rank"].item)
+
+    # Aliases. Each answer is None for a subject that is not in the inventory.
+
+    def host_aliases(self, host: str) -> tuple[str, ...] | None:
+        return tuple(self.aliases.of_hosts.held.get(host, ())) if host in self.targets["host"] else None
+
+    def service_aliases(self, service: str) -> dict[str, str] | None:
+        """Every name of its instances, their ids too, with the host."""
+        if service not in self:
+            return None
+        held, names = self.aliases.of_services.held, {}
+        for id_, slot in self.listed.get(self.targets["service"][service], {}).items():
+            names[id_] = self._host_of(slot)
+            names.update(held.get(slot, {}))
+        return names | held.get(service, {})
+
+    def instance_aliases(self, service: str) -> dict[str, str] | None:
+        """Every name of its listed instances, with the id."""
+        if service not in self:
+            return None
+        held, listed = self.aliases.of_services.held, self.listed.get(self.targets["service"][service], {})
+        return {alias: id_ for id_, slot in listed.items() for alias in (id_, *held.get(slot, ()))}
+
+    # The inventory, as it was given
+
+    def __getitem__(self, name: str) -> Service:
+        slot, columns = self.targets["service"][name], self.columns
+        listed = self.listed.get(slot)
+        instances = None if listed is None else tuple(map(self._instance, listed.values()))
+        return Service(
+            id=name,
+            group=self.groups[columns["group"].item(slot)],
+            tenant=self.catalog.tenants[columns["tenant"].item(slot)],
+            hosts=tuple(map(self._host_of, self.ranked(slot))) if instances is None else hosts_of(instances),
+            version=self.versions[slot],
+            depends_on=self.depends_on.get(slot, ()),
+            aliases=dict(self.aliases.of_services.held.get(name, {})),
+            gone=self.gone.get(slot, ()),
+            instances=instances,
+            protected=name in self.protected["service"],
+            rollout=self.rollouts.get(slot),
+            templates=self.templates.get(slot, {}),
+            version_by_label=slot in self.version_by_label,
+        )
+
+    def _instance(self, slot: int) -> Instance:
+        id_, aliases = self.catalog.instance_ids[slot], tuple(self.aliases.of_services.held.get(slot, ()))
+        return Instance(id_, self._host_of(slot), self.instance_versions[slot], self.is_ready(slot), aliases)
+
+    def _host_of(self, instance: int) -> str:
+        return self.catalog.hosts[self.catalog.instance_hosts[instance]]
 
     def __contains__(self, name: object) -> bool:
         return name in self.targets["service"]
 
     def __iter__(self) -> Iterator[str]:
-        return map(self.catalog.services.__getitem__, self.live("service").tolist())
+        return self._names("service")
 
     def __len__(self) -> int:
         return len(self.targets["service"])
 
+    def _names(self, of: Target) -> Iterator[str]:
+        return map(self.catalog.names(of).__getitem__, self.live(of).tolist())
+
     def inventory(self) -> Inventory:
-        names = map(self.catalog.hosts.__getitem__, self.live("host").tolist())
-        hosts = [Host(name, self.rack_of(name), self._host_aliases.get(name, ())) for name in names]
-        names = map(self.catalog.tenants.__getitem__, self.live("tenant").tolist())
-        tenants = [Tenant(name, name in self.tenants_by_label) for name in names]
+        hosts = [
+            Host(
+                name,
+                self.rack_of(name),
+                self.host_aliases(name) or (),
+                ready=name not in self.unready_hosts,
+                protected=name in self.protected["host"],
+            )
+            for name in self._names("host")
+        ]
+        tenants = [
+            Tenant(name, name in self.tenants_by_label, name in self.protected["tenant"])
+            for name in self._names("tenant")
+        ]
         return Inventory(hosts, tenants, list(self.values()))
 
-    # Changes
 
-    def check(self, patch: Patch) -> dict[Subject, int]:
-        """Refuses a patch that would leave a service on a host, or of a tenant, that is not there.
-
-        Returns how many slots it may need.
-        """
-        targets, wanted, gone = self.targets, dict.fromkeys(SUBJECTS, 0), patch.removed()
-        given = {of: {item.id for item in items} for of, items in patch.items().items()}
-        for of in TARGETS:
-            wanted[of] = sum(name not in targets[of] for name in given[of])
-
-        def require(service: Service, of: Target, name: str) -> None:
-            if name in gone[of] or (name not in targets[of] and name not in given[of]):
-                raise Refusal(
-                    "conflict", f"service {service.id!r}: its {of} {name!r} is not in the inventory"
-                )
-
-        for service in patch.services:
-            require(service, "tenant", service.tenant)
-            added = set(service.hosts)
-            if not gone["host"].keys().isdisjoint(added):
-                require(service, "host", min(added & gone["host"].keys()))
-            if service.id in self:
-                running = self.instances["service"].of(targets["service"][service.id]).tolist()
-                added.difference_update(
-                    self.catalog.hosts[self.catalog.instance_hosts[one]] for one in running
-                )
-            for host in sorted(added):
-                require(service, "host", host)
-            wanted["instance"] += len(added)
-        for of in TARGETS:
-            for name in gone[of] if of != "service" else ():
-                for user in map(self.catalog.services.__getitem__, self.services_of(of, name).tolist()):
-                    if user not in gone["service"] and user not in given["service"]:
-                        raise Refusal(
-                            "conflict", f"the {of} {name!r} cannot be removed: {user!r} still has it"
-                        )
-        return wanted
-
-    def close_epoch(self, freed: list[tuple[Subject, int]], touched: Touched) -> None:
-        span = self.catalog.epoch_start, self.catalog.version
-        touched.closed = ClosedEpoch(*span, self.slots.close_epoch(freed))
-        self._drop_idle_groups(touched)
-
-    def follow_growth(self) -> None:
-        self.slots.follow_growth()
-        self._fit_catalog()
-
-    def apply(self, patch: Patch, touched: Touched) -> None:
-        """It has been checked, and the catalog has room for it."""
-        groups_before, toggles = len(self.groups), _Toggles()
-        for service in patch.services:
-            self._number(service.group)
-        if not self.groups:
-            self._number(NO_GROUP)
-        for tenant in patch.tenants:
-            self._put("tenant", tenant.id, touched)
-        for host in patch.hosts:
-            self._set_rack(self._put("host", host.id, touched), host.rack, touched)
-        for service in patch.services:
-            self._put_service(service, touched, toggles)
-        for of, names in patch.removed().items():
-            for name in names:
-                if name in self.targets[of]:
-                    self._remove(of, name, touched, toggles)
-        self._toggle(toggles)
-        _set_sparse(self._host_aliases, {one.id: one.aliases for one in patch.hosts}, patch.remove.hosts)
-        given = {one.id: one.aliases for one in patch.services}
-        _set_sparse(self._service_aliases, given, patch.remove.services)
-        by_label = {one.id: one.by_label for one in patch.tenants}
-        _set_sparse(self.tenants_by_label, by_label, patch.remove.tenants)
-        if len(self.groups) > groups_before:
-            touched.groups_changed = True
-            if groups_before == 1:
-                self._choose_missing_seconds(touched)
-
-    def _put(self, of: Target, name: str, touched: Touched) -> int:
-        if (slot := self.targets[of].get(name)) is None:
-            slot = self.slots.take(of, name, touched.named)
-            self.targets[of][self.catalog.names(of)[slot]] = slot
-            touched.joined[of].append(slot)
-            touched.targets[of, name] = None
-            if of != "service":
-                self._choose_deciders(of, slot)
-        return slot
-
-    def _set_rack(self, host: int, rack: str, touched: Touched) -> None:
-        if (old := self._racks[host]) != rack:
-            self._racks[host] = sys.intern(rack)
-            touched.targets["host", self.catalog.hosts[host]] = None
-            for name, change in (old, -1), (rack, 1):
-                self.rack_sizes[name] += change
-                if not (name and self.rack_sizes[name]):
-                    del self.rack_sizes[name]
-                if name:
-                    touched.racks[name] = None
-
-    def _put_service(self, service: Service, touched: Touched, toggles: "_Toggles") -> None:
-        is_new, columns = service.id not in self, self.columns
-        slot, group = self._put("service", service.id, touched), self._group_numbers[service.group]
-        if not is_new and (old := columns["group"].item(slot)) != group:
-            touched.regrouped.append((self.groups[old], service.group))
-            touched.targets["service", service.id] = None
-        if not is_new and self._versions[slot] != service.version:
-            touched.old_versions[service.id] = self._versions[slot]
-        columns["group"][slot], self._versions[slot] = group, sys.intern(service.version)
-        self._depends_on.pop(slot, None)
-        if service.depends_on:
-            self._depends_on[slot] = service.depends_on
-        if self.gone.pop(slot, ()) != service.gone:
-            touched.targets["service", service.id] = None
-        if service.gone:
-            self.gone[slot] = service.gone
-        self._set_tenant(slot, self.targets["tenant"][service.tenant], touched, toggles)
-        move = self._set_hosts(slot, service.hosts, [] if is_new else self._ranked(slot), touched, toggles)
-        if not is_new and (move.left or move.joined):
-            touched.moves.append(move)
-
-    def _set_tenant(self, service: int, tenant: int, touched: Touched, toggles: "_Toggles") -> None:
-        if (old := self.columns["tenant"].item(service)) != tenant:
-            self.columns["tenant"][service] = tenant
-            for one in old, tenant:
-                if one != BLANK:
-                    toggles.tenant[one].add(service)
-                    touched.targets["tenant", self.catalog.tenants[one]] = None
-
-    def _set_hosts(
-        self, service: int, hosts: tuple[str, ...], old: list[int], touched: Touched, toggles: "_Toggles"
-    ) -> Move:
-        catalog, ranks = self.catalog, self.columns["rank"]
-        leaving, joined = {catalog.instance_hosts[instance]: instance for instance in old}, []
-        for rank, host in enumerate(map(self.targets["host"].__getitem__, hosts)):
-            if (instance := leaving.pop(host, None)) is None:
-                joined.append(instance := self.slots.take("instance", (service, host), touched.named))
-            ranks[instance] = rank
-        move = Move(catalog.services[service], list(leaving.values()), joined)
-        for instance in move.left:
-            ranks[instance] = BLANK
-            self.slots.retire("instance", instance)
-        for instance in *move.left, *joined:
-            host = catalog.instance_hosts[instance]
-            toggles.service[service].add(instance)
-            toggles.host[host].add(instance)
-            touched.targets["service", move.service] = touched.targets["host", catalog.hosts[host]] = None
-        touched.left["instance"] += move.left
-        touched.joined["instance"] += joined
-        return move
-
-    def _remove(self, of: Target, name: str, touched: Touched, toggles: "_Toggles") -> None:
-        slot = self.targets[of].pop(name)
-        if of == "service":
-            self._set_hosts(slot, (), self._ranked(slot), touched, toggles)
-            self._set_tenant(slot, BLANK, touched, toggles)
-            self._versions[slot] = ""
-            self._depends_on.pop(slot, None)
-            self.gone.pop(slot, None)
-        elif of == "host":
-            self._set_rack(slot, "", touched)
-        for column in self.deciders(of):
-            column[slot] = BLANK
-        self.slots.retire(of, slot)
-        touched.left[of].append(slot)
-        touched.targets[of, name] = None
-
-    def _toggle(self, toggles: "_Toggles") -> None:
-        tables = self.instances["service"], self.instances["host"], self._tenants_services
-        pairs = list(zip(tables, (toggles.service, toggles.host, toggles.tenant), strict=True))
-        if not all(table.has_room_for(len(changes)) for table, changes in pairs):
-            return self._pack()
-        for table, changes in pairs:
-            for key, items in changes.items():
-                table.toggle(key, items)
-        return None
-
-    # Groups
-
-    def _number(self, group: str) -> int:
-        if group not in self._group_numbers:
-            self._group_numbers[group] = len(self.groups)
-            self.groups.append(group)
-        return self._group_numbers[group]
-
-    def _choose_deciders(self, of: Target, slot: int) -> None:
-        """Any group may act on a host or a tenant. Each keeps its own, so no other change moves it."""
-        drawn, count = xxhash.xxh3_64_intdigest(self.catalog.names(of)[slot].encode()), len(self.groups)
-        owners, seconds = self.deciders(of)
-        owners[slot] = owner = drawn % count
-        seconds[slot] = (owner + 1 + (drawn >> 32) % max(count - 1, 1)) % count
-
-    def _choose_missing_seconds(self, touched: Touched) -> None:
-        """While there was one group, nobody could second it."""
-        for of in TARGETS:
-            owners, seconds = self.deciders(of)
-            for slot in (
-                np.flatnonzero((owners == seconds) & (owners != BLANK)).tolist() if of != "service" else ()
-            ):
-                seconds[slot] = 1 + slot % (len(self.groups) - 1)
-                touched.targets[of, self.catalog.names(of)[slot]] = None
-        touched.regrouped += [(self.groups[0], group) for group in self.groups[1:]]
-
-    def _drop_idle_groups(self, touched: Touched) -> None:
-        columns = [column for name, column in self.columns.items() if name not in ("tenant", "rank")]
-        numbers = np.concatenate(columns)
-        used = np.flatnonzero(np.bincount(numbers[numbers != BLANK]))
-        if 1 < len(used) < len(self.groups):
-            self.groups[:] = [self.groups[number] for number in used.tolist()]
-            self._group_numbers = {group: number for number, group in enumerate(self.groups)}
-            for column in columns:
-                column[column != BLANK] = np.searchsorted(used, column[column != BLANK])
-            touched.groups_changed = True
+def in_order(census: Census) -> Census:
+    """So that it reads the same whether it was kept up or counted after a restore."""
+    return dict(sorted(census.items(), key=lambda item: (item[0] is not None, item[0])))
 
 
-def _set_sparse(table: dict[str, Value], given: dict[str, Value], removed: list[str]) -> None:
-    """For what few subjects have. An empty value takes no room."""
-    for name in *given, *removed:
-        table.pop(name, None)
-    table.update({name: value for name, value in given.items() if value})
-
-
-class _Toggles:
-    """By key: the items that one patch adds to each adjacency, or removes from it."""
-
-    def __init__(self) -> None:
-        self.service, self.host, self.tenant = (defaultdict[int, set[int]](set) for _ in range(3))
+def distinct(numbers: Numbers) -> Numbers:
+    """As `np.unique`, with less overhead."""
+    ordered = np.sort(numbers)
+    is_first = np.ones(len(ordered), np.bool_)
+    is_first[1:] = ordered[1:] != ordered[:-1]
+    firsts: Numbers = ordered[is_first]
+    return firsts
 
 
 _NONE = np.zeros(0, np.int64)

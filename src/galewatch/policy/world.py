@@ -12,14 +12,25 @@ import zstandard
 from numpy.typing import NDArray
 
 from galewatch.errors import InvalidInput
-from galewatch.policy.catalog import STRAY, SUBJECTS, Catalog, Numbers
+from galewatch.policy.catalog import STRAY, SUBJECTS, Catalog, Names, Numbers
 from galewatch.policy.inventory import Inventory, Patch
-from galewatch.policy.schema import HoldDown, Policy, Premise, Subject, Target, share_of
+from galewatch.policy.patching import Patcher, close_epoch, slots_wanted
+from galewatch.policy.schema import HoldDown, Policy, Premise, Target, share_of
+from galewatch.policy.slots import Numbering
 from galewatch.policy.topology import StoredTopology, Topology, Touched
 
 SERIES_MAX = 30_000_000
 BRIEFS_PER_GROUP = 4
 """How many are kept for reuse: enough for a storm."""
+_SERIES_TABLES = (
+    "_signal_names",
+    "series_signal",
+    "_series_subject",
+    "series",
+    "present",
+    "is_deploy",
+    "_deploy_bounds",
+)
 
 
 class Need(NamedTuple):
@@ -59,7 +70,10 @@ class Edit(NamedTuple):
 
 
 class World:
-    def __init__(self, policy: Policy, topology: Topology, version: int = 0) -> None:
+    def __init__(
+        self, policy: Policy, topology: Topology, version: int = 0, old: "World | None" = None
+    ) -> None:
+        """The tables of series are taken over from an `old` world that has the same signals."""
         self.policy, self.topology, self.catalog = policy, topology, topology.catalog
         self.version = version
         """Counts the times that the policy or the whole inventory was replaced. A patch leaves it alone."""
@@ -81,7 +95,10 @@ class World:
             of: [name for name, s in policy.signals.items() if s.of == of] for of in SUBJECTS
         }
         self._briefs: dict[Need, Brief] = {}
-        self._index_series()
+        if old and list(old.policy.signals.items()) == list(policy.signals.items()):
+            self.__dict__.update({name: old.__dict__[name] for name in _SERIES_TABLES})
+        else:
+            self._index_series()
 
     @classmethod
     def empty(cls) -> "World":
@@ -96,7 +113,7 @@ class World:
         )
         patch = Patch(inventory.hosts, inventory.tenants, inventory.services)
         world.check(policy, patch)
-        world._apply(patch, [], world.topology.slots.lacking_for(inventory))
+        world._apply(patch, 0, Numbering(added=world.topology.slots.lacking_for(inventory)))
         return world
 
     def pack(self) -> bytes:
@@ -113,39 +130,57 @@ class World:
 
     # Edits. Each takes effect whole, or raises `InvalidInput` and changes nothing.
 
-    def check(self, policy: Policy, patch: Patch) -> tuple[list[tuple[Subject, int]], dict[Subject, int]]:
-        """Returns the slots that the patch would free, and how many it would add."""
-        freed, more = self.topology.slots.plan(self.topology.check(patch))
-        if (more or policy is not self.policy) and (
-            size := self.catalog.size_with(policy, more)
-        ) > SERIES_MAX:
-            raise InvalidInput(
-                f"the signals and subjects would make {size:,} series, and the limit is {SERIES_MAX:,}"
-            )
-        return freed, more
+    def vet(self, patch: Patch, policy: Policy | None = None) -> None:
+        """Refuses an edit that could be applied, but that this release does not want.
+
+        `apply` and `with_policy` do not ask, because an edit that another release accepted must stand.
+        """
+        self.topology.aliases.vet(patch)
+        policy = policy or self.policy
+        if self.catalog.size_with(policy, self.topology.slots.growth_max(patch)) > SERIES_MAX:
+            _, more = self.topology.slots.plan(slots_wanted(self.topology, patch))
+            if (size := self.catalog.size_with(policy, more)) > max(SERIES_MAX, self.catalog.size):
+                raise InvalidInput(
+                    f"the signals and subjects would make {size:,} series, and the limit is {SERIES_MAX:,}"
+                )
+
+    def check(self, policy: Policy, patch: Patch) -> None:
+        """Every refusal, for a policy that must not take effect unless its patch can."""
+        slots_wanted(self.topology, patch)
+        self.vet(patch, policy)
 
     def with_policy(self, policy: Policy) -> "World":
         """This world can still be read, but the next patch must go to the new one."""
-        self.check(policy, Patch())
         if self.catalog.size_with(policy, {}) > self.catalog.size:
             self.catalog.extend(policy, {})
         self.catalog.version += 1
-        return World(policy, self.topology, self.version)
+        return World(policy, self.topology, self.version, self)
 
-    def apply(self, patch: Patch) -> Touched:
-        return self._apply(patch, *self.check(self.policy, patch))
+    def apply(self, patch: Patch, time: float = 0, numbering: Numbering | None = None) -> Touched:
+        """`time` is log time. `numbering` is from `Touched`, wherever the same patch was applied before."""
+        wanted = slots_wanted(self.topology, patch)
+        if numbering is None:
+            freed, more = self.topology.slots.plan(wanted)
+            numbering = Numbering(tuple(freed), more)
+        return self._apply(patch, time, numbering)
 
-    def _apply(self, patch: Patch, freed: list[tuple[Subject, int]], more: dict[Subject, int]) -> Touched:
-        touched = Touched()
-        if freed:
-            self.topology.close_epoch(freed, touched)
-        if more:
-            self.catalog.extend(self.policy, more)
-            self.topology.follow_growth()
+    def _apply(self, patch: Patch, time: float, numbering: Numbering) -> Touched:
+        topology, touched = self.topology, Touched(grew=bool(numbering.added))
+        topology.former.expire(time)
+        if numbering.freed:
+            close_epoch(topology, list(numbering.freed), time, touched)
+        if numbering.added:
+            self.catalog.extend(self.policy, numbering.added)
+            topology.slots.follow_growth()
+            topology.fit_catalog()
             self._index_series()
-            touched.grew = True
-        self.topology.apply(patch, touched)
-        self.catalog.version += bool(touched.named or more)
+        topology.slots.dictate(numbering.named)
+        Patcher(topology, touched).apply(patch)
+        touched.numbering = msgspec.structs.replace(numbering, named=tuple(touched.named))
+        # Which instance an event is about depends on which are listed, so frames must say what they knew.
+        moved = touched.left["instance"] + touched.joined["instance"]
+        is_relisted = any(map(topology.is_listed, moved))
+        self.catalog.version += bool(touched.named or touched.grew or is_relisted)
         for of in SUBJECTS:
             for slots, is_present in (touched.left[of], False), (touched.joined[of], True):
                 for signal in self._signals_about[of] if slots else ():
@@ -218,16 +253,40 @@ class World:
         service = self.catalog.instance_services[subject] if declared.of == "instance" else subject
         return self.series[self.deploy_signal].item(service)
 
-    def series_named(self, signal: str, service: str | None, host: str | None, tenant: str | None) -> int:
+    def instance_of(self, series: int) -> int:
+        """The slot of the instance that a series is about."""
+        return self._series_subject.item(series)
+
+    def share_a_host(self, series: Numbers) -> NDArray[np.bool_]:
+        """For present series of instances: whether the service has another instance on the same host."""
+        return self.topology.shares_host.take(self._series_subject.take(series))
+
+    def series_named(
+        self,
+        signal: str,
+        service: str | None,
+        host: str | None,
+        tenant: str | None,
+        instance: str | None = None,
+    ) -> int:
         """The series of an event that may name more than its signal needs. Only for strays."""
         declared = self.policy.signals.get(signal)
         if declared is None:
             return STRAY
         if declared.of == "instance":
-            instance = self.topology.instance(service or "", host or "")
-            return STRAY if instance is None else self.series[signal].item(instance)
+            slot = self.topology.instance(service or "", host, instance)
+            return STRAY if slot is None else self.series[signal].item(slot)
         name = {"service": service, "host": host, "tenant": tenant}[declared.of]
         return next(iter(self.series_about(signal, declared.of, name or "")), STRAY)
+
+    def names_at(self, series: int, version: int, was_freed: bool) -> Names | None:
+        """What a series' subject was called at a version of the catalog, if that is still known."""
+        if (signal := self.signal_of(series)) is None:
+            return None
+        of, slot = self.policy.signals[signal].of, self._series_subject.item(series)
+        return (
+            self.topology.former.of(of, slot, version) if was_freed else self.catalog.subject_names(of, slot)
+        )
 
     # Needs
 
@@ -246,16 +305,15 @@ class World:
             return brief
         kind, target = need
         action = self.policy.actions.get(kind)
-        if action is None or (subject := self.targets[action.target].get(target)) is None:
+        if action is None or target not in self.targets[action.target]:
             return None
         premises = []
         for premise in action.when:
             about = self.series_about(self.policy.conditions[premise.condition].signal, action.target, target)
             premises.append((premise, about, share_of(premise.on_more_than, len(about)) + 1))
-        deciders = list(dict.fromkeys(self.groups[numbers.item(subject)] for numbers in self._deciders(kind)))
         if len(self._briefs) >= BRIEFS_PER_GROUP * len(self.groups):
             self._briefs.clear()
-        brief = self._briefs[need] = Brief(target_key(action.target, target), deciders, premises)
+        brief = self._briefs[need] = Brief(target_key(action.target, target), self.deciders(need), premises)
         return brief
 
     def key_of(self, need: Need) -> str:
@@ -291,14 +349,13 @@ class World:
 
     def deciders(self, need: Need) -> list[str]:
         """Its owner, and then the group that helps when time is short, if the policy wants one."""
-        brief = self.brief(need)
-        if brief is None:
-            raise KeyError(need)
-        return brief.deciders
-
-    def _deciders(self, kind: str) -> tuple[Numbers, ...]:
-        action = self.policy.actions[kind]
-        return self.topology.deciders(action.target)[: 1 + action.second_group]
+        action = self.policy.actions[need.kind]
+        owners, seconds = self.topology.deciders(action.target)
+        slot = self.targets[action.target][need.target]
+        owner, second = owners.item(slot), seconds.item(slot)
+        if action.second_group and second != owner:
+            return [self.groups[owner], self.groups[second]]
+        return [self.groups[owner]]
 
     def reading_rules(self) -> list[tuple[str, Target, int]]:
         """Each signal, a kind of target whose deciders read it, and which of them."""

@@ -183,7 +183,9 @@ class Holdings:
         world, rule = self._world, self._budgets[name]
         of = world.policy.actions[rule.action].target
         topology = world.topology
-        size = topology.rack_sizes[topology.rack_of(target)] if rule.per == "rack" else len(world.targets[of])
+        size = (
+            topology.ready_in_rack[topology.rack_of(target)] if rule.per == "rack" else len(world.targets[of])
+        )
         own = Pool("budget", name, with_shadows) in self._shares.get(target_key(of, target), _NO_SHARE).pools
         used = self._used[name, with_shadows, self.scope(rule, target)]
         return used - own, max(rule.at_least, share_of(rule.share, size))

@@ -1,0 +1,73 @@
+"""The other names that telemetry gives hosts and instances.
+
+Invariant: an alias has one owner, among hosts or among services and their instances. Whoever claims it last
+takes it from the last owner. Whether a patch may do that is decided before, by `Aliases.vet`.
+"""
+
+from collections.abc import Callable, Collection, Iterable, Mapping
+from typing import Generic, TypeVar
+
+from galewatch.errors import Refusal
+from galewatch.policy.inventory import Patch
+from galewatch.policy.schema import Target
+
+Owner = TypeVar("Owner", str, str | int)
+
+
+class Owners(Generic[Owner]):
+    """One namespace of aliases. Each alias carries a note, such as the host that it stands on."""
+
+    def __init__(self, held: dict[Owner, dict[str, str]]) -> None:
+        self.held: dict[Owner, dict[str, str]] = held
+        """Only owners that have an alias."""
+        self.owner_of: dict[str, Owner] = {alias: owner for owner, its in held.items() for alias in its}
+
+    def give(self, owner: Owner, aliases: Mapping[str, str]) -> list[Owner]:
+        """Replaces its aliases. Returns the owners whose aliases have changed."""
+        if list(self.held.get(owner, {}).items()) == list(aliases.items()):
+            return []
+        for alias in self.held.pop(owner, ()):
+            del self.owner_of[alias]
+        changed = [owner]
+        for alias in aliases:
+            if (loser := self.owner_of.get(alias)) is not None:
+                del self.held[loser][alias]
+                if not self.held[loser]:
+                    del self.held[loser]
+                changed.append(loser)
+            self.owner_of[alias] = owner
+        if aliases:
+            self.held[owner] = dict(aliases)
+        return changed
+
+
+class Aliases:
+    def __init__(self, of_hosts: dict[str, dict[str, str]], of_services: dict[str | int, dict[str, str]]):
+        self.of_hosts = Owners[str](of_hosts)
+        self.of_services = Owners[str | int](of_services)
+        """An owner is a service's id, or the slot of a listed instance."""
+
+    def vet(self, patch: Patch) -> None:
+        """Refuses to take an alias from a host or a service that the patch does not mention."""
+        hosts = {host.id: host.aliases for host in patch.hosts}
+        _refuse_doubles("host", hosts, self.of_hosts.owner_of.get, patch.remove.hosts)
+        services = {service.id: service.aliases for service in patch.services}
+        _refuse_doubles("service", services, self.of_services.owner_of.get, patch.remove.services)
+
+
+def _refuse_doubles(
+    of: Target,
+    claims: Mapping[str, Collection[str]],
+    owner_of: Callable[[str], str | int | None],
+    removed: Iterable[str],
+) -> None:
+    claimed, replaced = dict[str, str](), {*claims, *removed}
+    for name, aliases in claims.items():
+        for alias in aliases:
+            rival: str | int | None = claimed.setdefault(alias, name)
+            if rival == name and (rival := owner_of(alias)) in replaced:
+                continue
+            if isinstance(rival, str):
+                raise Refusal(
+                    "conflict", f"the alias {alias!r} would belong to both the {of}s {rival!r} and {name!r}"
+                )
