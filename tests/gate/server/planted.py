@@ -17,7 +17,6 @@ def plant_in_gate(name):
     import msgspec
 
     from galewatch.errors import Unavailable
-    from galewatch.gate import records
     from galewatch.gate.gate import Gate
     from galewatch.gate.history import rows
     from galewatch.gate.server import fold, suspects
@@ -27,7 +26,10 @@ def plant_in_gate(name):
     fold.SEAL_EVERY_S, rows.CHUNK_ROWS, suspects.CPU_S_MAX = 1.0, 4, 1.0
     fold.PERIODS_APART_MAX = 1
     upgraded = (HERE / f"upgraded-{name}").exists()
-    records.RULES += upgraded
+    if upgraded:
+        from galewatch.lab.simulation import later_release
+
+        later_release.install(True)
     apply, write, read = Gate.apply, Folder.write, LogClient.entries
 
     def read_as_planted(entry):

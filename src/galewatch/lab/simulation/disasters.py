@@ -52,13 +52,14 @@ class Disasters:
 
     # Lost history
 
-    async def _recover_from_backups(self) -> None:
+    async def recover_from_backups(self, once_halted: Callable[[], None] = lambda: None) -> None:
         stage = self._stage
         hosts = self._rng.sample(stage.log_hosts, self._rng.choice([1, 1, 2, 5]))
         committed = max(host.member.store.commit_index for host in hosts if host.member)
         self._timeline.mark("disaster: recovered from backups", " ".join(map(str, hosts)))
         backups = await self._back_up_and_go_on(hosts)
         self._halt()
+        once_halted()
         for host in stage.hosts:
             host.wipe()
         # A segment that is sealed during the copy may be missed, with all that follows it.
@@ -266,7 +267,7 @@ class Disasters:
             if reporter(entry) is None:
                 await self._stay_stopped_and_resume()
 
-    ALL = _recover_from_backups, _restore_in_place, _lose_a_majority, _fail_on_an_entry
+    ALL = recover_from_backups, _restore_in_place, _lose_a_majority, _fail_on_an_entry
 
 
 def _load_log(host: Host, data: Path) -> None:

@@ -14,15 +14,56 @@ import msgspec
 
 from galewatch.evidence.samples import Samples
 from galewatch.gate.gate import Gate
+from galewatch.gate.history.rows import History
 from galewatch.gate.output import Output
-from galewatch.gate.records import Report, unpack_record
+from galewatch.gate.records import RULES, Report, unpack_record
+from galewatch.gate.reopen import MarkedRows, Reopening
 from galewatch.gate.server.fold import Fold, Pass
+from galewatch.lab.simulation import later_release
 from galewatch.lab.simulation.process import current
 from galewatch.lab.simulation.timeline import Broken, Timeline
 from galewatch.log.attestations import Attested
 from galewatch.log.entries import Entry
 
 _SAMPLED_SHARE = 0.05
+
+
+class Era(NamedTuple):
+    """The part of a log that one release folded."""
+
+    is_later: bool
+    start: bytes | None
+    entries: list[Entry]
+    attested: Attested
+
+    def gate(self, saved: bytes | None = None) -> Gate:
+        gate = Gate(saved or self.start)
+        gate.decides_after = self.attested.taken_over_at * self.is_later
+        return gate
+
+    def fold(self, gate: Gate, entry: Entry) -> Output:
+        return gate.set_aside(entry) if entry.index in self.attested.set_aside else gate.apply([entry])
+
+
+def eras(entries: list[Entry]) -> Iterator[Era]:
+    """Each comes with its release installed. A later one starts from the marks alone, with no seal."""
+    attested, marked, taken_over = Attested(), MarkedRows(), Attested()
+    for entry in entries[1:]:
+        if not attested.taken_over_at:
+            taken_over.confirmed, taken_over.digest = attested.confirmed, attested.digest
+        attested.apply(entry)
+    is_later = attested.rules > RULES
+    if not attested.taken_over_at:
+        with later_release.installed(is_later):
+            yield Era(is_later, None, entries[1:], attested)
+        return
+    before, after = entries[1 : taken_over.confirmed + 1], entries[taken_over.confirmed + 1 :]
+    yield Era(False, None, before, attested)
+    with later_release.installed():
+        marked.read(entries)
+        reopening = Reopening(History(), None, marked.between("", taken_over.digest), taken_over.digest)
+        reopening.refold(before, attested.set_aside)
+        yield Era(True, reopening.finish().checkpoint(), after, attested)
 
 
 class _Sample(NamedTuple):
@@ -35,7 +76,8 @@ class _Sample(NamedTuple):
 class GateAudit:
     def __init__(self, timeline: Timeline) -> None:
         self._timeline = timeline
-        self._samples: dict[int, list[_Sample]] = {}
+        self._samples: dict[tuple[bool, int], list[_Sample]] = {}
+        """By whether the gate was of the later release, and its index."""
 
     def forget(self) -> None:
         """For when the log has been restored, and its indexes are used again."""
@@ -50,43 +92,47 @@ class GateAudit:
             if (output.decisions or self._timeline.chance(_SAMPLED_SHARE)) and not host.outsider:
                 index = fold.gate.clock.index
                 sample = _Sample(host.name, _up_to(index, fold.attested.set_aside), fold.gate.checkpoint())
-                self._samples.setdefault(index, []).append(sample)
+                self._samples.setdefault((current().is_later, index), []).append(sample)
             return output
 
         with mock.patch.object(Fold, "apply", sampled):
             yield
 
-    def check(self, entries: list[Entry], set_aside: list[int]) -> None:
+    def check(self, era: Era) -> None:
         """Folds the log again, in other chunks and through checkpoints."""
-        gate, rng = Gate(), self._timeline.rng
-        for index in [*sorted(self._samples), entries[-1].index]:
+        gate, rng, set_aside = era.gate(), self._timeline.rng, era.attested.set_aside
+        first, last = era.entries[0].index, era.entries[-1].index
+        sampled = [index for is_later, index in self._samples if is_later == era.is_later and index <= last]
+        for index in [*sorted(sampled), last]:
             before, captured = gate.checkpoint(), gate.capture()
             while (done := gate.clock.index) < index:
                 stop = min(index, done + rng.choice([1, 1000]), *(i - 1 for i in set_aside if i > done))
                 if stop == done:
-                    gate.set_aside(entries[done + 1])
+                    gate.set_aside(era.entries[done + 1 - first])
                 else:
-                    gate.apply(entries[done + 1 : stop + 1])
+                    gate.apply(era.entries[done + 1 - first : stop + 1 - first])
             if b"".join(captured) != before:
                 raise Broken(f"a capture changed: it shows what came after it, by entry {index}")
             true = gate.checkpoint()
-            for sample in self._samples.get(index, ()):
+            for sample in self._samples.get((era.is_later, index), ()):
                 self._timeline.marks["gate: states were compared"] += 1
                 if sample.set_aside == _up_to(index, set_aside) and sample.checkpoint != true:
                     where = first_difference(sample.checkpoint, true)
                     raise Broken(f"gates differ: {sample.host}'s at entry {index} and the log's, in {where}")
             if self._timeline.chance(_SAMPLED_SHARE):
-                gate = Gate(true)
+                gate = era.gate(true)
 
 
 def first_difference(one: bytes, other: bytes) -> str:
     """Where two checkpoints differ."""
 
     def within(ours: object, theirs: object, path: str) -> str:
-        if isinstance(ours, dict) and isinstance(theirs, dict) and list(ours) == list(theirs):
-            for key in ours:
-                if msgspec.msgpack.encode(ours[key]) != msgspec.msgpack.encode(theirs[key]):
-                    return within(ours[key], theirs[key], f"{path}/{key}")
+        if isinstance(ours, dict) and isinstance(theirs, dict):
+            # The digest differs whenever anything else has. And equal values may have other types or orders.
+            keys = [key for key in ours | theirs if key != "digest"]
+            unequal = [key for key in keys if ours.get(key) != theirs.get(key)]
+            for key in unequal or [key for key in keys if repr(ours.get(key)) != repr(theirs.get(key))]:
+                return within(ours.get(key), theirs.get(key), f"{path}/{key}")
         return f"{path}: {ours!r:.300} and {theirs!r:.300}"
 
     return within(msgspec.msgpack.decode(one), msgspec.msgpack.decode(other), "")
@@ -99,11 +145,11 @@ def entries_set_aside(entries: list[Entry]) -> list[int]:
     return attested.set_aside
 
 
-def check_voters(entries: list[Entry], set_aside: list[int]) -> None:
-    gate, at = Gate(), {entry.first: entry for entry in entries if entry.count}
-    for entry in entries[1:]:
+def check_voters(era: Era) -> None:
+    gate, at = era.gate(), {entry.first: entry for entry in era.entries if entry.count}
+    for entry in era.entries:
         placed = {name: set(worker.groups) for name, worker in gate.memory.roster.workers.items()}
-        output = gate.set_aside(entry) if entry.index in set_aside else gate.apply([entry])
+        output = era.fold(gate, entry)
         for decision, *_ in output.decisions:
             for voter in decision.supporters:
                 report = unpack_record(at[voter.position].payload)

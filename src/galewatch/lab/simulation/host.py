@@ -42,6 +42,8 @@ class Host:
         self.stays_down = False
         self.outsider = False
         """It is a twin, or was left out of a recovery. What it does is no part of the cluster's history."""
+        self.is_later = False
+        """It has `later_release.py` installed, which each process runs from its next start."""
         self._stopping = False
         self.hurt = True
         """Its disk may lack something that it acknowledged, or has yet to be filled."""

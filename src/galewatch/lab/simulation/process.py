@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import TYPE_CHECKING, Any, TypeVar, cast
 
+from galewatch.lab.simulation import later_release
 from galewatch.lab.simulation.disk import Interrupted, SyncFailed
 from galewatch.lab.simulation.streams import Listener, connect
 from galewatch.lab.simulation.timeline import Broken
@@ -56,7 +57,7 @@ class Process:
     def __init__(self, host: "Host", role: str) -> None:
         self.host, self.role, self.timeline = host, role, host.timeline
         self.loop = cast(asyncio.AbstractEventLoop, self)
-        self.alive = True
+        self.alive, self.is_later = True, host.is_later
         self.resources: dict[Callable[[], object], None] = {}
         """What closes each thing that the kernel would close at its death."""
         self.globals: dict[str, Any] = {}
@@ -117,6 +118,7 @@ class Process:
     def _turn(self) -> None:
         ready, timeline = self._ready, self.timeline
         asyncio.events._set_running_loop(self.loop)
+        later_release.install(self.is_later)
         self._turning = True
         for _ in range(_CALLBACKS_AT_ONCE_MAX):
             if not ready or not self.alive or timeline.now < self._paused_until:

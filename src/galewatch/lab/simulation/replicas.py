@@ -10,8 +10,8 @@ from collections.abc import Iterator
 from unittest import mock
 
 from galewatch.evidence import premises
-from galewatch.gate.gate import Gate
 from galewatch.gate.records import Report, unpack_record
+from galewatch.lab.simulation.gates import Era
 from galewatch.lab.simulation.process import current
 from galewatch.lab.simulation.timeline import Broken, Timeline
 from galewatch.log.entries import Entry, Kind
@@ -53,14 +53,14 @@ class ReplicaAudit:
         with mock.patch.object(Stances, "report", sampled):
             yield
 
-    def check(self, entries: list[Entry], set_aside: list[int]) -> None:
-        standing, gate = _standing_proposals(entries), Gate()
-        for entry in entries[1:]:
-            gate.set_aside(entry) if entry.index in set_aside else gate.apply([entry])
+    def check(self, era: Era) -> None:
+        standing, gate, set_aside = _standing_proposals(era.entries), era.gate(), era.attested.set_aside
+        for entry in era.entries:
+            era.fold(gate, entry)
             if entry.last not in self._samples and not standing.get(entry.last):
                 continue
             beliefs = Beliefs(gate.world, 0)
-            beliefs.seen = gate.partition.seen
+            beliefs.seen = gate.seen
             for worker, need, claims in self._samples.pop(entry.last, ()):
                 self._timeline.marks["replicas: beliefs were compared"] += 1
                 if claims != (true := _claims(beliefs, need)):

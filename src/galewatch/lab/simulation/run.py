@@ -16,10 +16,12 @@ from galewatch.lab.simulation.disasters import Disasters
 from galewatch.lab.simulation.disk_drills import fill_all, wipe_each_in_turn
 from galewatch.lab.simulation.log_stage import LogStage
 from galewatch.lab.simulation.nemesis import RECOVERY_S, Nemesis
+from galewatch.lab.simulation.restores import restore_at_random
 from galewatch.lab.simulation.sandbox import narrating
 from galewatch.lab.simulation.stage import PROGRESS_S, Stage
 from galewatch.lab.simulation.system_stage import SystemStage, system_stage
 from galewatch.lab.simulation.timeline import Broken, Timeline
+from galewatch.lab.simulation.upgrades import Upgrades
 from galewatch.log import ranges
 
 _LAST_STORM_S = 5.0
@@ -30,6 +32,8 @@ class Scope(enum.StrEnum):
     SYSTEM = "system"
     CHANGES = "changes"
     DISASTERS = "disasters"
+    UPGRADES = "upgrades"
+    RESTORES = "restores"
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -44,6 +48,8 @@ class Outcome(msgspec.Struct, frozen=True):
 
 def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None) -> Outcome:
     timeline, failure = Timeline(f"{scope} {seed}", trace), None
+    if scope is Scope.RESTORES:
+        return _restore(timeline, seed)
     with contextlib.ExitStack() as stack:
         gc.disable()  # When a collection comes depends on earlier runs, and finalizers would notice.
         stack.callback(gc.enable)
@@ -58,9 +64,7 @@ def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None
             timeline.run(lambda: bool(story) and story[0].done())
             story[0].result()
         except Exception as error:
-            timeline.note(traceback.format_exc())
-            place = traceback.extract_tb(error.__traceback__)[-1]
-            failure = str(error) if isinstance(error, Broken) else f"a crash in {place.name}: {error!r}"
+            failure = _describe(timeline, error)
         ending = stage.audit.entries, next(timeline.serials), timeline.now
         outcome = Outcome(
             seed,
@@ -75,6 +79,22 @@ def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None
     return outcome
 
 
+def _restore(timeline: Timeline, seed: int) -> Outcome:
+    entries, failure = [], None
+    try:
+        entries = restore_at_random(timeline)
+    except Exception as error:
+        failure = _describe(timeline, error)
+    fingerprint = xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(entries))
+    return Outcome(seed, failure, timeline.now, len(entries), fingerprint, dict(+timeline.marks))
+
+
+def _describe(timeline: Timeline, error: Exception) -> str:
+    timeline.note(traceback.format_exc())
+    place = traceback.extract_tb(error.__traceback__)[-1]
+    return str(error) if isinstance(error, Broken) else f"a crash in {place.name}: {error!r}"
+
+
 async def _tell(stage: Stage, scope: Scope) -> None:
     timeline, nemesis = stage.timeline, Nemesis(stage)
     for machine in stage.configured:
@@ -87,6 +107,10 @@ async def _tell(stage: Stage, scope: Scope) -> None:
         else:
             await Disasters(stage, nemesis).suffer_one()
         stage.storm_s = _LAST_STORM_S
+    elif scope is Scope.UPGRADES:
+        assert isinstance(stage, SystemStage)
+        await Upgrades(stage, nemesis).make_one()
+        stage.storm_s = 2 * _LAST_STORM_S
     elif timeline.chance(0.9):
         await nemesis.await_recovery()
         if timeline.chance(0.1):

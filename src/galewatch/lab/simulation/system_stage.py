@@ -24,9 +24,10 @@ from galewatch.lab.check import record
 from galewatch.lab.check.judge import judge
 from galewatch.lab.check.promises import Check
 from galewatch.lab.fleet.target import MockTarget, Quirk
+from galewatch.lab.simulation import later_release
 from galewatch.lab.simulation.calls import check_calls
 from galewatch.lab.simulation.clients import CANARY, INVENTORY, Clients
-from galewatch.lab.simulation.gates import GateAudit, check_voters, entries_set_aside
+from galewatch.lab.simulation.gates import GateAudit, check_voters, entries_set_aside, eras
 from galewatch.lab.simulation.host import Host
 from galewatch.lab.simulation.process import Process
 from galewatch.lab.simulation.replicas import ReplicaAudit
@@ -82,6 +83,7 @@ def system_stage(timeline: Timeline) -> Iterator["SystemStage"]:
         stack.enter_context(
             mock.patch("galewatch.evidence.passes.THREAD_EVENTS_MIN", rng.choice([0, 20, 10**6]))
         )
+        stack.callback(later_release.install, False)
         yield stage
 
 
@@ -105,6 +107,8 @@ class SystemStage(Stage):
         )
         self.folder, self._record = folder, folder / "record"
         self._restores = 0
+        self.is_upgraded = False
+        """Machines that are added from then on run the later release."""
         for _ in range(rng.choice([0, 0, 0, 0, 1, ZONES])):
             self.configured.append(self.new_machine(len(self.configured) % ZONES, holds_log=False))
         median_s, error = timeline.between(0.05, 1), rng.choice([0, 0, 0.05, 0.2])
@@ -124,7 +128,7 @@ class SystemStage(Stage):
         return Site(self.folder, cluster, machine, self.data(host), host.instance)
 
     def equip(self, host: Host, machine: Machine) -> None:
-        host.checkpoints, host.cluster = self.data(host), self.cluster
+        host.checkpoints, host.cluster, host.is_later = self.data(host), self.cluster, self.is_upgraded
 
         def serve(process: Process) -> None:
             if process.role == "machine":
@@ -226,14 +230,16 @@ class SystemStage(Stage):
             outages.append(record.Fault("clock", EPOCH, whole_at, [], clocks=jumps))
         entries = self.audit.entries
         set_aside = entries_set_aside(entries)
-        check_voters(entries, set_aside)
         if self._restores:  # The checker judges only one history, from its start.
             check_calls(targets.all(record.Execute))
         else:
             seen = [*targets.seen, *clients.recorder.seen, *outages]
             self._judge(record.Record(targets.run, seen, pages), bool(set_aside))
-        self.gates.check(entries, set_aside)
-        self.replicas.check(entries, set_aside)
+        for era in eras(entries):
+            check_voters(era)
+            self.gates.check(era)
+            self.replicas.check(era)
+            self.timeline.marks["upgrade: a later release took over"] += era.start is not None
         self._count_records()
 
     def _judge(self, seen: record.Record, set_aside: bool) -> None:

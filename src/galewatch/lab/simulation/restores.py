@@ -1,0 +1,189 @@
+"""One cluster's life under a random policy, and gates that are restored or reopened at random entries of it.
+
+- A gate that is restored is the same gate: it saves the same bytes, and goes on to the same rows and state.
+- The rows in the marks lose nothing: from any earlier checkpoint, they lead to the same lasting state.
+"""
+
+from collections.abc import Sequence
+from functools import partial
+from itertools import groupby
+from random import Random
+from typing import Any, NamedTuple
+
+import msgspec
+
+from galewatch.cluster.config import ReasonerSettings
+from galewatch.evidence.event import Event
+from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.retraction import Retraction
+from galewatch.gate import checkpoint, records
+from galewatch.gate.gate import Gate
+from galewatch.gate.history.rows import History
+from galewatch.gate.lasting import Rows
+from galewatch.gate.reopen import Reopening
+from galewatch.lab.check.fleet import Fleet
+from galewatch.lab.fleet.random_events import random_events
+from galewatch.lab.fleet.random_policy import edited, random_inventory, random_patch, random_policy
+from galewatch.lab.replay.rehearsal import NAME, Rehearsal
+from galewatch.lab.simulation import later_release
+from galewatch.lab.simulation.gates import first_difference
+from galewatch.lab.simulation.timeline import EPOCH, Broken, Timeline
+from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.policy.inventory import parse_inventory
+from galewatch.policy.parse import parse_policy
+
+LIFE_S = 240
+RESTORES = 250
+REOPENINGS = 5
+_encode = msgspec.json.encode
+
+
+class _Life(Rehearsal):
+    """Keeps its log. People give orders and edit, and some actions go wrong."""
+
+    def __init__(self, rng: Random) -> None:
+        self._rng, self._policy, self._whole = rng, random_policy(rng), random_inventory(rng)
+        self._fleet = Fleet(self._whole)
+        self.entries: list[Entry] = []
+        reasoner = ReasonerSettings(error=rng.choice([0, 0.05, 0.4]), seed=rng.getrandbits(32))
+        policy, inventory = parse_policy(_encode(self._policy)), parse_inventory(_encode(self._whole))
+        super().__init__(policy, inventory, EPOCH, reasoner)
+        self.founded, self.entries = self._gate.checkpoint(), []
+
+    def live(self) -> None:
+        rng = self._rng
+        arrivals = random_events(rng, self._policy, self._whole, (EPOCH, EPOCH + LIFE_S))
+        for tenth, batch in groupby(arrivals, lambda arrival: int(10 * arrival.time) + 1):
+            self.run_until(tenth / 10)
+            self.send([Event(**msgspec.structs.asdict(arrival.event)) for arrival in batch])
+            for meddle, share in (self._give_order, 0.02), (self._patch, 0.02), (self._edit_policy, 0.001):
+                if rng.random() < share:
+                    meddle()
+
+    def _append(
+        self, kind: Kind, payload: bytes, count: int, batches: list[Batch], skipped: list[int]
+    ) -> None:
+        super()._append(kind, payload, count, batches, skipped)
+        self.entries.append(self._unapplied[-1])
+
+    def _record(self, record: records.Record) -> None:
+        if isinstance(record, records.Result):
+            outcome = self._rng.choice(["done"] * 10 + ["failed", "refused", "unknown", "void", "overruled"])
+            record = msgspec.structs.replace(record, outcome=outcome)
+        super()._record(record)
+
+    def _give_order(self) -> None:
+        if not self.decisions:
+            return
+        pick, decision = self._rng.choice, self._rng.choice(self.decisions[-5:])
+        kind, target, action = decision.kind, decision.subject, pick([*self.actions, "none"][-5:])
+        of, seldom = self._policy.actions[kind].target, self._rng.random() < 0.3
+        request = records.Request(pick([kind, self._policy.undo_of(kind) or kind]), target, self.position)
+        orders: list[records.AnyOrder] = [
+            records.Stop(seldom),
+            records.Hold(of, target, seldom, pick([None, kind])),
+            records.SetMode(kind, pick(["live", "live", "approve", "shadow"]), pick([5.0, 60.0])),
+            records.Approve(action, not seldom),
+            records.Resolve(action, pick(["done", "failed"])),
+            request,
+        ]
+        order = msgspec.structs.replace(pick(orders), key=str(self.position), author="ada")
+        self._after(0, partial(self._record, order))
+        if self._rng.random() < 0.1:
+            self._retract()
+
+    def _retract(self) -> None:
+        world = self._gate.world
+        signal, declared = self._rng.choice(list(world.policy.signals.items()))
+        of = "service" if declared.of == "instance" else declared.of
+        if declared.role != "deploy" and world.targets[of]:
+            span = Retraction([], max(1, self.position - 300), self.position, self.time)
+            self._record(records.Retract(signal, {of: self._rng.choice(sorted(world.targets[of]))}, span))
+            for name in self._gate.memory.roster.workers:
+                self._record(records.Join(name, NAME))
+
+    def _patch(self) -> None:
+        patch = random_patch(self._rng, self._fleet.inventory(), self._whole)
+        packed: Any = patch  # The checker's type, which has the same fields.
+        self._edit(records.Change(records.pack_patch(packed), key=str(self.position)))
+        if self._fleet.fits(patch):
+            self._fleet.apply(patch)
+
+    def _edit_policy(self) -> None:
+        self._policy = edited(self._rng, self._policy)
+        self._edit(records.Configure(self._gate.world.version, NAME, parse_policy(_encode(self._policy))))
+
+    def _edit(self, record: records.Record) -> None:
+        self._record(record)
+        self._apply()
+        self._series = SeriesIndex(self._gate.world.catalog, self._gate.world.policy.signals)
+
+
+class _Moment(NamedTuple):
+    """The gate that was never restored, after some entry."""
+
+    saved: bytes
+    history: History
+    steps: int
+
+
+def restore_at_random(timeline: Timeline) -> list[Entry]:
+    """Raises `Broken`. Returns the log."""
+    rng, life = timeline.rng, _Life(timeline.rng)
+    life.live()
+    entries, timeline.now = life.entries, float(LIFE_S)
+    starts = rng.sample(range(1, len(entries)), min(RESTORES, len(entries) - 1))
+    spans = [(start, min(len(entries), start + int(timeline.between(1, 300)))) for start in starts]
+    moments, rows = _fold_once(life.founded, entries, {at for span in spans for at in span})
+    for start, stop in spans:
+        _check_restore(moments[start].saved, entries[start:stop], moments[stop].saved)
+        timeline.marks["gate: a restore matched"] += 1
+    for _ in range(REOPENINGS):
+        start, stop = sorted(rng.sample(sorted(moments), 2))
+        steps = rows[moments[start].steps : moments[stop].steps]
+        _check_reopening(moments[start], steps, entries[start:stop], moments[stop])
+        timeline.marks["gate: a reopening matched"] += 1
+    for decision in life.decisions:
+        timeline.marks[f"decision: {decision.outcome}"] += 1
+    return entries
+
+
+def _fold_once(
+    founded: bytes, entries: list[Entry], wanted: set[int]
+) -> tuple[dict[int, _Moment], list[bytes]]:
+    """After so many entries, for each number that is wanted. And every step's rows."""
+    gate, history, moments, rows = Gate(founded), History(), {}, []
+    for done, entry in enumerate(entries, 1):
+        history.record(output := gate.apply([entry]))
+        rows += [step.rows for step in output.steps]
+        if done in wanted:
+            moments[done] = _Moment(gate.checkpoint(), history.copy(), len(rows))
+    return moments, rows
+
+
+def _check_restore(saved: bytes, entries: Sequence[Entry], expected: bytes) -> None:
+    gate = Gate(saved)
+    index = gate.clock.index
+    if (again := gate.checkpoint()) != saved:
+        raise Broken(f"a restore at entry {index} changed the gate, in {first_difference(again, saved)}")
+    gate.apply(entries)
+    if (later := gate.checkpoint()) != expected:
+        where = first_difference(later, expected)
+        raise Broken(f"a gate that was restored at entry {index} differs by {gate.clock.index}, in {where}")
+
+
+def _check_reopening(sealed: _Moment, rows: list[bytes], entries: list[Entry], expected: _Moment) -> None:
+    """Against an upgrade of the state itself, which needs no rows."""
+    digest = checkpoint.decode(expected.saved).memory.digest
+    with later_release.installed():
+        steps = [msgspec.msgpack.decode(one, type=Rows) for one in rows]
+        ours = Reopening(sealed.history.copy(), sealed.saved, steps, digest)
+        ours.refold(entries, [])
+        true = Reopening(expected.history.copy(), expected.saved, [], digest)
+        states = [checkpoint.decode(one.finish().checkpoint()) for one in (ours, true)]
+    what = f"a reopening from entry {entries[0].index - 1} to {entries[-1].index}"
+    if ours.history != true.history:
+        raise Broken(f"{what} has another history of decisions or actions")
+    one, other = map(checkpoint.encode, states)
+    if msgspec.msgpack.decode(one) != msgspec.msgpack.decode(other):
+        raise Broken(f"{what} lost something, in {first_difference(one, other)}")
