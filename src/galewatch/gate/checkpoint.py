@@ -16,6 +16,7 @@ from galewatch.gate.levels import QUIET
 from galewatch.gate.memory import Memory
 from galewatch.gate.partition.shard import ShardState
 from galewatch.gate.timers import NEVER
+from galewatch.policy.slots import Numbering
 
 FORMAT: Final = 3
 """A release that changes this layout raises it, and adds a step to `upgrades.py`."""
@@ -69,6 +70,8 @@ class Effect(msgspec.Struct, frozen=True, omit_defaults=True):
     """A record changed the world or the evidence. One that was refused, or was a repeat, has no effect."""
 
     retraction: Retraction | None = None
+    numbering: Numbering | None = None
+    """Of a patch's new series, by which the frames after it were packed."""
 
 
 class Noted(msgspec.Struct, frozen=True):

@@ -252,7 +252,10 @@ class Gate:
     def _change(self, change: records.Change) -> None:
         if change.session and change.session != self.memory.controls.following:
             raise Refusal("stale", "its sender no longer follows the inventory's source")
-        self._edit(None, records.unpack_patch(change.patch))
+        patch = records.unpack_patch(change.patch)
+        if self.clock.index > self.decides_after:  # An earlier release may have acknowledged it.
+            self.world.vet(patch)
+        self._edit(None, patch)
 
     def _configure(self, configure: records.Configure) -> Answer:
         world, memory = self.world, self.memory
@@ -265,8 +268,7 @@ class Gate:
             )
         policy, patch = configure.policy, records.unpack_patch(configure.patch) if configure.patch else None
         in_play = self._vet(policy) if policy else []
-        if policy:
-            world.check(policy, patch or Patch())
+        world.check(policy or world.policy, patch or Patch())
         self._edit(policy, patch, is_founding=bool(configure.founders))
         self.shard.examine(in_play)
         self.world.version += 1
@@ -304,12 +306,14 @@ class Gate:
             output.revisions.append(Revision(self.clock.index, self.world.catalog.version, None))
             if not set(self.world.reading_rules()) <= set(old.reading_rules()):
                 memory.roster.end_partial_sessions(len(self.world.groups))
+        numbering = None
         if patch:
-            touched = self.world.apply(patch)
+            touched = self.world.apply(patch, self.clock.time)
+            numbering = touched.numbering
             self.shard.follow(touched)
             self.arbiter.follow(touched)
             memory.roster.follow(self.world.groups, touched)
             output.revisions.append(Revision(self.clock.index, self.world.catalog.version, touched))
             output.closed_catalogs += filter(None, [touched.closed])
-        self._lasting.note("noted.effects", self.clock.position, Effect())
+        self._lasting.note("noted.effects", self.clock.position, Effect(numbering=numbering))
         output.edits.append(Edit(self.clock.position, self.clock.time, policy, patch))

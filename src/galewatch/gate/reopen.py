@@ -72,7 +72,7 @@ class Reopening:
             rows.apply_to(state)
             self._record(rows)
         upgrades.upgrade(state)
-        self._noted = msgspec.convert(state.pop("noted", {}), Noted)
+        self._noted = msgspec.msgpack.decode(msgspec.msgpack.encode(state.pop("noted", {})), type=Noted)
         self._saved = saved = checkpoint.decode(msgspec.msgpack.encode(state))
         saved.memory.digest = digest
         self.clock, self._world = saved.memory.clock, World.unpack(saved.world)
@@ -112,14 +112,14 @@ class Reopening:
                 self._world = self._world.with_policy(record.policy)
                 self._shard.follow_policy(self._world)
         if isinstance(record, records.Configure | records.Change) and record.patch:
-            touched = self._world.apply(records.unpack_patch(record.patch))
+            touched = self._world.apply(records.unpack_patch(record.patch), self.clock.time, effect.numbering)
             self._shard.follow(touched)
             self.history.record_catalogs(filter(None, [touched.closed]))
 
     def finish(self) -> Gate:
         saved, memory = self._saved, self._saved.memory
         machines = self._noted.machines or [worker.machine for worker in memory.roster.workers.values()]
-        memory.roster = Roster()
+        memory.roster, memory.chores_steady = Roster(), self.clock.steady
         memory.roster.replace_all(machines, self.clock)
         memory.roster.place(self._world.groups, self.clock)
         state = Checkpoint(checkpoint.FORMAT, self._world.pack(), memory, self._shard.save(), saved.arbiter)

@@ -11,6 +11,7 @@ from galewatch.errors import Malformed
 from galewatch.gate import checkpoint
 from galewatch.gate.timers import NEVER
 from galewatch.gate.upgrade import memory_from_0_5_0
+from galewatch.policy.upgrade import world_from_0_5_0
 
 Plain = dict[str, Any]
 
@@ -41,6 +42,7 @@ def _from_0_5_0(state: Plain) -> None:
         if poll.get("dismissals")
     }
     drop_working_state(state)
+    state["world"] = world_from_0_5_0(state["world"])
     state["memory"] = memory_from_0_5_0(state["memory"])
 
 
