@@ -77,15 +77,18 @@ class Table(dict[Any, Any], MutableMapping[Any, Any]):
         super().__init__(rows)
         self.before: dict[Any, Any] = {}
         """What each written key held when the step began."""
-        self.deleted: set[Any] = set()
+        self.appended: dict[Any, None] = {}
+        """The keys that are new, or were deleted and set again, in the order in which they now stand."""
 
     def __setitem__(self, key: Any, value: Any) -> None:
-        self.before.setdefault(key, self.get(key, _ABSENT))
+        if (old := self.get(key, _ABSENT)) is _ABSENT:
+            self.appended[key] = None
+        self.before.setdefault(key, old)
         dict.__setitem__(self, key, value)
 
     def __delitem__(self, key: Any) -> None:
         self.before.setdefault(key, dict.pop(self, key))
-        self.deleted.add(key)
+        self.appended.pop(key, None)
 
     def pop(self, key: Any, default: Any = _ABSENT, /) -> Any:
         if default is not _ABSENT and key not in self:
@@ -138,7 +141,7 @@ class Watch:
         self._noted.setdefault(path, {})[key] = value
 
     def take(self) -> Rows:
-        """What has changed since the last call. Keys are sorted, so the order of writes is no matter."""
+        """What has changed since the last call."""
         rows, self._noted = Rows(put=self._noted), {}
         for scalars in self._scalars:
             if changed := scalars.take():
@@ -150,17 +153,18 @@ class Watch:
 
     def _take_from(self, path: str, table: Table, rows: Rows) -> None:
         trim = self._trims.get(path)
-        for key in sorted(table.before):
+        # The order of the writes may differ between gates. The order of a table does not.
+        for key in [*sorted(table.before.keys() - table.appended.keys()), *table.appended]:
             old, new = table.before[key], table.get(key, _ABSENT)
             if trim:
                 old = _ABSENT if old is _ABSENT else trim(old) or _ABSENT
                 new = _ABSENT if new is _ABSENT else trim(new) or _ABSENT
-            if is_removed := old is not _ABSENT and (new is _ABSENT or key in table.deleted):
+            if is_removed := old is not _ABSENT and (new is _ABSENT or key in table.appended):
                 rows.removed.setdefault(path, {})[key] = None
             if new is not _ABSENT and (is_removed or new != old):
                 rows.put.setdefault(path, {})[key] = new
         table.before.clear()
-        table.deleted.clear()
+        table.appended.clear()
 
 
 class _Scalars:

@@ -122,6 +122,9 @@ class Reopening:
         memory.roster, memory.chores_steady = Roster(), self.clock.steady
         memory.roster.replace_all(machines, self.clock)
         memory.roster.place(self._world.groups, self.clock)
+        # Marks hold only the cases that last, and the result should not show which seal it began from.
+        cases = sorted(saved.arbiter.cases.items())
+        saved.arbiter.cases = {need: case for need, case in cases if checkpoint.lasting_part(case)}
         state = Checkpoint(checkpoint.FORMAT, self._world.pack(), memory, self._shard.save(), saved.arbiter)
         gate = Gate(checkpoint.encode(state))
         self.history.record(gate.take_over())

@@ -7,7 +7,7 @@
 
 import contextlib
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import Any, NamedTuple
 from unittest import mock
 
 import msgspec
@@ -117,13 +117,19 @@ class GateAudit:
             for sample in self._samples.get((era.is_later, index), ()):
                 self._timeline.marks["gate: states were compared"] += 1
                 if sample.set_aside == _up_to(index, set_aside) and sample.checkpoint != true:
-                    where = first_difference(sample.checkpoint, true)
+                    where = first_difference(*map(plain, (sample.checkpoint, true)))
                     raise Broken(f"gates differ: {sample.host}'s at entry {index} and the log's, in {where}")
             if self._timeline.chance(_SAMPLED_SHARE):
                 gate = era.gate(true)
 
 
-def first_difference(one: bytes, other: bytes) -> str:
+def plain(saved: bytes) -> dict[str, Any]:
+    """A checkpoint of either release, without types."""
+    state: dict[str, Any] = msgspec.msgpack.decode(later_release.unwrapped(saved))
+    return state
+
+
+def first_difference(one: dict[str, Any], other: dict[str, Any]) -> str:
     """Where two checkpoints differ."""
 
     def within(ours: object, theirs: object, path: str) -> str:
@@ -135,7 +141,7 @@ def first_difference(one: bytes, other: bytes) -> str:
                 return within(ours.get(key), theirs.get(key), f"{path}/{key}")
         return f"{path}: {ours!r:.300} and {theirs!r:.300}"
 
-    return within(msgspec.msgpack.decode(one), msgspec.msgpack.decode(other), "")
+    return within(one, other, "")
 
 
 def entries_set_aside(entries: list[Entry]) -> list[int]:

@@ -42,6 +42,12 @@ def _capture_wrapped(saved: Checkpoint) -> list[bytes]:
     return [msgspec.msgpack.encode(_wrapped(plain))]
 
 
+def unwrapped(content: bytes) -> bytes:
+    """A checkpoint of either release, in today's layout."""
+    body = msgspec.msgpack.decode(content, type=dict[str, msgspec.Raw]).get("body")
+    return zlib.decompress(msgspec.msgpack.decode(body)) if body else content
+
+
 def _decode_wrapped(content: bytes) -> Checkpoint:
     return _decode(zlib.decompress(msgspec.msgpack.decode(content)["body"]))
 

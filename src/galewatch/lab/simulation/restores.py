@@ -16,7 +16,7 @@ from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import Event
 from galewatch.evidence.index import SeriesIndex
 from galewatch.evidence.retraction import Retraction
-from galewatch.gate import checkpoint, records
+from galewatch.gate import checkpoint, records, upgrades
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.rows import History
 from galewatch.gate.lasting import Rows
@@ -26,7 +26,7 @@ from galewatch.lab.fleet.random_events import random_events
 from galewatch.lab.fleet.random_policy import edited, random_inventory, random_patch, random_policy
 from galewatch.lab.replay.rehearsal import NAME, Rehearsal
 from galewatch.lab.simulation import later_release
-from galewatch.lab.simulation.gates import first_difference
+from galewatch.lab.simulation.gates import first_difference, plain
 from galewatch.lab.simulation.timeline import EPOCH, Broken, Timeline
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.inventory import parse_inventory
@@ -165,10 +165,12 @@ def _check_restore(saved: bytes, entries: Sequence[Entry], expected: bytes) -> N
     gate = Gate(saved)
     index = gate.clock.index
     if (again := gate.checkpoint()) != saved:
-        raise Broken(f"a restore at entry {index} changed the gate, in {first_difference(again, saved)}")
+        raise Broken(
+            f"a restore at entry {index} changed the gate, in {first_difference(plain(again), plain(saved))}"
+        )
     gate.apply(entries)
     if (later := gate.checkpoint()) != expected:
-        where = first_difference(later, expected)
+        where = first_difference(plain(later), plain(expected))
         raise Broken(f"a gate that was restored at entry {index} differs by {gate.clock.index}, in {where}")
 
 
@@ -180,10 +182,11 @@ def _check_reopening(sealed: _Moment, rows: list[bytes], entries: list[Entry], e
         ours = Reopening(sealed.history.copy(), sealed.saved, steps, digest)
         ours.refold(entries, [])
         true = Reopening(expected.history.copy(), expected.saved, [], digest)
-        states = [checkpoint.decode(one.finish().checkpoint()) for one in (ours, true)]
+        one, other = (plain(reopening.finish().checkpoint()) for reopening in (ours, true))
     what = f"a reopening from entry {entries[0].index - 1} to {entries[-1].index}"
     if ours.history != true.history:
         raise Broken(f"{what} has another history of decisions or actions")
-    one, other = map(checkpoint.encode, states)
-    if msgspec.msgpack.decode(one) != msgspec.msgpack.decode(other):
+    for state in one, other:
+        upgrades.drop_working_state(state)
+    if repr(one) != repr(other):
         raise Broken(f"{what} lost something, in {first_difference(one, other)}")
