@@ -23,7 +23,7 @@ from galewatch.gate.checkpoint import Checkpoint, Effect, Noted
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.rows import History, Row
 from galewatch.gate.lasting import Rows
-from galewatch.gate.partition.shard import Layout, Shard
+from galewatch.gate.partition.shard import Layout, Shard, ShardState
 from galewatch.gate.roster import Roster
 from galewatch.log.attestations import MarkWithRows
 from galewatch.log.entries import Entry, Kind
@@ -125,7 +125,8 @@ class Reopening:
         # Marks hold only the cases that last, and the result should not show which seal it began from.
         cases = sorted(saved.arbiter.cases.items())
         saved.arbiter.cases = {need: case for need, case in cases if checkpoint.lasting_part(case)}
-        state = Checkpoint(checkpoint.FORMAT, self._world.pack(), memory, self._shard.save(), saved.arbiter)
+        shard = ShardState(self._shard.seen.save(), saved.partition.dismissals)
+        state = Checkpoint(checkpoint.FORMAT, self._world.pack(), memory, shard, saved.arbiter)
         gate = Gate(checkpoint.encode(state))
         self.history.record(gate.take_over())
         return gate
