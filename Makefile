@@ -1,6 +1,8 @@
 PYTHON ?= python3
 BIN := .venv/bin
 BUILT_FROM := pyproject.toml setup.py $(wildcard src/*/native/*.[ch])
+# An editable install has no bytecode. Where Python may not write any, each process would compile its own.
+COMPILE := $(BIN)/python -m compileall -q src
 
 .PHONY: demo test lint
 
@@ -19,10 +21,12 @@ lint: .venv/installed-dev
 
 .venv/installed: $(BUILT_FROM) | .venv
 	$(BIN)/pip install --quiet --editable .
+	$(COMPILE)
 	touch $@
 
 .venv/installed-dev: $(BUILT_FROM) | .venv
 	$(BIN)/pip install --quiet --editable '.[dev]'
+	$(COMPILE)
 	touch $@
 
 .venv:
