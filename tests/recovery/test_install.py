@@ -1,6 +1,8 @@
 """A machine's first start after `recover`."""
 
+import fcntl
 import shutil
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import msgspec
@@ -10,7 +12,7 @@ from galewatch.cluster.bundle import write_bundle
 from galewatch.cluster.config import Cluster, Site
 from galewatch.cluster.folder import parse_machines
 from galewatch.errors import InvalidInput
-from galewatch.recovery import install
+from galewatch.recovery import install, lock
 from galewatch.recovery.rebuild import rebuild
 from tests.recovery.test_salvage import LOG, folder, salvaged
 
@@ -46,6 +48,37 @@ def test_the_next_start_mends_a_crash_at_any_step(site, monkeypatch, renames):
     assert is_recovered(site) and not (site.data / "replicas").exists()
     assert salvaged(site.data).tail[:8] == LOG[:8]
     assert salvaged(site.data / f"before-{site.cluster.generation}").tail == LOG[:8]
+
+
+def test_machines_that_share_a_folder_may_start_at_once(site, tmp_path, monkeypatch):
+    """The last to start deletes what `recover` left, just when the one before it is about to sync there."""
+    sites = [Site.load(site.folder, f"n{number}", tmp_path / f"data-{number}") for number in range(1, 6)]
+    for one in sites:
+        one.data.mkdir()
+    for one in sites[:3]:
+        install.prepare(one)
+    sync, last = install.sync, []
+
+    def late_sync(path):
+        if path.name == "pending" and not last:
+            last.append(None)
+            last.append(pool.submit(install.prepare, sites[4]))
+            wait(last[1:], timeout=1)  # It cannot finish if it waits for its turn.
+        sync(path)
+
+    monkeypatch.setattr(install, "sync", late_sync)
+    with ThreadPoolExecutor() as pool:
+        install.prepare(sites[3])
+        last[1].result()
+    assert all(map(is_recovered, sites)) and not (site.folder / "recovered").exists()
+
+
+def test_a_folder_that_0_5_0_has_locked_is_in_use(tmp_path, monkeypatch):
+    monkeypatch.setattr(lock, "PATIENCE_S", 0)
+    with (tmp_path / "lock").open("a") as theirs:
+        fcntl.flock(theirs, fcntl.LOCK_EX)
+        with pytest.raises(InvalidInput, match="in use"), lock.locked(tmp_path):
+            pass
 
 
 def test_a_disk_that_is_lost_later_is_not_filled_again(site):

@@ -22,4 +22,5 @@ def test_the_wheel_holds_every_source_and_data_file(tmp_path):
         [sys.executable, "-m", "pip", "wheel", "--quiet", "--no-deps", "."], cwd=tmp_path, check=True
     )
     (wheel,) = tmp_path.glob("*.whl")
-    assert sources | {"galewatch/native/libkernels.so"} <= set(zipfile.ZipFile(wheel).namelist())
+    libraries = {f"{package}/native/libkernels.so" for package in ("galewatch", "galewatch_0_5_0")}
+    assert sources | libraries <= set(zipfile.ZipFile(wheel).namelist())

@@ -55,9 +55,10 @@ def test_two_disks_become_a_stopped_cluster_and_the_lost_majority_stands_down(tm
         assert target.executed[1]["fence"] > target.executed[0]["fence"]
 
 
-def test_a_backup_is_recovered_over_newer_disks_and_the_operator_keeps_a_later_token(tmp_path):
+def test_a_backup_is_recovered_over_newer_disks_and_only_the_operator_keeps_a_token(tmp_path):
     with webhook() as target, running_cluster(tmp_path, actuator=target.url) as cluster:
         drain(cluster, "h1")
+        leaked = cluster.json("POST", "/v1/tokens", {"name": "leaked", "roles": ["read"]})["token"]
         kill_all(cluster)
         shutil.copytree(cluster.folder / "data" / "n3", tmp_path / "backup")
         asyncio.run(cluster.start_all())
@@ -65,12 +66,14 @@ def test_a_backup_is_recovered_over_newer_disks_and_the_operator_keeps_a_later_t
         forgotten, first_token = drain(cluster, "h11"), cluster.access["token"]
         token = cluster.json("POST", "/v1/tokens", {"name": "later", "roles": ["send", "operate"]})["token"]
         cluster.client.write_text(json.dumps(cluster.access | {"token": token}))
+        for name in "leaked", "admin":
+            cluster.json("POST", "/v1/tokens/revoke", {"name": name})
         kill_all(cluster)
 
         succeeds("recover", cluster.folder, "--data", tmp_path / "backup", "--yes")
         asyncio.run(cluster.start_all())
         assert is_stopped(cluster) and [one["subject"] for one in cluster.decisions()] == ["h1"]
-        assert cluster.ask("GET", "/v1/head", token=first_token)[0] == 200
+        assert [cluster.ask("GET", "/v1/head", token=one)[0] for one in (leaked, first_token)] == [401, 401]
         assert list((cluster.folder / "data" / "n1").glob("before-*/log/promises"))
         succeeds("resume", "-c", cluster.folder)
         assert drain(cluster, "h21")["action"]["id"] != forgotten["action"]["id"]

@@ -40,7 +40,10 @@ def recover(
     ] = None,
     revoke_tokens: Annotated[
         bool | None,
-        Option("--revoke-tokens/--keep-tokens", help="Whether all tokens end. --yes alone keeps them."),
+        Option(
+            "--revoke-tokens/--keep-tokens",
+            help="Whether all tokens end. With --yes alone, all do but the one in DIR's client.json.",
+        ),
     ] = None,
     yes: Annotated[bool, Option("--yes", help="Accept the loss without being asked.")] = False,
 ) -> None:
@@ -48,7 +51,7 @@ def recover(
     paths = list(dict.fromkeys(path.resolve() for path in data))
     with contextlib.ExitStack() as locks:
         for path in {*paths, *(path.resolve() for path in folder.glob("data/*/"))}:
-            locks.enter_context(locked(path, create=False))
+            locks.enter_context(locked(path))
         remains = [Remains.read(path) for path in paths]
         old = _load(folder, remains)
         found = salvage(remains)
@@ -63,11 +66,13 @@ def recover(
         token = (not revoke_tokens and client_token(folder, old)) or secrets.token_urlsafe(32)
         cluster = msgspec.structs.replace(old, machines=machines, tls=tls)
         new_authority = prepare_certificates(folder, cluster)
-        cluster = rebuild(folder, cluster, found, token, bool(revoke_tokens))
+        cluster = rebuild(folder, cluster, found, token, revoke_tokens is not False)
     typer.echo(f"Rewrote {folder} as generation {cluster.generation}. Start all five log machines from it.")
     typer.echo("The cluster will be stopped. Compare it with the fleet, and then run `galewatch resume`.")
     if revoke_tokens:
         typer.echo("Every old token is revoked. client.json has a new one: make others with `token create`.")
+    elif revoke_tokens is None:
+        typer.echo("Every token is revoked but the one in client.json. Make others with `token create`.")
     else:
         typer.echo(
             "Tokens are as they were at that position: check `galewatch token list`, and revoke again."

@@ -8,7 +8,6 @@ What the data folder held before is kept beside the new, in `before-GENERATION`.
 and the log moves last, so a crash anywhere is mended by the next start.
 """
 
-import contextlib
 import logging
 import shutil
 from pathlib import Path
@@ -20,6 +19,7 @@ from galewatch.cluster.folder import copy_tree, sync
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.log import records
 from galewatch.log.survey import PROMISES, Promises
+from galewatch.recovery.lock import in_turn
 
 log = logging.getLogger(__name__)
 
@@ -57,11 +57,17 @@ def prepare(site: Site) -> None:
         if pending.exists() and site.machine.holds_log:
             _copy_in(site.recovered / "data", site.data)
     if pending.exists():
+        _note_taken(site)
+
+
+def _note_taken(site: Site) -> None:
+    """The last of the machines that share this folder deletes what `recover` left in it."""
+    pending = site.pending_recovery
+    with in_turn(pending.parent):
         pending.unlink()
         sync(pending.parent)
-        with contextlib.suppress(OSError):
-            pending.parent.rmdir()  # Only the last of the machines that share this folder succeeds.
-            shutil.rmtree(site.recovered.parent)
+        if not any(pending.parent.iterdir()):
+            shutil.rmtree(site.recovered.parent, ignore_errors=True)
 
 
 def _set_aside(site: Site) -> None:

@@ -57,7 +57,7 @@ def _orders(cluster: Cluster, found: Salvage, token: str, revoke_tokens: bool) -
     orders: list[Record] = [
         NewGeneration(cluster.generation, cause, cluster.machines, revoke_tokens=revoke_tokens, author=AUTHOR)
     ]
-    if token_digest(token) != cluster.first_token_digest:
+    if revoke_tokens or token_digest(token) != cluster.first_token_digest:
         name, roles = f"{FIRST_TOKEN}-{secrets.token_hex(4)}", list(get_args(Role))
         orders.append(Grant(name, token_digest(token), roles, author=AUTHOR))
     return orders

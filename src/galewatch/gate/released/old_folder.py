@@ -1,4 +1,4 @@
-"""The files that 0.4.0 kept in a data folder. This imports little, since it runs at every start."""
+"""What 0.4.0 and 0.5.0 left in a data folder. This imports little, since it runs at every start."""
 
 import asyncio
 import contextlib
@@ -10,6 +10,7 @@ import zstandard
 from galewatch.cluster.config import Site
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.log.client import LogClient
+from galewatch.log.disk import Folder
 
 RULES = 4
 """The only version of 0.4.0's rules that can be converted."""
@@ -18,6 +19,8 @@ EARLIER_RULES = (
     "let it run for two minutes, and then upgrade."
 )
 POLL_S = 0.2
+LOCK = "lock"
+"""The file that 0.4.0 and 0.5.0 open, to lock it, before they touch anything else."""
 _FILES = "gate/checkpoint*", "gate/*.sqlite*", "replicas/checkpoint*"
 
 
@@ -60,6 +63,19 @@ def check(site: Site) -> None:
             f"open. {EARLIER_RULES} If the other members have been upgraded, delete {site.data / 'gate'} "
             "instead."
         )
+
+
+def shut_out_earlier_releases(data: Path) -> None:
+    """Call it before this member first folds the log under this release's rules. It blocks.
+
+    0.5.0 would take no notice of the hand-over, and act on state that is out of date. It cannot start once
+    a folder has taken the place of its lock file. A disk that takes no writes is left for the next start.
+    """
+    if not (lock := data / LOCK).is_dir():
+        with contextlib.suppress(OSError), contextlib.closing(Folder(data)) as folder:
+            lock.unlink(missing_ok=True)
+            lock.mkdir()
+            folder.sync_folder()
 
 
 async def clear_once_converted(site: Site) -> None:
