@@ -44,6 +44,9 @@ def samples(signal_name, value, count=3, **subject):
 
 
 class Cluster(LocalCluster):
+    usual = None
+    """The machine that gets a request which names none. By default, the first that is running."""
+
     @property
     def access(self):
         return json.loads(self.client.read_text())
@@ -55,7 +58,7 @@ class Cluster(LocalCluster):
         elif isinstance(body, dict):
             body = json.dumps(body).encode()
         headers = {"Authorization": f"Bearer {token or self.access['token']}", **(headers or {})}
-        url = self.access["urls"][on or self.running[0]] + path
+        url = self.access["urls"][on or self.usual or self.running[0]] + path
         try:
             with urllib.request.urlopen(
                 urllib.request.Request(url, body, headers, method=method), timeout=timeout

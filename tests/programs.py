@@ -10,9 +10,11 @@ import random
 import shutil
 import socket
 import subprocess
+import sys
 import time
 from contextlib import contextmanager
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -42,6 +44,20 @@ def debian(package):
         shutil.rmtree(folder / "apt")
 
     return _install_once(package, install)
+
+
+def released(commit):
+    """A context in which `python -m galewatch` starts the release at that commit, built from git."""
+    root = Path(__file__).resolve().parent.parent
+    if subprocess.run(["git", "cat-file", "-e", commit], cwd=root, capture_output=True).returncode:
+        pytest.skip(f"this test needs commit {commit} in the checkout's history")
+
+    def install(folder):
+        folder.mkdir()
+        _run("git", "archive", "--output", folder / "source.tar", commit, cwd=root)
+        _run(sys.executable, "-m", "pip", "install", "--no-deps", "--target", folder, folder / "source.tar")
+
+    return mock.patch.dict(os.environ, PYTHONPATH=str(_install_once(f"galewatch-{commit}", install)))
 
 
 def free_port():

@@ -1,21 +1,79 @@
 """Opens the frozen folders of earlier releases."""
 
 import asyncio
+import json
+import socket
 import tarfile
-from contextlib import contextmanager
+import threading
+from contextlib import contextmanager, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 from msgspec.structs import replace
+from yarl import URL
 
 from galewatch.cluster.config import load_cluster
 from galewatch.cluster.folder import write_cluster
 from tests.cluster import Cluster
+from tests.programs import eventually
 
 
 def unpack(name, into):
     with tarfile.open(Path(__file__).with_name(f"{name}.tar.xz")) as archive:
         archive.extractall(into / "cluster", filter="data")
     return into / "cluster"
+
+
+def expected(folder):
+    """What the release had told its clients."""
+    return json.loads((folder / "expected.json").read_text())
+
+
+@contextmanager
+def at_its_ports(name, into):
+    """At other ports a cluster takes itself for a copy, so runs of one fixture on one host take turns."""
+    folder = unpack(name, into)
+
+    def claim():
+        with suppress(OSError):
+            return turn.bind(("127.0.0.1", load_cluster(folder).machines[0].port)) or True
+
+    with socket.socket(type=socket.SOCK_DGRAM) as turn:
+        eventually(claim, "the fixture's ports", 300)
+        yield folder
+
+
+def target_port(folder):
+    """The log of a fixture of 0.5.0 holds its actuator's address."""
+    return URL(expected(folder)["settings"]["actuator"]["value"]).port
+
+
+@contextmanager
+def later_target(told, port=0):
+    """The same target, later. It has drained h70, never saw h80's call, and still cannot say about h60."""
+    earlier = {call["id"]: call["target"] for call in told["executed"]}
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+            server.calls.append((self.path, body))
+            about = earlier.get(body["id"]) if (self.path, body["attempt"]) == ("/settle", 1) else None
+            answer = json.dumps({"state": "void" if about == "h80" else "done"}).encode()
+            self.send_response(404 if about == "h60" else 200)
+            self.send_header("Content-Length", str(len(answer)))
+            self.end_headers()
+            self.wfile.write(answer)
+
+        def log_message(self, *_):
+            pass
+
+    with ThreadingHTTPServer(("127.0.0.1", port), Handler) as server:
+        server.url, server.calls = f"http://127.0.0.1:{server.server_port}", []
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield server
+        finally:
+            server.shutdown()
 
 
 def rewrite(folder, **changes):

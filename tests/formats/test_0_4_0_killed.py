@@ -1,65 +1,22 @@
-"""A cluster of 0.4.0 that was killed in mid-action opens whole. `freeze_killed.py` tells what it had done."""
+"""A cluster of 0.4.0 that was killed in mid-action opens whole. See `freeze_0_4_0_killed.py`."""
 
-import json
 import shutil
-import socket
 import subprocess
 import sys
-import threading
-from contextlib import contextmanager, suppress
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
+from galewatch.log.disk import PARTIAL
 from tests.cluster import Cluster, samples
-from tests.formats.fixtures import rewrite, started, unpack
-from tests.formats.freeze_killed import PORT, errors
+from tests.formats.fixtures import at_its_ports, expected, later_target, rewrite, started
+from tests.formats.freeze_0_4_0_killed import errors
 from tests.programs import eventually
 
 
 @pytest.fixture
 def folder(tmp_path):
-    """The fixture's ports are fixed, so runs on one host take turns."""
-
-    def claim():
-        with suppress(OSError):
-            return turn.bind(("127.0.0.1", PORT)) or True
-
-    with socket.socket(type=socket.SOCK_DGRAM) as turn:
-        eventually(claim, "the fixture's ports", 300)
-        yield unpack("0.4.0-killed", tmp_path)
-
-
-@contextmanager
-def target(told):
-    """The same target, later. It has drained h70, never saw h80's call, and still cannot say about h60."""
-    earlier = {call["id"]: call["target"] for call in told["executed"]}
-
-    class Handler(BaseHTTPRequestHandler):
-        def do_POST(self):
-            body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-            server.calls.append((self.path, body))
-            about = earlier.get(body["id"]) if (self.path, body["attempt"]) == ("/settle", 1) else None
-            answer = json.dumps({"state": "void" if about == "h80" else "done"}).encode()
-            self.send_response(404 if about == "h60" else 200)
-            self.send_header("Content-Length", str(len(answer)))
-            self.end_headers()
-            self.wfile.write(answer)
-
-        def log_message(self, *_):
-            pass
-
-    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
-        server.url, server.calls = f"http://127.0.0.1:{server.server_port}", []
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        try:
-            yield server
-        finally:
-            server.shutdown()
-
-
-def expected(folder):
-    return json.loads((folder / "expected.json").read_text())
+    with at_its_ports("0.4.0-killed", tmp_path) as unpacked:
+        yield unpacked
 
 
 def action(cluster, kind, subject):
@@ -79,7 +36,7 @@ def request(cluster, kind, subject):
 def test_it_opens_whole_and_no_action_runs_twice(folder):
     told = expected(folder)
     shutil.rmtree(folder / "data/n2/gate")
-    with target(told) as actuator:
+    with later_target(told) as actuator:
         rewrite(folder, actuator=actuator.url.replace("//", "//agent:hunter2@"))
         with started(folder) as cluster:
             check_the_past(cluster, told)
@@ -157,7 +114,7 @@ def check_that_it_goes_on(cluster):
 
 def test_files_that_disagree_start_it_stopped_and_no_claim_is_settled(folder):
     told = expected(folder)
-    with target(told) as usual, target(told) as other:
+    with later_target(told) as usual, later_target(told) as other:
         rewrite(folder, actuator=usual.url)
         own = shutil.copytree(folder, folder.with_name("own"))
         rewrite(own, actuator=other.url)
@@ -176,13 +133,13 @@ def test_files_that_disagree_start_it_stopped_and_no_claim_is_settled(folder):
 def test_any_three_finish_a_conversion_that_was_cut_short_and_lose_no_stop(folder):
     told, cluster = expected(folder), Cluster(folder)
     rewrite(folder, actuator=None)
-    obstacles = [folder / "data" / name / "seals" for name in cluster.names]
+    obstacles = [folder / "data" / name / "seals" / f"next{PARTIAL}" for name in cluster.names]
     try:
         for name, obstacle in zip(cluster.names, obstacles, strict=True):
-            obstacle.touch()  # Nothing can be written there.
+            obstacle.mkdir(parents=True)  # No snapshot can be written.
             cluster.start(name)
         output = folder.with_name("n1.log")
-        eventually(lambda: "cannot convert the earlier release" in output.read_text(), "a failure")
+        eventually(lambda: "Is a directory" in output.read_text(), "a failure")
         words = "stop", "--local", "-c", folder
         subprocess.run([sys.executable, "-m", "galewatch", *words], check=True, capture_output=True)
     finally:
@@ -190,7 +147,7 @@ def test_any_three_finish_a_conversion_that_was_cut_short_and_lose_no_stop(folde
             cluster.kill(name)
     assert len(list(folder.glob("data/*/gate/checkpoint"))) == 5
     for obstacle in obstacles:
-        obstacle.unlink()
+        obstacle.rmdir()
     with started(folder, dict.fromkeys(["n1", "n4", "n5"])) as cluster:
         assert cluster.json("GET", "/v1/controls")["stop"]
         cluster.start("n2")  # It finds the seal there, and only copies it.

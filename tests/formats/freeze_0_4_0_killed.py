@@ -2,7 +2,7 @@
 
 It drives 0.4.0 with that release's own test helpers, so run it with its Python, in a checkout of its source:
 
-    PYTHONPATH=. python PATH/TO/freeze_killed.py OUT.tar.xz
+    PYTHONPATH=. python PATH/TO/freeze_0_4_0_killed.py OUT.tar.xz
 
 At the kill, n5 has been down for a while, so its log is short and its checkpoint old. The newest decisions
 are in no checkpoint. n4's gate folder is replaced by a later one, as a file-by-file backup can leave it.

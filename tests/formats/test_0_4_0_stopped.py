@@ -9,7 +9,7 @@ from galewatch.cluster.config import PORTS_PER_MACHINE, load_cluster
 from galewatch.lab.bench.ports import free_ports
 from tests.cluster import samples, webhook
 from tests.formats.fixtures import rewrite, started, unpack
-from tests.formats.freeze import BATCH, digest
+from tests.formats.freeze_0_4_0 import BATCH, digest
 
 
 def test_the_machines_start_and_remember_everything(tmp_path):

@@ -1,8 +1,8 @@
-"""Writes a release's data folders, and what they must read as, for `test_released_data.py`.
+"""Made `0.4.0.tar.xz`: a cluster of 0.4.0, and what its data must read as.
 
-    PYTHONPATH=src:. python tests/formats/freeze.py 0.1.0
+It drives 0.4.0 with that release's own test helpers, so run it with its Python, in a checkout of its source:
 
-Run it once for each release that changes a format. Never replace an earlier release's file.
+    PYTHONPATH=. python PATH/TO/freeze_0_4_0.py 0.4.0
 """
 
 import hashlib

@@ -1,0 +1,113 @@
+"""What a cluster that has opened a fixture of 0.5.0 must answer. `freeze_0_5_0.py` tells what it had done."""
+
+import struct
+import time
+
+from tests.cluster import samples
+from tests.formats.freeze_0_5_0 import digest, errors, whole_log
+
+UNDER_WAY = "h70", "h80"
+
+
+def includes(now, was):
+    """A later release may add fields to an answer."""
+    if isinstance(was, dict):
+        return isinstance(now, dict) and all(key in now and includes(now[key], was[key]) for key in was)
+    if isinstance(was, list):
+        return isinstance(now, list) and len(now) == len(was) and all(map(includes, now, was))
+    return now == was
+
+
+def check_the_past(cluster, told):
+    for name in cluster.running:
+        assert cluster.ask("GET", "/v1/decisions?limit=100000", on=name)[1].startswith(
+            told["decisions"].encode()
+        )
+    assert digest(whole_log(cluster, told["head"])) == told["log"]
+    for was in told["actions"]:
+        now = cluster.json("GET", f"/v1/actions/{was['id']}")
+        if was["finished"]:
+            assert includes(now, was), (now, was)
+        elif was["target"] == "h60":
+            assert (now["state"], now["note"]) == ("unknown", was["note"])
+    why = cluster.json("GET", f"/v1/decisions/{cluster.decided('drain_host', 'h10')['number']}/why")
+    assert sum(vote["counted"] for vote in why["votes"]) >= 2
+    assert [sample["value"] for sample in why["evidence"][0]["series"][0]["samples"]] == [50] * 3
+    policy = cluster.json("GET", "/v1/policy")
+    assert (policy["version"], policy["text"]) == (told["policy"]["version"], told["policy"]["text"])
+    for route in "inventory", "settings", "retractions":
+        assert includes(now := cluster.json("GET", f"/v1/{route}"), told[route]), (now, told[route])
+
+
+def check_what_stands(cluster, told):
+    seen, was = cluster.json("GET", "/v1/overview"), told["overview"]
+    holds = [hold for hold in seen["controls"]["holds"] if hold["target"] != "s44"]
+    assert includes(holds, told["controls"]["holds"]), holds
+    assert includes(seen["controls"]["modes"], told["controls"]["modes"])
+    assert {one["target"] for one in was["in_force"]} <= {one["target"] for one in seen["in_force"]}
+    pages = " ".join(page["summary"] for page in seen["pages"])
+    assert "drain_host of h60 ran" in pages and "throttle_tenant of t3 is blocked" in pages, pages
+
+
+def check_tokens(cluster, told):
+    assert includes(cluster.json("GET", "/v1/tokens"), told["tokens"])
+    answers = {name: cluster.ask("GET", "/v1/head", token=one)[0] for name, one in told["secrets"].items()}
+    assert answers == {"ana": 200, "bob": 401, "sender": 403}
+
+
+def check_repeats(cluster, told):
+    """Whatever a client sends again gets the answer that 0.5.0 gave."""
+    assert cluster.json("POST", "/v1/actions", told["request"]) == cluster.decided("drain_host", "h5")
+    for method, (path, body, answer) in ("POST", told["batch"]), ("PATCH", told["patch"]):
+        assert includes(cluster.json(method, path, body), answer)
+
+
+def check_series_numbers(cluster, told):
+    """c0 has the series that a0 once had."""
+
+    def send(letter):
+        row = struct.pack("<ddQ", time.time(), 0, told["series"][letter][1][0])
+        headers = {"Content-Type": "application/vnd.galewatch.columns.v2"}
+        return cluster.ask("POST", "/v1/events", row, headers=headers)
+
+    head = cluster.status()["head"]
+    assert (send("a")[0], send("c")[0]) == (409, 200)
+    assert [one["event"]["host"] for one in cluster.lines(f"/v1/log?from={head + 1}") if "event" in one] == [
+        "c0"
+    ]
+
+
+def check_that_it_goes_on(cluster, told, target, recovered=False):
+    """Budgets are still spent, facts and deploys are known, and no action runs twice.
+
+    The target never saw h80's call. So that is sent again, but not by a cluster that was `recovered`.
+    """
+    before = {call["id"]: call["target"] for call in told["executed"]}
+    for host in set(UNDER_WAY) & set(before.values()):
+        is_sent = host == "h70" or not recovered
+        assert cluster.ended(cluster.decided("drain_host", host)) == ("done" if is_sent else "cancelled")
+    head = cluster.status()["head"]
+    for kind, subject, rule in ("drain_host", "h40", "attempts"), ("drain_host", "h16", "rack_budget"):
+        request = {"key": f"new {subject}", "kind": kind, "target": subject, "prefix": head}
+        assert cluster.json("POST", "/v1/actions", request)["rule"] == rule
+
+    cluster.json("POST", "/v1/hold", {"target": "s44"})  # Its approval may or may not have expired.
+    cluster.json("POST", "/v1/mode", {"kind": "rollback_deploy", "mode": "live"})
+    cluster.send([event for service in ("s20", "s24", "s25", "s54") for event in errors(service, 1)])
+    faulty = "h1", "h15", "h18", "h30", "c1"
+    cluster.send([event for host in faulty for event in samples("hw_errors", 50, host=host)])
+    cluster.send(samples("quota_used", 2, tenant="t3"))
+    rollback = cluster.decided("rollback_deploy", "s25")
+    assert (rollback["action"]["params"], cluster.ended(rollback)) == ({"from": "v2", "to": "v1"}, "done")
+    assert cluster.decided("rollback_deploy", "s24", "no_action")["reason"] == "the old version is no better"
+    assert cluster.decided("drain_host", "c1", "no_action")["reason"] == "the host is under test"
+    # A drain from before the upgrade is undone, which lets the one that waited for its budget go ahead.
+    cluster.send(samples("hw_errors", 0, host="h10"))
+    assert cluster.ended(cluster.decided("undrain_host", "h10")) == "done"
+    assert cluster.ended(cluster.decided("drain_host", "h18")) == "done"
+
+    executed = [body for path, body in target.calls if path == "/execute"]
+    again = [(body["target"], body["attempt"]) for body in executed if body["id"] in before]
+    assert again == [("h80", 2)] * ("h80" in before.values() and not recovered)
+    new = {body["target"] for body in executed if body["id"] not in before}
+    assert new - ({"h80"} if recovered else set()) == {"s25", "h10", "h18"}
