@@ -18,7 +18,8 @@ import aiohttp
 import psutil
 
 from tests.cluster import running_cluster
-from tests.discovery.scene import follower, workload
+from tests.discovery.scene import follower
+from tests.kubelet import workload
 from tests.kubernetes import control_plane
 from tests.programs import eventually
 

@@ -8,7 +8,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from tests.cluster import running_cluster, small_inventory
+from tests.cluster import running_cluster, samples, small_inventory, webhook
 from tests.discovery.scene import follower, galewatch, listed, logged, troubles
 from tests.monitoring import prometheus
 from tests.programs import eventually, free_port
@@ -104,6 +104,48 @@ def test_an_empty_list_is_held_back_until_a_person_accepts_it(cluster, file):
     eventually(lambda: "inventory_held" not in troubles(cluster), "the trouble to end")
 
 
+def test_a_loss_in_two_steps_is_held_back_across_a_failover(cluster, file):
+    def list_spares(count):
+        inventory = small_inventory()
+        inventory["hosts"] += [{"id": f"spare{n}", "rack": "r0"} for n in range(count)]
+        write(file, inventory)
+
+    for count in 60, 40:
+        list_spares(count)
+        eventually(lambda n=count: len(listed(cluster, "hosts")) == 40 + n, "the change")
+    first = follower(cluster)
+    with cluster.paused("discovery", first):
+        eventually(lambda: follower(cluster) != first, "another machine to follow")
+    list_spares(25)
+
+    assert "15 of 80 hosts" in eventually(lambda: troubles(cluster).get("inventory_held"), "the trouble")
+    assert len(listed(cluster, "hosts")) == 80
+
+
+def test_a_drained_host_that_misses_a_listing_stays(cluster, file):
+    with webhook() as target:
+        ok(cluster, "settings", "set", "actuator", target.url)
+        write(file, with_host("drained"))
+        eventually(lambda: "drained" in listed(cluster, "hosts"), "the host")
+        cluster.send(samples("hw_errors", 25, host="drained"))
+        assert cluster.ended(cluster.decided("drain_host", "drained")) == "done"
+        ok(cluster, "settings", "unset", "actuator")
+    write(file, with_host("other"))
+
+    eventually(lambda: "other" in listed(cluster, "hosts"), "the next listing")
+    assert "drained" in listed(cluster, "hosts")
+
+
+def test_a_file_of_deep_json_ends_no_process(cluster, file):
+    first, pid = follower(cluster), cluster.process(follower(cluster), "discovery")
+    file.write_text('{"hosts": [{"id": "h", "rack": "r", "notes": ' + "[" * 20_000 + "]" * 20_000 + "}]}")
+    eventually(lambda: "notes" in (cluster.folder.parent / f"{first}.log").read_text(), "the complaint")
+    write(file, with_host("sound"))
+
+    eventually(lambda: "sound" in listed(cluster, "hosts"), "the host")
+    assert cluster.process(first, "discovery") == pid
+
+
 @contextmanager
 def serving(inventory, login):
     class Handler(BaseHTTPRequestHandler):
@@ -153,6 +195,7 @@ def test_init_takes_the_fleet_from_prometheuss_targets(tmp_path):
     assert [(host["id"], host["rack"]) for host in found["hosts"]] == [("a", "r1"), ("b", "default")]
     assert found["services"] == [
         {"id": "web", "group": "front", "tenant": "shop", "hosts": ["a", "b"], "version": "v7"}
+        | {"version_by_label": True}
     ]
 
 

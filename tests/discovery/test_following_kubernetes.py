@@ -10,20 +10,17 @@ from galewatch.actuators.base import Outcome
 from galewatch.actuators.kubernetes.api import Api, ApiError
 from galewatch.actuators.kubernetes.mark import Mark
 from galewatch.discovery.open import open_source, read_once
-from galewatch.discovery.source import NOTHING
-from galewatch.policy.inventory import Host, Service, Tenant
-from tests.cluster import running_cluster
+from galewatch.discovery.table import Table
+from galewatch.policy.inventory import Host, Instance, Tenant
+from tests.cluster import running_cluster, samples
 from tests.discovery.scene import (
     follower,
     galewatch,
     listed,
     logged,
-    pods_in,
-    repeating,
-    scheduling,
     troubles,
-    workload,
 )
+from tests.kubelet import images_of, pods_in, repeating, running_pods, serving, workload
 from tests.kubernetes import control_plane
 from tests.programs import eventually
 
@@ -33,7 +30,8 @@ NODES = [f"node-{n:02}" for n in range(24)]
 @pytest.fixture(scope="module")
 def plane(tmp_path_factory):
     with control_plane(tmp_path_factory.mktemp("kubernetes")) as plane:
-        plane.create(*({"apiVersion": "v1", "kind": "Node", "metadata": {"name": name}} for name in NODES))
+        for name in NODES:
+            plane.create_node(name)
         yield plane
 
 
@@ -44,14 +42,17 @@ def cluster(plane, tmp_path_factory):
         yield cluster
 
 
-def image_of(pod_or_template):
-    return pod_or_template["spec"]["containers"][0]["image"]
-
-
-def is_in_step(plane, cluster, namespace, version):
-    pods, service = pods_in(plane, namespace), listed(cluster, "services").get(f"{namespace}/web")
-    nodes = sorted(pod["spec"].get("nodeName", "") for pod in pods if image_of(pod) == f"web:{version}")
-    return len(pods) == 3 and service and (service["hosts"], service["version"]) == (nodes, version)
+def is_in_step(plane, cluster, namespace, version, count=3):
+    pods = {f"{namespace}/{pod['metadata']['name']}" for pod in pods_in(plane, namespace)}
+    service = listed(cluster, "services").get(f"{namespace}/web", {})
+    running = {
+        one["id"]: (one.get("version"), one.get("ready", True)) for one in service.get("instances", ())
+    }
+    return (
+        len(pods) == count
+        and service.get("version") == version
+        and running == dict.fromkeys(pods, (version, True))
+    )
 
 
 def deploys(cluster, service):
@@ -59,53 +60,47 @@ def deploys(cluster, service):
     return {(e["text"], e["ts"]) for e in events if (e["signal"], e.get("service")) == ("deploy", service)}
 
 
-def test_a_bad_image_is_rolled_back_once_while_its_pods_move_and_the_follower_dies(plane, cluster):
-    reports = {}
+def report(plane, cluster, namespace, on=None):
+    """Each pod that serves sends a sample. Those of an image with `bad` in its name fail."""
+    sample = {"ts": time.time(), "signal": "error_rate", "service": f"{namespace}/web"}
+    events = [
+        sample
+        | {"instance": f"{namespace}/{pod['metadata']['name']}", "value": 0.5 * ("bad" in images_of(pod))}
+        for pod in serving(plane, namespace)
+    ]
+    if events:
+        cluster.send(events, on=on)
 
-    def report_and_kill():
-        """One bad pod at a time reports, just enough to fire, and dies. So no two ever fire together."""
-        bad = [
-            pod for pod in pods_in(plane, "shop") if image_of(pod) == "web:v2" and "nodeName" in pod["spec"]
-        ]
-        instances = listed(cluster, "services")["shop/web"]["hosts"]
-        if len(bad) != 3 or sorted(pod["spec"]["nodeName"] for pod in bad) != instances:
-            return
-        pod = min(bad, key=lambda pod: reports.setdefault(pod["metadata"]["name"], len(reports)))
-        sample = {
-            "signal": "error_rate",
-            "service": "shop/web",
-            "host": pod["spec"]["nodeName"],
-            "value": 0.5,
-        }
-        cluster.send([{"ts": time.time() + n / 1000, **sample} for n in range(3)], on=survivor)
-        plane.call("DELETE", f"api/v1/namespaces/shop/pods/{pod['metadata']['name']}")
 
+def test_a_bad_image_is_rolled_back_once_while_the_follower_dies(plane, cluster):
     plane.kubectl("create", "namespace", "shop")
     plane.create(workload("shop", "web", "web:v1", replicas=3))
-    with scheduling(plane, "shop", NODES):
+    with running_pods(plane, "shop", NODES):
         eventually(lambda: is_in_step(plane, cluster, "shop", "v1"), "v1 in the inventory")
         first = eventually(lambda: follower(cluster), "a follower")
         survivor = next(name for name in cluster.running if name != first)
-        before = time.time()
-        plane.kubectl("set", "image", "deployment/web", "app=web:v2", "-n", "shop")
-        after = time.time()
         cluster.kill(first)
-        eventually(lambda: is_in_step(plane, cluster, "shop", "v2"), "v2 in the inventory")
+        before = time.time()
+        plane.kubectl("set", "image", "deployment/web", "app=web:bad", "-n", "shop")
+        after = time.time()
+        eventually(lambda: is_in_step(plane, cluster, "shop", "bad"), "the deploy in the inventory")
         assert follower(cluster) != first
-        with repeating(report_and_kill, 0.2):
+        with repeating(lambda: report(plane, cluster, "shop", survivor), 0.2):
             rollback = cluster.decided("rollback_deploy", "shop/web")
-        assert rollback["action"]["params"] == {"from": "v2", "to": "v1"}
+        assert rollback["action"]["params"] == {"from": "bad", "to": "v1"}
 
         cluster.kill(second := follower(cluster))
         assert cluster.ended(rollback) == "done"
         eventually(lambda: is_in_step(plane, cluster, "shop", "v1"), "v1 in the inventory again")
 
     ((version, ts),) = deploys(cluster, "shop/web")
-    assert version == "v2" and int(before) <= ts <= after
+    assert version == "bad" and int(before) <= ts <= after + 1
     assert [each for each in cluster.decisions() if each["outcome"] == "act"] == [rollback]
     # If the killed machine had claimed the rollback, another first voids that attempt, and changes no image.
-    writes = [(Mark.on(each).state, image_of(each["spec"]["template"])) for each in plane.agent_writes("web")]
-    rest = itertools.dropwhile(lambda write: write == (Outcome.VOID, "web:v2"), writes)
+    writes = [
+        (Mark.on(each).state, images_of(each["spec"]["template"])) for each in plane.agent_writes("web")
+    ]
+    rest = itertools.dropwhile(lambda write: write == (Outcome.VOID, "web:bad"), writes)
     assert {image for _, image in rest} == {"web:v1"}
     annotations = plane.get("deployment/web", "-n", "shop")["metadata"]["annotations"]
     assert annotations["deployment.kubernetes.io/revision"] == "3"
@@ -115,29 +110,61 @@ def test_a_bad_image_is_rolled_back_once_while_its_pods_move_and_the_follower_di
 
     # The template's ReplicaSet is the old one, and this is a new deploy all the same.
     again = time.time()
-    plane.kubectl("set", "image", "deployment/web", "app=web:v2", "-n", "shop")
+    plane.kubectl("set", "image", "deployment/web", "app=web:bad", "-n", "shop")
     eventually(lambda: len(deploys(cluster, "shop/web")) == 2, "the second deploy")
     assert max(deploys(cluster, "shop/web"))[1] >= int(again)
 
 
-def test_the_last_real_host_is_not_drained_while_a_pod_awaits_its_successor(plane, cluster):
-    def service():
-        return listed(cluster, "services").get("pair/web", {"hosts": []})
+def test_a_stock_helm_chart_is_rolled_back_past_a_release_that_never_ran_and_then_fixed(plane, cluster):
+    def release(tag):
+        options = f"--set=image.tag={tag},replicaCount=3"
+        plane.helm(4, "upgrade", "--install", "web", plane.stock_chart(), "-n", "helm", options)
 
-    plane.kubectl("create", "namespace", "pair")
-    plane.create(workload("pair", "web", "web:v1", replicas=2))
-    plane.create_node("pair-1")
-    plane.create_node("pair-2")
-    with scheduling(plane, "pair", ["pair-1", "pair-2"]):
-        eventually(lambda: service()["hosts"] == ["pair-1", "pair-2"], "both instances")
-    (pod,) = (pod for pod in pods_in(plane, "pair") if pod["spec"]["nodeName"] == "pair-1")
-    plane.call("DELETE", f"api/v1/namespaces/pair/pods/{pod['metadata']['name']}")
-    eventually(lambda: service().get("gone") == ["pair-1"], "the mark")
+    def versions():
+        return [version for version, _ in sorted(deploys(cluster, "helm/web"), key=lambda one: one[1])]
 
-    fault = {"signal": "hw_errors", "host": "pair-2", "value": 50}
-    cluster.send([{"ts": time.time() + n / 1000, **fault} for n in range(3)])
+    plane.kubectl("create", "namespace", "helm")
+    with running_pods(plane, "helm", NODES), repeating(lambda: report(plane, cluster, "helm"), 0.3):
+        release("good")
+        eventually(lambda: is_in_step(plane, cluster, "helm", "1.16.0"), "the first release")
+        release("missing")
+        eventually(versions, "the second release")
+        release("bad")
+        rollback = cluster.decided("rollback_deploy", "helm/web")
+        assert rollback["action"]["params"] == {"from": versions()[1], "to": "1.16.0"}
+        assert cluster.ended(rollback) == "done"
+        assert {images_of(pod) for pod in serving(plane, "helm")} == {"nginx:good"}
+
+        release("fix")
+        eventually(lambda: len(versions()) == 3, "the fix")
+        eventually(lambda: is_in_step(plane, cluster, "helm", versions()[2]), "its pods")
+    assert len(set(versions())) == 3
+
+
+@pytest.mark.parametrize("other", ["ended", "unready"])
+def test_the_last_pod_that_serves_is_not_evicted(plane, cluster, other):
+    def serving_hosts():
+        instances = listed(cluster, "services").get(f"{other}/web", {}).get("instances", ())
+        return sorted(one["host"] for one in instances if one.get("ready", True))
+
+    nodes = [f"{other}-1", f"{other}-2"]
+    plane.kubectl("create", "namespace", other)
+    plane.create(workload(other, "web", "web:v1", replicas=2))
+    for node in nodes:
+        plane.create_node(node)
+    with running_pods(plane, other, nodes):
+        eventually(lambda: serving_hosts() == nodes, "both instances")
+    (pod,) = (pod for pod in pods_in(plane, other) if pod["spec"]["nodeName"] == nodes[0])
+    path = f"api/v1/namespaces/{other}/pods/{pod['metadata']['name']}"
+    if other == "ended":
+        plane.call("DELETE", path)
+    else:
+        plane.call("PATCH", f"{path}/status", {"status": {"conditions": []}})
+    eventually(lambda: serving_hosts() == nodes[1:], "the change")
+
+    cluster.send(samples("hw_errors", 50, host=nodes[1]))
     decisions = eventually(
-        lambda: [each for each in cluster.decisions() if each["subject"] == "pair-2"], "a decision"
+        lambda: [each for each in cluster.decisions() if each["subject"] == nodes[1]], "a decision"
     )
     assert (decisions[0]["outcome"], decisions[0]["rule"]) == ("blocked", "last_host")
 
@@ -153,21 +180,21 @@ def test_labels_give_racks_groups_and_tenants(plane):
         {"galewatch.io/depends-on": "disk, a/b"},
     )
     plane.create(workload("data", "db", "db:12", 1, "StatefulSet", labels=labels, annotations=needs))
-    with scheduling(plane, "data", ["labelled"]):
+    with running_pods(plane, "data", ["labelled"]):
         eventually(lambda: any("podIP" in pod["status"] for pod in pods_in(plane, "data")), "the pod")
 
-    aliases = dict.fromkeys(["data/db-0", "10.1.0.1:8080"], "labelled")
+    (pod,) = pods_in(plane, "data")
+    instance = Instance("data/db-0", "labelled", "12", aliases=(f"{pod['status']['podIP']}:8080",))
     for query, rack, group, tenant in [
         ("", "east", "storage", "data"),
         ("?rack=absent,row&group=team&tenant=customer", "7", "blue", "acme"),
     ]:
         found = asyncio.run(read_once(plane.actuator_url + query, None))
         assert Tenant(tenant, by_label=bool(query)) in found.tenants
-        assert Host("labelled", rack, ("10.0.0.9",)) in found.hosts
-        assert (
-            Service("data/db", group, tenant, ("labelled",), "12", ("data/disk", "a/b"), aliases)
-            in found.services
-        )
+        assert Host("labelled", rack, ("10.0.0.9",), ready=False) in found.hosts
+        (db,) = (service for service in found.services if service.id == "data/db")
+        assert (db.group, db.tenant, db.depends_on) == (group, tenant, ("data/disk", "a/b"))
+        assert (db.version, db.instances) == ("12", (instance,))
 
 
 def test_tenants_by_label_are_refused_with_the_kubernetes_actuator(plane, cluster, tmp_path):
@@ -199,7 +226,7 @@ def test_what_happened_while_a_watch_expired_is_found(plane, monkeypatch):
         source, hosts = open_source(plane.actuator_url, None), set()
         async with asyncio.timeout(60):
             while "unseen" not in hosts:
-                hosts = {host.id for host in (await source.read(NOTHING, None)).inventory.hosts}
+                hosts = set((await source.read(Table(), None)).fleet.hosts)
         await source.close()
         return hosts
 

@@ -1,16 +1,23 @@
 """Which losses are held back."""
 
+import msgspec
 import pytest
 
-from galewatch.discovery.guard import REMEMBERED_S, Guard
-from galewatch.discovery.source import NOTHING, Found
-from galewatch.policy.inventory import Host, Inventory, Service, Tenant
+from galewatch.discovery.guard import MISSING_S, REMEMBERED_S, REMEMBERED_STEP_S, Guard
+from galewatch.discovery.table import Table
+from galewatch.policy.inventory import Host, Instance, Inventory, Service, Tenant, parse_inventory
 
 
 def fleet(numbers, version="v1"):
     """One service on each host."""
     services = [Service(f"s{n}", "g", "t", (f"h{n}",), version) for n in numbers]
-    return Inventory([Host(f"h{n}", "r") for n in numbers], [Tenant("t")], services)
+    return Table(Inventory([Host(f"h{n}", "r") for n in numbers], [Tenant("t")], services))
+
+
+def admit(guard, found, logged, now=0, acted_on=()):
+    admitted = guard.admit(found, logged, acted_on, now)
+    parse_inventory(msgspec.json.encode(admitted.inventory()))
+    return admitted
 
 
 @pytest.mark.parametrize(
@@ -26,34 +33,66 @@ def fleet(numbers, version="v1"):
 )
 def test_a_list_may_lack_a_quarter_or_two_but_never_all(had, listed, is_held):
     guard, old, new = Guard(), fleet(range(had)), fleet(listed)
-    admitted = guard.admit(Found(new), old, 0)
+    admitted = admit(guard, new, old)
 
     assert bool(guard.held) == is_held
-    assert set(admitted.hosts) == set(new.hosts + old.hosts * is_held)
+    assert admitted.hosts == (old.hosts | new.hosts if is_held else new.hosts)
 
 
 def test_additions_and_versions_pass_while_a_loss_is_held_and_it_ends_when_they_return():
     guard = Guard()
-    logged = guard.admit(Found(fleet([0, 50], "v2")), fleet(range(10)), 0)
-    assert {s.id: s.version for s in logged.services} == {f"s{n}": "v1" for n in range(10)} | {
-        "s0": "v2",
-        "s50": "v2",
-    }
+    logged = admit(guard, fleet([0, 50], "v2"), fleet(range(10)))
+    versions = {name: service.version for name, service in logged.services.items()}
+    assert versions == {f"s{n}": "v1" for n in range(10)} | {"s0": "v2", "s50": "v2"}
 
-    assert guard.admit(Found(NOTHING, is_listing=False), logged, 1).services == logged.services
-    assert guard.admit(Found(fleet(range(10))), logged, 2) == fleet(range(10))
+    assert admit(guard, Table(), logged, 1).services == logged.services
+    assert admit(guard, fleet(range(10)), logged, 2).services == fleet(range(10)).services
     assert guard.held is None
 
 
-@pytest.mark.parametrize(("every_s", "left"), [(5, 80), (REMEMBERED_S + 1, 50)])
-def test_a_loss_cannot_pass_in_quick_small_steps(every_s, left):
+@pytest.mark.parametrize("fails_over", [False, True])
+@pytest.mark.parametrize(("every_s", "left"), [(5, 80), (REMEMBERED_S + REMEMBERED_STEP_S, 50)])
+def test_a_loss_cannot_pass_in_quick_small_steps(every_s, left, fails_over):
     guard, logged = Guard(), fleet(range(100))
     for step, size in enumerate(range(90, 40, -10)):
-        logged = guard.admit(Found(fleet(range(size))), logged, step * every_s)
+        logged = admit(guard, fleet(range(size)), logged, step * every_s)
+        guard = Guard(guard.notes) if fails_over else guard
     assert len(logged.hosts) == left
 
 
 def test_instances_may_all_move_at_once():
-    old, guard = fleet(range(20)), Guard()
-    moved = [Service(s.id, "g", "t", (f"h{(n + 1) % 20}",), "v1") for n, s in enumerate(old.services)]
-    assert guard.admit(Found(Inventory(old.hosts, old.tenants, moved)), old, 0).services == moved
+    old, moved = fleet(range(20)), fleet(range(20))
+    moved.services = {f"s{n}": Service(f"s{n}", "g", "t", (f"h{(n + 1) % 20}",), "v1") for n in range(20)}
+    assert admit(Guard(), moved, old).services == moved.services
+
+
+@pytest.mark.parametrize(("listed", "ready"), [("g", "g"), ("", "abcdef")])
+def test_instances_that_are_held_back_never_stand_in_for_one_that_is_listed(listed, ready):
+    def running(pods):
+        service = Service("web", "g", "t", version="v1", instances=tuple(Instance(pod, "h") for pod in pods))
+        return Table(Inventory([Host("h", "r")], [Tenant("t")], [service]))
+
+    guard = Guard()
+    instances = admit(guard, running(listed), running("abcdef")).instances["web"].values()
+    assert (len(instances), "".join(one.id for one in instances if one.ready)) == (6, ready)
+    assert guard.held == f"{6 - len(listed)} of 6 instances"
+
+
+def test_hosts_that_are_held_back_for_a_service_are_marked_as_gone():
+    old, new = fleet(range(6)), fleet(range(6))
+    old.services["s0"] = Service("s0", "g", "t", tuple(old.hosts), "v1")
+    assert admit(Guard(), new, old).services["s0"].gone == ("h1", "h2", "h3", "h4", "h5")
+
+
+def test_a_subject_with_an_action_in_force_leaves_only_after_an_unbroken_minute():
+    guard, logged, kept = Guard(), fleet(range(20)), []
+    for now, lacks in (0, True), (50, False), (55, True), (54 + MISSING_S, True), (55 + MISSING_S, True):
+        logged = admit(guard, fleet(range(2 * lacks, 20)), logged, now, {("host", "h0")})
+        kept.append(("h0" in logged.hosts, "h1" in logged.hosts))
+    assert kept == [(True, False), (True, True), (True, False), (True, False), (False, False)]
+
+
+def test_a_host_that_is_kept_gives_up_an_address_that_another_has_taken():
+    old, new = fleet(range(20)), fleet(range(1, 20))
+    old.hosts["h0"], new.hosts["h1"] = Host("h0", "r", ("10.0.0.1",)), Host("h1", "r", ("10.0.0.1",))
+    assert admit(Guard(), new, old, acted_on={("host", "h0")}).hosts["h0"].aliases == ()

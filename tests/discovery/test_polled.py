@@ -1,11 +1,14 @@
-"""What a person is told when a URL is not an inventory's."""
+"""What a person is told when a file or a URL cannot be read."""
 
 import asyncio
+import os
+import threading
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
+from galewatch.discovery import reading
 from galewatch.discovery.open import read_once
 from galewatch.errors import InvalidInput
 
@@ -26,3 +29,22 @@ def test_a_web_page_is_named_as_the_cause(path, status, cause):
 
     with pytest.raises(InvalidInput, match=cause):
         asyncio.run(read())
+
+
+def test_a_named_pipe_is_refused_without_waiting_for_a_writer(tmp_path):
+    os.mkfifo(tmp_path / "pipe")
+    with pytest.raises(InvalidInput, match="is not a file"):
+        asyncio.run(read_once(str(tmp_path / "pipe"), None))
+
+
+def test_a_read_that_hangs_fails_and_the_next_is_not_held_up(tmp_path, monkeypatch):
+    (path := tmp_path / "fleet.json").write_text('{"hosts": [], "tenants": [], "services": []}')
+    mounted = threading.Event()
+    with monkeypatch.context() as patch:
+        patch.setattr(reading, "READ_S", 0.1)
+        patch.setattr(reading, "_read", lambda *_: mounted.wait())
+        with pytest.raises(InvalidInput, match="did not end"):
+            asyncio.run(read_once(str(path), None))
+
+    assert asyncio.run(read_once(str(path), None)).hosts == []
+    mounted.set()

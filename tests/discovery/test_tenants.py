@@ -5,7 +5,7 @@ import json
 import pytest
 
 from galewatch.discovery.prometheus import inventory_of
-from galewatch.discovery.source import NOTHING
+from galewatch.discovery.table import Table
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.policy.inventory import Tenant
@@ -54,4 +54,4 @@ def test_no_such_tenant_can_join_while_it_is_the_actuator():
 def test_a_prometheus_targets_tenant_is_one_if_its_namespace_has_another_name():
     labels = [{"tenant": "acme", "namespace": "shop"}, {"tenant": "db", "namespace": "db"}, {"tenant": "vm"}]
     text = json.dumps({"data": {"activeTargets": [{"labels": each} for each in labels]}}).encode()
-    assert inventory_of(text, NOTHING, Labels()).tenants == [Tenant("acme", True), Tenant("db"), Tenant("vm")]
+    assert inventory_of(text, Table(), Labels()).tenants == [Tenant("acme", True), Tenant("db"), Tenant("vm")]

@@ -7,6 +7,8 @@ So the inventory never goes back to an older state of the source, however late a
 import asyncio
 import contextlib
 import logging
+import math
+import secrets
 import time
 from collections.abc import Callable
 from typing import NoReturn
@@ -14,8 +16,9 @@ from typing import NoReturn
 import msgspec
 
 from galewatch.discovery.api import Acceptance
-from galewatch.discovery.guard import Guard
+from galewatch.discovery.guard import Guard, Subject, missing_from
 from galewatch.discovery.source import Deploy, Found, Source, SourceFailed
+from galewatch.discovery.table import Table
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import pack_frame
@@ -25,7 +28,8 @@ from galewatch.gate.client import GateClient
 from galewatch.gate.trial import SMALL_PATCH_BYTES, try_out
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Batch, Kind
-from galewatch.policy.inventory import Inventory, Patch, parse_patch
+from galewatch.policy.catalog import Catalog
+from galewatch.policy.inventory import Patch, parse_patch
 from galewatch.policy.world import World
 
 log = logging.getLogger(__name__)
@@ -35,6 +39,8 @@ PATIENCE_S = 30.0
 RETRY_S = 1.0
 REREAD_EVERY_S = 300.0
 """Someone else's patch is noticed no later than this. Each reading costs the gate a copy of the world."""
+REPORT_EVERY_S = 10.0
+"""The gate takes a minute without a `SourceRead` to mean that the source is unreadable."""
 
 
 class _Logged:
@@ -42,24 +48,28 @@ class _Logged:
 
     def __init__(self, packed_world: bytes) -> None:
         world = World.unpack(packed_world)
-        self.inventory, self.policy, self.version = world.topology.inventory(), world.policy, world.version
-        self.deploy_signal, self.series = (
-            world.deploy_signal,
-            SeriesIndex(world.catalog, world.policy.signals),
-        )
+        self.fleet, self.policy, self.version = Table(world.topology.inventory()), world.policy, world.version
+        self.deploy_signal = world.deploy_signal
         self.read_at = time.monotonic()
-        self.found: Found | None = None
-        """The finding that it was last brought in line with."""
+        self.is_compared = False
+        """It has been compared with the whole of the source, so it differs only by what changes next."""
 
 
 class Follower:
-    def __init__(self, session: str, log_client: LogClient, gates: GateClient) -> None:
-        self.session, self.guard = session, Guard()
+    def __init__(self, session: str, notes: bytes, log_client: LogClient, gates: GateClient) -> None:
+        """`notes` are those that the turn before left in the log."""
+        self.session, self.guard = session, Guard(notes)
         self.is_current = False
+        self.stepped_at = time.monotonic()
+        """When it last finished a step, well or not."""
         self.failure: tuple[float, str] | None = None
         """Since when it has not been able to follow, and the latest cause."""
         self._log, self._gates = log_client, gates
         self._logged: _Logged | None = None
+        self._found: Found | None = None
+        self._is_unguarded = True
+        """The source has given a list that the guard has yet to pass, and the log to take."""
+        self._reported_at, self._reported_peak = -math.inf, self.guard.peak
         self._changes = 0
         self._writing = asyncio.Lock()
         self._accepted: dict[Acceptance, str] = {}
@@ -72,80 +82,112 @@ class Follower:
                     await self._step(source, configured_version())
                     self.is_current, self.failure = True, None
                 except (SourceFailed, Unavailable, InvalidInput) as error:
-                    if self.failure is None:
-                        log.warning("the inventory is not being followed: %s", error)
-                    since = self.failure[0] if self.failure else time.monotonic()
-                    self.is_current, self.failure = False, (since, str(error))
+                    self._fail(str(error))
                     await asyncio.sleep(RETRY_S)
+                self.stepped_at = time.monotonic()
         finally:
             await source.close()
 
     async def accept(self, acceptance: Acceptance) -> str:
         async with self._writing:
             if acceptance not in self._accepted:
-                if not (self.is_current and self._logged and self._logged.found):
+                if not (self.is_current and self._logged and self._found):
                     raise Unavailable("the inventory's source is not being followed just now")
                 if not (loss := self.guard.held):
                     raise InvalidInput("no loss is being held back")
-                await self._write(self._logged, self._logged.found.inventory, acceptance.author)
+                logged, self._logged = self._logged, None
+                await self._write(logged, logged.fleet.patch_to(self._found.fleet), {}, acceptance.author)
+                self._logged = logged
                 self.guard.forget()
                 self._accepted = {acceptance: loss}
+                await self._report()
             return self._accepted[acceptance]
+
+    def _fail(self, cause: str) -> None:
+        if self.failure is None:
+            log.warning("the inventory is not being followed: %s", cause)
+        self.is_current, self.failure = False, (self.failure[0] if self.failure else time.monotonic(), cause)
 
     async def _step(self, source: Source, version: int) -> None:
         async with self._writing:
             logged = self._logged
             if not logged or logged.version < version or time.monotonic() - logged.read_at > REREAD_EVERY_S:
                 logged = self._logged = await asyncio.to_thread(_Logged, await self._packed_world())
-        found = await source.read(logged.inventory, logged.policy)
+        found = self._found = await source.read(logged.fleet, logged.policy)
+        self._is_unguarded |= found.changed is None
         async with self._writing:
-            if logged is self._logged and found is not logged.found:
-                # Notices go first. Once the inventory has the version, no later follower would send one.
-                await self._announce(logged, found.deploys)
-                await self._write(logged, self.guard.admit(found, logged.inventory, time.monotonic()), AUTHOR)
-                logged.found = found
+            if logged is not self._logged:
+                return
+            self._logged = None  # Unless all that was found is known to be logged, it is all read again.
+            await self._write(logged, await self._patch_for(found, logged), found.deploys, AUTHOR)
+            self._logged, logged.is_compared, self._is_unguarded = logged, True, False
+            if time.monotonic() - self._reported_at >= REPORT_EVERY_S:
+                await self._report()
+
+    async def _patch_for(self, found: Found, logged: _Logged) -> Patch:
+        if not (self._is_unguarded or self.guard.is_keeping):
+            patch = logged.fleet.patch_to(found.fleet, found.changed if logged.is_compared else None)
+            if patch != Patch():
+                self.guard.forget()
+            return patch
+        acted_on = await self._acted_on(logged) if missing_from(found.fleet, logged.fleet) else set()
+        admitted = self.guard.admit(found.fleet, logged.fleet, acted_on, time.time())
+        if self.guard.peak != self._reported_peak:
+            await self._report()  # Once the inventory has shrunk, only the notes say how large it was.
+        return logged.fleet.patch_to(admitted)
+
+    async def _acted_on(self, logged: _Logged) -> set[Subject]:
+        overview = await self._gates.ask_any(api.OVERVIEW, (await self._log.barrier()).index)
+        kinds = logged.policy.actions
+        return {(act.of, act.target) for act in overview.unfinished} | {
+            (kinds[force.kind].target, force.target)
+            for force in overview.in_force
+            if force.kind in kinds and not force.shadow
+        }
+
+    async def _report(self) -> None:
+        await self._gates.append(records.SourceRead(self.session, self.guard.notes))
+        self._reported_at, self._reported_peak = time.monotonic(), self.guard.peak
 
     async def _packed_world(self) -> bytes:
         return await self._gates.ask_any(api.WORLD, (await self._log.barrier()).index, PATIENCE_S)
 
-    async def _announce(self, logged: _Logged, deploys: dict[str, Deploy]) -> None:
-        """A notice is dated by the source, so the gate takes a second copy of it for the same one."""
-        events = [
-            Event(ts=deploy.ts, signal=logged.deploy_signal, service=service.id, text=deploy.version)
-            for service in (logged.inventory.services if deploys else ())
-            if logged.deploy_signal
-            and (deploy := deploys.get(service.id))
-            and deploy.version != service.version
-        ]
-        if events:
-            # Events are not fenced, and one that is dated by this machine's clock must be from its turn.
-            head = api.Known((await self._log.barrier()).index, -1)
-            settings = await self._gates.ask_any(api.SETTINGS, head)
-            if settings is None or settings.controls.following != self.session:
-                raise Unavailable("another machine has taken over")
-            frame = pack_frame([logged.series.rows(events)])
-            await self._log.append(Kind.EVENTS, frame, [Batch(len(events))], resend=True)
+    async def _write(self, logged: _Logged, patch: Patch, deploys: dict[str, Deploy], author: str) -> None:
+        if patch == Patch():
+            return
+        # Notices go first. Once the inventory has the version, no later follower would send one.
+        await self._announce(logged, deploys)
+        text = msgspec.json.encode(patch)
+        packed = await asyncio.to_thread(lambda: records.pack_patch(parse_patch(text)))
+        if len(text) > SMALL_PATCH_BYTES:
+            world = await asyncio.to_thread(World.unpack, await self._packed_world())
+            await asyncio.to_thread(try_out, records.Configure(0, "", patch=packed), world)
+        await self._order(packed, author)
+        logged.fleet.apply(patch)
 
-    async def _write(self, logged: _Logged, inventory: Inventory, author: str) -> None:
-        if (patch := Patch.between(logged.inventory, inventory)) != Patch():
-            text = msgspec.json.encode(patch)
-            packed = await asyncio.to_thread(lambda: records.pack_patch(parse_patch(text)))
-            self._logged = None  # Unless the change is known to have been made, the inventory is read again.
-            if len(text) > SMALL_PATCH_BYTES:
-                world = await asyncio.to_thread(World.unpack, await self._packed_world())
-                await asyncio.to_thread(try_out, records.Configure(0, "", patch=packed), world)
-            await self._order(packed, author)
-        logged.inventory, self._logged = inventory, logged
+    async def _announce(self, logged: _Logged, deploys: dict[str, Deploy]) -> None:
+        if not (deploys and logged.deploy_signal):
+            return
+        # Events are not fenced, and one that is dated by this machine's clock must be from its turn.
+        settings = await self._gates.ask_any(api.SETTINGS, api.Known((await self._log.barrier()).index, -1))
+        if settings is None or settings.controls.following != self.session:
+            raise Unavailable("another machine has taken over")
+        events = [
+            Event(ts=deploy.ts, signal=logged.deploy_signal, service=service, text=deploy.version)
+            for service, deploy in deploys.items()
+        ]
+        # An empty catalog numbers nothing. So each row carries its names, which no patch can outdate.
+        frame = pack_frame([SeriesIndex(Catalog(), logged.policy.signals).rows(events)])
+        await self._log.append(Kind.EVENTS, frame, [Batch(len(events))], resend=True)
 
     async def _order(self, patch: bytes, author: str) -> None:
         """It is sent until it is answered, since a copy that arrived after a later change would undo that."""
-        producer = f"{AUTHOR}-{self.session}"
-        change = records.Change(patch, producer, self._changes + 1, self.session, author=author)
+        producer, key = f"{AUTHOR}-{self.session}", secrets.token_hex(8)
+        change = records.Change(patch, producer, self._changes + 1, self.session, author=author, key=key)
         while True:
             with contextlib.suppress(Unavailable):
                 await self._gates.order(change, resend=True, patience_s=PATIENCE_S, answered_by=api.CHANGED)
                 self._changes += 1
                 return
-            self.is_current = False
-            self.failure = self.failure or (time.monotonic(), "the log does not take its changes")
+            self._fail("the log does not take its changes")
             await asyncio.sleep(RETRY_S)

@@ -1,24 +1,29 @@
-"""Keeps an empty or partial list from emptying the inventory. No IO.
+"""Keeps a list that lacks things from taking them out of the inventory too soon. No IO.
 
-Whatever leaves the inventory is forgotten, with any action in force on it. So when a list lacks much of the
-fleet, nothing shrinks until the source shows it again or a person accepts the loss. Additions still pass.
+When a list lacks much of the fleet, nothing shrinks until the source shows it again or a person accepts the
+loss. And a subject with an action in force, which would be forgotten with it, stays until it has been missing
+for a minute. Additions always pass.
 """
 
-from collections import deque
-from typing import NamedTuple, TypeVar
+from collections.abc import Collection, Iterable
+from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
-from galewatch.discovery.source import Found
-from galewatch.policy.inventory import Host, Inventory, Service, Tenant
+from galewatch.discovery.table import Table
+from galewatch.policy.inventory import Inventory, Service, hosts_of
+from galewatch.policy.schema import Target
 
 LOSS_SHARE_MAX = 0.25
 SMALL_LOSS = 2
 """So many may always go, unless they are the last."""
 REMEMBERED_S = 600.0
 """A loss is measured from the largest size in this time, so that it cannot pass in small steps."""
+REMEMBERED_STEP_S = 10.0
+MISSING_S = 60.0
 
-Item = TypeVar("Item", Host, Tenant)
+Subject = tuple[Target, str]
 
 
 class Size(NamedTuple):
@@ -28,32 +33,53 @@ class Size(NamedTuple):
     instances: int
 
 
+_NOTHING = Size(0, 0, 0, 0)
+
+
 class Guard:
-    def __init__(self) -> None:
+    def __init__(self, notes: bytes = b"") -> None:
+        """`notes` are those of the follower before."""
         self.held: str | None = None
         """The loss that is being held back, in words."""
-        self._sizes = deque[tuple[float, Size]]()
+        self._sizes = msgspec.msgpack.decode(notes, type=dict[int, Size]) if notes else {}
+        """The largest size before a loss, in each step of Unix time."""
+        self._missing_since: dict[Subject, float] = {}
 
-    def admit(self, found: Found, logged: Inventory, now: float) -> Inventory:
-        """The inventory to log."""
-        if found.is_listing or self.held:
-            self.held = self._suspect_loss(logged, found.inventory, now)
-        else:
-            self._sizes.clear()
-        return _with_losses_restored(found.inventory, logged) if self.held else found.inventory
+    @property
+    def notes(self) -> bytes:
+        return msgspec.msgpack.encode(self._sizes) if self._sizes else b""
+
+    @property
+    def peak(self) -> Size:
+        return _largest(self._sizes.values())
+
+    @property
+    def is_keeping(self) -> bool:
+        """The inventory has something that the source lacks, so the next finding must be admitted too."""
+        return bool(self.held or self._missing_since)
+
+    def admit(self, found: Table, logged: Table, acted_on: Collection[Subject], now: float) -> Table:
+        """The inventory to log. `now` is Unix time."""
+        self.held = self._suspect_loss(logged, found, now)
+        missing = missing_from(found, logged)
+        self._missing_since = {one: self._missing_since.get(one, now) for one in missing if one in acted_on}
+        if self.held:
+            return _with_instances_kept(_with_kept(missing, found, logged), logged)
+        kept = [one for one, since in self._missing_since.items() if now - since < MISSING_S]
+        return _with_kept(kept, found, logged) if kept else found
 
     def forget(self) -> None:
-        """The loss was real, and has been logged."""
-        self.held = None
-        self._sizes.clear()
+        """The losses so far were real: a person accepted them, or the source announced each."""
+        self.held, self._sizes, self._missing_since = None, {}, {}
 
-    def _suspect_loss(self, logged: Inventory, new: Inventory, now: float) -> str | None:
+    def _suspect_loss(self, logged: Table, new: Table, now: float) -> str | None:
         before, after = _surviving(logged, logged), _surviving(logged, new)
-        self._sizes.append((now, before))
-        while self._sizes[0][0] < now - REMEMBERED_S:
-            self._sizes.popleft()
-        peak = map(max, zip(*(size for _, size in self._sizes), strict=True))
-        counts = list(zip(Size._fields, peak, before, after, strict=True))
+        step, first = int(now // REMEMBERED_STEP_S), (now - REMEMBERED_S) // REMEMBERED_STEP_S
+        self._sizes = {at: size for at, size in self._sizes.items() if at >= first}
+        if after == before:
+            return None
+        self._sizes[step] = _largest([before, self._sizes.get(step, before)])
+        counts = list(zip(Size._fields, self.peak, before, after, strict=True))
         if not any(
             left < had and (not left or most - left > max(SMALL_LOSS, LOSS_SHARE_MAX * most))
             for _, most, had, left in counts
@@ -62,35 +88,84 @@ class Guard:
         return ", ".join(f"{had - left:,} of {had:,} {what}" for what, _, had, left in counts if left < had)
 
 
-def _surviving(old: Inventory, new: Inventory) -> Size:
-    """Newcomers make up for nothing, or another fleet's list could pass. But an instance may move."""
-    instances = {service.id: len(service.hosts) for service in new.services}
+def missing_from(found: Table, logged: Table) -> list[Subject]:
+    gaps: dict[Target, set[str]] = {
+        "host": logged.hosts.keys() - found.hosts.keys(),
+        "tenant": logged.tenants.keys() - found.tenants.keys(),
+        "service": logged.services.keys() - found.services.keys(),
+    }
+    return [(of, name) for of, names in gaps.items() for name in sorted(names)]
+
+
+def _largest(sizes: Iterable[Size]) -> Size:
+    return Size(*map(max, zip(_NOTHING, _NOTHING, *sizes, strict=True)))
+
+
+def _width(table: Table, service: str) -> int:
+    return len(table.instances.get(service) or table.services[service].hosts)
+
+
+def _surviving(old: Table, new: Table) -> Size:
+    """Newcomers make up for nothing, or another fleet's list could pass. But an instance may be replaced."""
+    services = old.services.keys() & new.services.keys()
     return Size(
-        len({host.id for host in old.hosts} & {host.id for host in new.hosts}),
-        len({tenant.id for tenant in old.tenants} & {tenant.id for tenant in new.tenants}),
-        sum(service.id in instances for service in old.services),
-        sum(min(len(service.hosts), instances.get(service.id, 0)) for service in old.services),
+        len(old.hosts.keys() & new.hosts.keys()),
+        len(old.tenants.keys() & new.tenants.keys()),
+        len(services),
+        sum(min(_width(old, name), _width(new, name)) for name in services),
     )
 
 
-def _with_losses_restored(new: Inventory, old: Inventory) -> Inventory:
-    services = {service.id: service for service in new.services}
-    for was in old.services:
-        service = services.setdefault(was.id, was)
-        if len(service.hosts) < len(was.hosts):
-            services[was.id] = _with_instances_restored(service, was)
-    return Inventory(_union(old.hosts, new.hosts), _union(old.tenants, new.tenants), list(services.values()))
+def _with_kept(kept: list[Subject], found: Table, logged: Table) -> Table:
+    """A service keeps its hosts and its tenant. What is kept gives up the aliases that others now have."""
+    services = [logged.whole_service(name) for of, name in kept if of == "service"]
+    hosts = {name for of, name in kept if of == "host"}.union(*(service.hosts for service in services))
+    tenants = {name for of, name in kept if of == "tenant"}.union(service.tenant for service in services)
+    new = found.inventory()
+    taken = {alias for host in new.hosts for alias in host.aliases}
+    for name in sorted(hosts - found.hosts.keys()):
+        host = logged.hosts[name]
+        new.hosts.append(replace(host, aliases=tuple(alias for alias in host.aliases if alias not in taken)))
+    new.tenants.extend(logged.tenants[name] for name in sorted(tenants - found.tenants.keys()))
+    taken = _instance_aliases(new)
+    new.services.extend(_without_aliases(service, taken) for service in services)
+    return Table(new)
 
 
-def _with_instances_restored(new: Service, old: Service) -> Service:
-    """The loss may be real, so the last-host rule must guard the hosts that the source does list."""
+def _with_instances_kept(found: Table, logged: Table) -> Table:
+    new = found.inventory()
+    taken = _instance_aliases(new)
+    for at, service in enumerate(new.services):
+        if (
+            service.id in logged.services
+            and (lost := _width(logged, service.id) - _width(found, service.id)) > 0
+        ):
+            was = _without_aliases(logged.whole_service(service.id), taken)
+            new.services[at] = _widened(service, was, lost)
+    return Table(new)
+
+
+def _widened(new: Service, old: Service, lost: int) -> Service:
+    """The loss may be real, so the rule on the last instance must guard those that the source does list."""
     if not new.hosts:
-        return replace(new, hosts=old.hosts, aliases=old.aliases, gone=())
-    kept = sorted(set(old.hosts).difference(new.hosts))[: len(old.hosts) - len(new.hosts)]
-    hosts = dict.fromkeys(new.hosts) | dict.fromkeys(kept)
-    aliases = {alias: host for alias, host in old.aliases.items() if host in hosts} | new.aliases
-    return replace(new, hosts=tuple(sorted(hosts)), aliases=aliases, gone=tuple(sorted([*new.gone, *kept])))
+        return replace(new, hosts=old.hosts, aliases=old.aliases, gone=old.gone, instances=old.instances)
+    if new.instances is None:
+        gone = sorted(set(old.hosts).difference(new.hosts))[:lost]
+        return replace(new, hosts=(*new.hosts, *gone), gone=(*new.gone, *gone))
+    listed = {instance.id for instance in new.instances}
+    kept = [replace(one, ready=False) for one in old.instances or () if one.id not in listed][:lost]
+    return replace(new, hosts=hosts_of([*new.instances, *kept]), instances=(*new.instances, *kept))
 
 
-def _union(old: list[Item], new: list[Item]) -> list[Item]:
-    return list({item.id: item for item in old + new}.values())
+def _instance_aliases(inventory: Inventory) -> set[str]:
+    aliases = {alias for service in inventory.services for alias in service.aliases}
+    return aliases.union(*(one.aliases for service in inventory.services for one in service.instances or ()))
+
+
+def _without_aliases(service: Service, taken: set[str]) -> Service:
+    instances = service.instances and tuple(
+        replace(one, aliases=tuple(alias for alias in one.aliases if alias not in taken))
+        for one in service.instances
+    )
+    aliases = {alias: host for alias, host in service.aliases.items() if alias not in taken}
+    return replace(service, aliases=aliases, instances=instances)

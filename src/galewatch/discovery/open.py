@@ -10,7 +10,8 @@ from galewatch.actuators.http import parse_http_url
 from galewatch.actuators.open import check_kubeconfig, kubeconfig_in
 from galewatch.discovery.kubernetes.labels import LabelKeys
 from galewatch.discovery.polled import FileSource, UrlSource
-from galewatch.discovery.source import NOTHING, Source, SourceFailed
+from galewatch.discovery.source import Source, SourceFailed
+from galewatch.discovery.table import Table
 from galewatch.errors import InvalidInput
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.schema import Policy
@@ -42,7 +43,7 @@ def open_source(setting: str, url: Callable[[], URL]) -> Source:
 async def read_once(address: str, policy: Policy) -> Inventory:
     source = open_source(address, lambda: parse_http_url(address, "inventory"))
     try:
-        return (await source.read(NOTHING, policy)).inventory
+        return (await source.read(Table(), policy)).fleet.inventory()
     except SourceFailed as error:
         raise InvalidInput(f"cannot read the inventory's source: {error}") from None
     finally:

@@ -11,7 +11,9 @@ from yarl import URL
 
 from galewatch.actuators.http import Caller, NoAnswer
 from galewatch.discovery import prometheus
+from galewatch.discovery.reading import read_file
 from galewatch.discovery.source import Found, SourceFailed
+from galewatch.discovery.table import Changed, Table
 from galewatch.errors import InvalidInput
 from galewatch.policy.inventory import INVENTORY_BYTES_MAX, Inventory, parse_inventory
 from galewatch.policy.schema import Policy
@@ -22,21 +24,24 @@ class _Polled(abc.ABC):
 
     def __init__(self) -> None:
         self._due = 0.0
-        self._last: tuple[bytes, Found] | None = None
+        self._last: tuple[bytes, Table, Table] | None = None
+        """The text, the inventory that it was read beside, and what was made of it."""
 
     @abc.abstractmethod
     async def _fetch(self) -> bytes: ...
 
-    def _parse(self, text: bytes, logged: Inventory, policy: Policy) -> Inventory:
+    def _parse(self, text: bytes, logged: Table, policy: Policy) -> Inventory:
         return parse_inventory(text)
 
-    async def read(self, logged: Inventory, policy: Policy) -> Found:
+    async def read(self, logged: Table, policy: Policy) -> Found:
         await asyncio.sleep(self._due - time.monotonic())
         try:
             text = await self._fetch()
-            if self._last is None or text != self._last[0]:
-                self._last = text, Found(await asyncio.to_thread(self._parse, text, logged, policy))
-            return self._last[1]
+            if self._last and text == self._last[0] and logged is self._last[1]:
+                return Found(self._last[2], Changed())
+            fleet = await asyncio.to_thread(lambda: Table(self._parse(text, logged, policy)))
+            self._last = text, logged, fleet
+            return Found(fleet)
         except (InvalidInput, NoAnswer, OSError) as error:
             raise SourceFailed(str(error)) from None
         finally:
@@ -51,12 +56,7 @@ class FileSource(_Polled):
         self._path = path
 
     async def _fetch(self) -> bytes:
-        def read() -> bytes:
-            if self._path.stat().st_size > INVENTORY_BYTES_MAX:
-                raise InvalidInput(f"{self._path} is larger than the limit of {INVENTORY_BYTES_MAX} bytes")
-            return self._path.read_bytes()
-
-        return await asyncio.to_thread(read)
+        return await read_file(self._path, INVENTORY_BYTES_MAX)
 
     async def close(self) -> None:
         pass
@@ -83,7 +83,7 @@ class UrlSource(_Polled):
             raise SourceFailed(f"{url.origin()} answered with a web page, and not JSON{hint}")
         return answer.body
 
-    def _parse(self, text: bytes, logged: Inventory, policy: Policy) -> Inventory:
+    def _parse(self, text: bytes, logged: Table, policy: Policy) -> Inventory:
         if self._is_prometheus:
             return prometheus.inventory_of(text, logged, policy.labels)
         return parse_inventory(text)

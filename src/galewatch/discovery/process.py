@@ -29,6 +29,8 @@ ASK_EVERY_S = 0.5
 GIVE_WAY_S = 15.0
 """A follower that has failed for this long lets the next machine try. The fault may be its own."""
 TROUBLE_AFTER_S = 30.0
+SLOW_STEP_S, HUNG_STEP_S = 50.0, 180.0
+"""A step that takes so long is a trouble, and then ends the turn. A large cluster is slow to list."""
 
 
 async def serve(site: Site) -> None:
@@ -96,12 +98,22 @@ class DiscoveryServer:
         log.info("%s now follows %s", self._name, credentials.address_of(turn.source))
         self._turns.see(turn, time.monotonic())
         url = partial(credentials.resolve, self._site.folder, turn.source)
-        follower = self._follower = Follower(turn.session, self._log, self._gates)
+        follower = self._follower = Follower(
+            turn.session, self._settings.controls.source_notes, self._log, self._gates
+        )
         task = tasks.create_task(
             follower.run(partial(open_source, turn.source, url), lambda: self._settings.version)
         )
         while self._settings.controls.following == turn.session:
-            if follower.is_current:
+            if (step_s := time.monotonic() - follower.stepped_at) > SLOW_STEP_S:
+                follower.is_current = False
+                self._failure = self._failure or (
+                    follower.stepped_at,
+                    "a reading of its source has not ended",
+                )
+                if step_s > HUNG_STEP_S:
+                    break
+            elif follower.is_current:
                 self._failure = None
             elif failure := follower.failure:
                 self._failure = (self._failure or failure)[0], failure[1]

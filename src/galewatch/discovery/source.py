@@ -4,12 +4,14 @@ from typing import NamedTuple, Protocol
 
 import msgspec
 
-from galewatch.policy.inventory import Inventory
+from galewatch.discovery.table import Changed, Table
 from galewatch.policy.schema import Policy
 
 DEFAULT = "default"
 """The rack, group or tenant of whatever has no label for it."""
-NOTHING = Inventory([], [], [])
+SYSTEM_NAMESPACES_PREFIX = "kube-"
+"""Kubernetes reserves it."""
+ALIASES_MAX = 64
 
 
 class SourceFailed(Exception):
@@ -22,18 +24,28 @@ class Deploy(NamedTuple):
 
 
 class Found(msgspec.Struct, frozen=True):
-    inventory: Inventory
-    is_listing: bool = True
-    """It comes from a list, which may be partial. Otherwise the source has announced each removal."""
+    fleet: Table
+    """The source may change it at its next `read`."""
+    changed: Changed | None = None
+    """What has changed since the last `read`, each removal having been announced by the source.
+
+    None if the fleet comes from a new list. A list can only lack things, and may be partial.
+    """
     deploys: dict[str, Deploy] = {}
-    """By service. They are news only where the inventory has another version."""
+    """By service. Each is of another version than the inventory has."""
 
 
 class Source(Protocol):
-    async def read(self, logged: Inventory, policy: Policy) -> Found:
-        """The whole fleet. It waits a little for a change, and gives the same `Found` again if none came.
+    async def read(self, logged: Table, policy: Policy) -> Found:
+        """The fleet as it is now. It waits a little for a change.
 
-        `logged` is the inventory in force. Raises `SourceFailed`, after which it may be called again.
+        `logged` is the inventory in force: the same object as last time, if it has had every change that
+        was found. Raises `SourceFailed`, after which it may be called again.
         """
 
     async def close(self) -> None: ...
+
+
+def is_protected(label: str | None, by_default: bool = False) -> bool:
+    """A word that is not a clear no protects."""
+    return by_default if label is None else label.lower() not in ("false", "no")

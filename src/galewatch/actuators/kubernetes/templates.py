@@ -31,7 +31,10 @@ class Template(NamedTuple):
         labels = _without(HASH_LABEL, metadata.get("labels", {}))
         content = labels, _without(RESTART_ANNOTATION, metadata.get("annotations", {})), spec
         digest = xxhash.xxh64_hexdigest(msgspec.json.encode(content, order="sorted"))
-        return cls(version_of(labels, spec["containers"][0].get("image", "")), digest[:DIGEST_CHARACTERS])
+        name, _, image_digest = spec["containers"][0].get("image", "").partition("@")
+        tag = name.rpartition("/")[2].partition(":")[2]
+        plain_name = labels.get(VERSION_LABEL, tag or image_digest or "latest")
+        return cls(plain_name[:PLAIN_CHARACTERS_MAX], digest[:DIGEST_CHARACTERS])
 
     @property
     def suffixed_name(self) -> str:
@@ -41,13 +44,6 @@ class Template(NamedTuple):
         """`owners` has the digest that owns each plain name."""
         is_owner = owners.get(self.plain_name, self.digest) == self.digest
         return self.plain_name if is_owner else self.suffixed_name
-
-
-def version_of(template_labels: Mapping[str, str], first_image: str) -> str:
-    """A pod template's version label, or else its first container's image tag or digest."""
-    name, _, digest = first_image.partition("@")
-    tag = name.rpartition("/")[2].partition(":")[2]
-    return template_labels.get(VERSION_LABEL, tag or digest or "latest")[:PLAIN_CHARACTERS_MAX]
 
 
 def _without(key: str, mapping: Mapping[str, str]) -> dict[str, str]:

@@ -1,188 +1,284 @@
-"""Turns Nodes, namespaces, workloads and Pods into an inventory and deploys. No IO.
+"""Turns Nodes, namespaces, workloads, their revisions and Pods into an inventory and deploys. No IO.
 
-Each kind is watched apart, so any of them may be ahead of the others. Only services that something has
-touched are worked out again.
+Each kind is watched apart, so any of them may be ahead of the others. `put` and `remove` only note what an
+object touches, and `find` works that out again. So a pod's change costs the same in a workload of any size.
 """
 
 import sys
 from collections import defaultdict
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
-from galewatch.actuators.kubernetes.api import FIELD_MANAGER
-from galewatch.discovery.kubernetes.labels import LabelKeys
-from galewatch.discovery.kubernetes.objects import Node, Object, Pod, Workload
-from galewatch.discovery.kubernetes.succession import WAIT_S, Succession
-from galewatch.discovery.source import DEFAULT, Deploy, Found
+from galewatch.actuators.kubernetes.workloads import WORKLOADS
+from galewatch.discovery.kubernetes import objects
+from galewatch.discovery.kubernetes.labels import PROTECTED_LABEL, LabelKeys
+from galewatch.discovery.kubernetes.nodes import Nodes
+from galewatch.discovery.kubernetes.objects import WorkloadKey
+from galewatch.discovery.kubernetes.progress import Progress
+from galewatch.discovery.kubernetes.release import Census, Release, Revision, Spec, census_of
+from galewatch.discovery.source import ALIASES_MAX, SYSTEM_NAMESPACES_PREFIX, Deploy, Found, is_protected
+from galewatch.discovery.table import Changed, Table
 from galewatch.ingest.subjects import first
-from galewatch.policy.inventory import Host, Inventory, Service, Tenant
+from galewatch.policy.inventory import Instance, Rollout, Service, Tenant
 
-WORKLOAD_KINDS = "Deployment", "StatefulSet"
-"""If one of each has the same name, the first is the service."""
 NAME_CHARACTERS_MAX = 1024
-HOST_ALIASES_MAX = 64
 DEPENDENCIES_MAX = 1000
+REVISIT_EVERY_S = 1.0
+"""A StatefulSet's rollout passes its deadline with no event."""
+
+K = TypeVar("K")
+V = TypeVar("V")
 
 
 class _Pod(NamedTuple):
-    workload: tuple[str, str]
+    workload: WorkloadKey
+    revision: str
     node: str
+    ready: bool
     aliases: tuple[str, ...]
+
+
+class _Namespace(NamedTuple):
+    tenant: str
+    protected: bool
 
 
 class _Workload(NamedTuple):
     group: str | None
-    version: str
-    replicas: int
-    paused: bool
+    protected: str | None
+    """Its label."""
     depends_on: tuple[str, ...]
-    deployed: float | None
-    """None if its version is no deploy: the agent restored it, or could not roll it back."""
+    spec: Spec
+
+
+class _Listing(NamedTuple):
+    """What a service's instances were last worked out from, and how many there are."""
+
+    workload: WorkloadKey
+    versions: dict[str, str]
+    census: Census
 
 
 class Fleet:
     def __init__(self, keys: LabelKeys) -> None:
         self._keys = keys
-        self._hosts: dict[str, Host] = {}
-        self._tenants: dict[str, str] = {}
-        """By namespace."""
-        self._workloads: dict[tuple[str, str], _Workload] = {}
+        # The objects.
+        self._nodes = Nodes(keys)
+        self._namespaces: dict[str, _Namespace] = {}
+        self._workloads: dict[WorkloadKey, _Workload] = {}
+        self._revision_owners: dict[tuple[str, str], WorkloadKey] = {}
+        self._revisions_of = defaultdict[WorkloadKey, dict[str, Revision]](dict)
         self._pods: dict[str, _Pod] = {}
-        self._pods_of = defaultdict[tuple[str, str], dict[str, _Pod]](dict)
-        self._services: dict[str, Service] = {}
-        self._deploys: dict[str, Deploy] = {}
-        self._succession = Succession()
-        self._touched: set[str] = set()
-        self._touched_nodes: set[str] = set()
+        self._pods_of = defaultdict[WorkloadKey, dict[str, _Pod]](dict)
+        self._pods_on = defaultdict[str, dict[str, _Pod]](dict)
+        # What they have touched since the last `find`.
+        self._changed = Changed()
         self._touched_namespaces: set[str] = set()
         self._relisted = True
-        self._listing_until: float | None = None
-        """What a list lacked may still be waiting to leave until then."""
-        self._found: Found | None = None
+        # What was made of them.
+        self._table = Table()
+        self._listings: dict[str, _Listing] = {}
+        self._rollouts: dict[str, Progress] = {}
+        """Of the services whose rollout has yet to complete."""
+        self._logged: Table | None = None
+        self._revisited_at = 0.0
 
     def keys(self, kind: str) -> set[str]:
-        if kind in WORKLOAD_KINDS:
-            return {key for of, key in self._workloads if of == kind}
-        return set(self._hosts if kind == "Node" else self._pods if kind == "Pod" else self._tenants)
+        if kind == "Node":
+            return set(self._nodes.by_name)
+        if kind in ("Pod", "Namespace"):
+            return set(self._pods if kind == "Pod" else self._namespaces)
+        return {
+            key for of, key in (self._workloads if kind in WORKLOADS else self._revision_owners) if of == kind
+        }
 
     def note_listing(self) -> None:
         self._relisted = True
 
-    def put(self, kind: str, found: Object, time: float) -> None:
-        """`time` is Unix time."""
+    def put(self, kind: str, found: objects.Object, now: float, is_news: bool = False) -> None:
+        """`now` is Unix time. `is_news`: it comes from a watch, and not from a list."""
         key, labels = found.key, found.metadata.labels
-        if isinstance(found, Pod):
-            workload, node = found.workload, sys.intern(found.spec.node_name)
-            self._set_pod(key, _Pod(workload, node, found.aliases) if workload else None)
-        elif isinstance(found, Workload):
-            if (workload_now := self._workload(kind, found, time)) != self._workloads.get((kind, key)):
-                self._workloads[kind, key] = workload_now
-                self._touched.add(key)
-        elif isinstance(found, Node):
-            addresses = {one.address for one in found.status.addresses} - {key, ""}
-            aliases = tuple(sorted(addresses)[:HOST_ALIASES_MAX])
-            if (host := Host(key, first(self._keys.rack, labels) or DEFAULT, aliases)) != self._hosts.get(
-                key
-            ):
-                self._hosts[key] = host
-                self._touched_nodes.add(key)
-        elif (tenant := first(self._keys.tenant, labels) or key) != self._tenants.get(key):
-            self._tenants[key] = tenant
-            self._touched_namespaces.add(key)
+        if isinstance(found, objects.Pod):
+            self._set_pod(key, _pod(found))
+        elif isinstance(found, objects.Revision):
+            self._set_revision(kind, key, found)
+        elif isinstance(found, objects.Workload):
+            old = self._workloads.get((kind, key))
+            spec = Spec.of(kind, found, old.spec if old else None, now, is_news)
+            workload = _Workload(
+                first(self._keys.group, labels), labels.get(PROTECTED_LABEL), _needs(found), spec
+            )
+            if workload != old:
+                self._workloads[kind, key] = workload
+                self._touch(key)
+        elif isinstance(found, objects.Node):
+            self._nodes.put(found)
+        else:
+            protected = is_protected(labels.get(PROTECTED_LABEL), key.startswith(SYSTEM_NAMESPACES_PREFIX))
+            if (
+                namespace := _Namespace(first(self._keys.tenant, labels) or key, protected)
+            ) != self._namespaces.get(key):
+                self._namespaces[key] = namespace
+                self._touched_namespaces.add(key)
 
     def remove(self, kind: str, key: str) -> None:
         if kind == "Pod":
             self._set_pod(key, None)
         elif kind == "Node":
-            self._hosts.pop(key, None)
-            self._touched_nodes.add(key)
+            self._nodes.remove(key)
         elif kind == "Namespace":
-            self._tenants.pop(key, None)
+            self._namespaces.pop(key, None)
             self._touched_namespaces.add(key)
-        else:
+        elif kind in WORKLOADS:
             self._workloads.pop((kind, key), None)
-            self._touched.add(key)
+            self._touch(key)
+        else:
+            self._set_revision(kind, key, None)
+
+    def _touch(self, service: str, *pods: str) -> None:
+        self._changed.services[service].update(pods)
 
     def _set_pod(self, key: str, pod: _Pod | None) -> None:
         if pod == self._pods.get(key):
             return
         if old := self._pods.pop(key, None):
-            del self._pods_of[old.workload][key]
-            if not self._pods_of[old.workload]:
-                del self._pods_of[old.workload]
-            self._touched.add(old.workload[1])
+            _unfile(self._pods_of, old.workload, key)
+            _unfile(self._pods_on, old.node, key)
+            self._touch(old.workload[1], key)
         if pod:
-            self._pods[key] = self._pods_of[pod.workload][key] = pod
-            self._touched.add(pod.workload[1])
+            self._pods[key] = self._pods_of[pod.workload][key] = self._pods_on[pod.node][key] = pod
+            self._touch(pod.workload[1], key)
 
-    def _workload(self, kind: str, found: Workload, time: float) -> _Workload:
-        metadata, edit, old = found.metadata, found.version_edit, self._workloads.get((kind, found.key))
-        version = found.version[:NAME_CHARACTERS_MAX]
-        if kind != "Deployment" or (edit and edit.manager == FIELD_MANAGER):
-            deployed = None
-        elif old and old.paused:
-            deployed = time  # Whatever was edited meanwhile rolls out only when it is resumed.
-        elif old and old.version == version:
-            deployed = old.deployed
-        else:
-            deployed = edit.time.timestamp() if edit and edit.time else time
-        names = metadata.annotations.depends_on.replace(",", " ").split()[:DEPENDENCIES_MAX]
-        depends_on = tuple(
-            (n if "/" in n else f"{metadata.namespace}/{n}")[:NAME_CHARACTERS_MAX] for n in names
-        )
-        group = first(self._keys.group, metadata.labels)
-        return _Workload(group, version, found.spec.replicas, found.spec.paused, depends_on, deployed)
+    def _set_revision(self, kind: str, key: str, found: objects.Revision | None) -> None:
+        name = key.partition("/")[2]
+        if owner := self._revision_owners.pop((kind, key), None):
+            _unfile(self._revisions_of, owner, name)
+            self._touch(owner[1])
+        if found and (owner := found.workload) and (template := found.template):
+            created = found.metadata.creation_timestamp
+            wants_pods = bool(found.spec and found.spec.replicas)
+            revision = Revision(found.number, created.timestamp() if created else 0, template, wants_pods)
+            self._revision_owners[kind, key], self._revisions_of[owner][name] = owner, revision
+            self._touch(owner[1])
 
-    def find(self, logged: Inventory, now: float) -> Found:
-        """The same object again if nothing has changed. `now` is a steady clock."""
-        if self._relisted:
-            self._listing_until = now + WAIT_S
-        touched = self._take_touched() | self._succession.due(now)
-        is_listing = self._listing_until is not None
-        if self._listing_until is not None and now >= self._listing_until:
-            self._listing_until = None
-        if self._found and not (touched or self._touched_nodes or self._touched_namespaces or self._relisted):
-            return self._found
-        self._touched_nodes, self._touched_namespaces, self._relisted = set(), set(), False
-        before = {service.id: service for service in logged.services} if touched else {}
-        for name in touched:
-            self._work_out(name, before.get(name), now)
-        # A deleted Node stays for as long as an instance on it waits for a successor.
-        lingering = self._succession.hosts - self._hosts.keys()
-        hosts = [*self._hosts.values(), *(host for host in logged.hosts if host.id in lingering)]
-        tenants = [Tenant(name, bool(self._keys.tenant)) for name in dict.fromkeys(self._tenants.values())]
-        inventory = Inventory(hosts, tenants, list(self._services.values()))
-        self._found = Found(inventory, is_listing, dict(self._deploys))
-        return self._found
+    def find(self, logged: Table, now: float) -> Found:
+        """`now` is Unix time."""
+        if logged is not self._logged:  # It may not have what was found last, and a release rests on it.
+            self._logged = logged
+            for _, name in self._workloads:
+                self._touch(name)
+        if not 0 <= now - self._revisited_at < REVISIT_EVERY_S:
+            self._revisited_at = now
+            for name in self._rollouts:
+                if ("StatefulSet", name) in self._workloads:
+                    self._touch(name)
+        self._work_out_hosts()
+        self._work_out_tenants()
+        deploys = {
+            name: deploy for name in self._changed.services if (deploy := self._work_out(name, logged, now))
+        }
+        changed, self._changed = None if self._relisted else self._changed, Changed()
+        self._relisted = False
+        return Found(self._table, changed, deploys)
 
-    def _take_touched(self) -> set[str]:
-        touched, self._touched = self._touched, set()
-        if nodes := self._touched_nodes:
-            touched.update(pod.workload[1] for pod in self._pods.values() if pod.node in nodes)
-        if namespaces := self._touched_namespaces:
-            touched.update(key for _, key in self._workloads if key.partition("/")[0] in namespaces)
-        return touched
+    def _work_out_hosts(self) -> None:
+        hosts = self._table.hosts
+        self._changed.hosts, self._nodes.touched = self._nodes.touched, set()
+        for name in sorted(self._changed.hosts):
+            was_listed = name in hosts
+            _set(hosts, name, self._nodes.host(name))
+            if was_listed != (name in hosts):
+                for key, pod in self._pods_on.get(name, {}).items():
+                    self._touch(pod.workload[1], key)
 
-    def _work_out(self, name: str, before: Service | None, now: float) -> None:
-        self._deploys.pop(name, None)
-        namespace = name.partition("/")[0]
-        key = next(((kind, name) for kind in WORKLOAD_KINDS if (kind, name) in self._workloads), None)
-        if key is None or namespace not in self._tenants:
-            self._services.pop(name, None)
-            self._succession.forget(name)
+    def _work_out_tenants(self) -> None:
+        if not self._touched_namespaces:
             return
+        protected = {one.tenant for one in self._namespaces.values() if one.protected}
+        names = dict.fromkeys(one.tenant for one in self._namespaces.values())
+        self._changed.tenants = names.keys() | self._table.tenants.keys()
+        self._table.tenants = {
+            name: Tenant(name, bool(self._keys.tenant), name in protected) for name in names
+        }
+        for _, name in self._workloads:
+            if name.partition("/")[0] in self._touched_namespaces:
+                self._touch(name)
+        self._touched_namespaces = set()
+
+    def _work_out(self, name: str, logged: Table, now: float) -> Deploy | None:
+        namespace = self._namespaces.get(name.partition("/")[0])
+        key = next(((kind, name) for kind in WORKLOADS if (kind, name) in self._workloads), None)
+        if key is None or namespace is None:
+            for kept in self._table.services, self._table.instances, self._listings, self._rollouts:
+                kept.pop(name, None)
+            return None
         workload = self._workloads[key]
-        pods = [pod for pod in self._pods_of.get(key, {}).values() if pod.node in self._hosts]
-        running = {pod.node for pod in pods}
-        listed = set(before.hosts) if before else running
-        hosts = self._succession.place(name, listed, running, len(pods) - workload.replicas, now)
-        leaving = hosts - running
-        aliases = {a: host for a, host in before.aliases.items() if host in leaving} if before else {}
-        aliases |= {alias: pod.node for pod in pods if pod.node in hosts for alias in pod.aliases}
-        version = before.version if before and workload.paused else workload.version
-        if workload.deployed is not None and not workload.paused:
-            self._deploys[name] = Deploy(version, workload.deployed)
-        group, tenant = workload.group or namespace, self._tenants[namespace]
-        gone = tuple(sorted(leaving))
-        self._services[name] = Service(
-            name, group, tenant, tuple(sorted(hosts)), version, workload.depends_on, aliases, gone
+        release = Release(workload.spec, self._revisions_of.get(key, {}), logged.services.get(name))
+        census = self._work_out_instances(key, release.versions)
+        self._table.services[name] = Service(
+            name,
+            workload.group or name.partition("/")[0],
+            namespace.tenant,
+            (),
+            release.version,
+            workload.depends_on,
+            instances=(),
+            protected=is_protected(workload.protected, namespace.protected),
+            rollout=self._rollout(name, release, census, now),
+            templates=release.owners,
         )
+        return None if release.deployed_at is None else Deploy(release.version, release.deployed_at)
+
+    def _work_out_instances(self, key: WorkloadKey, versions: dict[str, str]) -> Census:
+        name, pods = key[1], self._pods_of.get(key, {})
+        instances, touched = self._table.instances.setdefault(name, {}), self._changed.services[name]
+        listing = self._listings.get(name)
+        if not listing or (listing.workload, listing.versions) != (key, versions):
+            touched.update(pods, instances)
+            listing = self._listings[name] = _Listing(key, versions, census_of(instances.values()))
+        for pod_key in sorted(touched):
+            if old := instances.pop(pod_key, None):
+                listing.census[old.version, old.ready] -= 1
+            if (pod := pods.get(pod_key)) and pod.node in self._table.hosts:
+                # It has no version for a moment, if it is heard of before its revision.
+                version = versions.get(pod.revision)
+                instances[pod_key] = Instance(pod_key, pod.node, version, pod.ready, pod.aliases)
+                listing.census[version, pod.ready] += 1
+        return listing.census
+
+    def _rollout(self, name: str, release: Release, census: Census, now: float) -> Rollout | None:
+        rollout, progress = release.rollout, self._rollouts.pop(name, None)
+        if rollout is None or rollout.complete:
+            return rollout
+        if progress is None or release.deployed_at is not None:
+            # What happened while nobody followed has no date, and may be long ago. So it is no progress.
+            progress = Progress(release.stage(census))
+        self._rollouts[name] = progress
+        return release.advanced(rollout, progress, census, now)
+
+
+def _pod(found: objects.Pod) -> _Pod | None:
+    if not (origin := found.origin):
+        return None
+    (kind, name), revision = origin
+    workload, aliases = (sys.intern(kind), sys.intern(name)), tuple(found.addresses[:ALIASES_MAX])
+    return _Pod(
+        workload, sys.intern(revision), sys.intern(found.spec.node_name), found.status.is_ready, aliases
+    )
+
+
+def _needs(found: objects.Workload) -> tuple[str, ...]:
+    names = found.metadata.annotations.depends_on.replace(",", " ").split()[:DEPENDENCIES_MAX]
+    return tuple((n if "/" in n else f"{found.metadata.namespace}/{n}")[:NAME_CHARACTERS_MAX] for n in names)
+
+
+def _set(items: dict[str, V], key: str, item: V | None) -> None:
+    if item is None:
+        items.pop(key, None)
+    else:
+        items[key] = item
+
+
+def _unfile(index: dict[K, dict[str, V]], under: K, key: str) -> None:
+    del index[under][key]
+    if not index[under]:
+        del index[under]

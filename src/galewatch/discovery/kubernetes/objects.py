@@ -1,11 +1,16 @@
 """The few fields that discovery reads of each kind of object. The decoder skips the rest."""
 
 from datetime import datetime
+from typing import Any
 
 import msgspec
 from msgspec import field
 
-from galewatch.actuators.kubernetes.templates import VERSION_LABEL, version_of
+from galewatch.actuators.kubernetes.templates import HASH_LABEL, Template
+from galewatch.actuators.kubernetes.workloads import REVISION_LABEL
+
+WorkloadKey = tuple[str, str]
+"""A kind, and `namespace/name`."""
 
 
 class Fields(msgspec.Struct, rename="camel", gc=False):
@@ -29,35 +34,29 @@ class Object(Fields):
         return "/".join(filter(None, (self.metadata.namespace, self.metadata.name)))
 
 
+class _Condition(Fields):
+    type: str
+    status: str
+
+
+class _Status(Fields):
+    conditions: list[_Condition] = []
+
+    @property
+    def is_ready(self) -> bool:
+        return _Condition("Ready", "True") in self.conditions
+
+
 class _Address(Fields):
     address: str
 
 
-class _NodeStatus(Fields):
+class _NodeStatus(_Status):
     addresses: list[_Address] = []
 
 
 class Node(Object):
     status: _NodeStatus = field(default_factory=_NodeStatus)
-
-
-class _Port(Fields):
-    container_port: int
-
-
-class _Container(Fields):
-    name: str
-    image: str = ""
-    ports: list[_Port] = []
-
-
-class _PodSpec(Fields):
-    containers: list[_Container]
-    node_name: str = ""
-
-
-class _PodStatus(Fields):
-    ip: str = field(default="", name="podIP")
 
 
 class _Owner(Fields):
@@ -66,8 +65,32 @@ class _Owner(Fields):
     controller: bool = False
 
 
-class _PodMetadata(Metadata):
+class _OwnedMetadata(Metadata):
     owner_references: list[_Owner] = []
+
+    @property
+    def controller(self) -> _Owner:
+        return next((owner for owner in self.owner_references if owner.controller), _Owner("", ""))
+
+
+class _Port(Fields):
+    container_port: int
+
+
+class _Container(Fields):
+    ports: list[_Port] = []
+
+
+class _PodSpec(Fields):
+    containers: list[_Container]
+    node_name: str = ""
+
+
+class _PodStatus(_Status):
+    ip: str = field(default="", name="podIP")
+
+
+class _PodMetadata(_OwnedMetadata):
     deletion_timestamp: str | None = None
 
 
@@ -77,92 +100,149 @@ class Pod(Object):
     status: _PodStatus = field(default_factory=_PodStatus)
 
     @property
-    def workload(self) -> tuple[str, str] | None:
-        """The kind and the key of the Deployment or StatefulSet that it serves. None once it is ending."""
-        metadata = self.metadata
-        for owner in metadata.owner_references if metadata.deletion_timestamp is None else ():
-            # A Deployment names each ReplicaSet after itself and this label, so those need not be watched.
-            suffix = f"-{metadata.labels.get('pod-template-hash')}"
-            if owner.controller and owner.kind == "ReplicaSet" and owner.name.endswith(suffix):
-                return "Deployment", f"{metadata.namespace}/{owner.name.removesuffix(suffix)}"
-            if owner.controller and owner.kind == "StatefulSet":
-                return "StatefulSet", f"{metadata.namespace}/{owner.name}"
+    def origin(self) -> tuple[WorkloadKey, str] | None:
+        """The Deployment or StatefulSet that it serves, and its revision's name. None once it is ending."""
+        metadata, owner = self.metadata, self.metadata.controller
+        if metadata.deletion_timestamp is not None:
+            return None
+        # A Deployment names each ReplicaSet after itself and this label.
+        if owner.kind == "ReplicaSet" and owner.name.endswith(
+            suffix := f"-{metadata.labels.get(HASH_LABEL)}"
+        ):
+            return ("Deployment", f"{metadata.namespace}/{owner.name.removesuffix(suffix)}"), owner.name
+        if owner.kind == "StatefulSet":
+            return (owner.kind, f"{metadata.namespace}/{owner.name}"), metadata.labels.get(REVISION_LABEL, "")
         return None
 
     @property
-    def aliases(self) -> tuple[str, ...]:
+    def addresses(self) -> list[str]:
         ip = f"[{self.status.ip}]" if ":" in self.status.ip else self.status.ip
         ports = (port.container_port for container in self.spec.containers for port in container.ports)
-        return self.key, *(f"{ip}:{port}" for port in ports if ip)
+        return [f"{ip}:{port}" for port in dict.fromkeys(ports)] if ip else []
 
 
-class _OwnedMetadata(Fields):
-    labels: dict[str, msgspec.Raw] = field(default={}, name="f:labels")
+class _RevisionAnnotations(Fields):
+    number: str = field(default="", name="deployment.kubernetes.io/revision")
 
 
-class _OwnedPodSpec(Fields):
-    containers: dict[str, dict[str, msgspec.Raw]] = field(default={}, name="f:containers")
+class _RevisionMetadata(_OwnedMetadata):
+    creation_timestamp: datetime | None = None
+    annotations: _RevisionAnnotations = field(default_factory=_RevisionAnnotations)
 
 
-class _OwnedTemplate(Fields):
-    metadata: _OwnedMetadata = field(default_factory=_OwnedMetadata, name="f:metadata")
-    spec: _OwnedPodSpec = field(default_factory=_OwnedPodSpec, name="f:spec")
+class _TemplateSpec(Fields):
+    template: dict[str, Any]
+    replicas: int = 1
+
+
+class _RevisionData(Fields):
+    spec: _TemplateSpec
+
+
+class Revision(Object):
+    """A Deployment's ReplicaSet, which has a `spec`, or a ControllerRevision, which has `data`."""
+
+    metadata: _RevisionMetadata
+    spec: _TemplateSpec | None = None
+    data: msgspec.Raw = msgspec.Raw()
+    """Any controller may keep anything here."""
+    revision: int = 0
+
+    @property
+    def workload(self) -> WorkloadKey | None:
+        owner = self.metadata.controller
+        is_followed = owner.kind == ("Deployment" if self.spec else "StatefulSet")
+        return (owner.kind, f"{self.metadata.namespace}/{owner.name}") if is_followed else None
+
+    @property
+    def number(self) -> int:
+        annotated = self.metadata.annotations.number
+        return int(annotated) if annotated.isdecimal() and len(annotated) < 20 else self.revision
+
+    @property
+    def template(self) -> Template | None:
+        """None if it holds none. The server does not check `data`."""
+        try:
+            return Template.of(
+                (self.spec or msgspec.json.decode(self.data, type=_RevisionData).spec).template
+            )
+        except (msgspec.DecodeError, LookupError, TypeError, AttributeError, RecursionError):
+            return None
 
 
 class _OwnedSpec(Fields):
-    template: _OwnedTemplate = field(default_factory=_OwnedTemplate, name="f:template")
+    template: msgspec.Raw = field(default=msgspec.Raw(), name="f:template")
 
 
 class _Owned(Fields):
     spec: _OwnedSpec = field(default_factory=_OwnedSpec, name="f:spec")
 
 
-class Edit(Fields):
+class _Edit(Fields):
     """An entry of `managedFields`: the server's record of who set which fields, and when they last did."""
 
-    manager: str = ""
     time: datetime | None = None
     owned: _Owned = field(default_factory=_Owned, name="fieldsV1")
 
 
 class _Annotations(Fields):
     depends_on: str = field(default="", name="galewatch.io/depends-on")
+    progress_deadline: str = field(default="", name="galewatch.io/progress-deadline-seconds")
 
 
 class _WorkloadMetadata(Metadata):
     annotations: _Annotations = field(default_factory=_Annotations)
-    managed_fields: list[Edit] = []
+    managed_fields: list[_Edit] = []
 
 
-class _Template(Fields):
-    metadata: Metadata
-    spec: _PodSpec
+class _RollingUpdate(Fields):
+    partition: int = 0
 
 
-class _WorkloadSpec(Fields):
-    template: _Template
-    replicas: int = 1
+class _UpdateStrategy(Fields):
+    type: str = ""
+    rolling_update: _RollingUpdate = field(default_factory=_RollingUpdate)
+
+
+class _WorkloadSpec(_TemplateSpec):
     paused: bool = False
+    update_strategy: _UpdateStrategy = field(default_factory=_UpdateStrategy)
+
+
+class _WorkloadCondition(Fields):
+    reason: str = ""
+    last_update_time: datetime | None = None
+
+
+class _WorkloadStatus(Fields):
+    conditions: list[_WorkloadCondition] = []
 
 
 class Workload(Object):
     metadata: _WorkloadMetadata
     spec: _WorkloadSpec
+    status: _WorkloadStatus = field(default_factory=_WorkloadStatus)
 
     @property
-    def version(self) -> str:
-        return version_of(self.spec.template.metadata.labels, self.spec.template.spec.containers[0].image)
+    def edited_at(self) -> float | None:
+        """No earlier than the last edit that set a part of its template, but for the fraction of a second."""
+        edits = self.metadata.managed_fields
+        return max(
+            (one.time.timestamp() for one in edits if one.time and one.owned.spec.template), default=None
+        )
 
     @property
-    def version_edit(self) -> Edit | None:
-        """The edit that set the field which gives the version. Whoever set the same value later shares it."""
-        template = self.spec.template
-        container = f'k:{{"name":"{template.spec.containers[0].name}"}}'
+    def stalled_at(self) -> float | None:
+        """When a Deployment passed its progress deadline, if it has made no progress since."""
+        for condition in self.status.conditions:
+            if condition.reason == "ProgressDeadlineExceeded" and condition.last_update_time:
+                return condition.last_update_time.timestamp()
+        return None
 
-        def sets_version(owned: _OwnedTemplate) -> bool:
-            if VERSION_LABEL in template.metadata.labels:
-                return f"f:{VERSION_LABEL}" in owned.metadata.labels
-            return "f:image" in owned.spec.containers.get(container, ())
-
-        edits = (edit for edit in self.metadata.managed_fields if sets_version(edit.owned.spec.template))
-        return min(edits, key=lambda edit: edit.time.timestamp() if edit.time else 0, default=None)
+    @property
+    def held_back(self) -> int:
+        """How many of its pods it is not to update just now."""
+        spec = self.spec
+        if spec.paused or spec.update_strategy.type == "OnDelete":
+            return spec.replicas
+        return spec.update_strategy.rolling_update.partition

@@ -11,16 +11,16 @@ from galewatch.actuators.kubernetes.api import ApiError, Connector, Page, Unreac
 from galewatch.actuators.kubernetes.change import LIVE_PODS
 from galewatch.discovery.kubernetes.fleet import Fleet
 from galewatch.discovery.kubernetes.labels import LabelKeys
-from galewatch.discovery.kubernetes.objects import Node, Object, Pod, Workload
+from galewatch.discovery.kubernetes.objects import Node, Object, Pod, Revision, Workload
 from galewatch.discovery.source import Found, SourceFailed
-from galewatch.policy.inventory import Inventory
+from galewatch.discovery.table import Table
 from galewatch.policy.schema import Policy
 
 PAGE_SIZE = 500
 GATHER_S = 0.1
 """Changes within this time go into one patch."""
 RETRY_S, RETRY_MAX_S = 1.0, 8.0
-EXPIRED = 410
+FORBIDDEN, EXPIRED = 403, 410
 
 
 class _Kind(NamedTuple):
@@ -35,6 +35,8 @@ _KINDS = (
     _Kind("Namespace", "api/v1/namespaces", Object),
     _Kind("Deployment", "apis/apps/v1/deployments", Workload),
     _Kind("StatefulSet", "apis/apps/v1/statefulsets", Workload),
+    _Kind("ReplicaSet", "apis/apps/v1/replicasets", Revision),
+    _Kind("ControllerRevision", "apis/apps/v1/controllerrevisions", Revision),
     _Kind("Pod", "api/v1/pods", Pod, f"{LIVE_PODS},spec.nodeName!="),
 )
 
@@ -47,7 +49,7 @@ class KubernetesSource:
         """While any kind lacks a whole list, nothing is found."""
         self._failures: dict[str, str] = {}
 
-    async def read(self, logged: Inventory, policy: Policy) -> Found:
+    async def read(self, logged: Table, policy: Policy) -> Found:
         self._tasks = self._tasks or [asyncio.create_task(self._follow(kind)) for kind in _KINDS]
         while True:
             for ended in (await asyncio.wait(self._tasks, timeout=GATHER_S))[0]:
@@ -55,12 +57,13 @@ class KubernetesSource:
             if self._failures:
                 raise SourceFailed(min(self._failures.values()))
             if not self._unlisted:
-                return self._fleet.find(logged, time.monotonic())
+                return self._fleet.find(logged, time.time())
 
     async def close(self) -> None:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
+        self._connector.log_out()
 
     async def _follow(self, kind: _Kind) -> NoReturn:
         """Any failure leads to a new list. A restored server would take the old version in silence."""
@@ -74,7 +77,9 @@ class KubernetesSource:
             except (ApiError, Unreachable) as error:
                 self._unlisted.add(kind.name)
                 if not (isinstance(error, ApiError) and error.status == EXPIRED and pause_s == RETRY_S):
-                    self._failures[kind.name] = f"{kind.name}s: {error}"
+                    is_forbidden = isinstance(error, ApiError) and error.status == FORBIDDEN
+                    hint = ". Apply this release's examples/kubernetes/rbac.yaml" if is_forbidden else ""
+                    self._failures[kind.name] = f"{kind.name}s: {error}{hint}"
             await asyncio.sleep(pause_s)
             pause_s = min(2 * pause_s, RETRY_MAX_S)
 
@@ -102,7 +107,7 @@ class KubernetesSource:
             if what == "DELETED":
                 self._fleet.remove(kind.name, found.key)
             elif what != "BOOKMARK":
-                self._fleet.put(kind.name, found, time.time())
+                self._fleet.put(kind.name, found, time.time(), is_news=True)
 
         async with self._connector.session() as api:
             await api.watch(kind.path, version, hear, fieldSelector=kind.selector)
