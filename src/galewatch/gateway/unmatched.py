@@ -4,21 +4,30 @@ That is usual for a moment, as a pod starts or ends. If it lasts, the agent is b
 while all looks well, so a person is paged. It does no IO.
 """
 
-from collections import Counter
+import heapq
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Sequence
+from itertools import islice, zip_longest
 
 import msgspec
 
 from galewatch.policy.catalog import Key
 
-SUSPECTS_MAX = 10_000
-FOLLOWED_MAX = 1000
+FOLLOWED_MAX = 10_000
+"""For each signal."""
+DISPLACED_MAX = 10
+"""At each review of a full table. More would leave none there for long, if a whole fleet is unmatched."""
+SHOWN_MAX = 1000
 EXAMPLES_MAX = 10
 NAME_CHARACTERS_MAX = 1025
 """Longer than any id, so a name that is cut here matches nothing."""
 SHOWN_CHARACTERS_MAX = 200
 FORGOTTEN_AFTER = 5
 """Times the wait before a page. Behind a load balancer, a gateway gets only some of a series' samples."""
+
+Name = tuple[str | None, str | None, str | None, str | None]
+"""A service, a host, a tenant and an instance."""
+AreUnknown = Callable[[list[Key], list[str | None]], Sequence[bool]]
 
 
 class Example(msgspec.Struct, omit_defaults=True):
@@ -29,10 +38,12 @@ class Example(msgspec.Struct, omit_defaults=True):
     service: str | None = None
     host: str | None = None
     tenant: str | None = None
+    instance: str | None = None
 
     def __str__(self) -> str:
         names = {"service": self.service, "host": self.host, "tenant": self.tenant}
         subject = " on ".join(f"{of} {name!r}" for of, name in names.items() if name)
+        subject = f"instance {self.instance!r} of {subject}" if self.instance else subject
         return f"{self.signal} of {subject}" if subject else f"{self.signal} with no label for its subject"
 
 
@@ -46,60 +57,73 @@ class UnmatchedView(msgspec.Struct):
 
 
 class Unmatched:
+    """Each signal has room of its own, so that a crowd of one hides nothing of another."""
+
     def __init__(self) -> None:
         self.events = 0
-        self._suspects = Counter[Key]()
+        self._suspects = defaultdict[str, Counter[Name]](Counter)
         """Unknown to the gateway's copy of the names, which may be a moment old."""
-        self._followed: dict[Key, Example] = {}
-        """The oldest first."""
+        self._followed = defaultdict[str, OrderedDict[Name, Example]](OrderedDict)
+        """The one that was heard last comes last."""
         self._recent: list[Example] = []
 
     @property
     def has_suspects(self) -> bool:
         return bool(self._suspects)
 
-    def suspect(self, keys: Sequence[Key]) -> None:
-        for key, count in Counter(keys).items() if keys else ():
-            key = (key[0], *_cut(key, NAME_CHARACTERS_MAX))
-            if key in self._suspects or key in self._followed or len(self._suspects) < SUSPECTS_MAX:
-                self._suspects[key] += count
+    def suspect(self, keys: Sequence[Key], instances: Sequence[str | None] = ()) -> None:
+        for (key, instance), count in Counter(zip_longest(keys, instances)).items() if keys else ():
+            signal, name = key[0], _cut((key[1], key[2], key[3], instance), NAME_CHARACTERS_MAX)
+            suspects, followed = self._suspects[signal], self._followed[signal]
+            if name in suspects or name in followed or len(suspects) < FOLLOWED_MAX:
+                suspects[name] += count
             else:
                 self.events += count
 
-    def review(
-        self, are_unknown: Callable[[list[Key]], Sequence[bool]], now: float, patience_s: float
-    ) -> list[Example]:
+    def review(self, are_unknown: AreUnknown, now: float, patience_s: float) -> list[Example]:
         """`are_unknown` must be up to date. Returns one that has lasted and goes on, for each such signal."""
-        suspects, self._suspects = self._suspects, Counter()
-        keys, lasting = list(self._followed | suspects), dict[str, Example]()
-        for key, is_unknown in zip(keys, are_unknown(keys), strict=True):
-            count, seen = suspects[key], self._followed.get(key)
-            if not is_unknown or (seen and not count and now - seen.last_seen > FORGOTTEN_AFTER * patience_s):
-                self._followed.pop(key, None)
-                continue
-            self.events += count
-            if seen is None and len(self._followed) < FOLLOWED_MAX:
-                seen = self._followed[key] = Example(key[0], 0, now, now, *_cut(key, SHOWN_CHARACTERS_MAX))
-            if seen and count:
-                seen.events, seen.last_seen = seen.events + count, now
-                if now - seen.first_seen >= patience_s:
-                    lasting.setdefault(seen.signal, seen)
-        self._forget_passers_by()
-        self._recent = [seen for seen in self._followed.values() if now - seen.last_seen <= patience_s]
+        lasting, self._recent = dict[str, Example](), []
+        for signal, followed in list(self._followed.items()):
+            suspects = self._suspects.pop(signal, Counter())
+            _forget(followed, now - FORGOTTEN_AFTER * patience_s, len(followed))
+            room_for_new = FOLLOWED_MAX - sum(name not in followed for name in suspects)
+            _forget(followed, now - patience_s, len(followed) - room_for_new)
+            _forget(followed, now, min(len(followed) - room_for_new, DISPLACED_MAX))
+            names = list(dict.fromkeys([*suspects, *islice(reversed(followed), SHOWN_MAX)]))
+            keys: list[Key] = [(signal, service, host, tenant) for service, host, tenant, _ in names]
+            for name, is_unknown in zip(names, are_unknown(keys, [name[3] for name in names]), strict=True):
+                if not is_unknown:
+                    followed.pop(name, None)
+                elif count := suspects[name]:
+                    self.events += count
+                    if name not in followed and len(followed) < FOLLOWED_MAX:
+                        followed[name] = Example(signal, 0, now, now, *_cut(name, SHOWN_CHARACTERS_MAX))
+                    if seen := followed.get(name):
+                        followed.move_to_end(name)
+                        seen.events, seen.last_seen = seen.events + count, now
+                        if now - seen.first_seen >= patience_s:
+                            lasting.setdefault(signal, seen)
+            newest = islice(reversed(followed.values()), SHOWN_MAX)
+            self._recent += (seen for seen in newest if now - seen.last_seen <= patience_s)
+            if not followed:
+                del self._followed[signal]
         return list(lasting.values())
 
-    def _forget_passers_by(self) -> None:
-        """A changing fleet leaves many that were heard once. They must not crowd out one that lasts."""
-        if len(self._followed) >= FOLLOWED_MAX:
-            once = [key for key, seen in self._followed.items() if seen.first_seen == seen.last_seen]
-            for key in once[FOLLOWED_MAX // 2 :]:
-                del self._followed[key]
-
     def view(self, with_examples: bool) -> UnmatchedView:
-        examples = sorted(self._recent, key=lambda seen: seen.first_seen - seen.last_seen)[:EXAMPLES_MAX]
-        return UnmatchedView(self.events, len(self._recent), examples if with_examples else [])
+        examples = heapq.nlargest(EXAMPLES_MAX, self._recent, lambda seen: seen.last_seen - seen.first_seen)
+        return UnmatchedView(
+            self.events, min(len(self._recent), SHOWN_MAX), examples if with_examples else []
+        )
 
 
-def _cut(key: Key, length: int) -> tuple[str | None, str | None, str | None]:
-    _, service, host, tenant = key
-    return service and service[:length], host and host[:length], tenant and tenant[:length]
+def _forget(followed: OrderedDict[Name, Example], heard_before: float, most: int) -> None:
+    """Drops those that have been silent longest."""
+    for _ in range(most):
+        if not followed or next(iter(followed.values())).last_seen >= heard_before:
+            return
+        followed.popitem(last=False)
+
+
+def _cut(name: Name, length: int) -> Name:
+    service, host, tenant, instance = (part and part[:length] for part in name)
+    return service, host, tenant, instance
