@@ -119,12 +119,15 @@ def write_json(path: Path, contents: object) -> None:
 
 def write_file(path: Path, contents: bytes, mode: int = 0o600) -> None:
     """Replaces the file in one step: a process may be reading it, and this one may be killed."""
-    draft = path.with_name(f"{path.name}.draft")
-    with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
-        file.write(contents)
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
+    draft = path.with_name(f"{path.name}.{os.getpid()}.draft")  # Machines may share the folder.
+    try:
+        with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+            file.write(contents)
+            file.flush()
+            os.fsync(file.fileno())
+        draft.replace(path)
+    finally:
+        draft.unlink(missing_ok=True)
     sync(path.parent)
 
 

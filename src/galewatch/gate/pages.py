@@ -35,7 +35,7 @@ class Page(msgspec.Struct, frozen=True):
     delivered: bool = False
     number: int = 0
     """New each time that the key is raised."""
-    time: float = 0
+    time: float = 0.0
     resolved: bool = False
     repeats: int = 0
 

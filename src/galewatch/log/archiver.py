@@ -104,7 +104,9 @@ class Archiver:
 
     async def _move_segments(self, archive: Archive) -> None:
         shelf, now = self._member.store.shelf, self._loop.time()
-        old = shelf.local[: -1 if self._member.store.short_of_room else -self._kept]
+        # Before the former archives may go, the new one needs what other zones have already moved to those.
+        is_gathering = self._member.leads and not archive.archives.gathered
+        old = shelf.local[: -1 if is_gathering or self._member.store.short_of_room else -self._kept]
         idle_s = _IDLE_ROUNDS * self._settings.archive_retry_s
         if not old and not self._failure and now - self._checked_at < idle_s:
             return
