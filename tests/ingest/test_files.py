@@ -23,6 +23,9 @@ def read(text, defaults=None, columns=(), **spelling):
         f'{{"ts": {NOON}, "signal": "a", "host": "007", "value": 0.5}}',
         '\r\n{"ts": "2027-01-31T13:00:00+01:00", "signal": "a", "host": "007", "value": 0.5}\r\n\r\n',
         f"ts,signal,host,value\n{NOON},a,007,0.5\n",
+        "# Made by a script\n" * 60
+        + f'// Noon\n{{"ts": {NOON}, "signal": "a", "host": "007", "value": 0.5}}\n# End',
+        f"[Report]\n# Made by a script\nts,signal,host,value\n{NOON},a,007,0.5\n",
         f"ts,signal,host,value\r{NOON},a,007,0.5\r",
         f'"Value", "Host", "Metric", "Timestamp"\r\n"5E-01", "007", " a ", "{NOON}"\r\n',
         f"sep=;\r\nts;signal;host;value;;\r\n;;;;;\r\n{NOON};a;007;0,5;;\r\n",
@@ -41,6 +44,30 @@ def test_other_columns_are_labels_and_options_fill_what_is_missing():
         Event(NOON, "cpu", host="a", text="two\nlines", labels={"Rack": "r1"}),
         Event(NOON, "cpu", host="b", value=1),
     ]
+
+
+def test_an_instance_column_names_an_instance_only_beside_a_service():
+    text = f"ts,signal,service,host,Instance,value\n{NOON},a,web,h,web-1,1\n{NOON},a,,h,h:9100,1\n"
+    assert [(event.instance, event.labels) for event in read(text)] == [
+        ("web-1", None),
+        (None, {"instance": "h:9100"}),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("text", "suffix", "message"),
+    [
+        ('Events\n{"ts": 1, "signal": "a"}\n', "", "line 1: JSON is malformed"),
+        ('# Events\n{"ts": 1}\n', "", "line 2: .*`signal`"),
+        ("<html>\n", ".jsonl", "line 1: JSON is malformed"),
+        ("# Events\n[\n{}]\n", ".json", "a JSON array"),
+        ("\n# Events\n{\n}\n", ".json", "spread over lines"),
+        ("# No events today\n", ".jsonl", "only comments"),
+    ],
+)
+def test_a_wrong_json_file_gets_an_error_about_json(text, suffix, message):
+    with pytest.raises(InvalidInput, match=message):
+        list(read_events(io.StringIO(text), Spelling(), {}, (), suffix))
 
 
 @pytest.mark.parametrize(

@@ -1,12 +1,14 @@
 """`send`: events from a file."""
 
 import asyncio
+import hashlib
 import shutil
 import sys
 import tempfile
 from collections.abc import Iterable
+from io import BufferedRandom
 from pathlib import Path
-from typing import IO, Annotated, Literal
+from typing import IO, Annotated, Literal, cast
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 import msgspec
@@ -48,6 +50,9 @@ def send(
     ] = None,
     decimal: Annotated[Literal[".", ","] | None, Option(help="The mark in numbers like 1,234.")] = None,
     encoding: str = "utf-8-sig",
+    again: Annotated[
+        bool, Option("--again", help="Store the events though this file was sent before.")
+    ] = False,
     dry_run: Annotated[bool, Option("--dry-run", help="Print the events, and send nothing.")] = False,
 ) -> None:
     """Store the events in a JSON Lines or CSV file. The whole file is checked first."""
@@ -66,7 +71,7 @@ def send(
             try:
                 with open(0 if str(file) == "-" else file, encoding=encoding, newline="") as lines:
                     events = progress.track(
-                        read_events(lines, spelling, defaults, headings), description="Checking"
+                        read_events(lines, spelling, defaults, headings, file.suffix), description="Checking"
                     )
                     total = _spool(events, checked)
             except (UnicodeError, LookupError) as error:
@@ -74,9 +79,10 @@ def send(
             except InvalidInput as error:
                 raise InvalidInput(f"{file}: {error}") from None
             if client:
-                asyncio.run(_deliver(checked, total, client, progress))
+                earlier = asyncio.run(_deliver(checked, total, client, progress, again))
         if client:
-            typer.echo(f"Stored {total:,} event{'' if total == 1 else 's'}.")
+            note = f" An earlier run had stored {earlier:,} of them, and those were not stored again."
+            typer.echo(f"Stored {total:,} event{'' if total == 1 else 's'}.{note * bool(earlier)}")
         else:
             shutil.copyfileobj(checked, sys.stdout.buffer)
 
@@ -93,13 +99,17 @@ def _spool(events: Iterable[Event], checked: IO[bytes]) -> int:
     return count
 
 
-async def _deliver(checked: IO[bytes], total: int, client: Client, progress: Progress) -> None:
-    task, stored = progress.add_task("Sending", total=total), 0
+async def _deliver(checked: IO[bytes], total: int, client: Client, progress: Progress, again: bool) -> int:
+    """Returns how many events were there already. The producer is named after them, so the log can tell."""
+    task, stored, earlier = progress.add_task("Sending", total=total), 0, 0
+    digest = hashlib.file_digest(cast(BufferedRandom, checked), "sha256").hexdigest()
+    name = None if again else f"file-{digest[:32]}"
+    checked.seek(0)
     async with client:
-        producer = Producer(client)
+        producer, head = Producer(client, name), (await client.call("GET", "/v1/status"))["head"]
         while lines := checked.readlines(BATCH_BYTES):
             try:
-                await producer.send_lines(b"".join(lines))
+                earlier += len(lines) * await _was_stored(producer, b"".join(lines), head)
             except (Unavailable, Rejected) as error:
                 done = f"The first {stored:,} of {total:,} events are stored"
                 if isinstance(error, Rejected):
@@ -107,3 +117,15 @@ async def _deliver(checked: IO[bytes], total: int, client: Client, progress: Pro
                 raise Unavailable(f"{error}. {done}, and the next {len(lines):,} may be") from None
             stored += len(lines)
             progress.update(task, completed=stored)
+    return earlier
+
+
+async def _was_stored(producer: Producer, batch: bytes, head: int) -> bool:
+    """Stores a batch, and says whether that had been done before the log's head was `head`."""
+    try:
+        return (await producer.send_lines(batch)).first <= head
+    except Rejected as error:
+        if error.code != "too_old":
+            raise
+        producer.next_seq += 1
+        return True

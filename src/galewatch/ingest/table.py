@@ -144,7 +144,9 @@ class Table:
         service, host, tenant, text = (
             cells.pop(name, None) for name in ("service", "host", "tenant", "text")
         )
-        return Event(ts, cells.pop("signal"), service, host, tenant, value, text, cells or None)
+        # Without a service, `instance` is Prometheus's address of a target, and one more label.
+        instance = cells.pop("instance", None) if service else None
+        return Event(ts, cells.pop("signal"), service, host, tenant, value, text, cells or None, instance)
 
 
 def _split(line: str, delimiter: str) -> Row:
@@ -154,6 +156,13 @@ def _split(line: str, delimiter: str) -> Row:
         ]
     except csv.Error:
         return []
+
+
+def has_header(head: list[str]) -> bool:
+    try:
+        return bool(_find_time_heading(head))
+    except InvalidInput:
+        return False
 
 
 def _find_time_heading(head: list[str]) -> tuple[int, str]:
