@@ -23,14 +23,18 @@ from google.protobuf import json_format
 from opentelemetry.proto.metrics.v1.metrics_pb2 import MetricsData
 
 from galewatch.client.access import Access
-from galewatch.evidence.event import parse_lines
+from galewatch.evidence.index import SeriesIndex
+from galewatch.ingest.directory import Directory
 from galewatch.ingest.otlp import decode_metrics
+from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import WriteRequest, decode_remote_write
-from galewatch.ingest.subjects import Directory
+from galewatch.ingest.series import SeriesReader
 from galewatch.lab.bench.local import LocalCluster, statuses
 from galewatch.lab.bench.usage import measure
 from galewatch.lab.fleet.inventory import Fleet
+from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch.policy.world import World
 
 BATCH = 2000  # Prometheus's default.
 WARM_UP_S = 3
@@ -94,10 +98,19 @@ def as_otlp(batch):
     return gzip.compress(otlp_message(batch).SerializeToString(), 1)
 
 
+def as_otlp_json(batch):
+    return json_format.MessageToJson(otlp_message(batch), indent=None).encode()
+
+
+AGENT = "Prometheus/3.5.0"
 PROTOBUF = {"Content-Type": "application/x-protobuf"}
 FORMATS = {
     "JSON Lines": (as_json_lines, "/v1/events", {}),
-    "remote write": (as_remote_write, "/api/v1/write", PROTOBUF | {"Content-Encoding": "snappy"}),
+    "remote write": (
+        as_remote_write,
+        "/api/v1/write",
+        PROTOBUF | {"Content-Encoding": "snappy", "User-Agent": AGENT},
+    ),
     "OTLP protobuf": (as_otlp, "/v1/metrics", PROTOBUF | {"Content-Encoding": "gzip"}),
 }
 
@@ -107,29 +120,38 @@ def encode(name, start, rate, number):
 
 
 def time_decoders():
-    policy = parse_policy(default_policy_text())
-    batch = list(samples(0, time.time(), 60_000))
-    inventory, known = fleet()[0], Directory()
+    """From a body to numbered rows, for every series of the fleet: at first sight, and in a later round."""
+    policy, inventory, known = parse_policy(default_policy_text()), fleet()[0], Directory()
     known.update(
         {host.id: () for host in inventory.hosts}, {service.id: {} for service in inventory.services}
     )
-    otlp_json = json_format.MessageToJson(otlp_message(batch), indent=None).encode()
-    for name, body, decode in [
-        ("JSON Lines", as_json_lines(batch), parse_lines),
-        ("remote write", as_remote_write(batch), lambda b: decode_remote_write(b, policy, known)),
+    index, rules = (
+        SeriesIndex(
+            World.of(policy, parse_inventory(msgspec.json.encode(inventory))).catalog, policy.signals
+        ),
+        RuleDetector(),
+    )
+    batches = [list(samples(number, time.time(), 60_000)) for number in range(len(fleet()[1]) // BATCH)]
+    for name, write, decode in [
+        ("JSON Lines", as_json_lines, None),
+        ("remote write", as_remote_write, functools.partial(decode_remote_write, rules=rules, agent=AGENT)),
         (
             "OTLP protobuf",
-            as_otlp(batch),
-            lambda b: decode_metrics(gzip.decompress(b), policy, known, as_json=False),
+            as_otlp,
+            lambda body, reader: decode_metrics(gzip.decompress(body), reader, as_json=False),
         ),
-        ("OTLP JSON", otlp_json, lambda b: decode_metrics(b, policy, known, as_json=True)),
+        ("OTLP JSON", as_otlp_json, functools.partial(decode_metrics, as_json=True)),
     ]:
-        costs = []
-        for _ in range(31):
+        bodies, reader, costs = list(map(write, batches)), SeriesReader(policy, known), []
+        for _ in range(4):
             before = time.process_time()
-            decode(body)
-            costs.append(time.process_time() - before)
-        print(f"{name:14} {np.median(costs) / BATCH * 1e6:6.2f} us an event, {len(body) / BATCH:4.0f} bytes")
+            for body in bodies:
+                decode(body, reader).rows(index) if decode else index.rows_of_lines(body)
+            costs.append((time.process_time() - before) / len(bodies) / BATCH * 1e6)
+        print(
+            f"{name:14} {costs[0]:6.2f} us an event at first, then {np.median(costs[1:]):5.2f},"
+            f" {len(bodies[0]) / BATCH:4.0f} bytes"
+        )
 
 
 async def run(name, bodies, rate, cluster):

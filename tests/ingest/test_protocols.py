@@ -2,7 +2,6 @@
 
 import json
 import math
-import struct
 from functools import partial
 
 import cramjam
@@ -17,41 +16,22 @@ from opentelemetry.proto.metrics.v1.metrics_pb2 import MetricsData
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.event import Event
-from galewatch.evidence.variants import Origin, are_twins, origin_of
+from galewatch.evidence.variants import ENDED, GAP, MARKS, Origin, are_twins, origin_of
 from galewatch.ingest import limits
-from galewatch.ingest.alertmanager import decode_alerts
 from galewatch.ingest.limits import TooLarge
-from galewatch.ingest.otlp import decode_logs, decode_metrics
-from galewatch.ingest.remote_write import WriteRequest, decode_remote_write
-from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.schema import Labels
-
-POLICY = parse_policy(default_policy_text())
-STALE = struct.unpack("<d", struct.pack("<Q", 0x7FF0000000000002))[0]
-
-
-def snappy(data):
-    return bytes(cramjam.snappy.compress_raw(data))
-
-
-def write_request(*series, start=1):
-    """Each series is its name, its labels, and its values a second apart."""
-    request = WriteRequest()
-    for name, labels, values in series:
-        request.timeseries.add(
-            labels=[{"name": key, "value": value} for key, value in {"__name__": name, **labels}.items()],
-            samples=[{"timestamp": 1000 * at, "value": value} for at, value in enumerate(values, start)],
-        )
-    return snappy(request.SerializeToString())
-
-
-def attributes(**values):
-    return [{"key": key, "value": {"stringValue": value}} for key, value in values.items()]
-
-
-def metrics(*each, **resource):
-    scopes = [{"metrics": list(each)}]
-    return {"resourceMetrics": [{"resource": {"attributes": attributes(**resource)}, "scopeMetrics": scopes}]}
+from tests.ingest.decoding import (
+    POLICY,
+    STALE,
+    attributes,
+    decode_alerts,
+    decode_logs,
+    decode_metrics,
+    decode_remote_write,
+    metrics,
+    snappy,
+    write_request,
+)
 
 
 def test_a_declared_signal_keeps_only_its_subject_and_any_other_keeps_everything():
@@ -124,14 +104,20 @@ def test_bulk_that_no_policy_reads_cannot_crowd_out_a_declared_signal():
     assert (collected.rejected, collected.events[-1].value) == (2, 7)
 
 
-def test_stale_markers_and_divisions_by_zero_have_no_value():
+def test_a_stale_marker_ends_its_series_and_a_division_by_zero_only_has_no_value():
     body = write_request(("hw_errors", {"host": "h"}, [STALE, math.nan, math.inf, 0]))
-    assert [event.value for event in decode_remote_write(body, POLICY).events] == [
-        None,
-        None,
-        None,
-        0,
-    ]
+    decoded = decode_remote_write(body, POLICY)
+    assert [event.value for event in decoded.events] == [None, None, None, 0]
+    assert [variant ^ decoded.variants[-1] for variant in decoded.variants] == [ENDED, 0, 0, 0]
+
+
+@pytest.mark.parametrize("moved", ["instance", "pod", "exported_pod", "pod_template_hash", "node"])
+def test_a_series_whose_exporter_moved_is_another_of_the_same_family(moved):
+    labels = {"exported_node": "h", "disk": "a", moved: "old"}
+    changes = {}, {moved: "new"}, {"disk": "b"}
+    body = write_request(*(("hw_errors", labels | change, [1]) for change in changes))
+    old, new, other_disk = decode_remote_write(body, POLICY).variants
+    assert old != new and old >> 48 == new >> 48 != other_disk >> 48
 
 
 def test_a_request_with_only_metadata_holds_no_events():
@@ -174,6 +160,7 @@ def test_otlp_metrics_of_every_type(as_json):
     assert {event.ts for event in events} == {2}
     assert [(event.signal, event.host, event.value) for event in events] == [
         ("hw_errors", "a", 12),
+        ("hw_errors", "a", None),
         ("hw_errors", "b", 0),
         ("wait_count", "a", 2),
         ("wait_sum", "a", 0.5),
@@ -181,6 +168,78 @@ def test_otlp_metrics_of_every_type(as_json):
         ("gc_count", "a", 4),
         ("gc_sum", "a", 8),
     ]
+
+
+def otlp(request, as_json):
+    body = (
+        json.dumps(request).encode()
+        if as_json
+        else json_format.ParseDict(request, MetricsData()).SerializeToString()
+    )
+    return decode_metrics(body, POLICY, as_json=as_json)
+
+
+@pytest.mark.parametrize("as_json", [False, True])
+def test_a_delta_counter_says_where_its_interval_starts_and_no_recorded_value_ends_it(as_json):
+    def delta(name, *points):
+        return {
+            "name": name,
+            "sum": {"isMonotonic": True, "aggregationTemporality": 1, "dataPoints": list(points)},
+        }
+
+    counted = {"startTimeUnixNano": 10**9, "timeUnixNano": 2 * 10**9, "asInt": 11}
+    errors = delta("hw_errors", counted, {"timeUnixNano": 3 * 10**9, "asInt": 5}, counted | {"flags": 1})
+    gauge = {"name": "hw_errors", "gauge": {"dataPoints": [counted]}}
+    decoded = otlp(
+        metrics(errors, delta("undeclared", counted), delta("burn_in", counted), gauge, host="h"), as_json
+    )
+
+    rows = [
+        (e.ts, e.value, variant & MARKS) for e, variant in zip(decoded.events, decoded.variants, strict=True)
+    ]
+    assert rows == [(1, None, GAP), (2, 11, 0), (3, 5, 0), (2, None, ENDED), *[(2, 11, 0)] * 3]
+    assert len({variant & ~MARKS for variant in decoded.variants[:4]}) == 1
+
+
+@pytest.mark.parametrize("as_json", [False, True])
+def test_a_point_about_another_node_does_not_blame_the_host_that_sent_it(as_json):
+    points = [
+        {"timeUnixNano": 1, "asInt": 50, "attributes": attributes(**own)} for own in ({"node": "far"}, {})
+    ]
+    request = metrics({"name": "hw_errors", "gauge": {"dataPoints": points}}, **{"host.name": "sender"})
+    assert [event.host for event in otlp(request, as_json).events] == ["far", "sender"]
+
+
+def test_a_collectors_default_batch_of_histograms_is_taken_with_its_gauge():
+    data = json_format.ParseDict(
+        metrics({"name": "hw_errors", "gauge": {"dataPoints": [{"timeUnixNano": 1, "asInt": 50}]}}, host="h"),
+        MetricsData(),
+    )
+    points = data.resource_metrics[0].scope_metrics[0].metrics.add(name="wait").histogram.data_points
+    for _ in range(8191):
+        points.add(time_unix_nano=1, count=160, sum=1, bucket_counts=[1] * 160, explicit_bounds=range(159))
+    events = decode_metrics(data.SerializeToString(), POLICY, as_json=False).events
+    assert (len(events), events[0].value) == (1 + 2 * 8191, 50)
+
+
+@pytest.mark.parametrize(
+    "decode", [partial(decode_remote_write, snappy=False), partial(decode_metrics, as_json=False)]
+)
+def test_the_scanner_survives_every_cut_and_every_changed_byte(decode):
+    gauge = {"name": "a", "gauge": {"dataPoints": [{"timeUnixNano": 1, "attributes": attributes(b="c")}]}}
+    sound = [
+        json_format.ParseDict(metrics(gauge, host="h"), MetricsData()).SerializeToString(),
+        bytes(cramjam.snappy.decompress_raw(write_request(("hw_errors", {"host": "h"}, [1, 2])))),
+    ]
+    outcomes = set()
+    for body in sound:
+        for at in range(len(body)):
+            for ending in b"", *(bytes([byte]) + body[at + 1 :] for byte in (0, 1, 11, 127, 128, 255)):
+                try:
+                    outcomes.add(bool(decode(body[:at] + ending, POLICY).events))
+                except InvalidInput:
+                    outcomes.add("refused")
+    assert outcomes == {True, False, "refused"}
 
 
 def test_otlp_logs_become_deploys_facts_and_plain_lines():
@@ -233,10 +292,12 @@ def test_otlp_json_is_read_as_protobufs_own_reader_reads_it():
     def points(values):
         common = message(attributes=labels, flags=st.integers(0, 1), novel=words)
         point = st.builds(lambda a, b: {"timeUnixNano": "5"} | a | b, common, values)
-        return message(dataPoints=some(point), aggregationTemporality=st.just(2))
+        return message(
+            dataPoints=some(point), aggregationTemporality=st.integers(1, 2), isMonotonic=st.booleans()
+        )
 
     numbers, totals = points(one_of(asInt=whole, asDouble=real)), points(message(count=whole, sum=real))
-    metric = one_of(gauge=numbers, sum=numbers, histogram=totals, summary=totals)
+    metric = one_of(gauge=numbers, sum=numbers, histogram=totals, exponentialHistogram=totals, summary=totals)
     record = message(timeUnixNano=whole, body=value, attributes=labels, severityText=words, eventName=words)
 
     @settings(deadline=None, max_examples=300)
@@ -419,9 +480,48 @@ def test_each_alert_has_its_own_status_and_time(version):
     assert [origin_of(variant) for variant in set(collected.variants)] == [Origin.ALERT]
 
 
-def test_a_grafana_rule_that_fires_for_want_of_data_is_no_symptom():
-    (event,) = notify(alert(annotations={"grafana_state_reason": "NoData"}), version="1").events
+@pytest.mark.parametrize("status", ["firing", "resolved"])
+@pytest.mark.parametrize(
+    "reason", ["NoData", "Error", "Paused", "RuleDeleted", "Updated", "MissingSeries", "NoData, KeepLast"]
+)
+def test_a_grafana_rule_that_was_not_evaluated_is_no_symptom_and_no_recovery(status, reason):
+    sent = alert(status, endsAt="1970-01-01T00:00:09Z", annotations={"grafana_state_reason": reason})
+    (event,) = notify(sent, version="1").events
     assert event.value is None
+
+
+def test_grafanas_stand_in_for_a_rule_that_fails_makes_that_rule_unknown_and_pages():
+    stand_in = alert(name="DatasourceError")
+    stand_in["labels"] |= {"rulename": "hw_errors", "datasource_uid": "x", "ref_id": "A"}
+    decoded = notify(alert(), stand_in, version="1")
+    assert [(event.signal, event.value) for event in decoded.events] == [
+        ("hw_errors", 1),
+        ("hw_errors", None),
+    ]
+    assert len(set(decoded.variants)) == 1
+    assert "'hw_errors'" in decoded.notices["unevaluated_alerts"]
+
+
+@pytest.mark.parametrize("inner", ["[", '{"a":'])
+@pytest.mark.parametrize(
+    "start",
+    [
+        "",
+        '{"novel":',
+        '{"version":"4","alerts":[{"labels":',
+        '{"resourceMetrics":[{"scopeMetrics":7,"novel":',
+        '{"resourceLogs":[{"resource":{"attributes":[{"value":',
+    ],
+)
+def test_deep_json_is_refused(start, inner):
+    body = (start + inner * 200_000).encode()
+    for decode in (
+        decode_alerts,
+        partial(decode_metrics, as_json=True),
+        partial(decode_logs, as_json=True, now=1),
+    ):
+        with pytest.raises(InvalidInput):
+            decode(body, POLICY)
 
 
 def test_a_wrong_alert_is_left_out_alone_and_truncation_is_noticed():

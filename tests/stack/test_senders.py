@@ -141,6 +141,37 @@ def test_a_healthy_disk_does_not_hide_a_failing_one_and_a_quick_rule_does_not_tr
     assert "h60" not in [decision["subject"] for decision in cluster.decisions()]
 
 
+def test_a_central_exporter_is_not_blamed_and_a_rule_that_keeps_its_targets_labels_is_known_for_one(
+    cluster, tmp_path
+):
+    rules = [{"record": "hw_errors", "expr": "raw_errors"}]
+    (tmp_path / "rules.yml").write_text(yaml.safe_dump({"groups": [{"name": "quick", "rules": rules}]}))
+    write = {
+        "url": f"{cluster.access['urls']['n1']}/api/v1/write",
+        "authorization": {"credentials": cluster.access["token"]},
+        "queue_config": {"batch_send_deadline": "50ms"},
+    }
+    with pages() as (texts, address):
+        target = {"targets": [address], "labels": {"node": "h70"}}
+        config = {
+            "global": {"scrape_interval": "2s", "evaluation_interval": "500ms"},
+            "rule_files": [str(tmp_path / "rules.yml")],
+            "scrape_configs": [{"job_name": "central", "static_configs": [target]}],
+            "remote_write": [write],
+        }
+        faulty = 'hw_errors{node="h80"} 50\n'
+        texts["/metrics"] = faulty + 'raw_errors{node="h90"} 50\n'
+        with prometheus(tmp_path / "server", config):
+            eventually(lambda: len(stored(cluster, signal="hw_errors", host="h90")) > 5, "the rule's samples")
+            texts["/metrics"] = faulty
+            cluster.decided("drain_host", "h80")
+            eventually(
+                lambda: "value" not in stored(cluster, signal="hw_errors", host="h90")[-1]["event"], "its end"
+            )
+
+    assert not {"h70", "h90"} & {decision["subject"] for decision in cluster.decisions()}
+
+
 def test_the_opentelemetry_sdk_reports_a_deploy_and_the_errors_that_roll_it_back(cluster):
     url = cluster.access["urls"]["n3"]
     options = {"headers": {"Authorization": f"Bearer {cluster.access['token']}"}, "timeout": 60}
@@ -263,6 +294,16 @@ def test_send_stores_a_long_file_in_order_and_nothing_of_one_with_a_bad_last_lin
     assert not stored(cluster, signal="note")
     assert send(cluster, tmp_path / "good.jsonl").returncode == 0
     assert [entry["event"] for entry in stored(cluster, signal="note")] == events
+
+
+def test_a_file_that_is_sent_twice_is_stored_once_unless_that_is_asked_for(cluster, tmp_path):
+    (tmp_path / "twice.csv").write_text(
+        "ts,signal,value\n" + "".join(f"{time.time():.0f},twice,{n}\n" for n in range(5))
+    )
+    said = [send(cluster, tmp_path / "twice.csv").stdout for _ in range(2)]
+    assert (len(stored(cluster, signal="twice")), "earlier" in said[0]) == (5, False)
+    send(cluster, tmp_path / "twice.csv", "--again")
+    assert len(stored(cluster, signal="twice")) == 10
 
 
 def test_without_a_quorum_every_sender_gets_the_one_status_that_all_of_them_retry(cluster):

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import msgspec
 from aiohttp import web
@@ -18,23 +19,28 @@ from opentelemetry.proto.collector.logs.v1.logs_service_pb2 import ExportLogsSer
 from opentelemetry.proto.collector.metrics.v1.metrics_service_pb2 import ExportMetricsServiceResponse
 
 from galewatch.errors import InvalidInput
+from galewatch.gateway.backend import Backend
 from galewatch.gateway.bodies import encoding_of, read_body
 from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors, authorize_sender
 from galewatch.ingest.alertmanager import decode_alerts
 from galewatch.ingest.collector import Collected
 from galewatch.ingest.limits import ALERTS_BYTES_MAX, OTLP_BYTES_MAX, REMOTE_WRITE_BYTES_MAX, TooLarge
 from galewatch.ingest.otlp import decode_logs, decode_metrics
+from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import decode_remote_write
-from galewatch.ingest.subjects import Directory
+from galewatch.ingest.series import SeriesReader
 from galewatch.log.entries import Batch
-from galewatch.policy.schema import Policy
 
 PROTOBUF, JSON = "application/x-protobuf", "application/json"
+_ENCODINGS_OF_WRITES = "snappy", "x-snappy-framed", "zstd"
+"""Under any other, or none, the body is still in the snappy that remote write requires."""
 DECODE_IN_LINE_BYTES_MAX = 256 << 10
 """A larger body is decoded on a thread, so that it holds up no other request for long."""
 
 routes = web.RouteTableDef()
 _threads = asyncio.Semaphore(1)  # More would add memory and no speed.
+_rules = RuleDetector()
+_readers = WeakKeyDictionary[Backend, SeriesReader]()
 
 
 @routes.post("/api/v1/write")
@@ -43,8 +49,8 @@ async def post_remote_write(request: web.Request) -> web.StreamResponse:
     # Version 2 would parse as an empty request of version 1, and its samples would vanish.
     if "io.prometheus.write.v2" in request.headers.get("Content-Type", ""):
         raise web.HTTPUnsupportedMediaType(text="send remote write 1.0: prometheus.WriteRequest")
-    snappy, agent = encoding_of(request) not in ("snappy", "zstd"), request.headers.get("User-Agent", "")
-    decode = partial(decode_remote_write, snappy=snappy, agent=agent)
+    snappy, agent = encoding_of(request) not in _ENCODINGS_OF_WRITES, request.headers.get("User-Agent", "")
+    decode = partial(decode_remote_write, rules=_rules, snappy=snappy, agent=agent)
     collected = await _take(request, sender, REMOTE_WRITE_BYTES_MAX, decode)
     if collected.rejected:
         raise InvalidInput(collected.complaint)
@@ -96,31 +102,38 @@ async def _otlp(
     return response
 
 
+def _reader_of(backend: Backend) -> SeriesReader:
+    known = backend.settings.policy, backend.names.directory
+    if backend not in _readers or not _readers[backend].suits(*known):
+        _readers[backend] = SeriesReader(*known)
+    return _readers[backend]
+
+
 async def _take(
     request: web.Request,
     sender: int,
     limit: int,
-    decode: Callable[[bytes, Policy, Directory], Collected],
+    decode: Callable[[bytes, SeriesReader], Collected],
 ) -> Collected:
     """Stores those of a request's records that are sound, as one batch."""
     backend, intake = request.app[BACKEND], request.app[INTAKE]
     intake.admit(sender)
     body = await read_body(request, limit)
-    known = backend.settings.policy, backend.names.directory
+    reader = _reader_of(backend)
     with intake.room_for(sender, len(body)):
         try:
             if len(body) <= DECODE_IN_LINE_BYTES_MAX:
-                collected = decode(body, *known)
+                collected = decode(body, reader)
             else:
                 async with _threads:
-                    collected = await asyncio.to_thread(decode, body, *known)
+                    collected = await asyncio.to_thread(decode, body, reader)
         except TooLarge as error:
             raise web.HTTPRequestEntityTooLarge(limit, len(body), text=str(error)) from None
     del body
-    if collected.events:
+    if collected.series:
         with intake.room_for(sender, collected.size):
-            rows = backend.names.index.rows(collected.events, collected.source, collected.variants)
-            await intake.store_rows(sender, rows, Batch(len(collected.events)), collected.size)
+            rows = collected.rows(backend.names.index)
+            await intake.store_rows(sender, rows, Batch(len(collected.series)), collected.size)
     for key, summary in collected.notices.items():
         await backend.warn(key, summary)
     return collected

@@ -14,13 +14,16 @@ from galewatch.errors import InvalidInput
 from galewatch.evidence.variants import Origin
 from galewatch.ingest.collector import Collected, Collector
 from galewatch.ingest.limits import ALERTS_BYTES_MAX, check_size
-from galewatch.ingest.subjects import NOTHING_KNOWN, Directory
+from galewatch.ingest.series import SeriesReader
 from galewatch.ingest.unicode import parse_json
-from galewatch.policy.schema import Policy
 
 _Moment = Annotated[datetime, msgspec.Meta(tz=True)]
-_NOT_JUDGED = "nodata", "error"
-"""In Grafana's `grafana_state_reason`: the rule could not be evaluated, and was told to fire anyway."""
+_REASON = "grafana_state_reason"
+"""Grafana gives one only when the status is not the rule's verdict: the rule was paused, changed or deleted,
+its series is missing, or its query failed or found nothing."""
+_STAND_INS = "DatasourceNoData", "DatasourceError"
+"""By default, a Grafana rule that cannot be evaluated fires one of these, with its own name as `rulename`."""
+_STAND_INS_LABELS = "rulename", "datasource_uid", "ref_id"
 
 
 class _Alert(msgspec.Struct, rename="camel"):
@@ -40,14 +43,14 @@ class _Notification(msgspec.Struct, rename="camel"):
 _notification, _alert = msgspec.json.Decoder(_Notification), msgspec.json.Decoder(_Alert)
 
 
-def decode_alerts(body: bytes, policy: Policy, directory: Directory = NOTHING_KNOWN) -> Collected:
+def decode_alerts(body: bytes, reader: SeriesReader) -> Collected:
     check_size(len(body), ALERTS_BYTES_MAX)
     try:
         notification = parse_json(_notification, body)
     except (ValueError, RecursionError) as error:
         raise InvalidInput(f"the body is not an Alertmanager notification: {error}") from None
 
-    collector = Collector("alertmanager", policy, directory)
+    collector = Collector("alertmanager", reader)
     for number, raw in enumerate(notification.alerts, 1):
         try:
             alert = parse_json(_alert, bytes(raw))
@@ -57,12 +60,19 @@ def decode_alerts(body: bytes, policy: Policy, directory: Directory = NOTHING_KN
         name, annotations = alert.labels.pop("alertname", ""), alert.annotations or {}
         firing = alert.status == "firing"
         moment, value = (alert.starts_at, 1) if firing else (alert.ends_at, 0)
-        judged = not (firing and annotations.get("grafana_state_reason", "").lower().startswith(_NOT_JUDGED))
-        sample = moment.timestamp() if moment else 0, value if judged else None
-        collector.add(name, alert.labels, Origin.ALERT, [sample], annotations.get("summary"))
+        judged, rule = not annotations.get(_REASON), alert.labels.get("rulename", "")
+        if firing and name in _STAND_INS and reader.declared(rule):
+            name, judged = rule, False
+            for label in _STAND_INS_LABELS:
+                alert.labels.pop(label, None)
+            collector.notices["unevaluated_alerts"] = (
+                f"Grafana cannot evaluate the rule {rule[:100]!r}, so it supports no action or undo"
+            )
+        series = collector.read(name, alert.labels, Origin.ALERT, annotations.get("summary"))
+        collector.add(series, moment.timestamp() if moment else 0, value if judged else None)
     if notification.truncated_alerts:
-        collector.collected.notices["truncated_alerts"] = (
+        collector.notices["truncated_alerts"] = (
             f"A notification left out {notification.truncated_alerts:,} alerts, so they cannot be acted on."
             " Set the webhook's max_alerts to 0"
         )
-    return collector.collected
+    return collector.collect_added()

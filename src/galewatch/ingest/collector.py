@@ -1,135 +1,146 @@
-"""From labelled series, as every monitoring system has them, to events.
+"""From labelled series, as every monitoring system has them, to rows.
 
 None of these senders tries again after a 400, so one wrong record is left out and counted, and never costs
 its neighbours.
 """
 
-from collections.abc import Iterable
-from dataclasses import dataclass, field
-from math import isfinite
+from dataclasses import dataclass
+from itertools import compress
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from galewatch.evidence.event import FINER_THAN_SECONDS, Event
-from galewatch.evidence.variants import Origin, variant
+from galewatch.evidence.frame import Rows
+from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.variants import ENDED, MARKS, Origin
 from galewatch.ingest import limits
-from galewatch.ingest.subjects import Directory, Subjects, first, take
-from galewatch.policy.schema import Policy, Signal
+from galewatch.ingest.series import PLACED, WRONG, Series, SeriesReader, Traits, traits_of, wrong
+from galewatch.native.library import Floats, Integers
 
 BYTES_AN_EVENT = 150
 """Besides its names, labels and text."""
 _ROOM_IF_DECLARED = limits.EXPANDED_BYTES_MAX + limits.RESERVED_BYTES
-
-Sample = tuple[float, float | None]
-"""A time and a value."""
+_PAST_THE_ROOM = f"is past {limits.EXPANDED_BYTES_MAX >> 20} MiB of text and labels: send smaller batches"
 
 
 @dataclass
 class Collected:
+    """One request's events, as columns."""
+
     source: str
-    events: list[Event] = field(default_factory=list)
-    variants: list[int] = field(default_factory=list)
-    """For each event, which of its subject's series it belongs to."""
-    expanded_bytes: int = 0
-    rejected: int = 0
-    first_rejection: str = ""
-    notices: dict[str, str] = field(default_factory=dict)
+    series: list[Event]
+    ts: Floats
+    value: Floats
+    variants: Integers
+    """With their marks."""
+    size: int
+    """About how many bytes the events take."""
+    rejected: int
+    complaint: str
+    """What to tell the sender, if anything."""
+    notices: dict[str, str]
     """By a key for each cause: faults in the sender's set-up that hide evidence. A person is paged."""
 
-    @property
-    def size(self) -> int:
-        """About how many bytes the events take."""
-        return self.expanded_bytes + len(self.events) * BYTES_AN_EVENT
-
-    @property
-    def complaint(self) -> str:
-        """What to tell the sender, if anything."""
-        left_out = f"{self.rejected:,} left out and the rest stored. The first: {self.first_rejection}"
-        return "; ".join([left_out] * bool(self.rejected) + list(self.notices.values()))
+    def rows(self, index: SeriesIndex) -> Rows:
+        rows, variants = index.rows(self.series, self.source), self.variants
+        if rows.variants is not None:
+            variants = variants | rows.variants & MARKS
+        return msgspec.structs.replace(rows, ts=self.ts, value=self.value, variants=variants)
 
 
 class Collector:
-    """Gathers one request's events, named as the policy says."""
+    """Gathers one request's events: all at once with `collect`, or with `add` and `collect_added`."""
 
-    def __init__(self, source: str, policy: Policy, directory: Directory, ticks_per_s: int = 1) -> None:
-        """Samples' times will be in such ticks."""
-        self._ticks_per_s = ticks_per_s
-        self._names = policy.labels
-        self._signals, self._subjects = policy.signals, Subjects(policy.labels, directory)
-        self.collected = Collected(source)
+    def __init__(self, source: str, reader: SeriesReader) -> None:
+        self._source, self._reader = source, reader
+        self.notices: dict[str, str] = {}
+        self._added: list[tuple[Series, float, float]] = []
+        self._read_bytes = self._rejected = 0
+        self._first_rejection = ""
 
-    def declared(self, name: str) -> Signal | None:
-        return self._signals.get(self._names.signals.get(name, name))
-
-    def as_total(self, name: str) -> str:
-        """The name for a running total. One that rests at 11 would be over a threshold of 10 for ever."""
-        if not self.declared(name):
-            return name
-        self.collected.notices[f"{self.collected.source}_totals"] = (
-            f"The metric {name[:100]!r} is a running total or a change, not a level, so no condition reads"
-            " it. Send a gauge, a rate from a recording rule, or an OTLP counter with delta temporality"
-        )
-        return name + ":total"
-
-    def add(
+    def read(
         self,
         name: str,
         labels: dict[str, str],
         origin: Origin,
-        samples: Iterable[Sample],
         text: str | None = None,
-    ) -> None:
-        """Adds samples of one series, and takes over `labels`.
+        *,
+        is_total: bool = False,
+    ) -> Series:
+        """A running total gets another name. One that rests at 11 would be over 10 for ever."""
+        if is_noticed := is_total and self._reader.declared(name) is not None:
+            self.notices[f"{self._source}_totals"] = (
+                f"The metric {name[:100]!r} is a running total or a change, not a level, so no condition"
+                " reads it. Send a gauge, a recording rule's rate, or an OTLP delta counter"
+            )
+            name += ":total"
+        series = self._reader.read(name, labels, origin, text, keep=not is_noticed)
+        # Each has its own copy of what records share, so this limit cannot wait for `collect`.
+        if series.labels:
+            self._read_bytes += (size := sum(map(len, labels)) + sum(map(len, labels.values())))
+            if self._read_bytes > limits.EXPANDED_BYTES_MAX:
+                self._read_bytes -= size
+                return wrong(name, _PAST_THE_ROOM)
+        return series
 
-        A value that is not finite, such as 0/0 or a stale marker, is no value.
-        """
-        if not name or len(labels) > limits.LABELS_MAX:
-            cause = f"has over {limits.LABELS_MAX} labels"
-            return self.reject(name, cause if name else "has no name", sum(1 for _ in samples))
-        names, collected = self._names, self.collected
-        signal = names.signals.get(name, name)
-        declared, kept = self._signals.get(signal), None
-        service, host, tenant = self._subjects.take(declared.of, labels) if declared else (None, None, None)
-        if size := len(service or "") + len(host or "") + len(tenant or ""):
-            # Storing only the subject costs least. A hash of the rest still tells its series apart.
-            replica = take(names.replica, labels)
-            if name != signal:  # Several metrics or alerts may be one signal.
-                labels["__name__"] = name
-            which, room = variant(origin, labels, replica), _ROOM_IF_DECLARED
-        else:
-            # The policy cannot place this event, so keep all that a person or a later policy would need to.
-            service, host = first(names.service, labels), first(names.host, labels)
-            tenant, kept = first(names.tenant, labels), labels or None
-            which, room = int(origin), limits.EXPANDED_BYTES_MAX
-            size = len(signal) + sum(map(len, labels)) + sum(map(len, labels.values()))
-        if text:
-            size += len(text)
+    def add(self, series: Series, ts: float, value: float | None) -> None:
+        self._added.append((series, ts, np.nan if value is None else value))
+        self._check_count(len(self._added))
 
-        for ticks, value in samples:
-            ts = ticks / self._ticks_per_s
-            if not 0 < ts < FINER_THAN_SECONDS[0]:
-                self.reject(name, "has no time, or one that is out of range")
-            elif size > limits.EVENT_BYTES_MAX:
-                self.reject(name, f"has over {limits.EVENT_BYTES_MAX >> 20} MiB of text and labels")
-            elif collected.expanded_bytes + size > room:
-                self.reject(name, f"is past {room >> 20} MiB of text and labels: send smaller batches")
-            else:
-                if value is not None and not isfinite(value):
-                    value = None
-                collected.events.append(Event(ts, signal, service, host, tenant, value, text, kept))
-                collected.variants.append(which)
-                collected.expanded_bytes += size
-                if len(collected.events) > limits.EVENTS_MAX:
-                    raise _too_many()
-        return None
+    def collect_added(self) -> Collected:
+        series = [series for series, _, _ in self._added]
+        ts, value = (np.array([row[at] for row in self._added], np.float64) for at in (1, 2))
+        traits = traits_of(series)
+        return self.collect(series, traits, ts, value, traits["variant"].copy())
+
+    def collect(
+        self, series: list[Series], traits: Traits, ts: Floats, value: Floats, variants: Integers
+    ) -> Collected:
+        """A value that is not finite, such as 0/0, is no value."""
+        self._check_count(len(series))
+        value = np.where(np.isfinite(value) & (variants & MARKS != ENDED), value, np.nan)
+        is_wrong, is_untimed = traits["flags"] & WRONG != 0, ~((ts > 0) & (ts < FINER_THAN_SECONDS[0]))
+        is_kept, sizes = ~(is_wrong | is_untimed), traits["size"]
+        if sizes.sum(where=is_kept) > limits.EXPANDED_BYTES_MAX:
+            _fit(is_kept, traits)
+        if not is_kept.all():
+            row = int(is_kept.argmin())
+            cause = "has no time, or one that is out of range" if is_untimed[row] else _PAST_THE_ROOM
+            cause = (series[row].text or "") if is_wrong[row] else cause
+            self.reject(series[row].signal, cause, int((~is_kept).sum()))
+            series = list(compress(series, is_kept.tolist()))
+        left_out = f"{self._rejected:,} left out and the rest stored. The first: {self._first_rejection}"
+        return Collected(
+            self._source,
+            [*series],
+            ts[is_kept],
+            value[is_kept],
+            variants[is_kept],
+            int(sizes.sum(where=is_kept)) + len(series) * BYTES_AN_EVENT,
+            self._rejected,
+            "; ".join([left_out] * bool(self._rejected) + list(self.notices.values())),
+            self.notices,
+        )
 
     def reject(self, name: str, cause: str, count: int = 1) -> None:
-        collected = self.collected
-        if not collected.first_rejection:
+        if not self._first_rejection:
             which = f"a record of {name[:100]!r}" if name else "a record"
-            collected.first_rejection = f"{which} {cause}"
-        collected.rejected += count
-        if collected.rejected > limits.EVENTS_MAX:
-            raise _too_many()
+            self._first_rejection = f"{which} {cause}"
+        self._rejected += count
+        self._check_count(self._rejected)
+
+    def _check_count(self, count: int) -> None:
+        if count > limits.EVENTS_MAX:
+            raise limits.too_many_events()
 
 
-def _too_many() -> limits.TooLarge:
-    return limits.TooLarge(f"the request holds over {limits.EVENTS_MAX:,} events: send smaller batches")
+def _fit(is_kept: NDArray[np.bool_], traits: Traits) -> None:
+    """Leaves out each further row for whose text and labels there is no room."""
+    used, sizes, flags = 0, traits["size"].tolist(), traits["flags"].tolist()
+    for row in np.flatnonzero(is_kept).tolist():
+        if used + sizes[row] > (_ROOM_IF_DECLARED if flags[row] & PLACED else limits.EXPANDED_BYTES_MAX):
+            is_kept[row] = False
+        else:
+            used += sizes[row]

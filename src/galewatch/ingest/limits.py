@@ -20,10 +20,15 @@ class TooLarge(InvalidInput):
     """The request is past a limit. Smaller requests with the same content would be taken."""
 
 
+def too_many_events() -> TooLarge:
+    return TooLarge(f"the request holds over {EVENTS_MAX:,} events: send smaller batches")
+
+
 def check_structure(body: bytes, as_json: bool) -> None:
     """A parser spends about 150 bytes on an empty record of 2, so a body of those would take gigabytes.
 
     In JSON each record has a brace. In protobuf each short one has a length below 32, as text seldom has.
+    Numbers do have such bytes, so this suits logs and single points, and not a whole request of metrics.
     """
     marks, most = (b"{", 2 << 20) if as_json else (bytes(range(32)), 4 << 20)
     if len(body) > most and len(body) - len(body.translate(None, marks)) > most:

@@ -1,0 +1,114 @@
+"""The names by which telemetry may call the inventory's hosts, services and instances."""
+
+import re
+from collections.abc import Iterable, Mapping, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+BUCKETS = 1 << 20
+_WITH_PORT = re.compile(r"\[(.+)\]:\d+|([^:]+):\d+")
+_NONE: Mapping[str, str] = {}
+
+
+def bucket_of(name: str) -> int:
+    """Never 0, so that bucket never changes."""
+    return hash(name) % (BUCKETS - 1) + 1
+
+
+def without_port(name: str) -> str:
+    match = _WITH_PORT.fullmatch(name) if ":" in name else None
+    return match[1] or match[2] if match else name
+
+
+class Directory:
+    """It notes when each name last changed its meaning, so that answers about the others can be kept."""
+
+    def __init__(self) -> None:
+        self.hosts: dict[str, Sequence[str]] = {}
+        self.host_called: dict[str, str] = {}
+        self.services: dict[str, Mapping[str, str]] = {}
+        """For each, the names of its instances, with their hosts."""
+        self.instance_ids: dict[str, Mapping[str, str]] = {}
+        """For each service that lists instances, their ids and aliases, with the id."""
+        self.owners: dict[str, str | set[str]] = {}
+        """For each name of an instance, its service. An id, unlike an alias, may be in several."""
+        self.version = 0
+        self.changed_at: NDArray[np.int64] = np.zeros(BUCKETS, np.int64)
+        """For each bucket of names, the version in which one of them last changed."""
+
+    def update(
+        self,
+        hosts: Mapping[str, Sequence[str] | None],
+        services: Mapping[str, Mapping[str, str] | None],
+        instances: Mapping[str, Mapping[str, str] | None] = {},
+    ) -> None:
+        """None stands for one that has left. A host's alias belongs to whichever was last given with it."""
+        changed = [name for host, aliases in hosts.items() for name in self._update_host(host, aliases)]
+        for service, placed in services.items():
+            changed += self._update_service(service, placed, instances.get(service) or _NONE)
+        # In this order, a reader on another thread never keeps an old answer under the new version.
+        self.changed_at[list(map(bucket_of, changed))] = self.version + 1
+        self.version += 1
+
+    def host(self, name: str) -> str:
+        """The id for a name that may be an alias, and may have a port. An unknown one only loses its port."""
+        if name in self.hosts:
+            return name
+        if host := self.host_called.get(name):
+            return host
+        bare = without_port(name)
+        return bare if bare in self.hosts else self.host_called.get(bare, bare)
+
+    def owner(self, instance: str) -> str | None:
+        owners = self.owners.get(instance)
+        return owners if isinstance(owners, str) else None
+
+    def _update_host(self, host: str, aliases: Sequence[str] | None) -> Iterable[str]:
+        before = self.hosts.get(host, ())
+        self.host_called.update(dict.fromkeys(aliases or (), host))
+        for alias in set(before).difference(aliases or ()):
+            if self.host_called.get(alias) == host:
+                del self.host_called[alias]
+        if aliases is None:
+            self.hosts.pop(host, None)
+        else:
+            self.hosts[host] = aliases
+        return host, *before, *(aliases or ())
+
+    def _update_service(
+        self, service: str, placed: Mapping[str, str] | None, ids: Mapping[str, str]
+    ) -> Iterable[str]:
+        before, after = self.services.get(service, _NONE), placed or _NONE
+        ids_before = self.instance_ids.get(service, _NONE)
+        changed = [name for name, _ in (before.items() ^ after.items()) | (ids_before.items() ^ ids.items())]
+        if (service in self.services, bool(ids_before)) != (placed is not None, bool(ids)):
+            changed.append(service)
+        for name in after.keys() - before.keys():
+            self._own(name, service)
+        for name in before.keys() - after.keys():
+            self._disown(name, service)
+        if ids:
+            self.instance_ids[service] = ids
+        else:
+            self.instance_ids.pop(service, None)
+        if placed is None:
+            self.services.pop(service, None)
+        else:
+            self.services[service] = placed
+        return changed
+
+    def _own(self, name: str, service: str) -> None:
+        owners = self.owners.setdefault(name, service)
+        if isinstance(owners, set):
+            owners.add(service)
+        elif owners != service:
+            self.owners[name] = {owners, service}
+
+    def _disown(self, name: str, service: str) -> None:
+        if isinstance(owners := self.owners[name], str):
+            del self.owners[name]
+            return
+        owners.remove(service)
+        if len(owners) == 1:
+            self.owners[name] = owners.pop()

@@ -1,0 +1,176 @@
+"""What a series' labels mean, worked out once and kept.
+
+Senders repeat the same series at every scrape, and reading labels costs far more than reading a sample.
+A kept meaning is used only while the policy is the same and no name that it rests on has changed in the
+directory, so what is stored never depends on what a gateway has kept.
+"""
+
+import struct
+from collections.abc import Callable, Sequence
+from itertools import repeat
+from operator import attrgetter
+
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.evidence.event import Event
+from galewatch.evidence.variants import Origin, variant
+from galewatch.ingest import limits
+from galewatch.ingest.directory import Directory, bucket_of
+from galewatch.ingest.subjects import Subjects, first
+from galewatch.native.library import Integers
+from galewatch.policy.schema import Policy, Signal
+
+PLACED_BYTES_MAX = 128 << 20
+UNPLACED_BYTES_MAX = 32 << 20
+"""Room for the series that the policy reads, and for the others."""
+SERIES_BYTES = 450
+LABEL_BYTES = 100
+"""About what keeping a series takes, and each of its labels, besides their text."""
+NAMES_MAX = 8
+
+PLACED = 1
+"""A series' flag: its signal is declared, and its labels name a subject."""
+SAMPLED = 2
+"""It is placed, and is neither a fact nor a deploy."""
+UP = 4
+"""It is Prometheus's own record of each scrape."""
+WRONG = 8
+
+TRAITS = np.dtype(
+    [
+        ("variant", np.int64),
+        ("version", np.int64),  # Of the directory that it was read under.
+        ("target", np.int64),  # A hash of its `job` and `instance`, or 0 if it lacks either.
+        ("metric", np.int64),  # A hash of its name.
+        ("size", np.uint32),  # Of its names, labels and text.
+        ("flags", np.uint32),
+        ("buckets", np.uint32, NAMES_MAX),  # Of the names that it rests on.
+    ]
+)
+Traits = NDArray[np.void]
+_pack = struct.Struct(f"=4q{2 + NAMES_MAX}I").pack
+_NO_BUCKETS = (0,) * NAMES_MAX
+_NEVER = -1
+"""The version of a meaning that must be read afresh each time."""
+
+
+class Series(Event, gc=False):
+    """An event without its time and value."""
+
+    traits: bytes = _pack(0, _NEVER, 0, 0, 0, WRONG, *_NO_BUCKETS)
+    """One item of `TRAITS`. A request's are joined, and read as columns."""
+
+
+_UNSEEN = Series(0, "")
+_traits = attrgetter("traits")
+
+
+def traits_of(series: Sequence[Series]) -> Traits:
+    return np.frombuffer(b"".join(map(_traits, series)), TRAITS)
+
+
+def wrong(name: str, cause: str) -> Series:
+    """One whose samples are left out. Its text says why."""
+    return Series(0, name[:100], text=cause)
+
+
+class SeriesReader:
+    """For one policy's signals and labels, and one directory. Several threads may use it at once."""
+
+    def __init__(self, policy: Policy, directory: Directory) -> None:
+        self._names, self._signals, self._directory = policy.labels, policy.signals, directory
+        self._subjects = Subjects(policy.labels, directory)
+        self.places = self._subjects.places
+        self._kept: dict[int, Series] = {}
+        self._bytes = [0, 0]
+        """That placed series take, and the others."""
+        self._turned_away = 0
+
+    def suits(self, policy: Policy, directory: Directory) -> bool:
+        return directory is self._directory and (policy.labels, policy.signals) == (
+            self._names,
+            self._signals,
+        )
+
+    def declared(self, name: str) -> Signal | None:
+        return self._signals.get(self._names.signals.get(name, name))
+
+    def look_up(self, keys: Integers, read: Callable[[int], Series]) -> tuple[list[Series], Traits]:
+        """Each row's series, by a hash of its name and labels. `read` gives one that is not kept."""
+        listed = keys.tolist()
+        series = list(map(self._kept.get, listed, repeat(_UNSEEN)))
+        traits = traits_of(series)
+        is_stale = self._directory.changed_at.take(traits["buckets"]).max(axis=1) > traits["version"]
+        if not is_stale.any():
+            return series, traits
+        fresh: dict[int, Series] = {}
+        for row in np.flatnonzero(is_stale).tolist():
+            if (key := listed[row]) not in fresh:
+                fresh[key] = read(row)
+                self._keep(key, fresh[key])
+            series[row] = fresh[key]
+        return series, traits_of(series)
+
+    def read(
+        self, name: str, labels: dict[str, str], origin: Origin, text: str | None = None, *, keep: bool = True
+    ) -> Series:
+        """It takes over `labels`."""
+        if not name or len(labels) > limits.LABELS_MAX:
+            return wrong(name, f"has over {limits.LABELS_MAX} labels" if name else "has no name")
+        names, version = self._names, self._directory.version if keep else _NEVER
+        signal, target = names.signals.get(name, name), (labels.get("job"), labels.get("instance"))
+        declared = self._signals.get(signal)
+        reading = self._subjects.reading(labels) if declared else None
+        if declared and reading and any(named := reading.take(declared.of)):
+            # Storing only the subject costs least. A hash of the rest still tells its series apart.
+            replica = labels.pop(reading.roles.replica, None) if reading.roles.replica else None
+            if name != signal:  # Several metrics or alerts may be one signal.
+                labels["__name__"] = name
+            scraper = {key: labels.pop(key) for key in reading.roles.scraper if key in labels}
+            which = variant(origin, labels, replica, scraper)
+            service, host, tenant, instance = named
+            series = Series(0, signal, service, host, tenant, None, text, None, instance)
+            flags = PLACED | SAMPLED if declared.role == "sample" else PLACED
+            size = len(service or "") + len(host or "") + len(tenant or "") + len(instance or "")
+        else:
+            # The policy cannot place this event, so keep all that a person or a later policy would need to.
+            service, host = first(names.service, labels), first(names.host, labels)
+            series = Series(0, signal, service, host, first(names.tenant, labels), None, text, labels or None)
+            which, flags = int(origin), 0
+            size = len(signal) + sum(map(len, labels)) + sum(map(len, labels.values()))
+        if (size := size + len(text or "")) > limits.EVENT_BYTES_MAX:
+            return wrong(name, f"has over {limits.EVENT_BYTES_MAX >> 20} MiB of text and labels")
+        buckets = [*map(bucket_of, set(reading.consulted))] if reading else []
+        series.traits = _pack(
+            which,
+            version if len(buckets) <= NAMES_MAX else _NEVER,
+            hash(target) if all(target) else 0,
+            hash(name),
+            size,
+            flags | UP * (name == "up"),
+            *buckets[:NAMES_MAX],
+            *_NO_BUCKETS[len(buckets) :],
+        )
+        return series
+
+    def _keep(self, key: int, series: Series) -> None:
+        """Once full, it keeps what it has for a while. Else a fleet that is too large would get no hits."""
+        if stale := self._kept.pop(key, None):
+            self._bytes[bool(stale.labels)] -= _bytes_of(stale)
+        is_unplaced, size = bool(series.labels), _bytes_of(series)
+        if self._bytes[is_unplaced] + size <= (UNPLACED_BYTES_MAX if is_unplaced else PLACED_BYTES_MAX):
+            self._kept[key] = series
+            self._bytes[is_unplaced] += size
+        elif self._turned_away < max(20 * len(self._kept), 1000):
+            self._turned_away += 1
+        else:  # Many of those that it has may have ended.
+            self._kept, self._bytes, self._turned_away = {}, [0, 0], 0
+
+
+def _bytes_of(series: Series) -> int:
+    size = SERIES_BYTES + len(series.signal) + len(series.service or "") + len(series.host or "")
+    size += len(series.tenant or "") + len(series.instance or "")
+    if labels := series.labels:
+        size += LABEL_BYTES * len(labels) + sum(map(len, labels)) + sum(map(len, labels.values()))
+    return size

@@ -1,0 +1,202 @@
+// Finds the points in a remote-write or OTLP metrics request, and makes no Python object for any of them.
+//
+// Labels are only hashed and located. Series repeat, so Python reads a series' labels the first time that it
+// sees their hash. A known field with the wrong wire type is skipped, as protobuf's own parsers skip it.
+
+#include <math.h>
+#include <stdint.h>
+#include <string.h>
+
+enum { MALFORMED = -1, TOO_MANY = -2 };
+enum { VARINT = 0, FIXED64 = 1, BYTES = 2, FIXED32 = 5 };
+#define TAG(number, wire_type) ((number) << 3 | (wire_type))
+
+// A part of the body.
+typedef struct {
+    uint32_t start, stop;
+} Span;
+
+// `POINT` in protobuf.py describes each field.
+typedef struct {
+    uint64_t key;
+    double ts, value, start, sum;
+    Span message, name, resource;
+    uint8_t kind, is_delta, is_monotonic, has_sum, has_ended;
+} Point;
+
+typedef struct {
+    const uint8_t *body;
+    const uint64_t *seed;
+    Point *points;
+    int64_t count, room, error;
+} Scan;
+
+typedef struct {
+    uint64_t tag, number;
+    Span bytes;
+} Field;
+
+static int read_varint(const Scan *scan, Span *rest, uint64_t *number) {
+    *number = 0;
+    for (int shift = 0; shift < 70 && rest->start < rest->stop; shift += 7) {
+        const uint8_t byte = scan->body[rest->start++];
+        *number |= (uint64_t)(byte & 127) << shift;
+        if (byte < 128) return 1;
+    }
+    return 0;
+}
+
+static int read_field(const Scan *scan, Span *rest, Field *field) {
+    uint64_t size;
+    if (!read_varint(scan, rest, &field->tag) || field->tag < TAG(1, 0)) return 0;
+    const int wire_type = field->tag & 7;
+    if (wire_type == VARINT) return read_varint(scan, rest, &field->number);
+    if (wire_type == FIXED64 || wire_type == FIXED32) size = wire_type == FIXED64 ? 8 : 4;
+    else if (wire_type != BYTES || !read_varint(scan, rest, &size)) return 0;
+    if (size > rest->stop - rest->start) return 0;
+    if (wire_type == FIXED64) memcpy(&field->number, scan->body + rest->start, 8);
+    field->bytes = (Span){rest->start, rest->start + size};
+    rest->start += size;
+    return 1;
+}
+
+// Takes the first field off `rest`. Returns 0 at its end, and once the scan has failed.
+static inline int next(Scan *scan, Span *rest, Field *field) {
+    if (scan->error || rest->start == rest->stop) return 0;
+    if (!read_field(scan, rest, field)) scan->error = MALFORMED;
+    return !scan->error;
+}
+
+#define FOR_FIELDS(field, span) for (Span rest_##field = (span); next(scan, &rest_##field, &field);)
+
+static uint64_t mix(const Scan *scan, uint64_t a, uint64_t b) {
+    const __uint128_t product = (__uint128_t)(a ^ scan->seed[0]) * (b ^ scan->seed[1]);
+    return (uint64_t)product ^ (uint64_t)(product >> 64);
+}
+
+static uint64_t hash_more(const Scan *scan, uint64_t hash, Span bytes) {
+    uint64_t word;
+    hash = mix(scan, hash, bytes.stop - bytes.start);
+    for (; bytes.stop - bytes.start >= 8; bytes.start += 8) {
+        memcpy(&word, scan->body + bytes.start, 8);
+        hash = mix(scan, hash, word);
+    }
+    for (word = 0; bytes.start < bytes.stop; bytes.start++) word = word << 8 | scan->body[bytes.start];
+    return mix(scan, hash, word);
+}
+
+static double as_double(uint64_t bits) {
+    double value;
+    memcpy(&value, &bits, 8);
+    return value;
+}
+
+static void add(Scan *scan, const Point *point) {
+    if (scan->count == scan->room) scan->error = TOO_MANY;
+    else scan->points[scan->count++] = *point;
+}
+
+// Prometheus remote write 1.0
+
+#define STALE_MARKER 0x7ff0000000000002
+
+static void scan_time_series(Scan *scan, Span series) {
+    enum { LABEL = TAG(1, BYTES), SAMPLE = TAG(2, BYTES), VALUE = TAG(1, FIXED64), MS = TAG(2, VARINT) };
+    const int64_t first = scan->count;
+    uint64_t key = 0;
+    Field field, part;
+    FOR_FIELDS(field, series) {
+        if (field.tag == LABEL) key = hash_more(scan, key, field.bytes);
+        if (field.tag != SAMPLE) continue;
+        Point point = {.message = series};
+        FOR_FIELDS(part, field.bytes) {
+            if (part.tag == MS) point.ts = (double)(int64_t)part.number / 1e3;
+            if (part.tag != VALUE) continue;
+            point.value = as_double(part.number);
+            point.has_ended = part.number == STALE_MARKER;
+        }
+        add(scan, &point);
+    }
+    for (int64_t row = first; row < scan->count; row++) scan->points[row].key = key;
+}
+
+static void scan_write_request(Scan *scan, Span request) {
+    Field field;
+    FOR_FIELDS(field, request) if (field.tag == TAG(1, BYTES)) scan_time_series(scan, field.bytes);
+}
+
+// OTLP. A metric's kind is the number of the field that holds its data.
+
+enum { GAUGE = 5, SUM = 7, HISTOGRAM = 9, EXPONENTIAL_HISTOGRAM = 10, SUMMARY = 11, KINDS };
+
+// Each kind of point keeps these two under numbers of its own.
+static const struct {
+    uint8_t attributes, flags;
+} NUMBERS[KINDS] = {
+    [GAUGE] = {7, 8}, [SUM] = {7, 8}, [HISTOGRAM] = {9, 10}, [EXPONENTIAL_HISTOGRAM] = {1, 10}, [SUMMARY] = {7, 8},
+};
+
+// `point` comes with what its resource and its metric say.
+static void scan_data_point(Scan *scan, Span message, Point point) {
+    enum { START = TAG(2, FIXED64), TIME = TAG(3, FIXED64), NO_RECORDED_VALUE = 1 };
+    enum { AS_DOUBLE = TAG(4, FIXED64), AS_INT = TAG(6, FIXED64), COUNT = TAG(4, FIXED64), ITS_SUM = TAG(5, FIXED64) };
+    const uint64_t attribute = TAG(NUMBERS[point.kind].attributes, BYTES), flags = TAG(NUMBERS[point.kind].flags, VARINT);
+    const int is_number = point.kind == GAUGE || point.kind == SUM;
+    Field field;
+    point.message = message;
+    point.value = is_number ? NAN : 0;
+    point.has_sum = point.kind == SUMMARY;
+    FOR_FIELDS(field, message) {
+        if (field.tag == attribute) point.key = hash_more(scan, point.key, field.bytes);
+        else if (field.tag == flags) point.has_ended = field.number & NO_RECORDED_VALUE;
+        else if (field.tag == START) point.start = (double)field.number / 1e9;
+        else if (field.tag == TIME) point.ts = (double)field.number / 1e9;
+        else if (is_number && field.tag == AS_DOUBLE) point.value = as_double(field.number);
+        else if (is_number && field.tag == AS_INT) point.value = (double)(int64_t)field.number;
+        else if (!is_number && field.tag == COUNT) point.value = (double)field.number;
+        else if (!is_number && field.tag == ITS_SUM) point.sum = as_double(field.number), point.has_sum = 1;
+    }
+    add(scan, &point);
+}
+
+static void scan_metric(Scan *scan, Span metric, Point point) {
+    enum { NAME = TAG(1, BYTES), POINT = TAG(1, BYTES), TEMPORALITY = TAG(2, VARINT), MONOTONIC = TAG(3, VARINT) };
+    enum { DELTA = 1 };
+    Field field;
+    Span data = {0};
+    FOR_FIELDS(field, metric) {
+        const uint64_t number = field.tag >> 3;
+        if (field.tag == NAME) point.name = field.bytes;
+        if (number < KINDS && NUMBERS[number].flags && (field.tag & 7) == BYTES) point.kind = number, data = field.bytes;
+    }
+    point.key = hash_more(scan, point.key, point.name);
+    FOR_FIELDS(field, data) {
+        if (field.tag == TEMPORALITY && point.kind != GAUGE && point.kind != SUMMARY) point.is_delta = field.number == DELTA;
+        if (field.tag == MONOTONIC && point.kind == SUM) point.is_monotonic = field.number != 0;
+    }
+    FOR_FIELDS(field, data) if (field.tag == POINT) scan_data_point(scan, field.bytes, point);
+}
+
+static void scan_metrics_data(Scan *scan, Span request) {
+    enum { RESOURCE_METRICS = TAG(1, BYTES), RESOURCE = TAG(1, BYTES), SCOPE = TAG(2, BYTES), METRIC = TAG(2, BYTES) };
+    Field group, field, metric;
+    FOR_FIELDS(group, request) {
+        if (group.tag != RESOURCE_METRICS) continue;
+        Point point = {0};
+        FOR_FIELDS(field, group.bytes) if (field.tag == RESOURCE) point.resource = field.bytes;
+        point.key = hash_more(scan, 1, point.resource);
+        FOR_FIELDS(field, group.bytes) {
+            if (field.tag != SCOPE) continue;
+            FOR_FIELDS(metric, field.bytes) if (metric.tag == METRIC) scan_metric(scan, metric.bytes, point);
+        }
+    }
+}
+
+// Returns how many points it found, or MALFORMED, or TOO_MANY for `room`.
+int64_t protobuf_scan(
+    const uint8_t *body, uint32_t size, int64_t is_otlp, const uint64_t seed[2], Point *points, int64_t room
+) {
+    Scan scan = {.body = body, .seed = seed, .points = points, .room = room};
+    (is_otlp ? scan_metrics_data : scan_write_request)(&scan, (Span){0, size});
+    return scan.error ? scan.error : scan.count;
+}

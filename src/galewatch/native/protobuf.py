@@ -1,0 +1,54 @@
+"""Finds the points in a remote-write or OTLP metrics request.
+
+A point's `key` is a 64-bit hash of all that names its series, keyed afresh in each process and never stored.
+It is not cryptographic, and need not be: whoever may send a sample may name any series.
+"""
+
+import secrets
+from ctypes import c_char_p, c_int64, c_uint32, c_void_p
+
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.errors import Malformed
+from galewatch.native.library import kernel
+
+_SPAN = np.uint32, 2
+POINT = np.dtype(
+    [
+        ("key", np.int64),
+        ("ts", np.float64),
+        ("value", np.float64),  # NaN if it has none. For a histogram or a summary, its count.
+        ("start", np.float64),  # The time from which it counts, or 0.
+        ("sum", np.float64),
+        ("message", *_SPAN),  # Where in the body its `TimeSeries` or data point starts and stops.
+        ("name", *_SPAN),  # The same, for its OTLP metric's name.
+        ("resource", *_SPAN),
+        ("kind", np.uint8),  # The number of the field of OTLP's `Metric` that holds it.
+        ("is_delta", np.bool_),
+        ("is_monotonic", np.bool_),
+        ("has_sum", np.bool_),
+        ("has_ended", np.bool_),  # A stale marker, or OTLP's flag for no recorded value.
+    ],
+    align=True,
+)
+Points = NDArray[np.void]
+
+_MALFORMED, _TOO_MANY = -1, -2
+_USUAL_POINT_BYTES_MIN = 16
+_SEED = secrets.token_bytes(16)
+_scan = kernel("protobuf_scan", c_char_p, c_uint32, c_int64, c_char_p, c_void_p, c_int64)
+
+
+def scan(body: bytes, most: int, *, is_otlp: bool) -> Points | None:
+    """None if there are more than `most`."""
+    if len(body) >= 2**32:
+        raise OverflowError("a span has 32 bits")
+    for room in min(len(body) // _USUAL_POINT_BYTES_MIN, most), most:
+        points = np.empty(room, POINT)
+        count = _scan(body, len(body), is_otlp, _SEED, points.ctypes.data, room)
+        if count == _MALFORMED:
+            raise Malformed("its protobuf is cut short or damaged")
+        if count != _TOO_MANY:
+            return points[:count]
+    return None

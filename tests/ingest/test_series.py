@@ -1,0 +1,134 @@
+"""What a gateway keeps between requests: the meaning of labels, and the beat of recording rules."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from galewatch.evidence.variants import Origin, origin_of
+from galewatch.ingest import series
+from galewatch.ingest.directory import Directory
+from galewatch.ingest.recording_rules import RuleDetector
+from galewatch.ingest.remote_write import decode_remote_write
+from galewatch.ingest.series import SeriesReader
+from galewatch.policy.schema import Labels
+from tests.ingest.decoding import POLICY, Decoded, write_request
+
+HOSTS, SERVICES = ["h1", "h2", "web-0"], ["web", "shop/web", "api"]
+NAMES = ["10.0.0.1", "10.0.0.1:80", "shop/web-0", "web-0", "h1"]
+VALUES = {
+    **dict.fromkeys(
+        ["host", "host.name", "node", "exported_node", "instance", "exported_instance"], HOSTS + NAMES
+    ),
+    **dict.fromkeys(["service", "exported_service"], SERVICES),
+    **dict.fromkeys(["pod", "exported_pod", "service.instance.id"], ("web-0", "api-1")),
+    **dict.fromkeys(["namespace", "exported_namespace", "endpoint"], ("shop", "ops")),
+}
+
+
+def decode(body, reader, rules=None, agent=""):
+    return Decoded(decode_remote_write(body, reader, rules, agent=agent))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_what_is_kept_never_changes_what_is_stored(seed):
+    draw, directory = random.Random(seed), Directory()
+    keeping = SeriesReader(POLICY, directory)
+    labelled = [
+        {key: draw.choice(VALUES[key]) for key in draw.sample(list(VALUES), draw.randint(1, 5))}
+        for _ in range(200)
+    ]
+    body = write_request(
+        *((name, labels, [1]) for labels in labelled for name in ("hw_errors", "error_rate"))
+    )
+    for _ in range(80):
+        names, service = draw.sample(NAMES, draw.randrange(3)), draw.choice(SERVICES)
+        leaves, lists = draw.random() < 0.3, draw.random() < 0.5
+        if draw.random() < 0.4:
+            directory.update({draw.choice(HOSTS): None if leaves else names}, {})
+        else:
+            placed = None if leaves else {name: draw.choice(HOSTS) for name in names}
+            directory.update(
+                {},
+                {service: placed},
+                {service: dict.fromkeys(names, draw.choice(NAMES))} if placed and lists else {},
+            )
+        assert decode(body, keeping) == decode(body, SeriesReader(POLICY, directory))
+
+
+def count_reads(reader, monkeypatch):
+    names, read = [], reader.read
+    monkeypatch.setattr(
+        reader, "read", lambda name, *more, **options: names.append(name) or read(name, *more, **options)
+    )
+    return names
+
+
+def test_only_series_whose_names_have_changed_are_read_again(monkeypatch):
+    directory = Directory()
+    reader = SeriesReader(POLICY, directory)
+    body = write_request(*(("hw_errors", {"instance": f"10.0.0.{n}:9100"}, [1, 2]) for n in range(3)))
+    reads = count_reads(reader, monkeypatch)
+    decode(body, reader), decode(body, reader)
+    assert len(reads) == 3
+    directory.update({"h1": ["10.0.0.1"]}, {})
+    assert [event.host for event in decode(body, reader).events[::2]] == ["10.0.0.0", "h1", "10.0.0.2"]
+    assert len(reads) == 4
+
+
+def test_labels_that_never_repeat_take_bounded_memory_and_leave_room_for_declared_signals(monkeypatch):
+    for room in "PLACED_BYTES_MAX", "UNPLACED_BYTES_MAX":
+        monkeypatch.setattr(series, room, 50 * series.SERIES_BYTES)
+    reader = SeriesReader(POLICY, Directory())
+    decode(write_request(*(("requests", {"id": str(n)}, [1]) for n in range(100))), reader)
+    reads, body = count_reads(reader, monkeypatch), write_request(("hw_errors", {"host": "h"}, [1]))
+    decode(body, reader), decode(body, reader)
+    assert reads == ["hw_errors"]
+    decode(write_request(*(("hw_errors", {"host": "h", "id": str(n)}, [1]) for n in range(5000))), reader)
+    assert len(reader._kept) <= 100
+
+
+def test_a_running_total_is_noticed_in_every_request():
+    reader = SeriesReader(replace(POLICY, labels=Labels(signals={"a_total": "hw_errors"})), Directory())
+    body = write_request(("a_total", {"host": "h"}, [1]))
+    assert decode(body, reader).notices == decode(body, reader).notices != {}
+
+
+def origins(*requests):
+    """Each request is a time, and what it has then: `up` or `hw_errors`, and a target."""
+    reader, rules, found = SeriesReader(POLICY, Directory()), RuleDetector(), ""
+    for at, *sent in requests:
+        pairs = [one.split() for one in sent]
+        body = write_request(
+            *((name, {"job": "j", "instance": target}, [50]) for name, target in pairs), start=at
+        )
+        decoded = decode(body, reader, rules, "Prometheus/3.5.0")
+        kinds = {
+            origin_of(v) for e, v in zip(decoded.events, decoded.variants, strict=True) if e.signal != "up"
+        }
+        found += "".join(Origin(kind).name[0] for kind in sorted(kinds))
+    return found
+
+
+def test_a_metric_with_a_beat_of_its_own_is_a_rule_by_its_second_sample():
+    assert origins((10.123, "up a"), *((10.777 + n, "hw_errors a") for n in range(4))) == "SRRR"
+
+
+def test_without_up_a_metric_with_one_beat_for_several_targets_is_a_rule_by_its_third_sample():
+    assert origins(*((10.777 + n, "hw_errors a", "hw_errors b") for n in range(4))) == "SSRR"
+
+
+@pytest.mark.parametrize(
+    "requests",
+    [
+        [(10.123 + n, "hw_errors a", "up a") for n in range(5)],
+        [(10.123 + n / 4, name) for n in range(5) for name in ("hw_errors a", "up a")],
+        [(10.123, "up a"), *((10.123 + 15 * n, "hw_errors a") for n in range(1, 6))],
+        [(10.123, "up a"), *((10.123 + 1.007 * n, "hw_errors a") for n in range(1, 6))],
+        [(10.123 + n, "hw_errors a") for n in range(5)],
+        [(10.123 + 1.003 * n, "hw_errors a", "hw_errors b") for n in range(5)],
+    ],
+    ids=["with up", "up comes next", "up goes elsewhere", "late", "no up", "a script"],
+)
+def test_a_scrape_is_not_taken_for_a_rule(requests):
+    assert origins(*requests) == "SSSSS"
