@@ -7,7 +7,9 @@ from collections import Counter
 import pytest
 
 from galewatch.lab.simulation.disasters import Disasters
+from galewatch.lab.simulation.restores import RESTORES
 from galewatch.lab.simulation.run import Scope, simulate
+from galewatch.lab.simulation.upgrades import Upgrades
 from tests.simulation.plant import SOURCE, hunt
 from tests.simulation.planted_bugs import BUGS
 
@@ -57,6 +59,22 @@ def test_a_cluster_comes_through_each_disaster(disaster, monkeypatch):
     outcome = simulate(Scope.DISASTERS, 0)
     assert outcome.failure is None
     assert any(mark.startswith("disaster: ") for mark in outcome.marks)
+
+
+@pytest.mark.parametrize("way", Upgrades.WAYS, ids=lambda way: way.__name__)
+def test_a_cluster_is_upgraded_under_faults(way, monkeypatch):
+    monkeypatch.setattr(Upgrades, "WAYS", [way])
+    outcome = simulate(Scope.UPGRADES, 0)
+    assert outcome.failure is None
+    assert outcome.marks["upgrade: a later release took over"]
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_gate_that_is_restored_or_reopened_is_the_same_gate(seed):
+    outcome = simulate(Scope.RESTORES, seed)
+    assert outcome.failure is None
+    assert outcome.marks["gate: a restore matched"] == RESTORES
+    assert outcome.marks["decision: act"]
 
 
 @pytest.mark.parametrize("scope", [Scope.LOG, Scope.SYSTEM])

@@ -19,7 +19,7 @@ def plant_in_gate(name):
     from galewatch.errors import Unavailable
     from galewatch.gate.gate import Gate
     from galewatch.gate.history import rows
-    from galewatch.gate.server import fold, suspects
+    from galewatch.gate.server import fold, handover, suspects
     from galewatch.log.client import LogClient
     from galewatch.log.disk import Folder
 
@@ -30,6 +30,7 @@ def plant_in_gate(name):
         from galewatch.lab.simulation import later_release
 
         later_release.install(True)
+    load = handover.load
     apply, write, read = Gate.apply, Folder.write, LogClient.entries
 
     def read_as_planted(entry):
@@ -49,6 +50,14 @@ def plant_in_gate(name):
             noted.write("" if noted.tell() else str(entries[0].index))
         return apply(gate, list(map(read_as_planted, entries)), *rest)
 
+    def planted_load(content):
+        if upgraded and (HERE / "cannot-load").exists():
+            raise ValueError("planted")
+        history, gate = load(content)
+        if (unsound := HERE / "unsound-from").exists() and gate.clock.index >= int(unsound.read_text()):
+            gate.memory.totals.slots += 1
+        return history, gate
+
     def planted_write(*arguments):
         if (HERE / "full").exists():
             (HERE / f"refused-{name}").touch()
@@ -61,6 +70,7 @@ def plant_in_gate(name):
             raise Unavailable("the archive is down")
         return await read(log, from_index, *limits)
 
+    handover.load = planted_load
     Gate.apply, Folder.write, LogClient.entries = planted_apply, planted_write, planted_read
 
 
