@@ -5,6 +5,8 @@ import itertools
 import pytest
 
 from galewatch.gate import records
+from galewatch.gate.gate import Gate
+from galewatch.gate.overview import overview
 from galewatch.policy.parse import default_policy_text
 from tests.cluster import small_inventory
 from tests.gate.rig import Rig, policy_with
@@ -165,16 +167,26 @@ def test_the_stop_switch_cancels_what_is_not_claimed(rig):
     assert rig.vote("drain_host", "h15") == ["act", "stop", "act"]
 
 
-def test_a_drained_host_that_leaves_the_inventory_frees_its_budget():
+@pytest.mark.parametrize("freed_by", ["time", "a person"])
+def test_a_drained_host_that_leaves_keeps_its_place_in_the_fleets_budget(freed_by):
     rig, drained = Rig(inventory=small_inventory(47)), ["h0", "h5", "h10", "h15", "h20", "h25", "h44"]
     rig.fail(*drained, "h33")
-    for host in drained[1:]:
+    for host in drained:
         rig.do("drain_host", host)
-    rig.do("drain_host", "h0")
     assert rig.vote("drain_host", "h33")[-1] == "fleet_budget"
     inventory = small_inventory(40)
     inventory["hosts"] += [{"id": f"new{number}", "rack": "r9"} for number in range(7)]
     rig.configure(inventory=inventory)
+    rig.wait(3590)
+    rig.gate = Gate(rig.gate.checkpoint())
+    rig.fail("h33")
+    assert rig.vote("drain_host", "h33")[-1] == "fleet_budget"
+    (departed,) = overview(rig.gate).departed
+    assert departed.target == "h44"
+    if freed_by == "time":
+        rig.wait(11)
+    else:
+        assert rig.record(records.Resolve(departed.action, "done", author="ann")).error is None
     assert rig.vote("drain_host", "h33")[-1] == "act"
 
 

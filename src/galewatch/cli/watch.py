@@ -144,6 +144,11 @@ def _say_overview(overview: Json) -> None:
         ),
     )
     say_table(
+        "Left the inventory under an action (resolve it to free its budget)",
+        ["id", "action", "target"],
+        ([one["action"], one["kind"], one["target"]] for one in overview["departed"]),
+    )
+    say_table(
         "Fullest budgets",
         ["rule", "scope", "used"],
         ([use["rule"], use["scope"], f"{use['used']} of {use['limit']}"] for use in overview["budgets"]),

@@ -224,6 +224,15 @@ class InForce(msgspec.Struct, frozen=True):
     half_done: bool
 
 
+class Departed(msgspec.Struct, frozen=True):
+    """An action whose target left the inventory. It holds a budget, or its target is back."""
+
+    kind: str
+    target: str
+    action: str
+    holds_budget: bool
+
+
 class BudgetUse(msgspec.Struct, frozen=True):
     rule: str
     scope: str
@@ -238,6 +247,7 @@ class Overview(msgspec.Struct, frozen=True):
     silent_series: int
     unfinished: list[Act]
     in_force: list[InForce]
+    departed: list[Departed]
     budgets: list[BudgetUse]
     pages: list[Page]
 

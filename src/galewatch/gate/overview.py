@@ -1,6 +1,6 @@
 """The gate's state, arranged for a person."""
 
-from galewatch.gate.api import BudgetUse, InForce, Overview, WorkerView
+from galewatch.gate.api import BudgetUse, Departed, InForce, Overview, WorkerView
 from galewatch.gate.gate import Gate
 from galewatch.policy.world import split_key
 
@@ -25,5 +25,11 @@ def overview(gate: Gate) -> Overview:
             if kind in gate.world.undos or arbiter.holdings.is_counted(kind)
         ],
         budgets=[BudgetUse(*use) for use in arbiter.holdings.budgets_in_use()],
+        departed=[
+            Departed(one.kind, split_key(key)[1], one.action, one.holds_budget)
+            for key, state in arbiter.state.targets.items()
+            for one in state.departures
+            if one.holds_budget or one.returned
+        ],
         pages=list(memory.pages.listed.values()),
     )

@@ -73,6 +73,8 @@ class OverviewView(msgspec.Struct):
     """Those that wait for a person come first."""
     in_force: list[api.InForce]
     """Those left half done come first, and shadows last."""
+    departed: list[api.Departed]
+    """Resolving one frees its budget, and ends its page."""
     budgets: list[api.BudgetUse]
     """Those in use, the fullest first."""
     pages: list[PageView]
@@ -98,6 +100,7 @@ async def get_overview(request: web.Request) -> web.Response:
             counts=Counts.of(seen),
             unfinished=msgspec.convert(unfinished[:limit], list[ActionState], from_attributes=True),
             in_force=in_force[:limit],
+            departed=seen.departed[:limit],
             budgets=sorted(seen.budgets, key=lambda use: -use.used / max(use.limit, 1))[:limit],
             pages=msgspec.convert(pages[:limit], list[PageView], from_attributes=True),
         )

@@ -53,4 +53,6 @@ rules:
   rollback_budget: {type: budget, action: rollback_deploy, per: fleet, share: 0.1, at_least: 4, within_s: 900, page: true}
   throttle_budget: {type: budget, action: throttle_tenant, per: fleet, share: 0.25, at_least: 2, page: true}
   last_host: {type: keep, action: drain_host, hosts: 1}
+  # There is no stricter rule for a version that comes back after its rollback. It may be a person's retry, and
+  # holding back would leave it failing. This one ends a fight with another controller after three rounds.
   attempts: {type: rate, times: 3, per_s: 3600}

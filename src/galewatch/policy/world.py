@@ -12,6 +12,7 @@ import zstandard
 from numpy.typing import NDArray
 
 from galewatch.errors import InvalidInput
+from galewatch.policy.caps import rules_in_force
 from galewatch.policy.catalog import STRAY, SUBJECTS, Catalog, Names, Numbers
 from galewatch.policy.inventory import Inventory, Patch
 from galewatch.policy.patching import Patcher, close_epoch, slots_wanted
@@ -78,6 +79,7 @@ class World:
         self.version = version
         """Counts the times that the policy or the whole inventory was replaced. A patch leaves it alone."""
         self.targets, self.groups = topology.targets, topology.groups
+        self.rules = rules_in_force(policy)
         self.deploy_signal = next((name for name, s in policy.signals.items() if s.role == "deploy"), None)
         self.hold_down_s = max(
             (r.seconds for r in policy.rules.values() if isinstance(r, HoldDown)), default=0

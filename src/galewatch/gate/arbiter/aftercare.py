@@ -23,7 +23,7 @@ REMEMBERED_S_MIN = 3600.0
 class Aftercare:
     def __init__(self, world: World, clock: Clock, targets: Targets, cases: Cases) -> None:
         self._world, self._clock, self._targets, self._cases = world, clock, targets, cases
-        rules = world.policy.rules.values()
+        rules = world.rules.values()
         self._remembered_s = max(
             REMEMBERED_S_MIN,
             world.hold_down_s,

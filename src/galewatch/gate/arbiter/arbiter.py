@@ -5,6 +5,7 @@ import msgspec
 from galewatch.gate import records
 from galewatch.gate.arbiter.aftercare import Aftercare
 from galewatch.gate.arbiter.cases import Case, Cases
+from galewatch.gate.arbiter.expiry import Expiry
 from galewatch.gate.arbiter.holdings import Holdings
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.orders import Orders
@@ -39,12 +40,13 @@ class Arbiter:
         self._world, self._clock, self.state = world, clock, state
         self.targets = targets = Targets(state.targets, world)
         self.cases = cases = Cases(state.cases)
-        self.holdings = Holdings(world, targets, state.silent_hosts, clock)
+        self.holdings = Holdings(world, targets, state.silent_hosts)
         self.sequence = sequence = DecisionSequence(memory.totals, clock)
         self.pages = pages = Pages(memory.pages, clock)
         self.vetoes = vetoes = Vetoes(world, clock, controls, targets, cases)
         self._rules = rules = Rules(world, targets, self.holdings, controls, clock)
         self._lifecycle = lifecycle = Lifecycle(world, memory, targets, cases, rules, vetoes, sequence, pages)
+        self._expiry = Expiry(world, clock, targets)
         self._aftercare = Aftercare(world, clock, targets, cases)
         self.slots = Slots(world, clock, memory.roster, cases, targets, rules, lifecycle, sequence, pages)
         self.orders = Orders(world, memory, targets, cases, lifecycle, pages)
@@ -122,14 +124,14 @@ class Arbiter:
         self.review_targets()
 
     def follow(self, touched: Touched) -> None:
-        """A target that leaves takes its past and its budget with it, so one that returns is a new target."""
+        """A target that leaves takes its past with it, so one that returns is a new target."""
         targets, cases = self.targets, self.cases
         cases.wake(self.holdings.follow(touched))
         for of, name in touched.targets if targets.states else ():
             if (key := target_key(of, name)) in targets.states:
                 self._due.add(key)
                 if name not in self._world.targets[of]:
-                    targets.put(key, targets[key].after_leaving())
+                    targets.leave(key, self._clock.now)
         cases.due.update(needs_touched(self._world, touched, cases.by_need))
 
     def needs_in_play(self, policy: Policy) -> list[Need]:
@@ -178,7 +180,7 @@ class Arbiter:
         act, time = self.targets[key].unfinished, self._clock.time
         causes, act_wakes_at = self._lifecycle.review(act) if act else ([], NEVER)
         later_causes, wakes_at = self._aftercare.review(key)
-        self.pages.give(f"target {key}", causes + later_causes)
+        returns, expires_at = self._expiry.review(key)
+        self.pages.give(f"target {key}", causes + later_causes + returns)
         self.cases.wake(self.holdings.update(key))
-        window_ends = (time + left_s for left_s in self.holdings.window_ends_in_s(self.targets[key]))
-        self.targets.wake(key, soonest(time, act_wakes_at, wakes_at, *window_ends))
+        self.targets.wake(key, soonest(time, act_wakes_at, wakes_at, expires_at))

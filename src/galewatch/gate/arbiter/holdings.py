@@ -1,7 +1,7 @@
 """The counts that the rules ask about, kept as they change, since a service can have thousands of hosts.
 
-A target's place in every count follows from its `TargetState` alone (`_pools`). So nothing here is stored,
-and no count can drift from the actions that it stands for.
+A target's place in every count follows from stored state alone (`_share`), and never from the clock. So
+nothing here is stored, and a restored gate has the same counts.
 
 Each count is kept twice, with shadows and without, because a real action never waits for a pretended one.
 """
@@ -13,7 +13,6 @@ from typing import Literal, NamedTuple
 import numpy as np
 
 from galewatch.gate.arbiter.targets import Targets, TargetState
-from galewatch.gate.clock import Clock
 from galewatch.policy.catalog import Numbers
 from galewatch.policy.schema import Budget, Exclusive, Keep, Target, share_of
 from galewatch.policy.topology import Touched
@@ -21,10 +20,13 @@ from galewatch.policy.world import World, split_key, target_key
 
 FLEET = "the fleet"
 
+Sort = Literal["budget", "unfinished", "out", "unready"]
+
 
 class Pool(NamedTuple):
-    sort: Literal["budget", "unfinished", "out"]
-    """Counted by a budget; with an unfinished action that excludes others; or out of service."""
+    sort: Sort
+    """Counted by a budget; with an unfinished action that excludes others; out of service; or both taken
+    out by an action and not ready."""
     name: str
     """The budget's, or the kind's."""
     with_shadows: bool
@@ -39,6 +41,9 @@ class Share(NamedTuple):
     pools: frozenset[Pool] = frozenset()
     rack: str = ""
     services: tuple[int, ...] = ()
+    """Those that it touches."""
+    served: tuple[int, ...] = ()
+    """Those that have a ready instance on it."""
 
 
 _NO_SHARE = Share()
@@ -49,7 +54,16 @@ def budget_queue(rule: str, scope: str) -> str:
 
 
 def _scope(rule: Budget, rack: str) -> str:
-    return f"rack {rack}" if rule.per == "rack" else FLEET
+    return _rack_scope(rack) if rule.per == "rack" else FLEET
+
+
+def _rack_scope(rack: str) -> str:
+    return f"rack {rack}"
+
+
+def _both(sort: Sort, name: str, is_shadow: bool) -> tuple[Pool, Pool]:
+    """A real action is in both counts, and a shadow only in the one with shadows."""
+    return Pool(sort, name, True), Pool(sort, name, is_shadow)
 
 
 def service_queue(service: str) -> str:
@@ -57,9 +71,9 @@ def service_queue(service: str) -> str:
 
 
 class Holdings:
-    def __init__(self, world: World, targets: Targets, silent_hosts: dict[str, None], clock: Clock) -> None:
-        self._world, self._targets, self._silent_hosts, self._clock = world, targets, silent_hosts, clock
-        actions, rules = world.policy.actions, world.policy.rules
+    def __init__(self, world: World, targets: Targets, silent_hosts: dict[str, None]) -> None:
+        self._world, self._targets, self._silent_hosts = world, targets, silent_hosts
+        actions, rules = world.policy.actions, world.rules
         self._budgets = {name: rule for name, rule in rules.items() if isinstance(rule, Budget)}
         kept = {rule.action for rule in rules.values() if isinstance(rule, Keep)}
         self._budgets_of: dict[str, list[str]] = {
@@ -71,9 +85,6 @@ class Holdings:
             ]
             for kind in actions
         }
-        self._windows = [
-            (name, rule.action, rule.within_s) for name, rule in self._budgets.items() if rule.within_s
-        ]
         self._takes_out = {
             kind for kind, a in actions.items() if a.target == "host" and not (a.undoes or a.stays_in_service)
         }
@@ -81,10 +92,12 @@ class Holdings:
         self._unfinished = {kind: np.zeros(world.catalog.subjects("service"), np.int32) for kind in exclusive}
         """By kind and service: how many of the targets that it touches have that kind unfinished."""
         self._out = [np.zeros(world.catalog.subjects("service"), np.int32) for _ in _OUT]
-        """By service: how many of its hosts are out of service."""
-        self._used = Counter[tuple[str, bool, str]]()
+        """By service: how many of the hosts where it has a ready instance are out of service."""
+        self._used = Counter[tuple[Pool, str]]()
+        """By pool and scope."""
         self._shares: dict[str, Share] = {}
-        for key in [*targets.states, *(target_key("host", host) for host in silent_hosts)]:
+        hosts = *silent_hosts, *world.topology.unready_hosts
+        for key in [*targets.states, *(target_key("host", host) for host in hosts)]:
             self.update(key)
 
     def update(self, key: str) -> list[str]:
@@ -99,31 +112,43 @@ class Holdings:
         return self._count(before, before.pools - kept, -1)
 
     def _share(self, key: str) -> Share:
-        (of, target), topology = split_key(key), self._world.topology
-        if target not in topology.targets[of] or not (
-            pools := frozenset(self._pools(of, target, self._targets[key]))
-        ):
+        (of, target), topology, state = split_key(key), self._world.topology, self._targets[key]
+        pools = frozenset(self._departed_pools(state))
+        if target not in topology.targets[of]:
+            return Share(pools)
+        if not (pools := pools.union(self._pools(of, target, state))):
             return _NO_SHARE
-        services = tuple(topology.services_of(of, target).tolist())
-        return Share(pools, topology.rack_of(target) if of == "host" else "", services)
+        sorts = {pool.sort for pool in pools}
+        return Share(
+            pools,
+            topology.rack_of(target) if of == "host" else "",
+            tuple(topology.services_of(of, target).tolist()) if "unfinished" in sorts else (),
+            tuple(topology.services_served_by(target).tolist()) if "out" in sorts else (),
+        )
 
     def _count(self, share: Share, pools: frozenset[Pool], change: int) -> list[str]:
         """Returns the queues that wait on these counts."""
-        queues, services = [], np.array(share.services, np.int64)
+        queues, freed = [], set[int]()
         for pool in pools:
             if pool.sort == "budget":
                 scope = _scope(self._budgets[pool.name], share.rack)
-                self._used[pool.name, pool.with_shadows, scope] += change
-                if not self._used[pool.name, pool.with_shadows, scope]:
-                    del self._used[pool.name, pool.with_shadows, scope]
+                self._add(pool, scope, change)
                 queues.append(budget_queue(pool.name, scope))
+            elif pool.sort == "unready":
+                self._add(pool, _rack_scope(share.rack), change)
+                self._add(pool, FLEET, change)
+            elif pool.sort == "out":
+                self._out[pool.with_shadows][list(share.served)] += change
+                freed.update(share.served if change < 0 else ())
             else:
-                (self._out[pool.with_shadows] if pool.sort == "out" else self._unfinished[pool.name])[
-                    services
-                ] += change
-        if change < 0 and any(pool.sort != "budget" for pool in pools):
-            queues += map(service_queue, self._world.named("service", services))
-        return queues
+                self._unfinished[pool.name][list(share.services)] += change
+                freed.update(share.services if change < 0 else ())
+        return queues + [service_queue(self._world.catalog.services[service]) for service in freed]
+
+    def _add(self, pool: Pool, scope: str, change: int) -> None:
+        self._used[pool, scope] += change
+        if not self._used[pool, scope]:
+            del self._used[pool, scope]
 
     def follow(self, touched: Touched) -> list[str]:
         """After a patch. Returns the queues that may now move."""
@@ -131,47 +156,47 @@ class Holdings:
             more = 0, self._world.catalog.subjects("service") - len(self._out[0])
             self._out = [np.pad(counts, more) for counts in self._out]
             self._unfinished = {kind: np.pad(counts, more) for kind, counts in self._unfinished.items()}
-        queues = []
+        queues, unready_hosts = [], self._world.topology.unready_hosts
         for of, name in touched.targets:
             if of == "host" and name not in self._world.targets[of]:
                 self._silent_hosts.pop(name, None)
-            if (key := target_key(of, name)) in self._shares or key in self._targets.states:
+            key = target_key(of, name)
+            if key in self._shares or key in self._targets.states or name in unready_hosts:
                 queues += self.update(key)
             if of == "service":
                 queues.append(service_queue(name))
         for name, rule in self._budgets.items():
             if rule.per == "rack":
                 queues += (budget_queue(name, _scope(rule, rack)) for rack in touched.racks)
-            elif touched.joined[self._world.policy.actions[rule.action].target]:
+            elif touched.host_readiness or touched.joined[self._world.policy.actions[rule.action].target]:
                 queues.append(budget_queue(name, FLEET))
         return queues
 
     def _pools(self, of: Target, target: str, state: TargetState) -> Iterator[Pool]:
+        is_unready = of == "host" and target in self._world.topology.unready_hosts
         held = [(kind, force.shadow) for kind, force in state.in_force.items()]
         if act := state.unfinished:
-            # If its subject has left, the call still runs under this name, but takes none of its budget.
+            # If its subject has left, the call still runs under this name, and counts as a departure.
             held += [(act.kind, False)] * (not state.has_left)
             if act.kind in self._unfinished:
                 yield Pool("unfinished", act.kind, False)
         for kind, shadow in held:
             for name in self._budgets_of.get(kind, ()):
-                yield from (Pool("budget", name, True), Pool("budget", name, shadow))
+                yield from _both("budget", name, shadow)
             if kind in self._takes_out:
-                yield from (_OUT[True], _OUT[shadow])
-        for name, kind, within_s in self._windows:
-            for past in state.past:
-                if past.kind == kind and self._clock.left_s(past.committed, within_s) >= 0:
-                    yield from (Pool("budget", name, True), Pool("budget", name, past.shadow))
-        if of == "host" and target in self._silent_hosts:
+                yield from _both("out", "", shadow)
+                yield from _both("unready", "", shadow) if is_unready else ()
+        for name, shadow in state.windows:
+            if name in self._budgets:  # A new policy's review is yet to come.
+                yield from _both("budget", name, shadow)
+        if is_unready or (of == "host" and target in self._silent_hosts):
             yield from _OUT
 
-    def window_ends_in_s(self, state: TargetState) -> Iterator[float]:
-        """When the target leaves each budget that counts by time."""
-        for _, kind, within_s in self._windows:
-            lefts_s = (
-                self._clock.left_s(past.committed, within_s) for past in state.past if past.kind == kind
-            )
-            yield from (left_s for left_s in lefts_s if left_s >= 0)
+    def _departed_pools(self, state: TargetState) -> Iterator[Pool]:
+        for departure in state.departures:
+            for name in self._budgets_of.get(departure.kind, ()) if departure.holds_budget else ():
+                if self._budgets[name].per == "fleet":
+                    yield from _both("budget", name, False)
 
     # Questions. Each leaves out the target that it is asked about, so it reads the same after the commit.
 
@@ -179,16 +204,23 @@ class Holdings:
         return _scope(rule, self._world.topology.rack_of(target) if rule.per == "rack" else "")
 
     def budget(self, name: str, target: str, with_shadows: bool) -> tuple[int, int]:
-        """How much the other targets in this one's scope take of a budget, and its limit."""
-        world, rule = self._world, self._budgets[name]
-        of = world.policy.actions[rule.action].target
-        topology = world.topology
-        size = (
-            topology.ready_in_rack[topology.rack_of(target)] if rule.per == "rack" else len(world.targets[of])
-        )
-        own = Pool("budget", name, with_shadows) in self._shares.get(target_key(of, target), _NO_SHARE).pools
-        used = self._used[name, with_shadows, self.scope(rule, target)]
-        return used - own, max(rule.at_least, share_of(rule.share, size))
+        """How much the other targets in this one's scope take of a budget, and its limit.
+
+        A share of hosts is of those that are ready, or that an action took out, as this one would.
+        """
+        world, rule, topology = self._world, self._budgets[name], self._world.topology
+        of, scope = world.policy.actions[rule.action].target, self.scope(rule, target)
+        own = self._shares.get(target_key(of, target), _NO_SHARE).pools
+
+        def others_in(pool: Pool) -> int:
+            return self._used[pool, scope] - (pool in own)
+
+        size = len(world.targets[of])
+        if of == "host":
+            in_fleet = size - len(topology.unready_hosts)
+            size = topology.ready_in_rack[topology.rack_of(target)] if rule.per == "rack" else in_fleet
+            size += others_in(Pool("unready", "", with_shadows)) + (target in topology.unready_hosts)
+        return others_in(Pool("budget", name, with_shadows)), max(rule.at_least, share_of(rule.share, size))
 
     def service_with_unfinished(self, kind: str, of: Target, target: str) -> str | None:
         services = self._world.topology.services_of(of, target)
@@ -196,16 +228,13 @@ class Holdings:
         return self._first(services[self._unfinished[kind].take(services) > own])
 
     def service_short_of_hosts(self, host: str, hosts_min: int, with_shadows: bool) -> str | None:
-        def serves(name: str) -> bool:
-            return _OUT[with_shadows] not in self._shares.get(target_key("host", name), _NO_SHARE).pools
-
+        """One that has a ready instance there, and would have too few other hosts with one in service."""
         topology = self._world.topology
-        services = topology.services_of("host", host)
-        hosts = topology.instances["service"].counts.take(services)
-        left = hosts - self._out[with_shadows].take(services) - serves(host)
-        for place, service in enumerate(services.tolist()):
-            if gone := topology.gone.get(service):
-                left[place] -= sum(map(serves, set(gone) - {host}))
+        if host in topology.unready_hosts:
+            return None
+        services = topology.services_served_by(host)
+        serves = _OUT[with_shadows] not in self._shares.get(target_key("host", host), _NO_SHARE).pools
+        left = topology.serving_hosts.take(services) - self._out[with_shadows].take(services) - serves
         return self._first(services[left < hosts_min])
 
     def _first(self, services: Numbers) -> str | None:
@@ -214,13 +243,16 @@ class Holdings:
     def budgets_in_use(self) -> Iterator[tuple[str, str, int, int]]:
         """Each rule and scope, with what is taken and its limit."""
         seen = set()
-        for key, (pools, _, _) in sorted(self._shares.items()):
+        for key, (pools, *_) in sorted(self._shares.items()):
             target = split_key(key)[1]
             for _, name, _ in sorted(pool for pool in pools if pool.sort == "budget" and pool.with_shadows):
                 if (place := (name, self.scope(self._budgets[name], target))) not in seen:
                     seen.add(place)
                     others, limit = self.budget(name, target, True)
                     yield *place, others + 1, limit
+
+    def takes_out(self, kind: str) -> bool:
+        return kind in self._takes_out
 
     def is_counted(self, kind: str) -> bool:
         return bool(self._budgets_of.get(kind)) or kind in self._takes_out

@@ -10,7 +10,7 @@ from galewatch.gate import records
 from galewatch.gate.actions import Act
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.lifecycle import Lifecycle
-from galewatch.gate.arbiter.rules import STOP_QUEUE
+from galewatch.gate.arbiter.rules import SOURCE_QUEUE, STOP_QUEUE
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.controls import check_tenants
 from galewatch.gate.memory import Answer, Memory
@@ -70,6 +70,7 @@ class Orders:
 
     def _note_source_read(self) -> None:
         self._controls.source_read = self._clock.now
+        self._cases.wake([SOURCE_QUEUE])
 
     def _check_setting(self, order: records.Setting) -> None:
         """Here, and not in a gateway, so that two orders that race cannot both pass."""
@@ -156,6 +157,8 @@ class Orders:
         if act and _may_never_end(act):
             note = f"resolved by {order.author}{_because(order)}"
             return self._lifecycle.end(act, order.state, "all" if order.state == "done" else "none", note)
+        if not act and self._targets.forget_departure(order.action):
+            return None
         for key, state in () if act else self._targets.states.items():
             for kind, force in state.in_force.items():
                 lasts = kind in self._world.undos

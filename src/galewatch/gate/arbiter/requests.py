@@ -57,7 +57,7 @@ class Requests:
         planned = (
             Plan(params, deploy=release.position, known_bad=release.skipped) if release else Plan(params)
         )
-        action, passed = self._lifecycle.commit(need, planned, by), list(self._world.policy.rules)
+        action, passed = self._lifecycle.commit(need, planned, by), list(self._world.rules)
         reason = (
             request.reason or "an operator asked"
         ) + " (hold-down overridden)" * request.override_hold_down

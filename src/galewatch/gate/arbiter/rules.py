@@ -12,7 +12,9 @@ from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Params, R
 from galewatch.policy.world import Need, World
 
 STOP_QUEUE = "stop"
+SOURCE_QUEUE = "source"
 PAGE_AFTER_S = 60.0
+SOURCE_UNREAD_S_MAX = 60.0
 
 
 class Block(msgspec.Struct, frozen=True, gc=False):
@@ -35,7 +37,7 @@ class Rules:
     ) -> None:
         self._world, self._targets, self._holdings = world, targets, holdings
         self._controls, self._clock = controls, clock
-        rules = world.policy.rules.items()
+        rules = world.rules.items()
         self._of_target = [(name, rule) for name, rule in rules if isinstance(rule, HoldDown | Rate)]
         self._of_others = {
             kind: [
@@ -74,7 +76,7 @@ class Rules:
         return self.on_others(need, is_shadow)
 
     def objection(self, need: Need, by_person: bool) -> Block | None:
-        """A person's own action overrules a hold on its kind alone."""
+        """A person's own action overrules a hold on its kind alone, and protection."""
         controls, of = self._controls, self._world.policy.actions[need.kind].target
         if controls.stop:
             return Block("stop", f"{controls.stop.author} stopped all actions", STOP_QUEUE)
@@ -84,10 +86,15 @@ class Rules:
             return Block(
                 "operator", f"{need.kind} is held back on {need.target} by {hold.author}: {hold.reason}"
             )
+        if not by_person and self._world.topology.is_protected(of, need.target):
+            reason = f"{need.target} is protected, so only a person may act on it"
+            return Block("protected", reason, page_key=f"protected {need.kind}", page_after_s=0)
         return None
 
     def on_others(self, need: Need, is_shadow: bool) -> Block | None:
         """The rules about other targets. They leave this one out, so they read the same after its commit."""
+        if self._holdings.takes_out(need.kind) and (block := self._unread_source()):
+            return block
         for name, rule in self._of_others[need.kind]:
             if isinstance(rule, Exclusive):
                 block = self._exclusive(name, rule, need)
@@ -101,11 +108,20 @@ class Rules:
 
     def room(self, rule: str, need: Need) -> float:
         """How many of the needs that wait behind this rule, beginning with this one, it could let through."""
-        declared = self._world.policy.rules.get(rule)  # An edit may have given its name to another.
+        declared = self._world.rules.get(rule)  # An edit may have given its name to another.
         if not (isinstance(declared, Budget) and declared.action == need.kind and self._world.knows(need)):
             return math.inf
         used, limit = self._holdings.budget(rule, need.target, self.is_shadow(need))
         return limit - used
+
+    def _unread_source(self) -> Block | None:
+        """The follower says when it has read the source, so this also holds if it hangs or dies."""
+        clock, read = self._clock, self._controls.source_read
+        unread_s = max(clock.time - read.time, clock.steady - read.steady)
+        if unread_s <= SOURCE_UNREAD_S_MAX or not self._controls.setting("inventory"):
+            return None
+        reason = "the inventory's source has not been read for a minute, so nobody knows what runs there"
+        return Block("inventory_source", reason, SOURCE_QUEUE, math.inf, "inventory_source", PAGE_AFTER_S)
 
     def _hold_down(self, name: str, rule: HoldDown, last: Past) -> Block | None:
         if last.finished is None or (left_s := self._clock.left_s(last.finished, rule.seconds)) <= 0:

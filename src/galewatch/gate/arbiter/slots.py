@@ -219,7 +219,7 @@ class Slots:
             action=action,
             rule=rule,
             premises=self._cited(grounds) if grounds else (),
-            rules_passed=list(self._world.policy.rules) if action else (),
+            rules_passed=list(self._world.rules) if action else (),
             supporters=self._voters(supporters),
             others=self._voters(others),
         )

@@ -3,6 +3,8 @@
 Invariant: a target has at most one unfinished action, and `unknown` is unfinished.
 """
 
+from typing import NamedTuple
+
 import msgspec
 
 from galewatch.evidence.premises import AGENT, Standing
@@ -11,7 +13,7 @@ from galewatch.gate.actions import Act
 from galewatch.gate.clock import Moment
 from galewatch.gate.timers import NEVER, Timers
 from galewatch.policy.schema import Params
-from galewatch.policy.world import World
+from galewatch.policy.world import World, split_key
 
 
 class Past(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -37,6 +39,26 @@ class Force(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Its undo has been decided in shadow mode, which undoes nothing real, and is not decided again."""
 
 
+class Window(NamedTuple):
+    """A budget that counts by time, and still counts this target."""
+
+    rule: str
+    shadow: bool
+
+
+class Departure(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """A real action that was in force, or may have been, when its target left the inventory."""
+
+    kind: str
+    action: str
+    left: Moment
+    needs_undoing: bool
+    """So a person must hear of it if the target comes back."""
+    holds_budget: bool
+    """The host still has its place in the fleet's budgets."""
+    returned: Moment | None = None
+
+
 class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     unfinished: Act | None = None
     past: tuple[Past, ...] = ()
@@ -48,15 +70,13 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     wake_at: float = NEVER
     has_left: bool = False
     """The unfinished action was for a subject that has left the inventory, and binds no other of its name."""
-
-    def after_leaving(self) -> "TargetState":
-        if self.unfinished is None:
-            return UNTOUCHED
-        return TargetState(self.unfinished, self.past[-1:], has_left=True)
+    windows: tuple[Window, ...] = ()
+    departures: tuple[Departure, ...] = ()
+    """Of earlier subjects of its name, too."""
 
     @property
     def is_blank(self) -> bool:
-        return not (self.unfinished or self.past or self.in_force or self.rollbacks)
+        return not (self.unfinished or self.past or self.in_force or self.rollbacks or self.departures)
 
 
 UNTOUCHED = TargetState()
@@ -87,6 +107,28 @@ class Targets:
         self.states[act.key] = msgspec.structs.replace(self[act.key], unfinished=act)
         self.live[act.id] = act
         self.acts.append(act)
+
+    def leave(self, key: str, now: Moment) -> None:
+        """Its subject has left the inventory. One that returns under its name will be a new one."""
+        state, world, is_host = self[key], self._world, split_key(key)[0] == "host"
+        held = {kind: (f.action, f.half_done) for kind, f in state.in_force.items() if not f.shadow}
+        if (act := state.unfinished) and act.state != "pending" and act.kind not in world.undos.values():
+            held[act.kind] = act.id, False
+        departures = {one.kind: one for one in state.departures}
+        for kind, (action, half_done) in held.items():
+            if (needs_undoing := half_done or kind in world.undos) or is_host:
+                departures[kind] = Departure(kind, action, now, needs_undoing, holds_budget=is_host)
+        past = state.past[-1:] if act else ()
+        self.put(key, TargetState(act, past, has_left=bool(act), departures=tuple(departures.values())))
+
+    def forget_departure(self, action: str) -> bool:
+        """A person has seen to it. False if no target left under that action."""
+        for key, state in self.states.items():
+            if any(one.action == action for one in state.departures):
+                others = tuple(one for one in state.departures if one.action != action)
+                self.put(key, msgspec.structs.replace(state, departures=others))
+                return True
+        return False
 
     def wake(self, key: str, wake_at: float) -> None:
         state = self[key]
