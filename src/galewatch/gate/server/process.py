@@ -21,6 +21,7 @@ from galewatch.gate.history.files import Files
 from galewatch.gate.history.reader import Reader
 from galewatch.gate.history.repair import Repair
 from galewatch.gate.history.rows import History
+from galewatch.gate.released.old_folder import shut_out_earlier_releases
 from galewatch.gate.server import fold
 from galewatch.gate.server.confirmer import Diverged, Restart
 from galewatch.gate.server.fold import Failed, Fold
@@ -126,6 +127,7 @@ class GateProcess:
                         f"the cluster has moved on to rules {attested.rules}: upgrade this machine"
                     )
                 else:
+                    await asyncio.to_thread(shut_out_earlier_releases, self._site.data)
                     await self._hand_over.withdraw(attested)
                     if started := await self._from_newest_seal(attested):
                         return started
