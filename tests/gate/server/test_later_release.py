@@ -1,4 +1,4 @@
-"""Real machines are upgraded to a made-up later release, with other rules and another layout of the snapshot."""
+"""Real machines are upgraded to a made-up later release, with other rules and another snapshot layout."""
 
 import json
 import os
