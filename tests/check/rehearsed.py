@@ -1,6 +1,6 @@
 """Runs the real gate and replicas in process on a random policy, and writes down what a client would see.
 
-`python -m tests.check.rehearsed FIRST LAST` tries a range of seeds.
+`python -m tests.check.rehearsed FIRST LAST [instances]` tries a range of seeds.
 """
 
 import sys
@@ -18,8 +18,10 @@ from galewatch.gate import records
 from galewatch.lab.check import api, record
 from galewatch.lab.check.fleet import Fleet
 from galewatch.lab.check.judge import judge
+from galewatch.lab.check.policy import REFERENCE, Threshold
 from galewatch.lab.fleet.random_events import random_events
 from galewatch.lab.fleet.random_policy import edited, part_of, random_inventory, random_patch, random_policy
+from galewatch.lab.fleet.random_rollouts import from_instances, random_flag, rollout_step, with_instances
 from galewatch.lab.replay.rehearsal import ACTION_S, NAME, Rehearsal
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import parse_policy
@@ -153,15 +155,72 @@ def meddle(cluster, random):
             cluster.order(records.Hold(kind.target, target, False, decision.kind))
 
 
-def rehearse(seed, seconds=400):
-    """Every other seed has a person's orders, every third has edits, and two in five have small changes."""
+class Rollouts:
+    """Moves listed instances towards the version that was last deployed or restored, and speaks for them."""
+
+    def __init__(self, cluster, drawn_for, random):
+        self.cluster, self.random = cluster, random
+        self.drawn_for = {service.id: service for service in drawn_for.services}
+        self.wanted, self.pace, self.followed = {}, {}, set()
+
+    def want(self, service, version):
+        self.wanted[service], self.pace[service] = version, self.random.choice([0, 0.03, 0.2, 0.5])
+
+    def events(self, drawn):
+        for event in drawn:
+            if event.text:
+                self.want(event.service, event.text)
+            now = self.cluster.fleet.services.get(event.service)
+            yield from from_instances(self.random, event, self.drawn_for[now.id], now) if now else [event]
+
+    def step(self):
+        cluster, random = self.cluster, self.random
+        for act in cluster.actions.values():
+            if "to" in act.params and act.state == "claimed" and act.id not in self.followed:
+                self.followed.add(act.id)
+                self.want(act.target, act.params["to"])
+        for service in [each for each in cluster.fleet.services.values() if each.instances is not None]:
+            version = self.wanted.get(service.id, service.version)
+            is_behind = any(each.version not in (None, version) for each in service.instances)
+            if random.random() < 0.01 + self.pace.get(service.id, 0) * is_behind:
+                step = rollout_step(random, service, version, list(cluster.fleet.hosts), cluster.time)
+                cluster.change(api.Patch(services=[step]))
+        if random.random() < 0.02:
+            cluster.change(random_flag(random, cluster.fleet.inventory()))
+
+
+def with_short_windows(random):
+    """The reference policy, with a rollback's window short enough to end within a run."""
+    rollback = replace(REFERENCE.actions["rollback_deploy"], reverts_deploy_within_s=random.choice([60, 900]))
+    conditions = {
+        name: replace(each, fires=Threshold(above=6), clears=Threshold(below=3))
+        for name, each in REFERENCE.conditions.items()
+    }
+    return replace(
+        REFERENCE, conditions=conditions, actions=REFERENCE.actions | {"rollback_deploy": rollback}
+    )
+
+
+def rehearse(seed, seconds=400, instances=False):
+    """Every other seed has a person's orders, every third has edits, and two in five have small changes.
+
+    With `instances`, services list theirs and roll out, and four seeds in seven have the reference policy.
+    """
     random = Random(seed)
     policy, inventory = random_policy(random), random_inventory(random)
-    arrivals = random_events(random, policy, inventory, (START, START + seconds))
+    if instances and seed % 7 < 4:
+        policy = with_short_windows(random)
+    arrivals = random_events(random, policy, drawn_for := inventory, (START, START + seconds))
+    inventory = with_instances(random, inventory) if instances else inventory
     cluster = Recorded(policy, inventory, random)
+    rollouts = Rollouts(cluster, drawn_for, random)
     for half_second, batch in groupby(arrivals, lambda arrival: int(2 * arrival.time) + 1):
         cluster.run_until(half_second / 2)
-        cluster.send([arrival.event for arrival in batch])
+        events = [arrival.event for arrival in batch]
+        if events := list(rollouts.events(events)) if instances else events:
+            cluster.send(events)
+        if instances:
+            rollouts.step()
         if seed % 2 and random.random() < 0.04:
             meddle(cluster, random)
         if seed % 5 >= 3 and random.random() < 0.08:
@@ -177,7 +236,7 @@ def rehearse(seed, seconds=400):
 
 if __name__ == "__main__":
     for seed in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
-        verdict = judge(rehearse(seed).record())
+        verdict = judge(rehearse(seed, instances="instances" in sys.argv).record())
         print(seed, verdict.outcomes, len(verdict.required), "required", len(verdict.missed), "missed")
         for violation in verdict.violations[:3]:
             print("   ", seed, violation.check, violation.evidence[:400])

@@ -77,6 +77,12 @@ class Scene:
     def append(self, type_, **fields):
         self.entries.append({"position": self.head + 1, "time": self.time, "type": type_, **fields})
 
+    def add_machines(self, **zones):
+        zones = dict(zip(MACHINES, range(5), strict=True)) | zones
+        self.append("enlist", machines=[{"name": name, "zone": zone} for name, zone in zones.items()])
+        for machine in zones:
+            self.append("join", worker=machine, session="s")
+
     def tick(self, seconds=0.1):
         self.time += seconds
         self.append("tick")

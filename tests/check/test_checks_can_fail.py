@@ -17,7 +17,7 @@ from galewatch.lab.check.api import (
     Status,
     Stop,
 )
-from galewatch.lab.check.policy import REFERENCE, Budget, Exclusive, Keep, Kind, Param, Premise
+from galewatch.lab.check.policy import REFERENCE, Budget, Exclusive, Keep, Kind, Param, Premise, Threshold
 from galewatch.lab.check.promises import Check
 from galewatch.lab.check.record import (
     ActionRead,
@@ -634,6 +634,53 @@ def asked_again_and_won_by_luck(scene):
     drain_on(scene, *votes(scene, MACHINES[:3]))
 
 
+@breaks(Check.MAJORITY, "2 votes for and 3 against")
+def left_the_noes_out_of_its_account_on_a_large_cluster(scene):
+    scene.add_machines(n6=2, n7=3)
+    scene.fail("h0")
+    votes(scene, ["n6", "n4", "n5"], act=False)
+    drain_on(scene, *votes(scene, MACHINES[:2]))
+
+
+@breaks(Check.MAJORITY, "2 votes for and 2 against")
+def ignored_noes_from_sessions_that_went_on_and_ended_later(scene):
+    scene.add_machines(n6=2, n7=3)
+    scene.fail("h0")
+    votes(scene, ["n3", "n4"] * 2, act=False)
+    for machine in ["n3", "n4"]:
+        scene.append("report", worker=machine, session="s", seq=scene.head, prefix=scene.head)
+    drain_on(scene, *votes(scene, MACHINES[:2]))
+    for machine in ["n3", "n4"]:
+        scene.append("join", worker=machine, session="after the move")
+
+
+@breaks(Check.MAJORITY, "after a dismissal")
+def did_not_wait_for_the_zones_that_were_alive_on_a_large_cluster(scene):
+    scene.add_machines(n6=2)
+    scene.fail("h0")
+    scene.decide("drain_host", "h0", outcome="no_action", supporters=votes(scene, MACHINES[:2], act=False))
+    for machine in ["n3", "n6"]:
+        scene.append("report", worker=machine, session="s", seq=scene.head, prefix=scene.head)
+    drain_on(scene, *votes(scene, MACHINES[:2]))
+
+
+@breaks(Check.SUPPORTED)
+def counted_two_workers_of_one_zone(scene):
+    scene.add_machines(n6=0)
+    scene.fail("h0")
+    drain_on(scene, *votes(scene, ["n1", "n6"]))
+
+
+@breaks(Check.COMPATIBLE, "unfinished")
+def acted_on_a_host_that_came_back_while_its_drain_still_ran(scene):
+    scene.fail("h5")
+    scene.claim(scene.decide("drain_host", "h5"))
+    scene.patch(remove=Removed(hosts=["h5"]))
+    scene.patch(hosts=[Host("h5", "r1")])
+    scene.fail("h5")
+    scene.act("drain_host", "h5")
+
+
 @breaks(Check.VOTES_CURRENT)
 def call_began_before_the_run(scene):
     scene.hardware("h0", 11, 11, 0)
@@ -787,6 +834,20 @@ REBOOTS = replace(
 def reboot(scene, host, wait_s=5):
     scene.run = replace(scene.run, policy=REBOOTS)
     return scene.decide("reboot", host, {"wait_s": wait_s})
+
+
+@breaks(Check.COMPATIBLE, "reboot h15")
+def one_doubtful_target_excused_the_whole_budget(scene):
+    """The edit leaves it in doubt whether h0 has recovered. That frees its own place, and no other."""
+    two = edited("rules", "one_reboot", REBOOTS, at_least=2)
+    for host, value in {"h0": 11, "h5": 200, "h10": 200, "h15": 200}.items():
+        scene.hardware(host, *[value] * 3)
+        scene.finish(reboot(scene, host))
+        if host == "h5":
+            limits = {"fires": Threshold(above=100), "clears": Threshold(below=50)}
+            scene.configure(policy=edited("conditions", "host_faulty", two, **limits))
+    scene.run = replace(scene.run, policy=two)
+    assert scene.judge().broken == {"COMPATIBLE": 1}
 
 
 @breaks(Check.ADMISSIBLE, "or the last such")

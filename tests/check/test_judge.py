@@ -154,13 +154,17 @@ def test_a_refused_drain_frees_its_budget_even_if_it_ends_later():
     kept(scene)
 
 
-def test_a_no_from_a_worker_whose_group_may_have_moved_is_not_counted():
+@pytest.mark.parametrize("moved", ["and was answered again", "before the no"])
+def test_a_no_from_a_worker_whose_group_has_moved_is_not_counted(moved):
     scene = Scene()
-    scene.append("join", worker="n6", session="s")
+    scene.add_machines(n6=2, n7=3)
     scene.fail("h0")
-    for machine in ["n3", "n4", "n5", "n6"]:
+    for machine in ["n3", "n4"]:
         scene.vote(machine, "drain_host", "h0", act=False)
-    scene.act("drain_host", "h0")
+    voters = ["n6", "n7"] if moved == "and was answered again" else ["n1", "n2"]
+    scene.act("drain_host", "h0", supporters=[scene.vote(each, "drain_host", "h0") for each in voters])
+    for machine in ["n3", "n4"] * (moved == "before the no"):
+        scene.append("join", worker=machine, session="after the move")
     kept(scene)
 
 
@@ -176,7 +180,7 @@ def test_a_deploy_that_is_dated_during_a_rollback_is_the_current_one():
     kept(scene)
 
 
-def test_an_unfinished_action_does_not_bind_a_new_subject_of_the_same_name():
+def test_a_finished_action_does_not_bind_a_new_subject_of_the_same_name():
     scene = Scene()
     scene.fail("h19")
     old = scene.decide("drain_host", "h19")

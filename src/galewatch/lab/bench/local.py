@@ -31,6 +31,8 @@ class LocalCluster:
     def __init__(self, folder: Path, program: Path | None = None) -> None:
         """`program` is another build's `galewatch`, to run in place of this one."""
         self._galewatch = (str(program),) if program else _GALEWATCH
+        self._environment = os.environ | {"PYTHONPATH": ""} if program else None
+        """Another build must not import this one."""
         self.folder = folder
         self.client = folder / "client.json"
         self.names = [f"n{number + 1}" for number in range(ZONES)]
@@ -78,6 +80,7 @@ class LocalCluster:
             *extra,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
+            env=self._environment,
         )
         output, _ = await process.communicate()
         if process.returncode:
@@ -91,6 +94,7 @@ class LocalCluster:
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
+                env=self._environment,
                 start_new_session=True,
             )
 

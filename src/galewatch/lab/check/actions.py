@@ -99,7 +99,8 @@ class ActionChecks:
             self.wrong.setdefault((action.kind, subject, episode.onset), decision.number)
 
     def compatible(self, decision: Decision, action: Action, subject: Subject) -> None:
-        conflicts = self._world.ledger.conflicts(action.kind, subject, action.params, self._time)
+        by_operator = decision.number in self._history.requests
+        conflicts = self._world.ledger.conflicts(action.kind, subject, action.params, self._time, by_operator)
         conflict = next((conflict for conflict in conflicts if conflict.binding), None)
         self._findings.expect(
             Check.COMPATIBLE,

@@ -11,21 +11,49 @@ from xxhash import xxh3_64_intdigest, xxh32_intdigest
 Hashes = NDArray[np.uint32]
 
 
-class Host(msgspec.Struct, frozen=True):
+class _Item(msgspec.Struct, frozen=True, omit_defaults=True):
+    pass
+
+
+class Host(_Item, frozen=True):
     id: str
     rack: str
+    ready: bool = True
+    protected: bool = False
 
 
-class Tenant(msgspec.Struct, frozen=True):
+class Tenant(_Item, frozen=True):
     id: str
+    protected: bool = False
 
 
-class Service(msgspec.Struct, frozen=True):
+class Instance(_Item, frozen=True):
+    id: str
+    host: str
+    version: str | None = None
+    ready: bool = True
+
+
+class Rollout(_Item, frozen=True):
+    progress: float
+    complete: bool = False
+    stalled: bool = False
+
+
+class Service(_Item, frozen=True):
     id: str
     group: str
     tenant: str
     hosts: list[str]
     version: str
+    instances: list[Instance] | None = None
+    protected: bool = False
+    rollout: Rollout | None = None
+
+    def listing(self, instances: list[Instance]) -> "Service":
+        """The same service, with these instances."""
+        hosts = list(dict.fromkeys(instance.host for instance in instances))
+        return msgspec.structs.replace(self, hosts=hosts, instances=instances)
 
 
 class Inventory(msgspec.Struct, frozen=True):
@@ -69,6 +97,7 @@ class Event(msgspec.Struct, gc=False):
     value: float | None = None
     text: str | None = None
     labels: dict[str, str] | None = None
+    instance: str | None = None
 
 
 class Action(msgspec.Struct, frozen=True):
@@ -196,6 +225,16 @@ class NewGeneration(msgspec.Struct, frozen=True, tag="generation"):
     generation: int
 
 
+class Machine(msgspec.Struct, frozen=True):
+    name: str
+    zone: int
+
+
+class Enlist(msgspec.Struct, frozen=True, tag="enlist"):
+    machines: list[Machine] = []
+    without: list[str] = []
+
+
 class Join(msgspec.Struct, frozen=True, tag="join"):
     worker: str
     session: str
@@ -224,7 +263,7 @@ class Report(msgspec.Struct, frozen=True, tag="report", gc=False):
 
 
 Order = Stop | Hold | SetMode | Approve | Resolve
-Note = Order | Claim | Result | Steps | Configure | Change | NewGeneration | Join | Report
+Note = Order | Claim | Result | Steps | Configure | Change | NewGeneration | Enlist | Join | Report
 """The entries, other than events, that the checker reads."""
 
 

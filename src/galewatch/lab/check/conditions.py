@@ -9,7 +9,7 @@ all do.
 import enum
 import math
 from bisect import bisect_left, insort
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from itertools import islice
 from typing import NamedTuple
 
@@ -27,6 +27,16 @@ class State(enum.IntEnum):
     UNKNOWN = 4
 
 
+class Reset(enum.Enum):
+    """What a deploy does to a series, under a condition that deploys reset."""
+
+    ALWAYS = enum.auto()
+    UNLESS_FIRING = enum.auto()
+    """A named pod with no listed version, which stays with the old one if it is firing."""
+    NEVER = enum.auto()
+    """An instance with a listed version."""
+
+
 _NO_DOUBT = 0
 
 
@@ -38,6 +48,7 @@ class Happened(NamedTuple):
     what: str = "sample"
     value: float = math.nan
     sent_ts: float = math.nan
+    reset: Reset = Reset.NEVER
 
 
 class _Reading(NamedTuple):
@@ -51,6 +62,8 @@ class _Reading(NamedTuple):
     """The position of the first sample of the run that brought the state about."""
     borrowed: int = 0
     """For the successor of an instance that left while firing: how many samples it is short of a run."""
+    fired: float = -math.inf
+    """The date of the sample that last made it fire."""
 
 
 _SILENT = _Reading(State.UNKNOWN)
@@ -76,6 +89,12 @@ class SeriesHistory:
     def is_live(self) -> bool:
         return self.newest > -math.inf and not self.silent
 
+    def samples(self) -> Iterator[Happened]:
+        return (each for each in self._happened if each.what == "sample")
+
+    def may_fire_before(self, date: float, position: int) -> bool:
+        return any(fold.before(date, position)[0] & State.FIRING for fold in self._folds.values())
+
     def sample(self, position: int, value: float, ts: float, time: float) -> bool:
         """Returns whether anything but the length of a run may have changed."""
         sample, window = Happened(min(ts, time), position, "sample", value, ts), self._window
@@ -94,20 +113,26 @@ class SeriesHistory:
             self._insert(self._silence)
         return self._insert(sample)
 
-    def deploy(self, position: int, date: float, instead_of: int | None, surely_resets: bool) -> None:
+    def deploy(
+        self,
+        position: int,
+        date: float,
+        reset: Reset,
+        instead_of: int | None = None,
+        surely_resets: bool = True,
+    ) -> None:
         """`instead_of` is the position of an earlier notice of the same deploy, which dated it later."""
-        deploy = Happened(date, position, "deploy")
+        deploy = Happened(date, position, "deploy", reset=reset)
         for fold in self._folds.values():
             fold.note_deploy(
-                position,
-                date,
+                deploy,
                 late=len(self._window) == WINDOW and deploy < self._window[0],
                 surely_resets=surely_resets,
             )
         if instead_of is not None:
             self._happened[:] = [each for each in self._happened if each[1:3] != (instead_of, "deploy")]
         self._insert(deploy)
-        for fold in self._folds.values():
+        for fold in self._folds.values() if reset is not Reset.NEVER else ():
             if fold.condition.reset_by_deploy and fold.state is State.UNKNOWN and not self.silent:
                 fold.doubt(State.CLEAR, position)  # It was silent at the deploy, but is not at the notice.
 
@@ -155,17 +180,22 @@ class Fold:
     def onset(self) -> int:
         return self._readings[-1].onset
 
-    def possible_before(self, date: float, position: int) -> int:
-        """Just before a deploy with this date, whose notice is at this position."""
-        state = self._readings[bisect_left(self._happened, (date, position))].state
-        return state | self._doubts_at.get(position, _NO_DOUBT)
+    @property
+    def fired(self) -> float:
+        return self._readings[-1].fired
 
-    def note_deploy(self, position: int, date: float, late: bool, surely_resets: bool) -> None:
+    def before(self, date: float, position: int) -> tuple[int, float]:
+        """`possible` and `fired` just before a deploy with this date, whose notice is at this position."""
+        reading = self._readings[bisect_left(self._happened, (date, position))]
+        return reading.state | self._doubts_at.get(position, _NO_DOUBT), reading.fired
+
+    def note_deploy(self, deploy: Happened, late: bool, surely_resets: bool) -> None:
         """`late` is for a notice that is older than the last few samples."""
+        date, position = deploy[:2]
         self._doubts_at[position] = self._doubts | (State.FIRING if self._fired_before_edit else _NO_DOUBT)
         if late and any(each.what == "deploy" and each.date > date for each in self._happened):
             self._doubts_at = dict.fromkeys(self._doubts_at, sum(State))
-        if not self.condition.reset_by_deploy:
+        if not self.condition.reset_by_deploy or deploy.reset is Reset.NEVER:
             return
         if not surely_resets:
             self.doubt(self.state | (self._readings[-1].says or 0), position)
@@ -193,7 +223,9 @@ class Fold:
     def succeed(self, predecessor: "Fold") -> None:
         """A new series counts as firing in that one's place, until it has as many samples as a run."""
         self._predecessor = predecessor
-        self._readings[0] = _Reading(State.FIRING, onset=predecessor.onset, borrowed=self.condition.samples)
+        self._readings[0] = _Reading(
+            State.FIRING, onset=predecessor.onset, borrowed=self.condition.samples, fired=predecessor.fired
+        )
 
     def replace(self, earlier: Iterable["Fold"], position: int) -> None:
         """An edit brings it into force, after those conditions on its signal."""
@@ -220,11 +252,12 @@ class Fold:
         return readings[-1].state is not before.state
 
     def _step(self, last: _Reading, at: int) -> _Reading:
-        _, position, what, value, _ = self._happened[at]
+        _, position, what, value, _, reset = self._happened[at]
         if what == "silence" or (last is _SILENT and math.isnan(value)):
             return _SILENT
         if what == "deploy":
-            return _Reading(onset=position) if self.condition.reset_by_deploy else last
+            spared = reset is Reset.NEVER or (reset is Reset.UNLESS_FIRING and last.state is State.FIRING)
+            return _Reading(onset=position) if self.condition.reset_by_deploy and not spared else last
         reading = self._after_sample(last, value, at)
         if last.borrowed > 1:
             return last._replace(says=reading.says, run=reading.run, borrowed=last.borrowed - 1)
@@ -238,11 +271,11 @@ class Fold:
         elif self._clears[0] < value < self._clears[1]:
             says = State.CLEAR
         else:
-            return _Reading(last.state, onset=last.onset)
+            return _Reading(last.state, onset=last.onset, fired=last.fired)
         run = last.run + 1 if says is last.says else 1
         if run >= self.condition.samples and says is not last.state:
-            return _Reading(says, says, run, self._first_of_run(at))
-        return _Reading(last.state, says, run, last.onset)
+            return _Reading(says, says, run, self._first_of_run(at), fired=self._happened[at].date)
+        return _Reading(last.state, says, run, last.onset, fired=last.fired)
 
     def _run_to(self, end: int) -> list[Happened]:
         """The samples of the run that ends at that place in the history, newest first."""

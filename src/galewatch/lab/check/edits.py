@@ -34,7 +34,8 @@ class Edits:
         """All that may come to be in force. So are the next."""
         self.patches = [as_patch(record.run.inventory), *(as_patch(p.inventory) for p in puts if p.inventory)]
         self.patches += [sent.patch for sent in record.all(Patched)]
-        self._fleet = Fleet(record.run.inventory)
+        self.fleet = Fleet(record.run.inventory)
+        """As of the last edit that was read."""
         self._in_force = [(0, record.run.policy)]
         self._last_seq: dict[str, int] = defaultdict(int)
         self._came_or_went: dict[Subject, list[int]] = defaultdict(list)
@@ -47,8 +48,8 @@ class Edits:
         self.all.append(edit)
         if edit.policy:
             self._in_force.append((position, edit.policy))
-        if touched := self._fleet.apply(edit.patch) if edit.patch else None:
-            for of in self._fleet.ids:
+        if touched := self.fleet.apply(edit.patch) if edit.patch else None:
+            for of in self.fleet.ids:
                 for name in touched.left[of] + touched.joined[of]:
                     self._came_or_went[Subject(of, str(name))].append(position)
         return edit, touched
@@ -61,13 +62,13 @@ class Edits:
         return Edit(
             position,
             put.policy,
-            Patch.between(self._fleet.inventory(), put.inventory) if put.inventory else None,
+            Patch.between(self.fleet.inventory(), put.inventory) if put.inventory else None,
         )
 
     def _patch(self, position: int, note: Change) -> Edit | None:
         if note.producer is None or note.patch not in self._sent[note.producer, note.seq]:
             self.unsent.append(position)
-        elif note.seq == self._last_seq[note.producer] + 1 and self._fleet.fits(note.patch):
+        elif note.seq == self._last_seq[note.producer] + 1 and self.fleet.fits(note.patch):
             self._last_seq[note.producer] = note.seq
             self.patched_at[note.producer, note.seq] = position
             return Edit(position, None, note.patch)
@@ -79,7 +80,7 @@ class Edits:
     def knows(self, subject: Subject, position: int) -> bool:
         """Whether the inventory had it there."""
         later = sum(at > position for at in self._came_or_went.get(subject, ()))
-        return self._fleet.knows(subject) != bool(later % 2)
+        return self.fleet.knows(subject) != bool(later % 2)
 
     def incarnation(self, subject: Subject, position: int) -> int:
         """A subject that is removed and added again is a new one, and this differs between them."""

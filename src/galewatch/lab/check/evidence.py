@@ -7,12 +7,14 @@ import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterator
-from functools import partial
 
 import numpy as np
 
-from galewatch.lab.check.conditions import Fold, SeriesHistory, State
+from galewatch.lab.check.api import Service
+from galewatch.lab.check.conditions import Fold, Reset, SeriesHistory, State
+from galewatch.lab.check.deploys import STATES, Deploys, backing
 from galewatch.lab.check.fleet import Epoch, Fleet, Subject, Touched
+from galewatch.lab.check.instances import Member, Moment, Roster
 from galewatch.lab.check.log import Log
 from galewatch.lab.check.policy import Condition, Kind, Params, Policy, Premise, share_of
 from galewatch.lab.check.scan import Notice
@@ -20,7 +22,6 @@ from galewatch.lab.check.versions import Release, Versions
 
 JOINS_WITHIN_S = 900.0
 """A fact or a deploy waits this long for its subject to join the inventory."""
-_STATES = {"firing": State.FIRING, "clear": State.CLEAR}
 
 
 def _is(fold: Fold, state: State, surely: bool) -> bool:
@@ -43,12 +44,8 @@ class Evidence:
         self.ever_silent: set[Subject] = set()
         self._facts: dict[Subject, dict[str, tuple[float, float | None]]] = defaultdict(dict)
         self._fact_notices: dict[Subject, set[tuple[str, float, float | None]]] = defaultdict(set)
-        self._versions: dict[str, Versions] = {}
+        self.deploys = Deploys(log, lambda: self.epoch, lambda number: self.history(number)[0])
         self._waiting: dict[Subject, list[Notice]] = defaultdict(list)
-        self._replaced: dict[tuple[Subject, int], dict[Condition, list[Fold]]] = {}
-        """For each release, by its position: the service's series then, under each condition in force."""
-        self._reshaped: dict[str, float] = {}
-        """When each service's instances last changed."""
 
     # What happens
 
@@ -93,24 +90,11 @@ class Evidence:
         )
         if not is_news:
             return []
-        self._note_release(subject, release)
-        resets = not self.versions(subject.id).echoes_rollback(release)
-        for name, conditions in self._conditions.items():
-            if conditions:
-                for number in self._series.about(self.epoch, name, subject):
-                    self.history(number)[0].deploy(
-                        notice.position, date, redated.position if redated else None, resets
-                    )
+        self.deploys.note(subject.id, release)
+        surely_resets = not self.versions(subject.id).echoes_rollback(release)
+        for history, reset in self.deploys.passing(subject.id):
+            history.deploy(notice.position, date, reset, redated.position if redated else None, surely_resets)
         return [subject, *(Subject("host", host) for host in self.epoch.fleet.hosts_of(subject.id))]
-
-    def _note_release(self, service: Subject, release: Release) -> None:
-        """Nothing is noted if the instances that it replaced may have been others."""
-        if self._reshaped.get(service.id, -math.inf) < release.date:
-            self._replaced[service, release.position] = {
-                condition: self._folds(name, service)
-                for name, condition in self.epoch.policy.conditions.items()
-                if condition in self._conditions[condition.signal]
-            }
 
     def adopt(self, policy: Policy, position: int) -> None:
         before, self.epoch = self.epoch.policy, self.epoch._replace(policy=policy)
@@ -132,46 +116,75 @@ class Evidence:
         joined = self._series.named(touched.joined, policy)
         self._listed[left] = self._always_listed[left] = False
         self._listed[joined] = True
-        self._succeed(
-            [self._histories.pop(number) for number in left if number in self._histories], joined, position
-        )
-        for service, _ in touched.instances:
-            self._reshaped[service] = time
-        for service, old in touched.old_versions.items():
-            release = Release(time, position, self.epoch.fleet.services[service].version, "inventory")
-            self._versions.setdefault(service, Versions(old)).add(release)
-            self._note_release(Subject("service", service), release)
+        for old in touched.replaced.values():
+            self._follow_service(old, Moment(time, position))
+        for number in left:
+            self._histories.pop(number, None)
+        for service in (self.epoch.fleet.services[str(name)] for name in touched.joined["service"]):
+            self.deploys.rosters[service.id] = Roster(service, Moment(time, position))
+            self._follow_rollout(service, Moment(time, position))
         waiting = []
         for of in self.epoch.fleet.ids:
             for subject in (Subject(of, str(name)) for name in touched.left[of]):
                 self._facts.pop(subject, None)
                 self._fact_notices.pop(subject, None)
                 if of == "service":
-                    self._versions.pop(subject.id, None)
+                    self.deploys.forget(subject.id)
             for name in touched.joined[of]:
                 waiting += self._waiting.pop(Subject(of, str(name)), [])
         return [notice for notice in waiting if time - self._log.time_at(notice.position) <= JOINS_WITHIN_S]
 
-    def _succeed(
-        self, left: list[tuple[SeriesHistory, list[Subject]]], joined: list[int], position: int
-    ) -> None:
-        """An instance that leaves while firing is succeeded by one that joins its service in the same change.
+    def _follow_service(self, old: Service, now: Moment) -> None:
+        deploys, new = self.deploys, self.epoch.fleet.services[old.id]
+        versions = deploys.known.setdefault(old.id, Versions(old.version))
+        if old.id not in deploys.rosters:
+            deploys.rosters[old.id] = Roster(old)
+        left, joined = deploys.rosters[old.id].follow(new, now)
+        for member in left:
+            deploys.retire(member)
+        in_place = {member.name for member in left} & {member.name for member in joined}
+        for member in left:
+            for history in member.histories.values() if member.name in in_place else ():
+                history.deploy(now.position, now.date, Reset.ALWAYS)
+        left, joined = ([each for each in members if each.name not in in_place] for members in (left, joined))
+        self._succeed(old.id, left, joined, now.position)
+        if old.version != new.version:
+            versions.add(release := Release(*now, new.version, "inventory"))
+            deploys.note(old.id, release)
+        self._follow_rollout(new, now)
+
+    def _follow_rollout(self, service: Service, now: Moment) -> None:
+        if service.rollout:
+            self.versions(service.id).progress(
+                service.version, min(service.rollout.progress, now.date), now.position
+            )
+
+    def _succeed(self, service: str, left: list[Member], joined: list[Member], position: int) -> None:
+        """An instance that leaves while firing is succeeded by one of its version that joins with it.
 
         It is left open which, if several join, whether that counts against its new host,
         and how long it lasts if a run is not three samples.
         """
-        policy = self.epoch.policy
+        policy, deploys = self.epoch.policy, self.deploys
         of_hosts = {
             p.condition for kind in policy.actions.values() if kind.target == "host" for p in kind.when
         }
         for name, condition in policy.conditions.items():
-            gone: dict[Subject, list[Fold]] = defaultdict(list)
-            for history, subjects in left:
-                if len(subjects) > 1 and condition in history and history[condition].possible & State.FIRING:
-                    gone[subjects[0]].append(history[condition])
-            for service, folds in gone.items():
-                numbers = self._series.about(self.epoch, condition.signal, service)
-                heirs = [self.history(number)[0][condition] for number in numbers if number in joined]
+            if (
+                policy.signals[condition.signal].of != "instance"
+                or condition not in self._conditions[condition.signal]
+            ):
+                continue
+            gone: dict[str, list[Fold]] = defaultdict(list)
+            for member in left:
+                if (fold := member.histories[condition.signal][condition]).possible & State.FIRING:
+                    gone[deploys.version_of(service, member, fold)].append(fold)
+            for version, folds in gone.items():
+                heirs = [
+                    deploys.history(service, condition.signal, member)[condition]
+                    for member in joined
+                    if version == (member.version or self.versions(service).latest.version)
+                ]
                 for heir, fold in zip(heirs, itertools.cycle(folds)):
                     heir.succeed(fold)
                     is_plain = len(heirs) <= len(folds) and condition.samples == 3 and name not in of_hosts
@@ -179,9 +192,7 @@ class Evidence:
                         heir.doubt(State.CLEAR | State.FIRING, position)
 
     def versions(self, service: str) -> Versions:
-        if service not in self._versions:
-            self._versions[service] = Versions(self.epoch.fleet.services[service].version)
-        return self._versions[service]
+        return self.deploys.versions(service)
 
     # Premises
 
@@ -190,27 +201,33 @@ class Evidence:
         numbers = self._series.about(self.epoch, condition.signal, subject)
         return [self.history(number)[0][condition] for number in numbers]
 
-    def _backing(self, premise: Premise, subject: Subject, surely: bool) -> tuple[list[Fold], int]:
+    def _backing(
+        self, kind: Kind, premise: Premise, subject: Subject, surely: bool
+    ) -> tuple[list[Fold], int]:
         """The series that are as the premise wants them, and how many of those are still too few."""
-        folds, wanted = self._folds(premise.condition, subject), _STATES[premise.state]
-        backing = [fold for fold in folds if _is(fold, wanted, surely)]
-        return backing, share_of(premise.on_more_than, len(folds))
+        if kind.reverts_deploy_within_s and self.epoch.fleet.knows(subject):
+            condition = self.epoch.policy.conditions[premise.condition]
+            return backing(premise, self.deploys.witnesses(subject.id, condition), surely)
+        folds, wanted = self._folds(premise.condition, subject), STATES[premise.state]
+        return [fold for fold in folds if _is(fold, wanted, surely)], share_of(
+            premise.on_more_than, len(folds)
+        )
 
     def lacking(self, kind: Kind, subject: Subject, surely: bool, since: float = -math.inf) -> str | None:
         """The first premise that does not hold, if any. With `since`, it must hold on later samples alone."""
         for premise in kind.when:
-            backing, too_few = self._backing(premise, subject, surely)
-            if len(backing) <= too_few:
-                return f"{premise.condition} is {premise.state} on {len(backing)} of its series"
-            if since > -math.inf and sum(fold.has_run_since(since, surely) for fold in backing) <= too_few:
+            backers, too_few = self._backing(kind, premise, subject, surely)
+            if len(backers) <= too_few:
+                return f"{premise.condition} is {premise.state} on {len(backers)} of its series"
+            if since > -math.inf and sum(fold.has_run_since(since, surely) for fold in backers) <= too_few:
                 return f"{premise.condition} rests on samples from before the deploy or the last such action"
         return None
 
     def onsets(self, kind: Kind, subject: Subject) -> list[int | None]:
         """For each premise that may hold, where the oldest of the runs that back it began."""
-        found = (self._backing(premise, subject, surely=False) for premise in kind.when)
+        found = (self._backing(kind, premise, subject, surely=False) for premise in kind.when)
         return [
-            min(f.onset for f in backing) if len(backing) > too_few else None for backing, too_few in found
+            min(f.onset for f in backers) if len(backers) > too_few else None for backers, too_few in found
         ]
 
     def is_gone(self, kind: Kind, subject: Subject, surely: bool) -> bool:
@@ -238,38 +255,8 @@ class Evidence:
         if kind.reverts_deploy_within_s is None:
             yield declared, {excused}
             return
-        versions = self.versions(subject.id)
-        for running in versions.running(kind.reverts_deploy_within_s, partial(self._was_failing, subject)):
-            replaced = running.replaced_last_good
-            if not (replaced and running.last_good) or time - running.deployed > kind.reverts_deploy_within_s:
-                yield None, {excused}
-                continue
-            verdicts = {excused}
-            for unless in kind.unless:
-                if unless.failing_before_deploy:
-                    was_failing = self._was_failing(subject, replaced, unless.failing_before_deploy)
-                    verdicts = {earlier or failing for earlier in verdicts for failing in was_failing}
-            yield declared | {"from": running.version, "to": str(running.last_good)}, verdicts
-
-    def _was_failing(self, service: Subject, release: Release, condition: str | None = None) -> set[bool]:
-        """If rollbacks rest on several premises, it is left open which of them tell a failing version."""
-        return {
-            held
-            for kind in self.epoch.policy.actions.values()
-            if kind.reverts_deploy_within_s
-            for premise in kind.when
-            if premise.state == "firing" and condition in (None, premise.condition)
-            for held in self._held_before(premise, service, release)
-        } or {False}
-
-    def _held_before(self, premise: Premise, service: Subject, release: Release) -> set[bool]:
-        """Both answers, if an edit or a late notice has left the product too little to tell by."""
-        condition = self.epoch.policy.conditions[premise.condition]
-        if (folds := self._replaced.get((service, release.position), {}).get(condition)) is None:
-            return {False, True}
-        states = [fold.possible_before(release.date, release.position) for fold in folds]
-        wanted, too_few = _STATES[premise.state], share_of(premise.on_more_than, len(states))
-        return {sum(s == wanted for s in states) > too_few, sum(bool(s & wanted) for s in states) > too_few}
+        for versions, no_better in self.deploys.proposals(kind, subject, time):
+            yield versions and declared | versions, {excused or each for each in no_better}
 
     # Silence
 

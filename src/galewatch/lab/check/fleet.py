@@ -1,7 +1,7 @@
 """The inventory, indexed, and a number for every series that a run's policies and inventories declare."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import chain
 from typing import NamedTuple
 
@@ -10,11 +10,28 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
-from galewatch.lab.check.api import Host, Inventory, Patch, Service, Tenant
+from galewatch.errors import InvalidInput
+from galewatch.lab.check.api import Event, Host, Instance, Inventory, Patch, Service, Tenant
 from galewatch.lab.check.policy import Owner, Policy, Signal, Target
 
-Name = str | tuple[str, str]
-"""Of what a series is about: an id or, for an instance, its service's and its host's."""
+
+class InstanceName(NamedTuple):
+    service: str
+    host: str
+    id: str | None
+    """None for an entry of `hosts`."""
+
+
+Name = str | InstanceName
+"""Of what a series is about."""
+
+
+def instances_of(service: Service | None) -> dict[InstanceName, Instance]:
+    if service is None:
+        return {}
+    if service.instances is None:
+        return {InstanceName(service.id, host, None): Instance("", host) for host in service.hosts}
+    return {InstanceName(service.id, each.host, each.id): each for each in service.instances}
 
 
 class Subject(NamedTuple):
@@ -29,13 +46,13 @@ class Touched(NamedTuple):
 
     left: dict[Owner, list[Name]]
     joined: dict[Owner, list[Name]]
-    old_versions: dict[str, str]
-    """Of the services that stay, and were given another."""
+    replaced: dict[str, Service]
+    """The services that stay and were given again, as they were before."""
 
     @property
-    def instances(self) -> list[tuple[str, str]]:
-        """Those that left or joined."""
-        return [(name[0], name[1]) for name in self.left["instance"] + self.joined["instance"]]
+    def hosts(self) -> set[str]:
+        """Of the instances that left or joined."""
+        return {name[1] for name in self.left["instance"] + self.joined["instance"]}
 
 
 class Fleet:
@@ -43,20 +60,21 @@ class Fleet:
 
     def __init__(self, inventory: Inventory) -> None:
         self.services: dict[str, Service] = {}
-        self.rack_of: dict[str, str] = {}
+        self.hosts: dict[str, Host] = {}
+        self.tenants: dict[str, Tenant] = {}
+        self.unready_hosts: set[str] = set()
         self.hosts_in: dict[str, set[str]] = defaultdict(set)
         self.services_on: dict[str, list[str]] = {}
         self.services_for: dict[str, list[str]] = {}
-        self.ids: dict[Target, Collection[str]] = {
-            "host": self.rack_of,
-            "tenant": self.services_for,
+        self.ids: dict[Target, Mapping[str, Host | Tenant | Service]] = {
+            "host": self.hosts,
+            "tenant": self.tenants,
             "service": self.services,
         }
         self.apply(as_patch(inventory))
 
     def inventory(self) -> Inventory:
-        hosts = [Host(*host) for host in self.rack_of.items()]
-        return Inventory(hosts, list(map(Tenant, self.services_for)), list(self.services.values()))
+        return Inventory([*self.hosts.values()], [*self.tenants.values()], [*self.services.values()])
 
     def fits(self, patch: Patch) -> bool:
         """Whether every service would still have its hosts and its tenant."""
@@ -75,16 +93,19 @@ class Fleet:
         )
 
     def apply(self, patch: Patch) -> Touched:
-        left, joined, old_versions = touched = Touched(defaultdict(list), defaultdict(list), {})
+        left, joined, replaced = touched = Touched(defaultdict(list), defaultdict(list), {})
         for of, items in _items(patch).items():
             joined[of] += [item.id for item in items if item.id not in self.ids[of]]
             left[of] += [id_ for id_ in dict.fromkeys(patch.remove.of(of)) if id_ in self.ids[of]]
         for given in patch.hosts:
             self._unrack(given.id)
-            self.rack_of[given.id] = given.rack
+            self.hosts[given.id] = given
+            if not given.ready:
+                self.unready_hosts.add(given.id)
             self.hosts_in[given.rack].add(given.id)
             self.services_on.setdefault(given.id, [])
         for tenant in patch.tenants:
+            self.tenants[tenant.id] = tenant
             self.services_for.setdefault(tenant.id, [])
         for id_, new in (
             dict.fromkeys(patch.remove.services) | {each.id: each for each in patch.services}
@@ -94,31 +115,46 @@ class Fleet:
             for host in before:
                 if host not in after:
                     self.services_on[host].remove(id_)
-                    left["instance"].append((id_, host))
             for host in after:
                 if host not in before:
                     self.services_on[host].append(id_)
-                    joined["instance"].append((id_, host))
+            had, has = instances_of(old), instances_of(new)
+            left["instance"] += [name for name in had if name not in has]
+            joined["instance"] += [name for name in has if name not in had]
             if old:
                 self.services_for[old.tenant].remove(id_)
             if new:
                 self.services[id_] = new
                 self.services_for[new.tenant].append(id_)
-            if old and new and old.version != new.version:
-                old_versions[id_] = old.version
+            if old and new:
+                replaced[id_] = old
         for id_ in patch.remove.hosts:
             self._unrack(id_)
             self.services_on.pop(id_, None)
         for id_ in patch.remove.tenants:
+            self.tenants.pop(id_, None)
             self.services_for.pop(id_, None)
         return touched
 
     def _unrack(self, host: str) -> None:
-        if host in self.rack_of:
-            self.hosts_in[self.rack_of.pop(host)].remove(host)
+        self.unready_hosts.discard(host)
+        if host in self.hosts:
+            self.hosts_in[self.hosts.pop(host).rack].remove(host)
 
     def hosts_of(self, service: str) -> list[str]:
         return self.services[service].hosts if service in self.services else []
+
+    def instance_named(self, event: Event) -> InstanceName | None:
+        """The instance that an event is about. A listed one may be named by its id or its host alone."""
+        service = self.services.get(event.service or "")
+        if service and service.instances is None and event.instance and event.host in service.hosts:
+            raise InvalidInput(f"the checker cannot judge pods that the inventory does not list: {event}")
+        found = [
+            name
+            for name in instances_of(service)
+            if event.instance in (None, name.id) and event.host in (name.host, None if event.instance else "")
+        ]
+        return found[0] if len(found) == 1 else None
 
     def knows(self, subject: Subject) -> bool:
         return subject.id in self.ids[subject.type]
@@ -129,9 +165,10 @@ class Fleet:
     def names_under(self, subject: Subject, of: Owner) -> list[Name]:
         """The subject itself, or its instances, or nothing if such a signal is not about it."""
         if of == "instance" and subject.type == "service":
-            return [(subject.id, host) for host in self.hosts_of(subject.id)]
+            return list(instances_of(self.services.get(subject.id)))
         if of == "instance" and subject.type == "host":
-            return [(service, subject.id) for service in self.services_on.get(subject.id, ())]
+            services = (self.services[service] for service in self.services_on.get(subject.id, ()))
+            return [name for service in services for name in instances_of(service) if name.host == subject.id]
         return [subject.id] if of == subject.type and self.knows(subject) else []
 
     def sharing_a_service(self, subject: Subject, of: Target) -> set[Subject]:
@@ -149,7 +186,7 @@ def as_patch(inventory: Inventory) -> Patch:
 def names_in(patch: Patch, of: Owner) -> Iterable[Name]:
     """Those that it gives."""
     if of == "instance":
-        return ((service.id, host) for service in patch.services for host in service.hosts)
+        return (name for service in patch.services for name in instances_of(service))
     return (item.id for item in _items(patch)[of])
 
 
@@ -220,7 +257,16 @@ class Series:
             for of in {of for _, of in signals}
         }
         self._places = {of: {name: at for at, name in enumerate(names)} for of, names in self._names.items()}
-        tables = {of: NameTable(names) for of, names in self._names.items()}
+        self._of_service: dict[str, list[Name]] = defaultdict(list)
+        instances = [name for name in self._names.get("instance", []) if isinstance(name, InstanceName)]
+        for instance in instances:
+            self._of_service[instance.service].append(instance)
+        # An event with no instance's id may mean an entry or a listed instance, if there have been both.
+        unclear = {name._replace(id=None) for name in instances if name.id is not None}
+        tables = {
+            of: NameTable("" if name in unclear else name for name in names)
+            for of, names in self._names.items()
+        }
         self.blocks: dict[tuple[str, Owner], Block] = {}
         self.count = 0
         for signal, of in sorted(signals):
@@ -235,6 +281,16 @@ class Series:
         if block.of == "instance":
             return block.signal, [Subject("service", name[0]), Subject("host", name[1])]
         return block.signal, [Subject(block.of, str(name))]
+
+    def number(self, signal: str, of: Owner, name: Name) -> int:
+        return self.blocks[signal, of].numbers.start + self._places[of][name]
+
+    def of_service(self, service: str) -> list[int]:
+        """Its own, and those of every instance that it ever has."""
+        names: dict[Owner, list[Name]] = defaultdict(list)
+        names["service"] = [service] * (service in self._places.get("service", ()))
+        names["instance"] = self._of_service.get(service, [])
+        return self.named(names)
 
     def about(self, epoch: Epoch, signal: str, subject: Subject) -> list[int]:
         declared = epoch.policy.signals.get(signal)

@@ -5,18 +5,26 @@ from bisect import bisect_left, bisect_right
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.lab.check.api import Change, Configure, Join, Note, Report, digest
+from galewatch.lab.check.api import Change, Configure, Enlist, Join, Note, Report, Service, digest
 from galewatch.lab.check.controls import Orders
 from galewatch.lab.check.edits import Edits
 from galewatch.lab.check.fleet import Series
 from galewatch.lab.check.promises import Check, Findings
 from galewatch.lab.check.record import ActionRead, DecisionsRead, Record
-from galewatch.lab.check.scan import Columns, Notice, Wanted, scan
+from galewatch.lab.check.scan import SAMPLE, Columns, Notice, Samples, Stray, Wanted, scan
 from galewatch.lab.check.sieve import Sieve
 
 LOG_TIME_ERROR_S = 0.5
 ROUNDING_S = 1e-6
 """Unix times as floats are this coarse."""
+
+
+def _has_other_versions(old: Service, new: Service) -> bool:
+    """Whether the service was given another version, or one of its instances was in place."""
+    versions = {instance.id: instance.version for instance in old.instances or ()}
+    return old.version != new.version or any(
+        versions.get(instance.id, instance.version) != instance.version for instance in new.instances or ()
+    )
 
 
 class Log:
@@ -34,6 +42,7 @@ class Log:
         # Entries are stamped in bulk, so times are kept only where they change.
         self._stamped_at = [0]
         self._stamps = [-np.inf]
+        self._page_starts = [0]
         sieve = Sieve(self.series, self.edits.policies)
         sieve.keep_all(self._of_failed_actions(record))
         notes: list[tuple[int, Note]] = []
@@ -43,7 +52,8 @@ class Log:
                 continue
             if not self._extend(page, findings):
                 break
-            sieve.add(page.samples, self._follow_edits(page))
+            self._page_starts.append(int(page.positions[0]))
+            sieve.add(*self._follow_edits(page))
             self.notices += page.notices
             notes += page.notes
             is_event += page.is_event.data
@@ -52,7 +62,9 @@ class Log:
         self.samples, self.may_lapse = sieve.finish(self._stamps[-1])
         self.first_heard = sieve.first_heard
         self.orders = Orders(notes, self.edits)
-        self.reports = [(position, note) for position, note in notes if isinstance(note, Join | Report)]
+        self.reports = [
+            (position, note) for position, note in notes if isinstance(note, Enlist | Join | Report)
+        ]
         self.is_event = np.frombuffer(is_event, np.bool_)
         self._line_hashes = np.frombuffer(lines, np.uint32)
         self._event_hashes = np.frombuffer(events, np.uint32)
@@ -63,16 +75,36 @@ class Log:
         actions = (decision.action for read in record.all(DecisionsRead) for decision in read.decisions)
         return self.series.of_id({action.target for action in actions if action and action.id in failed})
 
-    def _follow_edits(self, page: Columns) -> NDArray[np.bool_]:
-        """Returns which series they start afresh, or put under other conditions."""
-        edited = np.zeros(self.series.count, np.bool_)
-        for position, note in page.notes:
-            if isinstance(note, Configure | Change) and (done := self.edits.read(position, note)):
+    def _follow_edits(self, page: Columns) -> tuple[Samples, NDArray[np.bool_]]:
+        """Returns its samples, and which series an edit or a deploy bears on."""
+        edited, placed = np.zeros(self.series.count, np.bool_), []
+        strays = [(stray.position, stray) for stray in page.strays]
+        for position, item in sorted([*page.notes, *strays], key=lambda pair: pair[0]):
+            if isinstance(item, Stray):
+                if name := self.edits.fleet.instance_named(event := item.event):
+                    number = self.series.number(event.signal, "instance", name)
+                    value = np.nan if event.value is None else event.value
+                    placed.append((position, number, value, event.ts, item.time))
+            elif isinstance(item, Configure | Change) and (done := self.edits.read(position, item)):
                 edit, touched = done
-                edited[slice(None) if edit.policy or not touched else self.series.named(touched.joined)] = (
-                    True
-                )
-        return edited
+                if edit.policy or not touched:
+                    edited[:] = True
+                    continue
+                edited[self.series.named(touched.joined)] = True
+                for old in touched.replaced.values():
+                    if _has_other_versions(old, self.edits.fleet.services[old.id]):
+                        edited[self.series.of_service(old.id)] = True
+        for notice in page.notices:
+            if notice.event.service and notice.event.text:
+                edited[self.series.of_service(notice.event.service)] = True
+        if not placed:
+            return page.samples, edited
+        samples = np.concatenate([page.samples, np.array(placed, SAMPLE)])
+        return samples[samples["position"].argsort(kind="stable")], edited
+
+    def all_kept_from(self, position: int) -> int:
+        """For a deploy's notice there: from where on the sieve dropped none of its service's samples."""
+        return self._page_starts[bisect_right(self._page_starts, position) - 1]
 
     def _extend(self, page: Columns, findings: Findings) -> bool:
         expected = np.arange(self.head + 1, self.head + 1 + len(page.positions))

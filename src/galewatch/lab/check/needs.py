@@ -10,7 +10,7 @@ from galewatch.lab.check.fleet import Subject
 from galewatch.lab.check.log import Log
 from galewatch.lab.check.policy import Budget, Exclusive, HoldDown, Rate
 from galewatch.lab.check.promises import Check
-from galewatch.lab.check.rules import Conflict
+from galewatch.lab.check.rules import Conflict, Protection
 from galewatch.lab.check.verdict import Need
 from galewatch.lab.check.world import World
 
@@ -88,6 +88,14 @@ class Needs:
             case.right.decision, case.right.seen = decision.number, seen
             self._close(case.met, decision.time)
             case.met, case.right = case.right, None
+            service = self._world.epoch.fleet.services.get(subject.id) if subject.type == "service" else None
+            if (
+                service
+                and service.instances is not None
+                and self._world.policy.actions[kind].reverts_deploy_within_s
+            ):
+                # The rollback takes its instances away, so nobody can see how long they would have failed.
+                case.met.required, case.met = True, None
 
     def review(self, subject: Subject, position: int, controls: Controls, cause: Cause, since: float) -> None:
         world, time = self._world, self._log.time_at(position)
@@ -161,7 +169,7 @@ class Needs:
         rules = [conflict.rule for conflict in conflicts] * all(conflict.binding for conflict in conflicts)
         blocked = bool(rules) and not any(rule is None or isinstance(rule, HoldDown) for rule in rules)
         limited = bool(rules) and all(
-            isinstance(r, Rate) or (isinstance(r, Budget) and r.page) for r in rules
+            isinstance(r, Rate | Protection) or (isinstance(r, Budget) and r.page) for r in rules
         )
         about = [{name} for name in sorted(case.blockers)]
         if not limited and case.limited_since is not None and time - case.limited_since >= REQUIRED_AFTER_S:

@@ -15,6 +15,8 @@ import math
 from collections.abc import Callable, Iterable
 from functools import partial
 
+from msgspec.structs import replace
+
 from galewatch.lab.check.actions import ActionChecks
 from galewatch.lab.check.api import Action, Decision, Hold, Patch, Resolve, SetMode, Stop
 from galewatch.lab.check.controls import Controls
@@ -23,9 +25,9 @@ from galewatch.lab.check.fleet import Subject, subjects_in
 from galewatch.lab.check.history import ENDED, History
 from galewatch.lab.check.log import ROUNDING_S, Log
 from galewatch.lab.check.needs import Cause, Needs, OwedPage
-from galewatch.lab.check.policy import Budget, Policy, Rate
+from galewatch.lab.check.policy import Budget, Kind, Policy, Rate
 from galewatch.lab.check.promises import Check, Findings
-from galewatch.lab.check.rules import Taken, rivals
+from galewatch.lab.check.rules import DEPARTED_COUNTS_S, Taken, rivals
 from galewatch.lab.check.scan import Notice
 from galewatch.lab.check.world import World
 
@@ -43,6 +45,11 @@ class _Step(enum.IntEnum):
     REVIEW = 4
     DECISION = 5
     PREFIX = 6
+
+
+def _of_any_version(rollback: Kind) -> Kind:
+    """The same premises, counted on all of the service's instances."""
+    return replace(rollback, reverts_deploy_within_s=None)
 
 
 class Replay:
@@ -203,16 +210,22 @@ class Replay:
         near.update(each for subject in named for each in world.ledger.near(subject))
         for subject in named:
             if not fleet.knows(subject):
-                world.ledger.forget(subject)
+                world.ledger.forget(subject, self._time)
+                self._at(
+                    self._log.first_at(self._time + DEPARTED_COUNTS_S), _Step.REVIEW, self._review_around
+                )
                 self.needs.close(self._position, subject)
         for notice in world.evidence.follow(touched, self._position):
             self._notice(notice)
         # A change of a silent host's instances can put it back in service, or take it out.
-        hosts = {Subject("host", host) for _, host in touched.instances}
+        hosts = {Subject("host", host) for host in touched.hosts}
         for host in sorted(hosts):
             self._after_sign_of_life(host)
         self._review_soon({*filter(self.needs.follows, [*named, *hosts])} | (near & self.needs.admissible))
         self._review_the_healthy([*named, *hosts])
+        for service in patch.services:
+            if service.rollout:
+                self._review_later(Subject("service", service.id))
         self._at(self._position, _Step.REVIEW, self._review_around)
 
     def _review_the_healthy(self, among: list[Subject] | None = None) -> None:
@@ -324,7 +337,7 @@ class Replay:
                     or taken.position < latest.position < episode.settled < looked_from
                 )
                 and not world.evidence.lacking(
-                    world.policy.actions[taken.action.kind], taken.subject, surely=True
+                    _of_any_version(world.policy.actions[taken.action.kind]), taken.subject, surely=True
                 )
             ):
                 self.needs.owed.append(OwedPage(Check.ROLLBACK_PAGES, due, [{"better", taken.action.kind}]))
@@ -370,7 +383,8 @@ class Replay:
                 for end in (t.time + rule.within_s for t in standing.counted if t.action.kind == rule.action):
                     self._at(self._log.first_at(end), _Step.REVIEW, partial(self._review_around, subject))
         if subject.type == "service" and self._world.epoch.fleet.knows(subject):
-            deployed = self._world.evidence.versions(subject.id).latest.date + ROUNDING_S
+            versions = self._world.evidence.versions(subject.id)
+            deployed = versions.window_start(versions.latest) + ROUNDING_S
             ends += [deployed + (kind.reverts_deploy_within_s or 0) for kind in policy.actions.values()]
         for end in sorted(set(ends)):
             if end > self._time:

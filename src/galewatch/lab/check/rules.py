@@ -8,9 +8,12 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from galewatch.lab.check.api import Action
-from galewatch.lab.check.fleet import Epoch, Subject
+from galewatch.lab.check.fleet import Epoch, Subject, instances_of
 from galewatch.lab.check.log import ROUNDING_S
 from galewatch.lab.check.policy import Budget, Exclusive, HoldDown, Keep, Params, Rate, Rule, share_of
+
+DEPARTED_COUNTS_S = 3600.0
+"""A host that leaves while it is taken out keeps its place in the fleet's budget this long."""
 
 
 @dataclass(eq=False)
@@ -26,7 +29,7 @@ class Taken:
     rivals: list[tuple[str, Subject]]
     """The actions that could not run together with it, at its commit."""
     orphaned: bool = False
-    """Its target has left the inventory. Whatever has that name now is a new one, and is not bound by it."""
+    """Its target has left the inventory. One that has that name now waits only for its end."""
     failed: bool = False
     """It started and failed, and nobody has resolved it."""
 
@@ -44,9 +47,13 @@ class Standing:
     """The kinds that a person undid, overruled, cancelled or left unapproved."""
 
 
+class Protection:
+    """Stands for a rule: the agent takes no action on a protected target, though it may undo one."""
+
+
 class Conflict(NamedTuple):
     name: str
-    rule: Rule | None
+    rule: Rule | Protection | None
     """None for the one that needs no declaring: a target has at most one unfinished action."""
     why: str
     binding: bool = True
@@ -64,7 +71,10 @@ class Ledger:
         self.commits: dict[str, list[Taken]] = defaultdict(list)
         """Of each kind, oldest first, but for those that were cancelled."""
 
-    def forget(self, subject: Subject) -> None:
+        self.departed: dict[Taken, float] = {}
+        """The actions whose hosts left while out of service by them, each with the end of its place."""
+
+    def forget(self, subject: Subject, time: float) -> None:
         """One that leaves takes its past with it, but for what is unfinished or a person's wish."""
         if standing := self.of.get(subject):
             self.of[subject] = Standing(standing.unfinished, vetoed=standing.vetoed)
@@ -73,11 +83,19 @@ class Ledger:
                 self.commits[taken.action.kind].remove(taken)
                 if self.holding[taken.action.kind].get(subject.id) is taken:
                     self.maybe_over.discard(self.holding[taken.action.kind].pop(subject.id))
+                    if taken.action.kind in self._taking_out():
+                        self.departed[taken] = time + DEPARTED_COUNTS_S
 
-    def conflicts(self, kind: str, subject: Subject, params: Params, time: float) -> Iterator[Conflict]:
+    def conflicts(
+        self, kind: str, subject: Subject, params: Params, time: float, by_operator: bool = False
+    ) -> Iterator[Conflict]:
+        fleet, policy = self.epoch
+        if fleet.ids[subject.type][subject.id].protected and not (by_operator or policy.actions[kind].undoes):
+            yield Conflict("protected", Protection(), "a person must act in the agent's place")
         for taken in self.of[subject].unfinished:
-            yield Conflict("unfinished", None, f"{taken.action.id} is unfinished", binding=not taken.orphaned)
-        for name, rule in self.epoch.policy.rules.items():
+            yield Conflict("unfinished", None, f"{taken.action.id} is unfinished")
+        for name, rule in policy.rules.items():
+            binding = True
             match rule:
                 case HoldDown():
                     why = self._hold_down(rule, subject, time)
@@ -86,23 +104,15 @@ class Ledger:
                 case Exclusive():
                     why = self._exclusive(rule, kind, subject)
                 case Budget():
-                    why = self._budget(rule, subject, time) if rule.action == kind else None
+                    if why := self._budget(rule, subject, time) if rule.action == kind else None:
+                        # A target that counts against the budget already takes no more of it.
+                        binding = subject.id not in self._users(rule, time, surely=False)
+                        binding &= self._budget(rule, subject, time, surely=True) is not None
                 case Keep():
-                    why = self._keep(rule, subject) if rule.action == kind else None
+                    if why := self._keep(rule, subject) if rule.action == kind else None:
+                        binding = self._keep(rule, subject, surely=True) is not None
             if why:
-                yield Conflict(name, rule, why, binding=not self._may_pass(rule, subject, time))
-
-    def _may_pass(self, rule: Rule, subject: Subject, time: float) -> bool:
-        """Whether the host is out of service already, or the target counts against this budget already.
-
-        So may any action while it is in doubt whether an earlier one still counts.
-        """
-        if isinstance(rule, Budget) and subject.id in self._users(rule, time):
-            return True
-        if isinstance(rule, Keep) and not self._in_service(subject.id):
-            return True
-        counted = isinstance(rule, Keep) or (isinstance(rule, Budget) and not rule.within_s)
-        return counted and any(taken.subject.type == subject.type for taken in self.maybe_over)
+                yield Conflict(name, rule, why, binding)
 
     def _hold_down(self, rule: HoldDown, subject: Subject, time: float) -> str | None:
         left_s = max(self.of[subject].finished.values(), default=-math.inf) + rule.seconds - time
@@ -119,56 +129,86 @@ class Ledger:
 
     def _exclusive(self, rule: Exclusive, kind: str, subject: Subject) -> str | None:
         for other, rival in _rivals_under(rule, self.epoch, kind, subject):
-            if rival in self.of and any(
-                taken.action.kind == other and not taken.orphaned for taken in self.of[rival].unfinished
-            ):
+            if rival in self.of and any(taken.action.kind == other for taken in self.of[rival].unfinished):
                 return f"{other} of {rival.id} is unfinished"
         return None
 
-    def _budget(self, rule: Budget, subject: Subject, time: float) -> str | None:
-        rack = self.epoch.fleet.rack_of[subject.id] if rule.per == "rack" else None
+    # With `surely`, an action counts only if its symptom surely lasts. Without, it counts if that may.
+
+    def _budget(self, rule: Budget, subject: Subject, time: float, surely: bool = False) -> str | None:
+        rack = self.epoch.fleet.hosts[subject.id].rack if rule.per == "rack" else None
         again = rule.within_s or subject.id in self.holding[rule.action]
-        if self.has_room(rule, rack, time, besides=subject.id if again else None):
+        if self.has_room(rule, rack, time, subject.id if again else None, surely):
             return None
         return f"it is used up in {rack or 'the fleet'}"
 
-    def has_room(self, rule: Budget, rack: str | None, time: float, besides: str | None = None) -> bool:
-        fleet = self.epoch.fleet
-        pool = (
-            fleet.ids[self.epoch.policy.actions[rule.action].target] if rack is None else fleet.hosts_in[rack]
-        )
-        limit = max(rule.at_least, share_of(rule.share, len(pool)))
+    def has_room(
+        self, rule: Budget, rack: str | None, time: float, besides: str | None = None, surely: bool = False
+    ) -> bool:
+        fleet, target = self.epoch.fleet, self.epoch.policy.actions[rule.action].target
+        pool = fleet.ids[target] if rack is None else fleet.hosts_in[rack]
+        unready = fleet.unready_hosts if target == "host" else ()
+        absent = sum(host in pool and not self._is_taken_out(host, not surely) for host in unready)
+        limit = max(rule.at_least, share_of(rule.share, len(pool) - absent))
         if rule.within_s and len(self.commits[rule.action]) < limit:
             return True
-        users = self._users(rule, time)
+        users = self._users(rule, time, surely)
         used = len(users) if rack is None else sum(host in users for host in pool)
+        if rack is None and not rule.within_s:
+            kinds = self._sharing_budget(rule)
+            used += len(
+                {t.subject for t, end in self.departed.items() if t.action.kind in kinds and time < end}
+            )
         return used - (besides in users) < limit
 
-    def _users(self, rule: Budget, time: float) -> Collection[str]:
+    def _sharing_budget(self, rule: Budget) -> set[str]:
         """The kinds that `keep` rules name count against one another's budgets."""
+        pooled = {other.action for other in self.epoch.policy.rules.values() if isinstance(other, Keep)}
+        return pooled if rule.action in pooled else {rule.action}
+
+    def _users(self, rule: Budget, time: float, surely: bool) -> Collection[str]:
         if rule.within_s:
             commits = self.commits[rule.action]
             first = bisect_right(commits, time - rule.within_s + ROUNDING_S, key=lambda taken: taken.time)
             return {taken.subject.id for taken in commits[first:]}
-        pooled = {other.action for other in self.epoch.policy.rules.values() if isinstance(other, Keep)}
-        if rule.action in pooled and len(pooled) > 1:
-            return {host for kind in pooled for host in self.holding[kind]}
-        return self.holding[rule.action]
+        kinds = self._sharing_budget(rule)
+        if len(kinds) == 1 and not (surely and self.maybe_over):
+            return self.holding[rule.action]
+        return {
+            target for kind in kinds for target in self.holding[kind] if self._holds(kind, target, surely)
+        }
 
-    def _keep(self, rule: Keep, host: Subject) -> str | None:
+    def _holds(self, kind: str, target: str, surely: bool) -> bool:
+        taken = self.holding[kind].get(target)
+        return taken is not None and not (surely and taken in self.maybe_over)
+
+    def _keep(self, rule: Keep, host: Subject, surely: bool = False) -> str | None:
+        """A service that is short of hosts, but has no ready instance in service on this one, loses nothing.
+
+        The action is then allowed, and not required.
+        """
         fleet = self.epoch.fleet
         for service in fleet.services_on[host.id]:
-            left = sum(other != host.id and self._in_service(other) for other in fleet.hosts_of(service))
-            if left < rule.hosts:
+            ready = {each.host for each in instances_of(fleet.services[service]).values() if each.ready}
+            left = sum(other != host.id and self._in_service(other, surely) for other in ready)
+            if left < rule.hosts and (not surely or (host.id in ready and self._in_service(host.id, False))):
                 return f"it would leave {service} with {left} hosts in service"
         return None
 
-    def _in_service(self, host: str) -> bool:
-        return not self._is_silent(Subject("host", host)) and not any(
-            host in self.holding[name]
-            for name, kind in self.epoch.policy.actions.items()
+    def _taking_out(self) -> list[str]:
+        kinds = self.epoch.policy.actions.items()
+        return [
+            name
+            for name, kind in kinds
             if kind.target == "host" and not (kind.undoes or kind.stays_in_service)
-        )
+        ]
+
+    def _is_taken_out(self, host: str, surely: bool) -> bool:
+        return any(self._holds(kind, host, surely) for kind in self._taking_out())
+
+    def _in_service(self, host: str, surely: bool) -> bool:
+        is_down = host in self.epoch.fleet.unready_hosts or self._is_silent(Subject("host", host))
+        return not is_down and not self._is_taken_out(host, surely)
 
     def near(self, subject: Subject) -> set[Subject]:
         """The subjects whose conflicts a change of this one's place in the inventory can change."""
@@ -186,7 +226,7 @@ class Ledger:
         near = {rival for kind in kinds for _, rival in rivals(self.epoch, kind, subject)}
         if subject.type == "host":
             near |= fleet.sharing_a_service(subject, "host")
-            near.update(Subject("host", host) for host in fleet.hosts_in[fleet.rack_of[subject.id]])
+            near.update(Subject("host", host) for host in fleet.hosts_in[fleet.hosts[subject.id].rack])
         return near
 
 

@@ -34,6 +34,14 @@ class Notice(NamedTuple):
     event: Event
 
 
+class Stray(NamedTuple):
+    """A sample that does not name an instance in full. Only the inventory at its position can tell whose."""
+
+    position: int
+    time: float
+    event: Event
+
+
 class Wanted(NamedTuple):
     """What to pick out of a page."""
 
@@ -58,6 +66,7 @@ class Columns:
     event_hashes: Hashes
     samples: Samples
     """Those of one series are in log order."""
+    strays: list[Stray]
     notices: list[Notice]
     notes: list[tuple[int, Note]]
 
@@ -88,14 +97,19 @@ def scan_page(wanted: Wanted, page: Page) -> Columns:
     signals, at = _codes(names, map(attrgetter("signal"), events)), positions[is_event]
     noticed = np.flatnonzero(np.isin(signals, [names[name] for name in wanted.notices]))
     notices = [Notice(int(at[row]), events[row]) for row in noticed]
-    samples = [np.empty(0, SAMPLE)]
+    samples, strays = [np.empty(0, SAMPLE)], []
     for block in wanted.blocks:
         rows = signals == names[block.signal]
-        samples.append(
-            _samples(block, list(compress(events, rows.tobytes())), at[rows], times[is_event][rows])
-        )
+        own = list(compress(events, rows.tobytes()))
+        found = _samples(block, own, at[rows], times[is_event][rows])
+        samples.append(found[is_known := found["series"] >= block.numbers.start])
+        if block.of == "instance":
+            strays += [
+                Stray(int(found["position"][row]), float(found["time"][row]), own[row])
+                for row in np.flatnonzero(~is_known)
+            ]
     return Columns(
-        positions, times, is_event, hash_lines(lines), hashes, np.concatenate(samples), notices, notes
+        positions, times, is_event, hash_lines(lines), hashes, np.concatenate(samples), strays, notices, notes
     )
 
 
@@ -106,13 +120,13 @@ def _codes(codes: dict[Any, int], names: Iterable[str]) -> NDArray[np.int16]:
 def _samples(
     block: Block, events: list[Event], positions: NDArray[np.int64], times: NDArray[np.float64]
 ) -> Samples:
-    fields = ("service", "host") if block.of == "instance" else (block.of,)
+    fields = ("service", "host", "instance") if block.of == "instance" else (block.of,)
     places = block.table.find(map(attrgetter(*fields), events))
     samples = np.empty(len(events), SAMPLE)
     samples["position"], samples["time"], samples["series"] = positions, times, block.numbers.start + places
     samples["value"] = np.array(list(map(attrgetter("value"), events)), np.float64)  # None becomes NaN.
     samples["ts"] = np.fromiter(map(attrgetter("ts"), events), np.float64, len(events))
-    return samples[places >= 0]
+    return samples
 
 
 def scan(wanted: Wanted, pages: Sequence[Page], workers: int) -> Iterator[Columns]:

@@ -1,9 +1,8 @@
 """One service's versions in the order of their dates: what runs now, and what a rollback would restore."""
 
 import math
-from bisect import bisect_left
-from collections.abc import Callable
-from itertools import pairwise
+from bisect import bisect_left, bisect_right
+from collections.abc import Callable, Collection
 from typing import Literal, NamedTuple
 
 
@@ -19,7 +18,10 @@ class Release(NamedTuple):
 class Running(NamedTuple):
     version: str
     deployed: float = -math.inf
-    """The date of the deploy that a rollback would undo. Without one, it is long ago."""
+    """The date of the deploy that a rollback would undo. Without one, it is long ago.
+
+    A rollout's progress moves it on.
+    """
     last_good: str | None = None
     replaced_last_good: Release | None = None
 
@@ -32,10 +34,37 @@ class Versions:
         """Notices of the version that already ran. A late notice of another can yet make one a deploy."""
         self._undone: set[Release] = set()
         """Those whose rollback went through, though a deploy superseded it. None is a good version."""
+        self._progress: list[Release] = []
+        """Each report of a rollout's latest progress."""
 
     @property
     def latest(self) -> Release:
         return self._releases[-1]
+
+    def at(self, date: float) -> str:
+        return self._releases[
+            max(0, bisect_right(self._releases, date, key=lambda each: each.date) - 1)
+        ].version
+
+    def before(self, release: Release) -> Release:
+        return self._releases[bisect_left(self._releases, release) - 1]
+
+    def origin(self, release: Release) -> Release:
+        """The release that brought its version. An inventory may name again one that a rollback restored."""
+        at = bisect_left(self._releases, release)
+        while at and self._releases[at - 1].version == release.version:
+            at -= 1
+        return self._releases[at]
+
+    def progress(self, version: str, date: float, position: int) -> None:
+        self._progress.append(Release(date, position, version, "inventory"))
+
+    def window_start(self, release: Release, until: float = math.inf) -> float:
+        """Where the time to roll it back runs from, by what was known before that position."""
+        reports = (
+            each for each in self._progress if each.version == release.version and each.position < until
+        )
+        return max([release.date, *(each.date for each in reports)])
 
     def notice(self, release: Release, sent_ts: float) -> tuple[bool, Release | None]:
         """Returns whether it tells anything new and, if that is only a known deploy's date, its old one."""
@@ -82,40 +111,43 @@ class Versions:
         undone = [each for each in self._releases if each.version == version and each.position < committed]
         self._undone.update(undone[-1:])
 
-    def running(self, within_s: float, failing_at: Callable[[Release], set[bool]]) -> set[Running]:
-        """More than one if it is in doubt whether a version was failing when it was replaced."""
+    def running(
+        self,
+        within_s: float,
+        failing_at: Callable[[Release], Collection[bool]],
+        has_served: Callable[[Release, Release], Collection[bool]],
+    ) -> set[Running]:
+        """More than one if it is in doubt whether a version was failing when it was replaced, or served."""
         possible = {Running(self._releases[0].version)}
-        for old, release in pairwise(self._releases):
+        for at, release in enumerate(self._releases[1:], 1):
+            old, origin = self._releases[at - 1], self.origin(self._releases[at - 1])
+            if release.version == old.version:
+                continue
+            if release.by == "rollback":
+                possible = {Running(release.version)}
+                continue
+            served = {True} if "rollback" in (old.by, origin.by) else has_served(origin, release)
+            # If the version before was rolled back, this deploy's `to` is what that restored.
+            unfit = {True} if old in self._undone else {not each for each in served}
+            until = min((each.position for each in self._releases[at + 1 :]), default=math.inf)
+            deployed = self.window_start(release, until) if release.by == "notice" else -math.inf
             possible = {
                 now
                 for before in possible
-                for now in _after(before, release, old in self._undone, within_s, failing_at)
+                for failing in (
+                    failing_at(release) if release.date - before.deployed <= within_s else {False}
+                )
+                for is_unfit in unfit
+                for now in _after(before, release, deployed, passed_over=failing or is_unfit)
             }
         return possible
 
 
-def _after(
-    before: Running,
-    release: Release,
-    undone: bool,
-    within_s: float,
-    failing_at: Callable[[Release], set[bool]],
-) -> list[Running]:
-    """`undone` says that the version before was rolled back, so this deploy's `to` is what that restored."""
-    if release.version == before.version:
-        return [before]
-    if release.by == "rollback":
-        return [Running(release.version)]
-    possible, is_young = [], release.date - before.deployed <= within_s
-    for is_bad in {True} if undone else failing_at(release) if is_young else {False}:
-        last_good, replaced = (
-            (before.last_good, before.replaced_last_good) if is_bad else (before.version, release)
-        )
-        if release.version == before.last_good:
-            # A person's rollback. Whether the version that they left is then the last good one is left open.
-            possible.append(Running(release.version))
-            possible.append(Running(release.version, last_good=last_good, replaced_last_good=replaced))
-        else:
-            deployed = release.date if release.by == "notice" else -math.inf
-            possible.append(Running(release.version, deployed, last_good, replaced))
-    return possible
+def _after(before: Running, release: Release, deployed: float, passed_over: bool) -> list[Running]:
+    last_good, replaced = (
+        (before.last_good, before.replaced_last_good) if passed_over else (before.version, release)
+    )
+    if release.version == before.last_good:
+        # A person's rollback. Whether the version that they left is then the last good one is left open.
+        return [Running(release.version), Running(release.version, -math.inf, last_good, replaced)]
+    return [Running(release.version, deployed, last_good, replaced)]

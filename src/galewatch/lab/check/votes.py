@@ -1,9 +1,14 @@
-"""Recounts the votes behind each of the agent's actions, from the reports in the log."""
+"""Recounts the votes behind each of the agent's actions, from the reports in the log.
 
-from collections import defaultdict
+A group has one replica in each zone. Where a zone has several workers, groups move between them, and that
+ends their sessions with no entry in the log. A report from a session that has ended is not heard.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable
 from typing import NamedTuple
 
-from galewatch.lab.check.api import Decision, Join, Proposal, Report
+from galewatch.lab.check.api import Decision, Enlist, Join, Proposal, Report
 from galewatch.lab.check.fresh import LAG_S_MAX
 from galewatch.lab.check.history import History
 from galewatch.lab.check.log import Log
@@ -19,31 +24,62 @@ class _Vote(NamedTuple):
     worker: str
     position: int
     proposal: Proposal
+    surely_stands: bool
+    """If not, its session may have ended before it, or another worker may have answered for its replica."""
 
 
 class _Ballots:
-    """Each replica's newest answer on each need. A replica is known by its worker and its group."""
+    """Each replica's newest answer on each need."""
 
-    def __init__(self) -> None:
-        self.last_report: dict[str, Report] = {}
+    def __init__(self, notes: list[tuple[int, Enlist | Join | Report]]) -> None:
+        self._last_report: dict[str, tuple[int, Report]] = {}
         self._sessions: dict[str, str] = {}
         self._joined_at: dict[str, int] = {}
         self._votes: dict[tuple[str, str], dict[tuple[str, str], _Vote]] = defaultdict(dict)
+        self._enlisted: dict[str, int] = {}
+        self._zones = {each.name: each.zone for _, n in notes if isinstance(n, Enlist) for each in n.machines}
+        self._sizes = Counter(self._zones.values())
+        self._last_session = {note.worker: note.session for _, note in notes if isinstance(note, Join)}
+        self._read_to: dict[tuple[str, str], int] = defaultdict(int)
+        """How far each worker read the log in each session. Had the session ended by then, it would know."""
+        for _, note in notes:
+            if isinstance(note, Report):
+                session = note.worker, note.session
+                self._read_to[session] = max(self._read_to[session], note.prefix)
 
-    def read(self, position: int, note: Join | Report) -> None:
-        last = self.last_report.get(note.worker)
-        if isinstance(note, Join):
+    def zone_of(self, worker: str) -> int | str:
+        return self._zones.get(worker, worker)
+
+    def _surely_heard(self, position: int, report: Report) -> bool:
+        return (
+            self._sizes[self._zones.get(report.worker, -1)] <= 1
+            or self._last_session[report.worker] == report.session
+            or position <= self._read_to[report.worker, report.session]
+        )
+
+    def read(self, position: int, note: Enlist | Join | Report) -> None:
+        if isinstance(note, Enlist):
+            staying = {name: zone for name, zone in self._enlisted.items() if name not in note.without}
+            self._enlisted = staying | {machine.name: machine.zone for machine in note.machines}
+        elif isinstance(note, Join):
             if note.session != self._sessions.get(note.worker):  # One that was resent begins nothing.
                 self._sessions[note.worker], self._joined_at[note.worker] = note.session, position
-        elif note.session == self._sessions.get(note.worker) and not (
-            last and last.session == note.session and note.seq <= last.seq
-        ):
-            self.last_report[note.worker] = note
-            for withdrawal in note.withdrawals:
-                self._votes[withdrawal.need].pop((note.worker, withdrawal.second), None)
-            for proposal in note.proposals:
-                vote = _Vote(note.worker, position, proposal)
-                self._votes[proposal.need][note.worker, proposal.second] = vote
+        elif note.session == self._sessions.get(note.worker):
+            _, last = self._last_report.get(note.worker, (0, None))
+            if not (last and last.session == note.session and note.seq <= last.seq):
+                self._hear(position, note)
+
+    def _hear(self, position: int, report: Report) -> None:
+        self._last_report[report.worker] = position, report
+        surely, zone = self._surely_heard(position, report), self.zone_of(report.worker)
+        for answer in (*report.withdrawals, *report.proposals):
+            votes = self._votes[answer.need]
+            for worker, second in [k for k in votes if self.zone_of(k[0]) == zone and k[1] == answer.second]:
+                earlier = votes.pop((worker, second))
+                if worker != report.worker and not surely:
+                    votes[worker, second] = earlier._replace(surely_stands=False)
+            if isinstance(answer, Proposal):
+                votes[report.worker, answer.second] = _Vote(report.worker, position, answer, surely)
 
     def on(self, kind: str, target: str) -> list[_Vote]:
         return [
@@ -52,9 +88,19 @@ class _Ballots:
             if vote.position > self._joined_at[vote.worker]
         ]
 
+    def zones_alive(self, is_fresh: Callable[[Report], bool]) -> set[int | str]:
+        """Those whose workers all report, so that every group has a replica alive there."""
+        alive = {
+            worker
+            for worker, (position, report) in self._last_report.items()
+            if is_fresh(report) and self._surely_heard(position, report)
+        }
+        workers = self._enlisted.keys() or alive
+        return set(map(self.zone_of, workers)) - set(map(self.zone_of, workers - alive))
+
 
 def check_votes(log: Log, history: History, episodes: dict[int, Episode], findings: Findings) -> None:
-    ballots, read = _Ballots(), 0
+    ballots, read = _Ballots(log.reports), 0
     for decision, action in history.acts.values():
         while read < len(log.reports) and log.reports[read][0] <= decision.position:
             ballots.read(*log.reports[read])
@@ -111,24 +157,15 @@ def _check_majority(
         vote
         for vote in votes
         if not vote.proposal.act
+        and vote.surely_stands
         and vote.proposal.reasoned_at >= episode.settled
         and decision.time - log.time_at(vote.proposal.reasoned_at) < CALL_AGE_S_MAX
     ]
-    if len(ballots.last_report) > GROUP:
-        # Groups then move between workers, and the log does not say when. Only the decision can.
-        against = [
-            vote for vote in against if any(other.position == vote.position for other in decision.others)
-        ]
     carried = len(backers) > len(against)
     if episode.dismissed:
         groups = {vote.proposal.second for vote in backers + against} | {""}
-        alive = {
-            worker
-            for worker, report in ballots.last_report.items()
-            if decision.time - log.time_at(report.prefix) <= LAG_S_MAX
-        }
-        # With more workers than a group has replicas, the log does not say which of them hold this group's.
-        silent = alive - {vote.worker for vote in backers} if len(ballots.last_report) <= GROUP else set()
+        alive = ballots.zones_alive(lambda report: decision.time - log.time_at(report.prefix) <= LAG_S_MAX)
+        silent = alive - {ballots.zone_of(vote.worker) for vote in backers}
         carried &= 5 * len(backers) >= 4 * GROUP * len(groups) or not (against or silent)
     findings.expect(
         Check.MAJORITY,

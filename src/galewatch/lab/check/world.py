@@ -51,6 +51,8 @@ class World:
         standing, declared = ledger.of[subject], self.policy.actions[kind]
         standing.unfinished.remove(taken)
         if taken.orphaned:
+            if outcome not in ("done", "failed"):
+                ledger.departed.pop(taken, None)
             return
         if outcome != "cancelled":
             standing.finished[kind] = time
@@ -83,7 +85,14 @@ class World:
         return known and self.evidence.versions(rollback.subject.id).latest.position < rollback.position
 
     def resolve(self, action: str, state: str) -> Subject | None:
-        """A person says what became of an action that failed half-way. Returns its target, if it is one."""
+        """A person says what became of an action that failed half-way. Returns its target, if it is one.
+
+        That is also how they free the place of a host that has left.
+        """
+        for taken in self.ledger.departed:
+            if taken.action.id == action and taken not in self.ledger.of[taken.subject].unfinished:
+                del self.ledger.departed[taken]
+                return taken.subject
         for holders in self.ledger.holding.values():
             for taken in holders.values():
                 if taken.action.id == action and taken.failed:

@@ -23,6 +23,7 @@ from galewatch.lab.check.policy import (
     Target,
     Threshold,
 )
+from galewatch.lab.fleet.random_rollouts import new_instance
 
 TARGETS: tuple[Target, ...] = ("host", "tenant", "service")
 _OWNERS: list[Owner] = [*TARGETS, "instance"]
@@ -57,7 +58,7 @@ def part_of(random: Random, whole: Inventory) -> Inventory:
     ]
     ids = {host.id for host in hosts}
     services = [
-        replace(service, hosts=[host for host in service.hosts if host in ids and random.random() < 0.9])
+        _on(random, service, [host for host in service.hosts if host in ids and random.random() < 0.9])
         for service in whole.services
     ]
     services = [service for service in services if service.hosts and random.random() < 0.9]
@@ -72,7 +73,7 @@ def random_patch(random: Random, now: Inventory, whole: Inventory) -> Patch:
     match random.choice(["move"] * 6 + ["scale", "version", "host", "host", "tenant", "remove", "retire"]):
         case "move" if service and (free := [id_ for id_ in wanted.hosts if id_ not in service.hosts]):
             hosts = [*random.sample(service.hosts, len(service.hosts) - 1), random.choice(free)]
-            return Patch(services=[replace(service, hosts=hosts)])
+            return Patch(services=[_on(random, service, hosts)])
         case "version" if service:
             return Patch(services=[replace(service, version=f"v{random.randrange(5)}")])
         case "host":
@@ -85,10 +86,21 @@ def random_patch(random: Random, now: Inventory, whole: Inventory) -> Patch:
             users = [
                 service for service in now.services if host.id in service.hosts and len(service.hosts) > 1
             ]
-            moved = [replace(each, hosts=[id_ for id_ in each.hosts if id_ != host.id]) for each in users]
+            moved = [_on(random, each, [id_ for id_ in each.hosts if id_ != host.id]) for each in users]
             return Patch(services=moved, remove=Removed(hosts=[host.id]))
     hosts = random.sample(wanted.hosts, random.randint(1, len(wanted.hosts)))
-    return Patch(services=[replace(service or wanted, hosts=hosts, group=f"g{random.randrange(4)}")])
+    return Patch(services=[replace(_on(random, service or wanted, hosts), group=f"g{random.randrange(4)}")])
+
+
+def _on(random: Random, service: Service, hosts: list[str]) -> Service:
+    """The service on just these hosts. If it lists instances, each new host gets one."""
+    if service.instances is None:
+        return replace(service, hosts=hosts)
+    version = service.instances[0].version if service.instances else service.version
+    new = [
+        new_instance(random, at, host, version) for at, host in enumerate(hosts) if host not in service.hosts
+    ]
+    return service.listing([each for each in service.instances if each.host in hosts] + new)
 
 
 def _ids(letter: str, count: int) -> list[str]:

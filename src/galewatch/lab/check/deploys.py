@@ -1,0 +1,255 @@
+"""Which version each series speaks of, and from that which versions failed, never served, or are good."""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from galewatch.lab.check.conditions import Fold, Happened, Reset, SeriesHistory, State
+from galewatch.lab.check.fleet import Epoch, InstanceName, Subject
+from galewatch.lab.check.instances import EITHER, LONG_AGO, NEVER, Answers, Member, Moment, Roster, answers
+from galewatch.lab.check.log import Log
+from galewatch.lab.check.policy import Condition, Kind, Params, Policy, Premise, share_of
+from galewatch.lab.check.versions import Release, Versions
+
+STATES = {"firing": State.FIRING, "clear": State.CLEAR}
+_WHOLE_SERVICE = Member(InstanceName("", "", None), None)
+"""Stands for the one series of a signal that is about the service, and not its instances."""
+
+
+class Witness(NamedTuple):
+    """A series at some moment."""
+
+    fold: Fold
+    possible: int
+    """Its states."""
+    on_version: Answers
+    """Whether it speaks of the version in question."""
+
+
+def backing(premise: Premise, witnesses: list[Witness], surely: bool) -> tuple[list[Fold], int]:
+    """For a rollback: the version's series that are as the premise wants them, and how many are too few."""
+    wanted = STATES[premise.state]
+    if surely:
+        backers = [each for each in witnesses if each.possible == wanted and all(each.on_version)]
+        count = sum(any(each.on_version) for each in witnesses)
+    else:
+        backers = [each for each in witnesses if each.possible & wanted and any(each.on_version)]
+        count = len(backers) + sum(all(e.on_version) and not e.possible & wanted for e in witnesses)
+    # One instance alone is too few, unless it is enough among all that the service has.
+    lone = min(1, share_of(premise.on_more_than, len(witnesses)))
+    return [each.fold for each in backers], max(share_of(premise.on_more_than, count), lone)
+
+
+def _moment(release: Release) -> Moment:
+    return Moment(release.date, release.position)
+
+
+class Deploys:
+    def __init__(self, log: Log, epoch: Callable[[], Epoch], history: Callable[[int], SeriesHistory]) -> None:
+        self._log, self._epoch, self._history = log, epoch, history
+        self.rosters: dict[str, Roster] = {}
+        self.known: dict[str, Versions] = {}
+        self._policy_at: dict[tuple[str, int], Policy] = {}
+        """By service and position, the policy under which each release was learnt of."""
+        self._served: dict[str, set[tuple[Release, Release]]] = defaultdict(set)
+
+    def versions(self, service: str) -> Versions:
+        if service not in self.known:
+            self.known[service] = Versions(self._epoch().fleet.services[service].version)
+        return self.known[service]
+
+    def roster(self, service: str) -> Roster:
+        if service not in self.rosters:
+            self.rosters[service] = Roster(self._epoch().fleet.services[service])
+        return self.rosters[service]
+
+    def forget(self, service: str) -> None:
+        for table in (self.known, self.rosters, self._served):
+            table.pop(service, None)
+
+    def note(self, service: str, release: Release) -> None:
+        self._policy_at[service, release.position] = self._epoch().policy
+
+    # Series
+
+    def _signals(self) -> Iterator[str]:
+        signals = self._epoch().policy.signals.items()
+        return (
+            name for name, each in signals if each.role == "sample" and each.of in ("instance", "service")
+        )
+
+    def _members(self, service: str, signal: str, instances: list[Member]) -> list[Member]:
+        return instances if self._epoch().policy.signals[signal].of == "instance" else [_WHOLE_SERVICE]
+
+    def _number(self, service: str, signal: str, member: Member) -> int:
+        if member is _WHOLE_SERVICE:
+            return self._log.series.number(signal, "service", service)
+        return self._log.series.number(signal, "instance", member.name)
+
+    def history(self, service: str, signal: str, member: Member) -> SeriesHistory:
+        return member.histories.get(signal) or self._history(self._number(service, signal, member))
+
+    def retire(self, member: Member) -> None:
+        """Call it before the series of one that has left are forgotten."""
+        for signal in self._signals():
+            if self._epoch().policy.signals[signal].of == "instance":
+                member.histories[signal] = self.history(member.name.service, signal, member)
+
+    def passing(self, service: str) -> Iterator[tuple[SeriesHistory, Reset]]:
+        """The service's series, and what a deploy does to each."""
+        for signal in self._signals():
+            for member in self._members(service, signal, list(self.roster(service).present.values())):
+                stays = Reset.UNLESS_FIRING if member.is_named else Reset.ALWAYS
+                yield self.history(service, signal, member), Reset.NEVER if member.version else stays
+
+    def witnesses(self, service: str, condition: Condition) -> list[Witness]:
+        """As things stand, of the current version."""
+        members = self._members(service, condition.signal, list(self.roster(service).present.values()))
+        latest = self.versions(service).latest
+        folds = (self.history(service, condition.signal, member)[condition] for member in members)
+        return [
+            Witness(fold, fold.possible, self._runs(service, latest, member, fold.possible, fold.fired))
+            for member, fold in zip(members, folds, strict=True)
+        ]
+
+    def _runs(self, service: str, release: Release, member: Member, possible: int, fired: float) -> Answers:
+        """Whether it runs that release's version. `fired` is the date of the sample that made it fire."""
+        if member.version is not None:
+            return frozenset({member.version == release.version})
+        versions = self.versions(service)
+        if not (member.is_named and possible & State.FIRING) or fired >= versions.origin(release).date:
+            return frozenset({True})
+        # If that version has been left and come back to since, it is open whether this pod speaks of it.
+        is_old = possible == State.FIRING and versions.at(fired) != release.version
+        return frozenset({False}) if is_old else EITHER
+
+    def version_of(self, service: str, member: Member, fold: Fold) -> str:
+        if member.version is None and member.is_named and fold.state is State.FIRING:
+            return self.versions(service).at(fold.fired)
+        return member.version or self.versions(service).latest.version
+
+    # The last good version
+
+    def proposals(
+        self, kind: Kind, service: Subject, time: float
+    ) -> Iterator[tuple[Params | None, set[bool]]]:
+        """For each way to read the evidence: a rollback's versions, and whether the old one is no better."""
+        versions, within_s = self.versions(service.id), kind.reverts_deploy_within_s or 0
+        for running in versions.running(
+            within_s,
+            lambda release: self._was_failing(service.id, release),
+            lambda deploy, successor: self._has_served(service.id, deploy, successor),
+        ):
+            replaced = running.replaced_last_good
+            if not (replaced and running.last_good) or time - running.deployed > within_s:
+                yield None, {False}
+                continue
+            verdicts = {False}
+            for unless in kind.unless:
+                if unless.failing_before_deploy:
+                    was_failing = self._was_failing(service.id, replaced, unless.failing_before_deploy)
+                    verdicts = {earlier or failing for earlier in verdicts for failing in was_failing}
+            yield {"from": running.version, "to": str(running.last_good)}, verdicts
+
+    def _was_failing(self, service: str, release: Release, condition: str | None = None) -> set[bool]:
+        """Whether the version that this release replaced was.
+
+        If rollbacks rest on several premises, it is left open which of them tell a failing version.
+        """
+        kinds = (kind for kind in self._epoch().policy.actions.values() if kind.reverts_deploy_within_s)
+        premises = (
+            premise
+            for kind in kinds
+            for premise in kind.when
+            if premise.state == "firing" and condition in (None, premise.condition)
+        )
+        return {held for premise in premises for held in self._held_before(premise, service, release)} or {
+            False
+        }
+
+    def _held_before(self, premise: Premise, service: str, release: Release) -> Iterator[bool]:
+        """Both answers, if an edit or a late notice has left the product too little to tell by."""
+        condition, roster = self._epoch().policy.conditions[premise.condition], self.roster(service)
+        then, dated = self._policy_at.get((service, release.position)), _moment(release)
+        old, learnt = self.versions(service).before(release), self._log.time_at(release.position)
+        reshaped = roster.changes(dated, Moment(learnt, release.position + 1))
+        if not (then and condition in then.conditions.values()):
+            yield from EITHER
+            return
+        members = roster.at(dated)
+        if reshaped and not all(member.version for member in [*members, *roster.at(NEVER)]):
+            yield from EITHER
+        # The instances may be taken as they were at its date, or at any time until it was learnt of.
+        rosters = [members, *(roster.at(Moment(date, position + 1)) for date, position in reshaped)]
+        if not any(member.version in (None, old.version) for member in members):
+            last = max(
+                (member.left for member in roster.ever if member.version == old.version), default=NEVER
+            )
+            rosters += [roster.at(last)] * (last < dated)
+        for members in rosters:
+            witnesses = []
+            for member in self._members(service, condition.signal, members):
+                history = self.history(service, condition.signal, member)
+                if condition not in history:
+                    yield from EITHER
+                    return
+                possible, fired = history[condition].before(*min(dated, member.left))
+                on_version = self._runs(service, old, member, possible, fired)
+                witnesses.append(Witness(history[condition], possible, on_version))
+            for surely in (True, False):
+                backers, too_few = backing(premise, witnesses, surely)
+                yield len(backers) > too_few
+
+    def _has_served(self, service: str, deploy: Release, successor: Release) -> Answers:
+        if (deploy, successor) in self._served[service]:
+            return frozenset({True})
+        ready = self.roster(service).was_ready_on(deploy.version, _moment(deploy), _moment(successor))
+        if deploy.by == "notice":
+            heard, reported = self._was_heard(service, deploy, successor), self._had_reported(service, deploy)
+            ready = frozenset(a and (b or not c) for a in ready for b in heard for c in reported)
+        if all(ready):
+            self._served[service].add((deploy, successor))
+        return ready
+
+    def _all_series(self, service: str) -> Iterator[tuple[str, Member]]:
+        instances = self.roster(service).ever
+        return (
+            (signal, each) for signal in self._signals() for each in self._members(service, signal, instances)
+        )
+
+    def _kept(self, service: str, signal: str, member: Member) -> Iterator[Happened]:
+        """The samples that the sieve kept."""
+        samples = self.history(service, signal, member).samples()
+        return (each for each in samples if member.joined.position < each.position < member.left.position)
+
+    def _was_heard(self, service: str, deploy: Release, successor: Release) -> Answers:
+        """Whether a sample speaks of it. It is open if that has no value, or came after the next notice."""
+        first, last = _moment(deploy), _moment(successor)
+        maybe = self._log.first_at(deploy.date) < self._log.all_kept_from(deploy.position)
+        for signal, member in self._all_series(service):
+            if member.version not in (None, deploy.version):
+                continue
+            is_unversioned_pod = member.is_named and member.version is None
+            may_be_old = is_unversioned_pod and self.history(service, signal, member).may_fire_before(*first)
+            for sample in self._kept(service, signal, member):
+                if first < sample[:2] and (member.version or sample[:2] < last):
+                    maybe = True
+                    if sample.position < successor.position and not (may_be_old or math.isnan(sample.value)):
+                        return frozenset({True})
+        return answers(False, maybe)
+
+    def _had_reported(self, service: str, deploy: Release) -> Answers:
+        maybe, kept_from = False, self._log.all_kept_from(deploy.position)
+        for signal, member in self._all_series(service):
+            for sample in self._kept(service, signal, member):
+                if sample[:2] < _moment(deploy):
+                    maybe = True
+                    if sample.position < deploy.position and not math.isnan(sample.value):
+                        return frozenset({True})
+            first = int(self._log.first_heard[self._number(service, signal, member)])
+            if member.joined == LONG_AGO and first < min(kept_from, member.left.position):
+                maybe = True
+                if self._log.time_at(first) < deploy.date:
+                    return frozenset({True})
+        return answers(False, maybe)
