@@ -48,7 +48,7 @@ class Standing:
 
 
 class Protection:
-    """Stands for a rule: the agent takes no action on a protected target, though it may undo one."""
+    """Stands for a rule: the agent takes no action on a protected target."""
 
 
 class Conflict(NamedTuple):
@@ -90,7 +90,7 @@ class Ledger:
         self, kind: str, subject: Subject, params: Params, time: float, by_operator: bool = False
     ) -> Iterator[Conflict]:
         fleet, policy = self.epoch
-        if fleet.ids[subject.type][subject.id].protected and not (by_operator or policy.actions[kind].undoes):
+        if fleet.ids[subject.type][subject.id].protected and not by_operator:
             yield Conflict("protected", Protection(), "a person must act in the agent's place")
         for taken in self.of[subject].unfinished:
             yield Conflict("unfinished", None, f"{taken.action.id} is unfinished")
@@ -137,17 +137,17 @@ class Ledger:
 
     def _budget(self, rule: Budget, subject: Subject, time: float, surely: bool = False) -> str | None:
         rack = self.epoch.fleet.hosts[subject.id].rack if rule.per == "rack" else None
-        again = rule.within_s or subject.id in self.holding[rule.action]
-        if self.has_room(rule, rack, time, subject.id if again else None, surely):
+        if self.has_room(rule, rack, time, subject.id, surely):
             return None
         return f"it is used up in {rack or 'the fleet'}"
 
     def has_room(
-        self, rule: Budget, rack: str | None, time: float, besides: str | None = None, surely: bool = False
+        self, rule: Budget, rack: str | None, time: float, candidate: str | None = None, surely: bool = False
     ) -> bool:
+        """The `candidate` is among the hosts that the budget is a share of, even if it is not ready."""
         fleet, target = self.epoch.fleet, self.epoch.policy.actions[rule.action].target
         pool = fleet.ids[target] if rack is None else fleet.hosts_in[rack]
-        unready = fleet.unready_hosts if target == "host" else ()
+        unready = fleet.unready_hosts - {candidate} if target == "host" else ()
         absent = sum(host in pool and not self._is_taken_out(host, not surely) for host in unready)
         limit = max(rule.at_least, share_of(rule.share, len(pool) - absent))
         if rule.within_s and len(self.commits[rule.action]) < limit:
@@ -159,7 +159,8 @@ class Ledger:
             used += len(
                 {t.subject for t, end in self.departed.items() if t.action.kind in kinds and time < end}
             )
-        return used - (besides in users) < limit
+        again = candidate in users and (rule.within_s or candidate in self.holding[rule.action])
+        return used - bool(again) < limit
 
     def _sharing_budget(self, rule: Budget) -> set[str]:
         """The kinds that `keep` rules name count against one another's budgets."""
@@ -183,15 +184,14 @@ class Ledger:
         return taken is not None and not (surely and taken in self.maybe_over)
 
     def _keep(self, rule: Keep, host: Subject, surely: bool = False) -> str | None:
-        """A service that is short of hosts, but has no ready instance in service on this one, loses nothing.
-
-        The action is then allowed, and not required.
-        """
+        """On a host that is silent or taken out, nothing is lost: the action is allowed, not required."""
         fleet = self.epoch.fleet
+        if host.id in fleet.unready_hosts or (surely and not self._in_service(host.id, surely=False)):
+            return None
         for service in fleet.services_on[host.id]:
             ready = {each.host for each in instances_of(fleet.services[service]).values() if each.ready}
             left = sum(other != host.id and self._in_service(other, surely) for other in ready)
-            if left < rule.hosts and (not surely or (host.id in ready and self._in_service(host.id, False))):
+            if host.id in ready and left < rule.hosts:
                 return f"it would leave {service} with {left} hosts in service"
         return None
 
