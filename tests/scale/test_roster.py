@@ -68,6 +68,19 @@ def test_hot_groups_that_share_a_worker_are_spread():
     assert [len(groups & set(hot)) for groups in scene.zone(0).values()] == [0, 2, 2, 2]
 
 
+def test_a_placement_that_is_in_order_is_checked_without_looking_at_any_group():
+    class Unread(list):
+        def __iter__(self):
+            raise AssertionError("the groups were looked at one by one")
+
+    scene = Scene(20)
+    scene.report("n5", loads=dict.fromkeys(scene.zone(0)["n5"], 0) | {min(scene.zone(0)["n5"]): 10**6})
+    scene.settle()
+    placements = scene.roster.placements
+    scene.roster.place(Unread(GROUPS), scene.clock)
+    assert scene.roster.placements == placements
+
+
 def test_a_worker_that_stays_down_loses_its_groups_and_its_vote():
     scene = Scene(15)
     session, kept = scene.roster.workers["n5"].session, scene.zone(0)

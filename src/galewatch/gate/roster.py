@@ -8,6 +8,7 @@ Invariants:
 """
 
 import math
+from collections.abc import Collection
 
 import msgspec
 
@@ -42,6 +43,13 @@ class Worker(msgspec.Struct):
     heard_steady: float = 0
     groups: dict[str, None] = {}
     """An ordered set."""
+    load: int = 0
+    peak_load: int = 0
+    """Its groups' events a second, and those of its busiest group."""
+
+    def weigh(self, loads: dict[str, int]) -> None:
+        its = [load for group, load in loads.items() if group in self.groups]
+        self.load, self.peak_load = sum(its), max(its, default=0)
 
     def is_heard(self, clock: Clock) -> bool:
         return clock.steady - self.heard_steady < SILENT_AFTER_S
@@ -94,15 +102,14 @@ class Roster(msgspec.Struct):
         """A new group has no past, so a worker takes it on within its session."""
         for zone in range(ZONES) if touched.groups_changed else ():
             placed = [w.groups for w in self.workers.values() if w.machine.zone == zone and w.groups]
-            wanted, known = set(groups), {group for its in placed for group in its}
-            for its in placed:
-                for group in its.keys() - wanted:
-                    del its[group]
-            for group in groups if placed else ():
-                if group not in known:
-                    min(placed, key=len)[group] = None
+            for group in touched.dropped_groups:
+                self.loads.pop(group, None)
+                for its in placed:
+                    its.pop(group, None)
+            for group in touched.new_groups if placed else ():
+                min(placed, key=len)[group] = None
             self.placements += 1
-        for worker in self.workers.values():
+        for worker in self.workers.values() if touched.regrouped else ():
             if any(new in worker.groups and old not in worker.groups for old, new in touched.regrouped):
                 worker.session = None
 
@@ -112,7 +119,9 @@ class Roster(msgspec.Struct):
         if worker is None or worker.session != report.session or report.seq <= worker.seq:
             return None
         worker.seq, worker.prefix, worker.heard_steady = report.seq, report.prefix, clock.steady
-        self.loads.update(report.loads)
+        if report.loads:
+            self.loads.update(report.loads)
+            worker.weigh(report.loads)
         return worker
 
     def in_session(self, name: str, session: str) -> Worker | None:
@@ -124,14 +133,17 @@ class Roster(msgspec.Struct):
         return {name: w.session for name, w in self.workers.items() if w.session and w.is_voting(clock)}
 
     def place(self, groups: list[str], clock: Clock) -> None:
-        """Gives each group a replica in each zone, and moves as few as it can."""
-        self.loads = {group: self.loads.get(group, 0) for group in groups}
-        # Half by traffic and half by head count, since incidents strike quiet groups too.
-        usual = sum(self.loads.values()) // max(len(groups), 1) + 1
-        weights = {group: load + usual for group, load in self.loads.items()}
+        """Gives each group a replica in each zone, and moves as few as it can.
+
+        It looks at the groups one by one only for a zone whose totals show that some must move.
+        """
+        weights: dict[str, int] = {}
         for zone in range(ZONES):
             workers = [worker for worker in self.workers.values() if worker.machine.zone == zone]
-            placed = _balance(_able(workers, clock), weights) if workers else {}
+            if not workers or _is_in_order(workers, able := _able(workers, clock), len(groups)):
+                continue
+            weights = weights or self._weights(groups)
+            placed = _balance(able, weights)
             moves = [(worker, placed.get(worker.machine.name, {})) for worker in workers]
             moves = [(worker, new) for worker, new in moves if new.keys() != worker.groups.keys()]
             if any(worker.groups and worker.is_voting(clock) for worker, _ in moves):
@@ -141,6 +153,13 @@ class Roster(msgspec.Struct):
             for worker, new in moves:
                 worker.groups, worker.session = new, None
                 self.placements += 1
+            for worker in workers:
+                worker.weigh({group: self.loads[group] for group in worker.groups})
+
+    def _weights(self, groups: list[str]) -> dict[str, int]:
+        self.loads = {group: self.loads.get(group, 0) for group in groups}
+        usual = _usual_load(sum(self.loads.values()), len(groups))
+        return {group: load + usual for group, load in self.loads.items()}
 
     def _is_settling(self, clock: Clock) -> bool:
         return clock.steady - self.moved_steady < TURN_S_MAX and any(
@@ -159,11 +178,32 @@ def _able(workers: list[Worker], clock: Clock) -> list[Worker]:
     return [worker for worker in up if not worker.machine.holds_log] or up
 
 
+def _usual_load(total: int, group_count: int) -> int:
+    """Added to each group's: work goes half by traffic and half by head count, as incidents strike all."""
+    return total // max(group_count, 1) + 1
+
+
+def _is_lopsided(carried: Collection[int], heaviest: int) -> bool:
+    fair = sum(carried) / len(carried)
+    return max(carried) > max(fair * IMBALANCE_MAX, fair + heaviest)
+
+
+def _is_in_order(workers: list[Worker], able: list[Worker], group_count: int) -> bool:
+    """Whether a zone's able workers have all the groups between them, and a fair share each."""
+    counts = [len(worker.groups) for worker in able]
+    if not sum(counts) == sum(len(worker.groups) for worker in workers) == group_count:
+        return False
+    usual = _usual_load(sum(worker.load for worker in able), group_count)
+    carried = [worker.load + usual * len(worker.groups) for worker in able]
+    has_idle = not all(counts) and max(counts) > 1
+    return not (has_idle or _is_lopsided(carried, usual + max(worker.peak_load for worker in able)))
+
+
 def _balance(workers: list[Worker], weights: dict[str, int]) -> dict[str, dict[str, None]]:
     placed = {w.machine.name: {group: None for group in w.groups if group in weights} for w in workers}
     carried = {name: sum(map(weights.__getitem__, groups)) for name, groups in placed.items()}
     fair, heaviest = sum(weights.values()) / len(workers), max(weights.values(), default=0)
-    if max(carried.values()) > max(fair * IMBALANCE_MAX, fair + heaviest) or not all(carried.values()):
+    if _is_lopsided(carried.values(), heaviest) or not all(carried.values()):
         for name, groups in placed.items():
             for group in sorted(groups, key=weights.__getitem__, reverse=True):
                 if carried[name] - weights[group] / 2 > fair:
