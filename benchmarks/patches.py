@@ -65,10 +65,14 @@ def main(scale, hosts):
         return records.Configure(gate.world.version, "c", edited, "", b"", [])
 
     report("one instance moves", (change(services=[moved(one)]) for one in services[:500]))
-    report("a new group", (change(services=[services[0] | {"id": f"x{n}", "group": f"x{n}"}]) for n in range(9)))
+    report(
+        "a new group", (change(services=[services[0] | {"id": f"x{n}", "group": f"x{n}"}]) for n in range(9))
+    )
     report("one rule is edited", map(policy, range(31, 36)))
     wide = services[0] | {"id": "wide"}
-    report(f"one of {WIDE:,} hosts goes", (change(services=[wide | {"hosts": names[n:WIDE]}]) for n in range(9)))
+    report(
+        f"one of {WIDE:,} hosts goes", (change(services=[wide | {"hosts": names[n:WIDE]}]) for n in range(9))
+    )
     if hasattr(schema, "Instance"):
         del wide["hosts"]
         pods = [{"id": f"pod-{n}", "host": names[n % len(names)], "version": "v1"} for n in range(WIDE)]

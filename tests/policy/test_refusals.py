@@ -5,7 +5,7 @@ import json
 import pytest
 
 from galewatch.errors import InvalidInput
-from galewatch.policy.inventory import parse_inventory
+from galewatch.policy.inventory import PATCH_SUBJECTS_MAX, parse_inventory, parse_patch
 from galewatch.policy.parse import default_policy_text, parse_policy
 from tests.cluster import small_inventory
 
@@ -51,6 +51,14 @@ def test_policy(old, new, message):
         ({"tenant": "t9"}, "tenant 't9' is not listed"),
         ({"id": "s2"}, "'s2' is used twice"),
         ({"group": ""}, r"services\[3\].group"),
+        ({"protcted": True}, r"unknown field `protcted` - at `\$.services\[3\]`"),
+        ({"instances": [{"id": "a", "host": "h3", "redy": False}]}, "unknown field `redy`"),
+        ({"instances": [{"id": "a", "host": "h3"}]}, "`hosts` and `instances` disagree about 'h4'"),
+        ({"hosts": ["h3"], "instances": [{"id": "a", "host": "h3"}] * 2}, "lists the instance 'a' twice"),
+        (
+            {"hosts": ["h3"], "instances": [{"id": "a", "host": "h3"}], "gone": ["h3"]},
+            "`gone` is for `hosts`",
+        ),
     ],
 )
 def test_inventory(change, message):
@@ -58,6 +66,36 @@ def test_inventory(change, message):
     inventory["services"][3] |= change
     with pytest.raises(InvalidInput, match=message):
         parse_inventory(json.dumps(inventory).encode())
+
+
+@pytest.mark.parametrize("field", ["hosts", "version"])
+def test_a_service_that_lacks_a_field_is_not_taken_for_an_empty_one(field):
+    service = small_inventory()["services"][0]
+    del service[field]
+    with pytest.raises(InvalidInput, match=f"`{field}`"):
+        parse_patch(json.dumps({"services": [service]}).encode())
+
+
+def test_two_hosts_cannot_share_an_alias():
+    inventory = small_inventory()
+    inventory["hosts"][1]["aliases"] = inventory["hosts"][2]["aliases"] = ["10.0.0.5"]
+    with pytest.raises(InvalidInput, match=r"'h1' and 'h2' share the alias '10\.0\.0\.5'"):
+        parse_inventory(json.dumps(inventory).encode())
+
+
+@pytest.mark.parametrize("parse", [parse_inventory, parse_patch, parse_policy])
+@pytest.mark.parametrize(
+    "start", ["", '{"hosts": [{"id": "a", "note": ', '{"hosts": [{"id": "a", "aliases": ']
+)
+def test_deep_nesting_is_refused(parse, start):
+    with pytest.raises(InvalidInput):
+        parse(start.encode() + b"[" * 5000 + b"]" * 5000)
+
+
+def test_a_patch_that_would_stall_the_gates_is_refused():
+    hosts = [{"id": f"x{number}", "rack": "r"} for number in range(PATCH_SUBJECTS_MAX + 1)]
+    with pytest.raises(InvalidInput, match="may name 60,000 hosts, tenants and services, not 60,001"):
+        parse_patch(json.dumps({"hosts": hosts}).encode())
 
 
 def test_files_saved_on_windows_read_like_clean_ones():

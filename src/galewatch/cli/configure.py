@@ -15,6 +15,7 @@ from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOptio
 from galewatch.cli.orders import ask
 from galewatch.cli.output import plain, say, say_json, say_table
 from galewatch.lab.replay.trial import Findings, Trial, last_seconds, read_entries, read_world
+from galewatch.policy.caps import implied_caps
 from galewatch.policy.difference import Change, inventory_changes, policy_changes
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
@@ -53,6 +54,8 @@ def check_policy(file: File) -> None:
         f"{name}: {len(getattr(found, name))}" for name in ("signals", "conditions", "actions", "rules")
     ]
     say(f"{file} is valid ({', '.join(counts)}).")
+    for name, cap in implied_caps(found).items():
+        say(f"It has no budget of {cap.action} for the fleet, so the default policy's applies, as {name}.")
 
 
 @policy.command("diff")

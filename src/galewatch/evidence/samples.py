@@ -246,7 +246,6 @@ class Resolver:
             np.copyto(self._pods, samples.pods, where=samples.pods > NO_HOST)
         self.samples = replace(samples, series=self._series, variants=self._variants, pods=self._pods)
         """Right as far as they have been resolved. The original's columns stay as they were sent."""
-        self._may_differ = samples.pods is not None or not samples.series.all()
         self._done = 0
 
     def resolve_before(self, end: int, world: World) -> None:
@@ -254,8 +253,7 @@ class Resolver:
         sent, catalog, spans = self._sent, world.catalog, self._sent.spans
         start, self._done = self._done, bisect_left(spans, (end,), self._done)
         for span, version in enumerate(sent.catalog_versions[start : self._done], start):
-            may_differ = self._may_differ or world.topology.listed
-            if version < catalog.epoch_start or (version < catalog.version and may_differ):
+            if version < catalog.version:
                 bounds = spans[span][0], spans[span + 1][0] if span + 1 < len(spans) else 2**63 - 1
                 first, stop = sent.positions.searchsorted(bounds).tolist()
                 self._put_right(first, stop, version, world)
@@ -269,6 +267,8 @@ class Resolver:
         if sent.pods is not None:
             unnamed = np.flatnonzero((sent.pods[first:stop] == NO_INSTANCE) & ~doubtful)
             doubtful[unnamed] = world.share_a_host(series[unnamed])
+        if not doubtful.any():
+            return
         rows = (first + np.flatnonzero(doubtful)).tolist()
         sent.annotate((first + np.flatnonzero(was_freed | (series == STRAY))).tolist(), world.policy.signals)
         for row in rows:

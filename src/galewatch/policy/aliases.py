@@ -48,7 +48,7 @@ class Aliases:
         """An owner is a service's id, or the slot of a listed instance."""
 
     def vet(self, patch: Patch) -> None:
-        """Refuses to take an alias from a host or a service that the patch does not mention."""
+        """Refuses an alias that the patch gives twice, or takes from an owner that it leaves alone."""
         hosts = {host.id: host.aliases for host in patch.hosts}
         _refuse_doubles("host", hosts, self.of_hosts.owner_of.get, patch.remove.hosts)
         services = {service.id: service.aliases for service in patch.services}

@@ -12,6 +12,8 @@ from galewatch.errors import InvalidInput
 from galewatch.policy.schema import Target
 
 INVENTORY_BYTES_MAX = 256 << 20
+PATCH_SUBJECTS_MAX, PATCH_INSTANCES_MAX = 60_000, 250_000
+"""A patch takes effect at one position, and nothing is decided meanwhile. So many take a few seconds."""
 
 Id = Annotated[str, Meta(min_length=1, max_length=1024)]
 Version = Annotated[str, Meta(max_length=1024)]
@@ -150,6 +152,10 @@ class Patch(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
             "tenant": dict.fromkeys(remove.tenants),
         }
 
+    def instance_count(self) -> int:
+        whole = sum(len(service.instances or service.hosts) for service in self.services)
+        return whole + sum(len(update.instances) + len(update.remove) for update in self.updates)
+
     @classmethod
     def between(cls, old: Inventory, new: Inventory) -> "Patch":
         (hosts, no_hosts), (tenants, no_tenants) = (
@@ -183,9 +189,16 @@ def parse_inventory(text: bytes) -> Inventory:
     return inventory
 
 
-def parse_patch(text: bytes) -> Patch:
+def parse_patch(text: bytes, *, of_any_size: bool = False) -> Patch:
     """Finds whatever is wrong with it that does not depend on the inventory."""
     patch = _decode(text, Patch)
+    subjects = sum(map(len, (*patch.items().values(), *patch.removed().values(), patch.updates)))
+    for count, limit, what in (
+        (subjects, PATCH_SUBJECTS_MAX, "hosts, tenants and services"),
+        (patch.instance_count(), PATCH_INSTANCES_MAX, "instances"),
+    ):
+        if count > limit and not of_any_size:
+            raise InvalidInput(f"inventory: one patch may name {limit:,} {what}, not {count:,}: split it")
     ids = _checked_ids(patch)
     for of, removed in patch.removed().items():
         if both := ids[of].intersection(removed):
@@ -221,6 +234,13 @@ def _checked_ids(patch: Patch) -> dict[Target, set[str]]:
             if item.id in seen:
                 raise InvalidInput(f"inventory: {of}s[{number}]: the id {item.id!r} is used twice")
             seen.add(item.id)
+        owners: dict[str, str] = {}
+        for item in items:
+            for alias in () if isinstance(item, Tenant) else item.aliases:
+                if (owner := owners.setdefault(alias, item.id)) != item.id:
+                    raise InvalidInput(
+                        f"inventory: the {of}s {owner!r} and {item.id!r} share the alias {alias!r}"
+                    )
     for number, service in enumerate(patch.services):
         for cause in _problems(service):
             raise InvalidInput(f"inventory: services[{number}] ({service.id}): {cause}")

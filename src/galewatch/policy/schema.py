@@ -69,13 +69,13 @@ class Caution(Declared, frozen=True):
 
     because: Text
     fact: str | None = None
-    equals: Number = 1
+    equals: Number = 1.0
     failing_before_deploy: str | None = None
 
 
 class Param(Declared, frozen=True):
     value: Text | Number
-    tolerance: Annotated[float, Meta(ge=0, le=1e300)] = 0
+    tolerance: Annotated[float, Meta(ge=0, le=1e300)] = 0.0
 
 
 class Action(Declared, frozen=True):

@@ -99,8 +99,7 @@ class Slots:
     def growth_max(self, patch: Patch) -> dict[Subject, int]:
         """A bound on the slots that a patch adds, which is far cheaper than planning it."""
         given: dict[Subject, int] = {of: len(items) for of, items in patch.items().items()}
-        given["instance"] = sum(len(one.instances or one.hosts) for one in patch.services)
-        given["instance"] += sum(len(update.instances) for update in patch.updates)
+        given["instance"] = patch.instance_count()
         return {of: max(count, self._step(of)) for of, count in given.items() if count}
 
     def _step(self, of: Subject) -> int:

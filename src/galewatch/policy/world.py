@@ -179,9 +179,8 @@ class World:
         topology.slots.dictate(numbering.named)
         Patcher(topology, touched).apply(patch)
         touched.numbering = msgspec.structs.replace(numbering, named=tuple(touched.named))
-        # Which instance an event is about depends on which are listed, so frames must say what they knew.
-        moved = touched.left["instance"] + touched.joined["instance"]
-        is_relisted = any(map(topology.is_listed, moved))
+        # Which instance an event is about depends on which are present, so frames must say what they knew.
+        is_relisted = touched.joined["instance"] or any(map(topology.is_listed, touched.left["instance"]))
         self.catalog.version += bool(touched.named or touched.grew or is_relisted)
         for of in SUBJECTS:
             for slots, is_present in (touched.left[of], False), (touched.joined[of], True):
