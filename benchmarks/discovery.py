@@ -1,15 +1,17 @@
 """Times following a large Kubernetes cluster: a real API server, and five real machines.
 
-    python -m benchmarks.discovery [NODES [DEPLOYMENTS]]
+    python -m benchmarks.discovery [--nodes N] [--services N] [--replicas N] [--beside PROGRAM]
 
-Each Deployment has 100 pods. They are posted already bound, since there is no scheduler and no controller.
-The defaults take about five minutes and 6 GB.
+Each service is a Deployment with ten ReplicaSets. Pods are posted already bound, since there is no scheduler
+and no controller. The defaults take about five minutes and 6 GB.
 """
 
+import argparse
 import asyncio
+import json
+import re
 import ssl
 import statistics
-import sys
 import tempfile
 import time
 from pathlib import Path
@@ -17,31 +19,28 @@ from pathlib import Path
 import aiohttp
 import psutil
 
-from tests.cluster import running_cluster
+from tests.cluster import Cluster
 from tests.discovery.scene import follower
 from tests.kubelet import workload
 from tests.kubernetes import control_plane
 from tests.programs import eventually
 
-REPLICAS = 100
 NAMESPACES = 50
+REVISIONS = 10
 MOVES_PER_S, MOVING_S = 100, 20
+
+
+def owned_by(kind, name):
+    return [{"apiVersion": "apps/v1", "kind": kind, "name": name, "uid": "1", "controller": True}]
 
 
 def pod(service, number, node):
     namespace, name = f"team-{service % NAMESPACES}", f"s{service}"
-    owner = {
-        "apiVersion": "apps/v1",
-        "kind": "ReplicaSet",
-        "name": f"{name}-5d8f",
-        "uid": "1",
-        "controller": True,
-    }
-    spec = workload(namespace, name, "app:v1", REPLICAS)["spec"]["template"]["spec"]
+    spec = workload(namespace, name, "app:v1", 1)["spec"]["template"]["spec"]
     metadata = {
-        "name": f"{name}-5d8f-{number}",
-        "labels": {"pod-template-hash": "5d8f"},
-        "ownerReferences": [owner],
+        "name": f"{name}-r1-{number}",
+        "labels": {"pod-template-hash": "r1"},
+        "ownerReferences": owned_by("ReplicaSet", f"{name}-r1"),
     }
     return f"api/v1/namespaces/{namespace}/pods", {
         "metadata": metadata,
@@ -64,7 +63,9 @@ async def call(http, method, path, body=None):
         await answer.read()
 
 
-async def fill(plane, nodes, services):
+async def fill(plane, size):
+    nodes, services, replicas = size.nodes, size.services, size.replicas
+
     def objects():
         for n in range(nodes):
             yield (
@@ -75,9 +76,15 @@ async def fill(plane, nodes, services):
             namespace = f"team-{s % NAMESPACES}"
             yield (
                 f"apis/apps/v1/namespaces/{namespace}/deployments",
-                workload(namespace, f"s{s}", "app:v1", REPLICAS),
+                workload(namespace, f"s{s}", "app:v1", replicas),
             )
-            yield from (pod(s, n, (s * REPLICAS + n) % nodes) for n in range(REPLICAS))
+            for n in range(1, REVISIONS + 1):
+                revision = workload(namespace, f"s{s}-r{n}", f"app:v{n}", 0, "ReplicaSet")
+                revision["metadata"]["ownerReferences"] = owned_by("Deployment", f"s{s}")
+                revision["spec"]["selector"]["matchLabels"]["app"] = f"s{s}"
+                revision["spec"]["template"]["metadata"]["labels"]["app"] = f"s{s}"
+                yield f"apis/apps/v1/namespaces/{namespace}/replicasets", revision
+            yield from (pod(s, n, (s * replicas + n) % nodes) for n in range(replicas))
 
     async def post(some):
         for path, body in some:
@@ -88,15 +95,17 @@ async def fill(plane, nodes, services):
         await asyncio.gather(*map(post, [objects()] * 16))
 
 
-async def move(plane, nodes, services):
-    """Returns when each new pod was about to be posted, by its alias."""
+async def move(plane, size, turn):
+    """Returns when each new pod was about to be posted, by its name."""
     posted, began = {}, time.monotonic()
 
     async def move_one(count):
         await asyncio.sleep(began + count / MOVES_PER_S - time.monotonic())
-        number, service = divmod(count, services)
+        number, service = divmod(turn * MOVES_PER_S * MOVING_S + count, size.services)
         path, old = pod(service, number, 0)
-        _, new = pod(service, REPLICAS + number, ((service + 1) * REPLICAS + number) % nodes)
+        _, new = pod(
+            service, size.replicas + number, ((service + 1) * size.replicas + number + 1) % size.nodes
+        )
         await call(http, "DELETE", f"{path}/{old['metadata']['name']}")
         posted[f"team-{service % NAMESPACES}/{new['metadata']['name']}"] = time.time()
         await call(http, "POST", path, new)
@@ -114,7 +123,7 @@ def cpu_s(process):
     return sum(process.cpu_times()[:2])
 
 
-def measure(plane, cluster, nodes, services):
+def measure(plane, cluster, size, turn):
     def process(name):
         return psutil.Process(cluster.process(name, "discovery"))
 
@@ -129,25 +138,27 @@ def measure(plane, cluster, nodes, services):
     time.sleep(5)
     name = follower(cluster)
     following, standby = process(name), process(next(other for other in cluster.running if other != name))
-    instances = sum(len(service["hosts"]) for service in cluster.json("GET", "/v1/inventory")["services"])
-    print(f"{instances:,} instances, for {cpu_s(following):.1f} CPU s", flush=True)
+    print(f"the follower's CPU so far: {cpu_s(following):.1f} s", flush=True)
 
     before = cpu_s(following), cpu_s(standby)
     time.sleep(10)
     idle = [(cpu_s(one) - was) / 10 for one, was in zip((following, standby), before, strict=True)]
     print(f"at rest: the follower takes {idle[0]:.1%} of a core, and a standby {idle[1]:.1%}", flush=True)
 
-    head, before, began = cluster.status()["head"], cpu_s(following), time.monotonic()
-    posted = asyncio.run(move(plane, nodes, services))
-    share = (cpu_s(following) - before) / (time.monotonic() - began)
+    gate = psutil.Process(cluster.process(name, "gate"))
+    head, before, began = cluster.status()["head"], (cpu_s(following), cpu_s(gate)), time.monotonic()
+    posted = asyncio.run(move(plane, size, turn))
+    took_s = time.monotonic() - began
+    shares = [(cpu_s(one) - was) / took_s for one, was in zip((following, gate), before, strict=True)]
     time.sleep(5)
     seen = {}
     for change in (found := changes(cluster, head)):
-        for service in change["patch"].get("services", ()):
-            for alias in service["aliases"].keys() & posted.keys():
-                seen.setdefault(alias, change["time"] - posted[alias])
+        for new in posted.keys() & set(re.findall(r"team-[-/\w]+", json.dumps(change["patch"]))):
+            seen.setdefault(new, change["time"] - posted[new])
     delays = statistics.quantiles(seen.values(), n=100)
-    print(f"{len(seen):,} of {len(posted):,} moves logged, in {len(found)} patches, at {share:.0%} of a core")
+    print(f"{len(seen):,} of {len(posted):,} moves logged, in {len(found)} patches")
+    print(f"a patch has {statistics.mean(len(json.dumps(one['patch'])) for one in found):,.0f} bytes of JSON")
+    print("meanwhile the follower takes {:.0%} of a core, and a gate {:.0%}".format(*shares))
     print(f"from a pod's POST to the log: median {delays[49]:.2f} s, p99 {delays[98]:.2f} s")
     print(
         "memory: follower {} MB, standby {} MB".format(
@@ -156,23 +167,32 @@ def measure(plane, cluster, nodes, services):
     )
 
     until_logged(
-        "a change while the follower is killed", lambda: (cluster.kill(name), plane.create_node("late"))
+        "a change while the follower is killed",
+        lambda: (cluster.kill(name), plane.create_node(f"late-{turn}")),
     )
 
 
-def main(nodes=5000, services=1000):
-    with tempfile.TemporaryDirectory() as name:
-        folder = Path(name)
-        (folder / "kubernetes").mkdir()
-        with control_plane(folder / "kubernetes", with_controllers=False) as plane:
-            asyncio.run(fill(plane, nodes, services))
-            print(
-                f"{nodes:,} nodes and {services * REPLICAS:,} pods; load {psutil.getloadavg()[0]:.0f}",
-                flush=True,
-            )
-            with running_cluster(folder, inventory={"hosts": [], "tenants": [], "services": []}) as cluster:
-                measure(plane, cluster, nodes, services)
+def main():
+    parser = argparse.ArgumentParser()
+    parser.add_argument("--nodes", type=int, default=5000)
+    parser.add_argument("--services", type=int, default=1000)
+    parser.add_argument("--replicas", type=int, default=100)
+    parser.add_argument("--beside", type=Path, help="another build's `galewatch`, to time first")
+    size = parser.parse_args()
+    with tempfile.TemporaryDirectory() as name, control_plane(Path(name), with_controllers=False) as plane:
+        asyncio.run(fill(plane, size))
+        for turn, program in enumerate([size.beside, None] if size.beside else [None]):
+            load = psutil.getloadavg()[0]
+            print(f"\n{program or 'This build'}: {size.services * size.replicas:,} pods; load {load:.0f}")
+            cluster = Cluster(Path(name) / f"turn-{turn}/cluster", program)
+            try:
+                asyncio.run(cluster.init({"hosts": [], "tenants": [], "services": []}, None))
+                asyncio.run(cluster.start_all())
+                measure(plane, cluster, size, turn)
+            finally:
+                for machine in cluster.running:
+                    cluster.kill(machine)
 
 
 if __name__ == "__main__":
-    main(*map(int, sys.argv[1:]))
+    main()
