@@ -158,7 +158,8 @@ class Follower:
         # Notices go first. Once the inventory has the version, no later follower would send one.
         await self._announce(logged, deploys)
         text = msgspec.json.encode(patch)
-        packed = await asyncio.to_thread(lambda: records.pack_patch(parse_patch(text)))
+        # It is never split: between its parts, the rules would judge a fleet that does not exist.
+        packed = await asyncio.to_thread(lambda: records.pack_patch(parse_patch(text, of_any_size=True)))
         if len(text) > SMALL_PATCH_BYTES:
             world = await asyncio.to_thread(World.unpack, await self._packed_world())
             await asyncio.to_thread(try_out, records.Configure(0, "", patch=packed), world)
