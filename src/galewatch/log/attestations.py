@@ -77,7 +77,7 @@ class MarkWithRows(Mark, frozen=True, tag="mark"):
     """A mark as the gates write it. The ledger reads only the fields above."""
 
     rows: bytes = b""
-    """What the steps in `digests` changed: see `gate/lasting.py`."""
+    """What the steps in `digests` changed, unless an earlier mark has that: see `gate/lasting.py`."""
 
 
 class Failure(_Statement, frozen=True):

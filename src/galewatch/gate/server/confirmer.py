@@ -101,12 +101,14 @@ class Confirmer:
         if not wanted or attested.is_fenced:
             return None
         digests, through, rows, size = self._digests[:1], self._index, {}, 0
+        standing_marks = attested.marks.values()  # The rows that they cover are in the log already.
         for index, digest in self._digests[1:]:
             if len(digests) == DIGESTS_PER_MARK_MAX or size > ROWS_PER_MARK_BYTES_MAX:
                 through = index - 1
                 break
             digests.append((index, digest))
-            rows[index], size = self._rows[index], size + len(self._rows[index])
+            if index > attested.confirmed and not any(m.digest_at(index) == digest for m in standing_marks):
+                rows[index], size = self._rows[index], size + len(self._rows[index])
         standing, needed = attested.marks.get(self.member), min(wanted, through)
         if (
             standing
