@@ -13,8 +13,8 @@ WARM_UP_S, ROUNDS = 900, 4
 
 def falsify_a_fact(replica: Replica) -> None:
     beliefs = replica.stances.beliefs
-    series, fact = next(iter(beliefs.seen.facts.items()))
-    beliefs.seen.facts[series] = Fact((replace(fact.statements[-1], value=7.0),))
+    series, (fact,) = next(iter(beliefs.seen.facts.items()))
+    beliefs.seen.facts[series] = (Fact((replace(fact.statements[-1], value=7.0),)),)
     beliefs.revised.add(series)
 
 

@@ -4,7 +4,6 @@ import resource
 import time
 
 import numpy as np
-
 from galewatch.native.skim import Skim, new_table
 
 SERIES, COUNT = 2_600_000, 200_000

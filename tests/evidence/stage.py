@@ -1,6 +1,7 @@
 """A fold with nothing around it. Events reach it as they do in a cluster: indexed, framed and read back."""
 
 import msgspec
+import numpy as np
 
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import pack_frame
@@ -98,6 +99,16 @@ class Stage:
     def state(self, host="h0", condition="host_faulty"):
         return self.reading(host, condition).state
 
+    def rows(self, condition="host_faulty"):
+        """How many its table has in use."""
+        table = self.seen.tables.by_condition[condition]
+        return table.count_rows(np.arange(len(table.first)))
+
+    def expire(self, after_s=0.0):
+        self.time += after_s
+        self.head += 1
+        self.seen.expire(self.time, self.head)
+
     def release(self, *rollbacks, service="cart"):
         return current_release(self.seen.notices(service), rollbacks, 900)
 
@@ -107,7 +118,7 @@ class Stage:
         if policy:
             self.seen.follow_policy(self.world.with_policy(policy), self.head)
         if inventory:
-            touched = self.world.apply(Patch.between(self.world.topology.inventory(), inventory))
+            touched = self.world.apply(Patch.between(self.world.topology.inventory(), inventory), self.time)
             self.seen.follow(touched, self.head, self.time)
         if not lagging:
             self._read_catalog()

@@ -7,8 +7,8 @@ import pytest
 
 from galewatch.errors import Malformed
 from galewatch.evidence.event import Event
-from galewatch.evidence.observations import Observations
 from galewatch.evidence.samples import Samples
+from galewatch.native.fold import Fold
 from tests.evidence.stage import START, Stage, edited, fleet
 
 
@@ -17,7 +17,7 @@ def test_a_reading_names_the_run_in_progress_and_then_the_run_that_fired():
     _, first, _ = stage.hardware(0, 50, 50, gap_s=2)
     reading = stage.reading()
     assert (reading.state, reading.toward, reading.run, reading.run_began) == ("clear", "firing", 2, first)
-    assert reading.interval_s == stage.seen.interval_s(stage.series()) == 2
+    assert reading.interval_s == 2
     third, *_ = stage.hardware(50, 5, 5, 5, 5, 5)
     reading = stage.reading()
     assert (reading.state, reading.began, reading.since, reading.toward) == ("firing", first, third, None)
@@ -82,39 +82,32 @@ def test_samples_with_no_value_keep_nothing_firing():
 def test_after_silence_a_series_is_unknown_until_a_whole_run():
     stage = Stage()
     stage.hardware(50, 50)
-    assert stage.seen.silent_at(stage.series()) == stage.time + 120
+    assert stage.seen.next_silence(stage.series(), stage.time) == stage.time + 120
     (woke,) = stage.hardware(50, gap_s=121)
     assert (stage.state(), stage.seen.changed_at(stage.series())) == ("unknown", woke)
     stage.hardware(50, 50)
     assert stage.state() == "firing"
 
 
-def test_a_healthy_series_that_comes_back_from_silence_leaves_nothing_behind():
+def test_silence_and_its_end_are_told_once_each_and_a_silent_row_is_dropped():
     stage = Stage()
     stage.hardware(0)
-    (woke,) = stage.hardware(0, gap_s=121)
-    _, cleared, _ = stage.hardware(0, 0, 0)
-    assert {position for _, position in stage.notes.moves} == {woke, cleared}
-    assert (stage.state(), stage.reading().since, stage.seen.tracks.by_series) == ("clear", cleared, {})
-
-
-def test_a_series_that_cleared_long_ago_leaves_nothing_behind():
-    stage = Stage()
-    cleared = stage.hardware(*[50] * 3, *[0] * 3)[-1]
-    for kept in [True] * 8 + [None] * 2 + [False]:
-        stage.hardware(0, gap_s=100)
-        stage.hardware(50, 0, host="h1", gap_s=0)
-        assert kept in (None, stage.series() in stage.seen.tracks.by_series)
+    stage.expire(after_s=120)
+    stage.expire(after_s=0.5)
+    assert (stage.notes.moves, stage.rows()) == ([(stage.series(), stage.head)], 0)
+    assert (stage.state(), stage.seen.newest(stage.series())) == ("unknown", START + 1)
+    stage.expire(after_s=500)
+    woke, _, cleared, _ = stage.hardware(0, 0, 0, 0)
+    assert [position for _, position in stage.notes.moves[1:]] == [woke, cleared]
     assert (stage.state(), stage.reading().since) == ("clear", cleared)
-    stage.hardware(50, 50, 50)
-    assert stage.state() == "firing"
 
 
-def test_a_change_of_state_takes_no_more_steps_in_python_than_its_run(monkeypatch):
-    stage, steps, attend = Stage(), [], Observations._attend
-    monkeypatch.setattr(Observations, "_attend", lambda *given: (steps.append(1), attend(*given))[1])
-    stage.hardware(*[0] * 9, *[50] * 9, *[0] * 9)
-    assert (len(steps), stage.state()) == (6, "clear")
+def test_only_changes_of_state_reach_python(monkeypatch):
+    stage, stops, go = Stage(), [], Fold.go
+    monkeypatch.setattr(Fold, "go", lambda fold: stops.append(why := go(fold)) or why)
+    noise = [0, 50, 50, 5, 50, None, 0, 50, 50, 0] * 9
+    stage.hardware(*noise, *[50] * 9, *[0, 0, 50, 5] * 9, *[0] * 3, *noise)
+    assert (sum(map(bool, stops)), stage.state()) == (2, "clear")
 
 
 def test_backfill_neither_fires_nor_clears():
@@ -148,17 +141,6 @@ def test_a_long_healthy_run_is_dated_only_if_it_was_whole():
     stage.restart()
     stage.hardware(0, 0, 0)
     assert stage.seen.run_dated(stage.series(), "host_faulty") == stage.time - 5
-
-
-@pytest.mark.parametrize("values", [[0], [0, 5, None], [50], [5]])
-def test_steady_samples_never_reach_python(values, monkeypatch):
-    stage = Stage()
-    stage.hardware(50, 50, 50, *([0] * 3 if 0 in values else []), *values * 8)
-    monkeypatch.delattr(Observations, "_attend")
-    stage.hardware(*values * 20)
-    stage.hardware(0, 0, 0, host="h1")
-    stage.send("undeclared", 1, host="h0")
-    assert stage.seen.newest(stage.series(host="h1")) == stage.time - 1
 
 
 def test_silence_is_counted_by_signal_and_only_in_the_inventory():

@@ -2,8 +2,9 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from galewatch.evidence import early, observations
+from galewatch.evidence import early
 from galewatch.evidence.variants import Origin, variant
 from galewatch.policy import slots
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
@@ -45,7 +46,7 @@ def test_a_removed_condition_leaves_nothing_behind():
     stage = Stage()
     stage.send("latency_ms", *[900] * 9, service="cart", host="h0")
     stage.edit(edited(("  service_slow:", "  # service_slow:")))
-    assert (stage.seen.tracks.by_series, stage.seen.tracks.firing) == ({}, set())
+    assert (stage.seen.notable(), stage.seen.firing([stage.series("latency_ms")])) == ([], [])
 
 
 def test_what_was_failing_before_a_deploy_outlasts_a_new_name_and_threshold():
@@ -135,7 +136,7 @@ def test_an_instance_that_leaves_while_firing_fails_in_its_successors_place_for_
     before = stage.reading("h0", "service_errors")
     stage.edit(inventory=fleet(on=["h1", "h2", "h3"]))
     stage.restart()
-    assert stage.reading("h3", "service_errors") == before
+    assert replace(stage.reading("h3", "service_errors"), heard=before.heard, born=before.born) == before
     assert stage.seen.silent_hosts(stage.time + 200) == {"h1", "h2"}
     stage.errors(*values[:2], hosts=["h3"])
     assert stage.state("h3", "service_errors") == "firing"
@@ -152,7 +153,7 @@ def test_a_failure_is_passed_on_again_and_never_to_an_established_instance():
     stage.errors(0.5, 0.5, 0.5, hosts=["h0"])
     for hosts, firing in (["h3"], ["h3"]), (["h4"], ["h4"]), ([], []):
         stage.edit(inventory=fleet(hosts=5, on=["h1", "h2", *hosts]))
-        assert stage.seen.tracks.firing == {stage.series("error_rate", host) for host in firing}
+        assert stage.seen.notable() == [stage.series("error_rate", host) for host in firing]
 
 
 def test_a_subject_that_is_removed_and_added_again_is_new():
@@ -192,7 +193,7 @@ def test_subjects_that_never_join_take_bounded_room(monkeypatch):
         stage.send("burn_in", *range(9), host=f"nowhere-{number}")
     stage.send("burn_in", 1, host="x" * 2000)
     assert [len(one.events) for one in stage.seen.save().awaited] == [early.EACH_MAX] * 5
-    assert len(stage.saved()) < 2000
+    assert len(stage.saved()) < len(Stage().saved()) + 2000
 
 
 def test_events_that_a_lagging_gateway_could_not_number_count_from_the_change_on():
@@ -204,10 +205,11 @@ def test_events_that_a_lagging_gateway_could_not_number_count_from_the_change_on
     assert stage.state("h4") == "firing"
 
 
-def test_a_series_that_joins_is_announced_if_a_premise_wants_it_clear():
-    stage = Stage()
+@pytest.mark.parametrize("is_undo", [False, True])
+def test_a_series_that_joins_is_announced_if_an_action_other_than_an_undo_wants_it_clear(is_undo):
+    stage = Stage(None if is_undo else edited(("    undoes: drain_host\n", "")))
     stage.edit(inventory=fleet(hosts=5, on=["h0", "h4"]))
-    assert stage.notes.moves == [(stage.series(host="h4"), stage.head)]
+    assert stage.notes.moves == [(stage.series(host="h4"), stage.head)] * (not is_undo)
 
 
 def replace_every_instance(stage, turn, lagging=False):
@@ -231,12 +233,11 @@ def test_a_slot_that_has_been_reused_gets_none_of_its_old_subjects_events(monkey
     assert stage.world.present[numbers].any()
     for host in old:
         stage.hardware(50, 50, 50, host=host, gap_s=0.01)
-    assert not stage.seen.tracks.by_series
+    assert not stage.seen.notable()
 
 
 def test_nothing_grows_while_every_instance_is_replaced(monkeypatch):
     monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 30))
-    monkeypatch.setattr(observations, "ABANDONED_ROWS_MIN", 50)
     stage, sizes = Stage(), []
     for turn in range(20):
         for host in replace_every_instance(stage, turn):
@@ -245,6 +246,6 @@ def test_nothing_grows_while_every_instance_is_replaced(monkeypatch):
                 stage.errors(
                     0.5, 0.5, 0.5, hosts=[host], gap_s=0.01, variant=variant(Origin.PLAIN, {"pod": pod})
                 )
-        sizes.append((len(stage.saved()), stage.seen.tracks.table.size))
+        sizes.append((len(stage.saved()), stage.seen.tables.by_condition["service_errors"].native.used))
     early_on, later = (np.max(some, axis=0) for some in (sizes[:6], sizes[6:]))
     assert (later <= 1.1 * early_on).all(), sizes

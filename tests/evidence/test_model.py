@@ -5,7 +5,6 @@ import random
 from collections import Counter
 
 import pytest
-from msgspec.structs import replace
 
 from galewatch.evidence.event import Event
 from galewatch.evidence.observations import Observations
@@ -21,7 +20,7 @@ class Model:
 
     def __init__(self, length):
         self.length, self.samples, self.deploys, self.start, self.heard = length, [], [], "clear", None
-        self.woke_at = 0
+        self.woke_ts = -math.inf
 
     def sample(self, sent, value, time, position, met):
         ts, last_few = min(sent, time), self.samples[-4:]
@@ -35,13 +34,11 @@ class Model:
         elif value is not None or not (self.heard is None or self.is_silent(time)):
             if self.is_silent(time):
                 met["woke"] += 1
-                self.samples, self.start, self.woke_at = [], "unknown", position
+                self.samples, self.start, self.woke_ts = [], "unknown", ts
             met["late"] += bool(last_few) and ts < last_few[-1][0]
             self.samples = sorted([*self.samples, (ts, position, sent, value)], key=lambda one: one[:2])
+            self.woke_ts = min(self.woke_ts, ts)
             self.heard = self.heard if value is None else max(ts, self.heard or ts)
-            healthy = all(one[3] is not None and one[3] < 0.02 for one in self.samples)
-            if healthy and len(self.samples) <= 4 and self.read(time)[0] == "clear":
-                self.start = "clear"  # No late sample undoes a recovery that came straight after silence.
 
     def is_silent(self, time):
         return self.heard is not None and self.heard < time - 120
@@ -49,9 +46,13 @@ class Model:
     def read(self, time):
         """The state, the length of the run towards another, and the date of the newest whole run."""
         state, run, dated = self.start, [], -math.inf
-        for ts, position, sent, value in sorted(self.samples + self.deploys, key=lambda one: one[:2]):
+        for ts, _, sent, value in sorted(self.samples + self.deploys, key=lambda one: one[:2]):
             if sent == "deploy":
-                state, run, dated = self.start if position < self.woke_at else "clear", [], -math.inf
+                state, run, dated = (
+                    state if ts < self.woke_ts else "clear",
+                    [],
+                    -math.inf,
+                )
                 continue
             leads = None if value is None else "firing" if value > 0.05 else "clear" if value < 0.02 else None
             run = [*(run if run and run[-1][1] == leads else []), (ts, leads)] if leads else []
@@ -79,33 +80,26 @@ def test_readings_are_those_of_the_model(seed, length):
     draw, met, sent, mood = random.Random(seed), Counter(), [], dict.fromkeys(HOSTS, 0)
     stage = Stage(edited(("reset_by_deploy: true", f"reset_by_deploy: true, samples: {length}")))
     models, before = {host: Model(length) for host in HOSTS}, {}
+    deployed = 0
     for _ in range(1500):
         stage.time += draw.choices([0, 0.25, 1, 125], [20, 60, 19.5, 0.5])[0]
+        if draw.random() < 0.3:
+            stage.expire()
         held, stage.notes.moves = {h: stage.reading(h, "service_errors") for h in HOSTS}, []
         if draw.random() < 0.01:
-            position = stage.deploy(f"v{stage.head + 2}", gap_s=0)
+            ago_s = min(draw.choice([0, 0, 0.6, 2.1, 60.1]), stage.time - deployed)
+            position, deployed = stage.deploy(f"v{stage.head + 2}", gap_s=0, ago_s=ago_s), stage.time - ago_s
             for model in models.values():
-                model.deploys.append((stage.time, position, "deploy", None))
+                model.deploys.append((deployed, position, "deploy", None))
         else:
             sent.append(event := random_event(draw, stage.time, sent, mood))
             models[event.host].sample(event.ts, event.value, stage.time, stage.append([event]), met)
         for host, model in models.items():
             series, reading = stage.series("error_rate", host), stage.reading(host, "service_errors")
             state, run, dated = model.read(stage.time)
-            # The start of a healthy run after silence is filed unseen.
-            runs = (run, 0) if state == "unknown" and reading.toward is None else (run,)
-            assert reading.state == state and reading.run in runs, (stage.head, host)
-            if state == "firing":
-                # A late sample that breaks the newest run may uncover one that passed through unseen.
-                ours, unbroken = (
-                    stage.seen.run_dated(series, "service_errors"),
-                    dated == model.samples[-length][0],
-                )
-                assert ours == dated if unbroken else ours <= dated
-            elif state == "clear" and (ours := stage.seen.run_dated(series, "service_errors")) > -math.inf:
-                assert sum(ts >= ours and value == 0 for ts, _, _, value in model.samples) >= length
-            if replace(reading, began=0) != replace(held[host], began=0) and not model.is_silent(stage.time):
-                assert (series, stage.head) in stage.notes.moves
+            assert (reading.state, reading.run) == (state, run), (stage.head, host)
+            assert state == "unknown" or reading.dated == dated, (stage.head, host)
+            assert reading.state == held[host].state or (series, stage.head) in stage.notes.moves
             if reading.state != "unknown":
                 changed = reading.state != held[host].state
                 assert reading.since == (stage.head if changed else held[host].since)
@@ -151,7 +145,7 @@ def eventful(stage, seed, restart_share=0.0, edits=True):
 @pytest.mark.parametrize("seed", range(6))
 def test_restarts_change_no_byte_of_a_checkpoint(seed):
     steady, restarted = eventful(Stage(), seed), eventful(Stage(), seed, restart_share=0.1)
-    assert steady.seen.tracks.table.owners and steady.seen.facts and steady.seen.tracks.firing
+    assert steady.seen.tables.by_condition["host_faulty"].native.further and steady.seen.facts
     assert restarted.saved() == steady.saved()
     assert restarted.notes.moves == steady.notes.moves
 

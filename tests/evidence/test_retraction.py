@@ -44,7 +44,7 @@ def test_a_fact_is_what_the_log_says_without_the_retracted_events_or_else_in_dou
         else:
             value, stated = int(draw.random() < 0.75), stated + 1
             standing[stage.send("burn_in", value, host="h0")[0]] = value
-        assert len(stage.seen.facts[series].statements) <= STATEMENTS_MAX
+        assert len(stage.seen.facts[series][0].statements) <= STATEMENTS_MAX
         if stage.seen.fact_in_doubt(series):
             assert stated > STATEMENTS_MAX
         else:

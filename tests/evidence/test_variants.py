@@ -6,10 +6,10 @@ import pytest
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import Frame
 from galewatch.evidence.premises import is_blind
-from galewatch.evidence.tracks import VARIANTS_MAX
 from galewatch.evidence.variants import UNLABELLED, Origin, variant
+from galewatch.native.table import VARIANTS_MAX
 from galewatch.policy.world import Need
-from tests.evidence.stage import Stage, edited
+from tests.evidence.stage import START, Stage, edited
 
 SDA, SDB = (variant(Origin.SCRAPE, {"disk": disk}) for disk in ("sda", "sdb"))
 LEFT, RIGHT = (variant(Origin.SCRAPE, {}, replica) for replica in ("left", "right"))
@@ -54,9 +54,7 @@ def test_a_variant_that_falls_silent_while_firing_leaves_its_subject_unknown():
     scrape(stage, 3, {SDA: 0, SDB: 50})
     lost_at = stage.time + 120
     scrape(stage, 11, {SDA: 0}, gap_s=10)
-    assert (
-        stage.seen.next_silence(stage.series(), stage.time) == stage.seen.silent_at(stage.series()) == lost_at
-    )
+    assert stage.seen.next_silence(stage.series(), stage.time) == lost_at
     scrape(stage, 9, {SDA: 0}, gap_s=10)
     assert (stage.state(), stage.seen.lost_firing(stage.time)) == ("unknown", [stage.series()])
     scrape(stage, 2, {SDA: 0, SDB: 0})
@@ -76,14 +74,14 @@ def test_variants_are_bounded_and_a_failing_one_still_finds_room():
     stage = Stage()
     scrape(stage, 2, {variant(Origin.SCRAPE, {"cpu": str(n)}): 0 for n in range(3 * VARIANTS_MAX)})
     scrape(stage, 3, {SDA: 50})
-    assert (stage.state(), len(stage.seen.tracks.rows_of(stage.series()))) == ("firing", VARIANTS_MAX)
+    assert (stage.state(), stage.rows()) == ("firing", VARIANTS_MAX)
 
 
 def test_variants_that_come_and_go_reuse_their_rows():
     stage = Stage()
     for number in range(50):
         scrape(stage, 1, {variant(Origin.SCRAPE, {"pod": str(number)}): 0}, gap_s=50)
-    assert (stage.state(), len(stage.seen.tracks.rows_of(stage.series()))) == ("clear", 3)
+    assert (stage.state(), stage.rows()) == ("clear", 3)
 
 
 def test_labelled_twins_keep_their_own_runs_and_a_dead_one_is_forgotten():
@@ -180,16 +178,39 @@ def alerting():
     )
 
 
-def test_an_alert_fires_again_with_its_first_start_time():
+def notify(stage, value, ts, after_s=1):
+    stage.time += after_s
+    stage.append([Event(ts, "hw_errors", host="h0", value=value)], [FAN])
+    return stage.state()
+
+
+def test_an_alert_that_fires_again_with_its_first_start_is_unknown_until_it_is_repeated():
+    stage, began = alerting(), START - 3600
+    assert [notify(stage, 1, began), notify(stage, 0, START)] == ["firing", "clear"]
+    assert [notify(stage, 1, began, after_s) for after_s in (1, 1, 60)] == ["unknown", "unknown", "firing"]
+    assert [notify(stage, 0, stage.time), notify(stage, 1, stage.time)] == ["clear", "firing"]
+
+
+def test_a_late_copy_of_a_firing_alert_supports_nothing_and_is_reported_as_lost():
     stage = alerting()
-    firing = Event(stage.time - 3600, "hw_errors", host="h0", value=1)
-    for event, state in (
-        (firing, "firing"),
-        (Event(stage.time, "hw_errors", host="h0", value=0), "clear"),
-        (firing, "firing"),
-    ):
-        stage.append([event], [FAN])
-        assert stage.state() == state
+    states = [notify(stage, value, ts) for value, ts in ((1, START - 60), (0, START), (1, START - 60))]
+    assert (states[-1], stage.seen.lost_firing(stage.time + 121)) == ("unknown", [stage.series()])
+
+
+@pytest.mark.parametrize("began_again", [START - 60, START + 2])
+def test_a_late_copy_of_a_resolved_alert_clears_nothing(began_again):
+    stage = alerting()
+    for value, ts in (1, START - 60), (0, START), (1, began_again), (1, began_again):
+        notify(stage, value, ts, after_s=10)
+    assert [notify(stage, 0, START), notify(stage, 0, stage.time)] == ["firing", "clear"]
+
+
+@pytest.mark.parametrize("before", [[1], [1, 0]])
+def test_an_alert_with_no_value_is_unknown_at_once(before):
+    stage = alerting()
+    stage.hardware(*before, None, variant=FAN)
+    assert stage.state() == "unknown"
+    assert bool(stage.seen.lost_firing(stage.time + 121)) == (before == [1])
 
 
 @pytest.mark.parametrize(("began_s_ago", "failing"), [(30, ("service_errors",)), (5, ())])
@@ -259,7 +280,7 @@ def test_the_first_labelled_variant_takes_over_from_one_that_was_stored_without_
 def test_a_frame_of_the_first_format_has_its_sources_origin(source, origin):
     stage = Stage()
     stage.hardware(50)
-    _, version, _, columns, details, _ = msgspec.msgpack.decode(stage.entries[0].payload)
+    _, version, _, columns, details, *_ = msgspec.msgpack.decode(stage.entries[0].payload)
     old = msgspec.structs.replace(
         stage.entries[0], payload=msgspec.msgpack.encode([1, version, [source], columns, details])
     )

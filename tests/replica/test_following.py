@@ -81,8 +81,7 @@ def chatter(rig, draw, index):
 def known(seen, series):
     """What a fold has of some series, in a form that does not depend on the order of its tables."""
     saved = seen.save(series)
-    rows = dict(zip(saved.owners.cast("I"), zip(*[iter(bytes(saved.rows))] * 96, strict=True), strict=True))
-    return rows, [repr(sorted(part.items())) for part in (saved.tracks, saved.facts, saved.notices)]
+    return bytes(saved.records), [repr(sorted(part.items())) for part in (saved.facts, saved.notices)]
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -115,9 +114,7 @@ def test_local_and_remote_workers_know_what_the_gate_does(seed, monkeypatch):
         local.groups == set(world.groups)
         and local.beliefs.world.topology.inventory() == world.topology.inventory()
     )
-    assert msgspec.msgpack.encode(local.beliefs.seen.save()) == msgspec.msgpack.encode(
-        rig.gate.partition.seen.save()
-    )
+    assert known(local.beliefs.seen, None) == known(rig.gate.partition.seen, None)
     its = world.series_read_by([group for group in world.groups if group not in others])
     assert known(remote.beliefs.seen, its) == known(rig.gate.partition.seen, its)
     assert known(remote.beliefs.seen, ~its) != known(rig.gate.partition.seen, ~its)

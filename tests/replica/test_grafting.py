@@ -102,7 +102,7 @@ def test_four_that_forgot_do_not_outvote_one_that_remembers():
 def test_a_fact_with_false_or_missing_evidence_is_rejected(forged):
     log = eventful()
     delta, receiver = Delta.of(log.replica().beliefs, log.series("burn_in", host="h0")), log.amnesiac()
-    delta = replace(delta, fact=Fact((replace(delta.fact.statements[-1], **forged),)))
+    delta = replace(delta, facts=(Fact((replace(delta.statements[-1], **forged),)),))
     assert graft(receiver.beliefs, delta, log.excerpt(receiver, delta), log.head) is Outcome.REJECTED
     assert not receiver.beliefs.seen.facts
 
@@ -138,7 +138,7 @@ def test_a_belief_that_changed_by_itself_is_found_and_replaced():
     whole, damaged = log.replica(), log.replica(1)
     assert distance(damaged, whole) == 0
     facts, series = damaged.beliefs.seen.facts, log.series("burn_in", host="h0")
-    facts[series] = Fact((replace(facts[series].statements[-1], value=0.0),))
+    facts[series] = (Fact((replace(facts[series][0].statements[-1], value=0.0),)),)
     facts[log.series("burn_in", host="h7")] = facts[series]
     assert log.round(damaged, whole).outcomes == {Outcome.GRAFTED: 1, Outcome.DROPPED: 1}
     assert (held(damaged, "fact"), held(damaged, "fact", target="h7")) == ([1], [])

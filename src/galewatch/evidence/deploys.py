@@ -1,16 +1,21 @@
 """What a deploy's notice does: it resets conditions, and records what was failing just before it."""
 
 import math
+import weakref
 from collections.abc import Callable, Iterator, Sequence
+from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from galewatch.evidence.conditions import FIRING, Moment
+from galewatch.evidence.conditions import FIRING
 from galewatch.evidence.releases import Notice, Proof, bounded, resets, with_notice
-from galewatch.evidence.tracks import Change, Tracks
-from galewatch.evidence.variants import Origin, origin_of
 from galewatch.policy.schema import Policy, share_of
+from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
+
+if TYPE_CHECKING:
+    from galewatch.evidence.observations import Observations
+    from galewatch.evidence.retraction import Retraction
 
 
 def rollback_symptoms(policy: Policy) -> dict[str, float]:
@@ -35,27 +40,24 @@ class Histories:
         history = self.by_series.get(found[0]) if found else None
         return history or (Notice(bounded(self.world.topology.version_of(service)), -math.inf, 0),)
 
-    def resets(self, series: int) -> Sequence[Moment]:
-        """Of the service that a series is about."""
-        return resets(self.by_series.get(self.world.deploy_series_of(series), ())) if self.by_series else ()
-
 
 class Deploys:
-    def __init__(self, histories: Histories, tracks: Tracks) -> None:
-        self._histories, self._tracks, self._world = histories, tracks, histories.world
+    def __init__(self, seen: "Observations") -> None:
+        self._seen, self._histories, self._world = weakref.proxy(seen), seen.histories, seen.world
         self._shares = rollback_symptoms(self._world.policy)
         conditions = self._world.policy.conditions
-        self._symptoms = {conditions[name].signal for name in self._shares}
-        self._reset_signals = list(
-            dict.fromkeys(one.signal for one in conditions.values() if one.reset_by_deploy)
+        self._signals = list(
+            dict.fromkeys(
+                one.signal for name, one in conditions.items() if one.reset_by_deploy or name in self._shares
+            )
         )
 
-    def notice(self, series: int, new: Notice, position: int) -> dict[int, Change]:
-        """Takes a notice when the log is at `position`, and returns what it did to each series."""
+    def notice(self, series: int, new: Notice, position: int) -> None:
+        """Takes a notice when the log is at `position`."""
         service = self._world.subject_name(series, "service")
         old = self._histories.of(service)
         if (history := with_notice(old, new)) == old:
-            return {}
+            return
         proofs = [
             proof
             for name in self._shares
@@ -65,40 +67,70 @@ class Deploys:
         self._histories.by_series[series] = tuple(
             self._judged(service, notice, proofs) if notice is new else notice for notice in history
         )
-        moved, tracks = {series: Change.STATE}, self._tracks
-        for signal in self._reset_signals if resets(history) != resets(old) else ():
-            for one in self._world.series_about(signal, "service", service):
-                rows = tracks.rows_of(one) if one in tracks.by_series else []
-                changes = [
-                    tracks.work_out(one, row, tracks.caught_up(one, row), position, {}) for row in rows
-                ]
-                moved[one] = max(changes, default=Change.NONE)
-        return moved
+        for moment in sorted(set(resets(history)) - set(resets(old))):
+            for signal in self._signals:
+                self._seen.reset(self._world.series_about(signal, "service", service), moment, position)
+        self._seen.note(series, position)
 
-    def late_sample(self, series: int, row: int, ts: float, sent_ts: float) -> int | None:
-        """A sample may be dated before notices that came first. Returns the deploy series if it changed."""
-        if not self._histories.by_series or self._world.signal_of(series) not in self._symptoms:
-            return None
-        deploys = self._world.deploy_series_of(series)
-        history = self._histories.by_series.get(deploys)
-        if history is None or history[-1].ts <= sent_ts:
-            return None
-        # An alert counts from its arrival, but it was sent with the time at which it began.
-        is_alert = origin_of(self._tracks.table.variant(row)) == Origin.ALERT
-        cells = self._tracks.track(series, row).cells if is_alert else {}
-        begun = [
-            Proof(name, series, cell.now.proof, sent_ts)
-            for name, cell in cells.items()
-            if name in self._shares and cell.now.state is FIRING
-        ]
+    def late_sample(self, series: int, position: int) -> None:
+        """A sample that is dated before a notice has changed what was firing then."""
+        signal, deploys = self._world.signal_of(series), self._world.deploy_series_of(series)
+        names = [name for name in self._shares if self._world.policy.conditions[name].signal == signal]
+        recent = resets(self._histories.by_series.get(deploys, ()))[-2:]
 
         def proofs(notice: Notice) -> Sequence[Proof]:
-            if notice.ts <= (sent_ts if begun else ts):
+            if (notice.ts, notice.position) not in recent:
                 return notice.proofs
-            its = begun or [proof for name in self._shares for proof in self._proofs(series, name, notice)]
+            its = [proof for name in names for proof in self._proofs(series, name, notice)]
             return [proof for proof in notice.proofs if proof.series != series] + its
 
-        return deploys if self.revise(deploys, proofs) else None
+        if recent and self.revise(deploys, proofs):
+            self._seen.note(deploys, position)
+
+    def retract(self, retraction: "Retraction", position: int) -> None:
+        taken = set(retraction.series)
+
+        def left(notice: Notice) -> list[Proof]:
+            return [
+                p
+                for p in notice.proofs
+                if p.series not in taken or not retraction.undermines(p.positions, p.dated)
+            ]
+
+        for series in sorted(
+            set(map(self._world.deploy_series_of, taken)) & self._histories.by_series.keys()
+        ):
+            if self.revise(series, left):
+                self._seen.note(series, position)
+
+    def follow(self, touched: Touched, position: int, time: float) -> None:
+        world, seen = self._world, self._seen
+        for move in touched.moves:
+            for signal in (
+                name for name in seen.tables.by_signal if world.policy.signals[name].of == "instance"
+            ):
+                left, joined = (world.series[signal][slots].tolist() for slots in (move.left, move.joined))
+                for pair in zip(seen.firing(left), joined, strict=False):
+                    seen.inherit(*pair, position, time)
+        for service, was in touched.old_versions.items():  # A deploy with no date.
+            for series in world.series_about(world.deploy_signal or "", "service", service):
+                history = self._histories.by_series.get(series) or (Notice(bounded(was), -math.inf, 0),)
+                if (version := bounded(world.topology.version_of(service))) != history[-1].version:
+                    self._histories.by_series[series] = history
+                    self.notice(series, Notice(version, time, position), position)
+
+    def carry(self, old: Histories) -> None:
+        """Takes over the notices of the world before an edit of the policy."""
+        before, world = old.world, self._world
+        if world.deploy_signal == before.deploy_signal and self._shares == rollback_symptoms(before.policy):
+            self._histories.by_series = old.by_series
+        elif world.deploy_signal is not None:
+            for series, history in old.by_series.items():
+                service = before.subject_name(series, "service")
+                (now,) = world.series_about(world.deploy_signal, "service", service)
+                self._histories.by_series[now] = tuple(
+                    _renamed(n, before.policy, world.policy) for n in history
+                )
 
     def revise(self, series: int, proofs: Callable[[Notice], Sequence[Proof]]) -> bool:
         """Gives a service's notices other proofs. True if that changes what was failing before any."""
@@ -125,15 +157,23 @@ class Deploys:
 
     def _proofs(self, series: int, name: str, notice: Notice) -> Iterator[Proof]:
         """One, if the series was firing on its samples from before the notice."""
-        tracks, moment = self._tracks, (notice.ts, notice.position)
-        for row in tracks.rows_of(series) if series in tracks.by_series else ():
-            track = tracks.caught_up(series, row)
-            if name not in track.cells or tracks.silent_at(row) < notice.ts:
-                continue
-            rules = tracks.rules(series, row, self._world.policy.conditions[name])
-            before = [sample for sample in tracks.buffer(row, track) if sample[:2] < moment]
-            then = track.cells[name].base.after(before, rules, notice.position)
-            then.take_deploys(rules.resets, moment)
-            if then.fired[0] <= notice.ts < then.fired[1]:
-                yield Proof(name, series, then.proof, min(then.dated, notice.ts))
+        for pod in self._seen.fired_before(series, name, (notice.ts, notice.position)):
+            if pod.state is FIRING and pod.counts:
+                yield Proof(name, series, pod.proof, pod.dated)
                 return
+
+
+def _renamed(notice: Notice, old: Policy, new: Policy) -> Notice:
+    """A version that was failing is no better because rollbacks now rest on another condition."""
+    if not (notice.failing or notice.proofs):
+        return notice
+    before, now = rollback_symptoms(old), rollback_symptoms(new)
+
+    def names(was: str) -> list[str]:
+        return [was] if was in now else [name for name in now if name not in before]
+
+    failing = tuple(dict.fromkeys(name for was in notice.failing for name in names(was)))
+    proofs = tuple(
+        replace(proof, condition=name) for proof in notice.proofs for name in names(proof.condition)
+    )
+    return replace(notice, failing=failing, proofs=proofs)

@@ -2,11 +2,15 @@
 
 import msgspec
 
+from galewatch.evidence.variants import UNLABELLED, Origin, origin_of
 from galewatch.policy.catalog import Key
 
 EARLY_S_MAX = 900.0
 SUBJECTS_MAX = 20_000
 EACH_MAX = 4
+"""Of one variant."""
+EVENTS_MAX = 32
+"""Of one subject."""
 NAME_CHARACTERS_MAX = 1024
 
 
@@ -18,10 +22,16 @@ class Early(msgspec.Struct, frozen=True, array_like=True, gc=False):
     sent_ts: float
     value: float
     version: str | None
+    variant: int = UNLABELLED
 
     @property
     def ts(self) -> float:
         return min(self.sent_ts, self.time)
+
+    @property
+    def stated_ts(self) -> float:
+        """Of a fact. A notification says how its alert stands now, whenever that began."""
+        return self.time if origin_of(self.variant) == Origin.ALERT else self.ts
 
 
 class Awaited(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -39,8 +49,12 @@ class WaitingRoom:
         if any(len(name or "") > NAME_CHARACTERS_MAX for name in key):
             return
         earlier = old.events if (old := self.awaited.pop(key, None)) else ()
-        events = sorted({one.position: one for one in (*earlier, event)}.values(), key=lambda one: one.ts)
-        self.awaited[key] = Awaited(key, tuple(events[-EACH_MAX:]))
+        events = sorted(
+            {one.position: one for one in (*earlier, event)}.values(), key=lambda one: one.stated_ts
+        )
+        if len(its := [one for one in events if one.variant == event.variant]) > EACH_MAX:
+            events.remove(its[0])
+        self.awaited[key] = Awaited(key, tuple(events[-EVENTS_MAX:]))
         while True:
             oldest = next(iter(self.awaited.values()))
             if len(self.awaited) <= SUBJECTS_MAX and _fresh(oldest, event.time):

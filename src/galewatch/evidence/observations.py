@@ -7,24 +7,26 @@ Invariants:
 """
 
 import math
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Protocol, TypeVar
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence import edits, readings
-from galewatch.evidence.conditions import State
+from galewatch.evidence import edits, facts, silence
+from galewatch.evidence.conditions import Moment, Reading, State, reading_of
 from galewatch.evidence.deploys import Deploys, Histories
 from galewatch.evidence.early import Awaited, Early, WaitingRoom
-from galewatch.evidence.facts import NEVER_STATED, Fact, Statement
-from galewatch.evidence.readings import Reading
+from galewatch.evidence.facts import Facts, Statement
 from galewatch.evidence.releases import Notice
 from galewatch.evidence.samples import Resolver, Samples
-from galewatch.evidence.tracks import Change, Track, Tracks
-from galewatch.native.skim import ROW, Skim, Stop
-from galewatch.policy.catalog import STRAY, Key
+from galewatch.evidence.tables import StoredTable, Tables
+from galewatch.evidence.variants import EARLY, UNLABELLED
+from galewatch.native.fold import CHANGED, REVISED, STATEMENT, Fold
+from galewatch.native.layouts import CLEAR
+from galewatch.native.library import Floats, Integers
+from galewatch.policy.catalog import STRAY, Key, needed_names
 from galewatch.policy.schema import Subject
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
@@ -33,153 +35,208 @@ __all__ = ["OBSERVED_BULK", "Observations", "Observed", "Reading", "State", "Wat
 
 T = TypeVar("T")
 
-ABANDONED_ROWS_MIN = 4096
-"""The table is made anew once so many rows of variants, and half of all, are of subjects that have left."""
-SWEEP_EVERY_S = 120.0
 _BEYOND_ALL = 2**63 - 1
 
 
 class Observed(msgspec.Struct, frozen=True):
     """What a checkpoint keeps of some series."""
 
-    owners: memoryview
-    """The series of each row."""
-    rows: memoryview
-    runs: memoryview
-    tracks: dict[int, tuple[Track, ...]]
-    facts: dict[int, Fact]
+    tables: list[StoredTable]
+    records: memoryview
+    """The tables' own bytes."""
+    facts: dict[int, Facts]
     notices: dict[int, tuple[Notice, ...]]
     awaited: list[Awaited]
-    marks: memoryview
-    """Each series that has changed, where it last did, and where it recovered."""
-    swept: float
-    """The log time at which old tracks were last dropped."""
+    changes: memoryview
+    """Pairs of a series that has changed, and the position where it last did."""
+    time: float
 
 
-OBSERVED_BULK = "owners", "rows", "runs", "tracks", "facts", "notices", "awaited", "marks"
+OBSERVED_BULK = "records", "facts", "notices", "awaited", "changes"
 """The fields that a capture may encode later."""
 
 
 class Watcher(Protocol):
     def moved(self, series: int, position: int) -> None:
-        """Called after a reading, a run, a fact or a service's notices changed. Unless only a run did,
-        `changed_at` is now `position`. Silence alone calls nothing, and the end of it does."""
+        """Called at the position where a reading, a fact or a service's notices may have changed. A run that
+        merely begins or breaks is no change."""
 
 
 class Observations:
-    def __init__(self, world: World, watcher: Watcher) -> None:
+    def __init__(self, world: World, watcher: Watcher, gives_hints: bool = False) -> None:
         self._watcher = watcher
-        self.facts: dict[int, Fact] = {}
+        self.facts: dict[int, Facts] = {}
         self._waiting = WaitingRoom()
-        self._swept = 0.0
-        self._make_tables(world)
+        self.time = 0.0
+        """The log time of the last `expire`, at which series are read unless another is given."""
+        self._changed = np.zeros(0, np.int64)
+        self._take(Tables(world, gives_hints))
 
-    def _make_tables(self, world: World) -> None:
-        self.world, self.histories = world, Histories(world)
-        self.tracks = Tracks(world, self.histories.resets)
-        self.deploys = Deploys(self.histories, self.tracks)
-        premises = [premise for action in world.policy.actions.values() for premise in action.when]
+    def _take(self, tables: Tables) -> None:
+        world, actions = tables.world, tables.world.policy.actions.values()
+        self.world, self.tables, self.histories = world, tables, Histories(world)
+        self.deploys = Deploys(self)
         self._wanted_clear = {
-            world.policy.conditions[p.condition].signal for p in premises if p.state == "clear"
+            world.policy.conditions[premise.condition].signal
+            for action in actions
+            for premise in action.when
+            if premise.state == "clear" and action.undoes is None
         }
-        self._changed = np.zeros(world.catalog.size, np.int64)
+        self._holding: dict[str | None, set[float]] = {}
+        """The values of each fact that hold an action back."""
+        for caution in (caution for action in actions for caution in action.unless):
+            self._holding.setdefault(caution.fact, set()).add(caution.equals)
+        self._follow_growth()
+
+    def _follow_growth(self) -> None:
+        if more := self.world.catalog.size - len(self._changed):
+            self._changed = np.pad(self._changed, (0, more))
 
     # Conditions
 
-    def reading(self, series: int, condition: str, time: float) -> Reading:
-        return readings.reading(self.tracks, series, condition, time)
+    def reading(self, series: int, condition: str, time: float | None = None) -> Reading:
+        """All of a series' pods that count, taken together."""
+        table, slot = self.tables.by_condition[condition], self.tables.slots.item(series)
+        return reading_of(table.read(slot, self.time if time is None else time))
 
-    def last_reading(self, series: int, condition: str) -> Reading:
-        """As it stood when the series last reported."""
-        newest = self.newest(series)
-        return self.reading(series, condition, 0.0 if math.isnan(newest) else newest)
+    def pods(self, series: int, condition: str, time: float | None = None) -> list[Reading]:
+        """One or more. Those whose `counts` is true are the series' instances, and at least one is."""
+        table, slot = self.tables.by_condition[condition], self.tables.slots.item(series)
+        return list(map(reading_of, table.read_pods(slot, self.time if time is None else time)))
+
+    def fired_before(self, series: int, condition: str, deploy: Moment) -> list[Reading]:
+        """Its pods as they stood at a deploy. Each is firing or else clear, unless it was silent."""
+        table, slot = self.tables.by_condition[condition], self.tables.slots.item(series)
+        return list(map(reading_of, table.read_pods(slot, *deploy)))
 
     def run_dated(self, series: int, condition: str) -> float:
-        """The `ts` of the oldest sample of the newest whole run that agrees with the state.
+        """`Reading.dated`, as it stood when the series last reported."""
+        newest = self.newest(series)
+        return self.reading(series, condition, 0.0 if math.isnan(newest) else newest).dated
 
-        Quiet samples advance it. It is minus infinity if there is no such run, and infinity for a series that
-        is clear because its alerts have resolved.
-        """
-        return readings.run_dated(self.tracks, series, condition)
+    def run_dates(self, series: Integers, pods: Integers, condition: str) -> Floats:
+        """`Reading.dated` of many pods at once."""
+        pods = np.ascontiguousarray(pods, np.int64)
+        return self.tables.by_condition[condition].dates(self.tables.slots_of(series), pods, self.time)
+
+    def _any_reading(self, series: int, time: float) -> Reading:
+        table = self.tables.any_of(self.world.signal_of(series) or "")
+        return reading_of(table.read(self.tables.slots.item(series), time))
+
+    def newest(self, series: int) -> float:
+        """The greatest `ts` that came with a value, or NaN if the series has never reported."""
+        heard = self._any_reading(series, self.time).heard
+        return heard if heard > -math.inf else math.nan
 
     def recovery_is_unproven(self, series: int, time: float) -> bool:
         """Whether it has a resolved alert that cannot support an undo yet. Alertmanager also says "resolved"
         when the subject has died, so it must stay resolved, and the subject must have sent samples since."""
-        return readings.recovery_is_unproven(self.tracks, series, time)
+        return silence.recovery_is_unproven(self.tables, series, self._any_reading(series, time), time)
 
-    def notable(self) -> Iterable[int]:
+    def firing(self, series: Iterable[int]) -> list[int]:
+        """Those with a variant that was firing when it was last heard. All must be of one signal."""
+        chosen = np.fromiter(series, np.int64)
+        slots, fires = self.tables.slots_of(chosen), np.zeros(len(chosen), np.bool_)
+        for table in self.tables.of_series(chosen.item(0)).values() if len(chosen) else ():
+            fires |= table.firing[slots] > 0
+        found: list[int] = chosen[fires].tolist()
+        return found
+
+    def notable(self) -> list[int]:
         """The series on which some condition is firing, unknown other than by silence, or turning."""
-        return [
-            series
-            for series, tracks in self.tracks.by_series.items()
-            if any(
-                c.now.state is not State.CLEAR or c.now.toward
-                for track in tracks
-                for c in track.cells.values()
-            )
-        ]
-
-    def newest(self, series: int) -> float:
-        """The greatest `ts` that came with a value, or NaN if the series has never reported."""
-        newest = max(map(self.tracks.table.heard, self.tracks.table.rows_of(series)))
-        return newest if newest > -math.inf else math.nan
-
-    def interval_s(self, series: int) -> float:
-        """The mean time between its last few samples, or NaN if it has fewer than two."""
-        table = self.tracks.table
-        row = max(self.tracks.rows_of(series), key=table.heard, default=series)
-        times = [ts for ts in table.samples(row)[0] if ts > -math.inf]
-        return (times[-1] - times[0]) / (len(times) - 1) if len(times) > 1 else math.nan
+        found = set[int]()
+        for signal, _, table in self.tables:
+            rows = table.rows[: table.native.used]
+            slots = rows["slot"][(rows["state"] != CLEAR) | (rows["run"] > 0)]
+            found.update(self.world.series[signal][slots].tolist())
+        return sorted(found)
 
     # Silence
 
-    def silent_at(self, series: int) -> float:
-        """The log time after which silence makes it unknown. Infinity if it has never reported, or if silence
-        says nothing of it."""
-        return readings.silent_at(self.tracks, series)
+    def expire(self, time: float, position: int) -> None:
+        """Moves `time` on, and tells the watcher of the series which that changes."""
+        self.time, changed = max(time, self.time), set[int]()
+        for signal, _, table in self.tables:
+            if len(slots := table.expire(self.time)):
+                changed.update(self.world.series[signal][slots].tolist())
+        for series in sorted(changed):
+            self.note(series, position)
 
     def next_silence(self, series: int, time: float) -> float:
-        """When the next of its variants falls silent, which may change its readings with no event."""
-        ends = map(self.tracks.silent_at, self.tracks.rows_of(series))
-        return min((end for end in ends if end >= time), default=math.inf)
+        """When it may next read otherwise with no event."""
+        slot = self.tables.slots.item(series)
+        return min(table.next_change(slot, time) for table in self.tables.of_series(series).values())
 
     def silent_hosts(self, time: float) -> set[str]:
-        """Those that once sent samples, and whose own series and instances' are silent, alerts aside."""
-        return readings.silent_hosts(self.tracks, time)
+        return silence.silent_hosts(self.tables, time)
 
     def silence(self, time: float) -> dict[str, tuple[int, int]]:
-        """For each signal that a condition reads: how many of its series are silent, and how many have ever
-        reported. Alerts do not count."""
-        policy, counts = self.world.policy, {}
-        for signal in dict.fromkeys(condition.signal for condition in policy.conditions.values()):
-            newest = readings.heard(self.tracks, self.world.series[signal])
-            newest = newest[newest > -math.inf]
-            counts[signal] = int((newest + policy.unknown_after_s < time).sum()), len(newest)
-        return counts
+        return silence.silent_series(self.tables, time)
 
     def lost_firing(self, time: float) -> list[int]:
-        """The series with a variant that fell silent while it was firing."""
-        firing = np.array(sorted(self.tracks.firing), np.int64)
-        table, cutoff = self.tracks.table, time - self.world.policy.unknown_after_s
-        suspects = firing[(table.rows["heard"][firing] <= cutoff) | (table.next[firing] > 0)]
-        return [series for series in suspects.tolist() if readings.lost_firing(self.tracks, series, time)]
+        """The series with a variant that fell silent while it was firing, and has no successor."""
+        return silence.lost_firing(self.tables, time)
+
+    def crowded(self, time: float) -> list[int]:
+        """The series whose bad samples can make no run: a label differs on each, or there is no room."""
+        return silence.crowded(self.tables, time)
 
     # Facts and deploys
 
     def fact(self, series: int) -> float | None:
-        return self.facts.get(series, NEVER_STATED).value
+        """What the variant that spoke last says."""
+        return next((one.value for one in reversed(self.facts.get(series, ())) if one.statements), None)
+
+    def fact_says(self, series: int, value: float) -> bool:
+        return any(one.value == value for one in self.facts.get(series, ()))
 
     def fact_in_doubt(self, series: int) -> bool:
-        """Whether a retraction has brought back an earlier value that is no longer kept."""
-        return self.facts.get(series, NEVER_STATED).in_doubt
+        """Whether a value may hold that is no longer kept, as after a retraction."""
+        return any(one.in_doubt for one in self.facts.get(series, ()))
+
+    def set_facts(self, series: int, new: Facts, position: int) -> None:
+        old, self.facts[series] = self.facts.get(series, ()), new
+        if facts.gist(new) != facts.gist(old):
+            self.note(series, position)
 
     def notices(self, service: str) -> tuple[Notice, ...]:
         """In order of `ts`, and never empty: a service starts with the version that it joined with."""
         return self.histories.of(service)
 
+    def reset(self, series: Sequence[int], deploy: Moment, position: int, spares_named: bool = False) -> None:
+        """Gives series of one signal a deploy, when the log is at `position`. A named pod that was firing
+        at the deploy is not reset. With `spares_named`, each of these series is a named pod."""
+        chosen, changed = np.array(series, np.int64), set[int]()
+        signal = self.world.signal_of(chosen.item(0)) or "" if len(chosen) else ""
+        for table in self.tables.by_signal.get(signal, {}).values():
+            slots = table.add_reset(self.tables.slots_of(chosen), deploy, spares_named, position)
+            changed.update(self.world.series[signal][slots].tolist())
+        for one in sorted(changed):
+            self.note(one, position)
+
+    def inherit(self, left: int, joined: int, position: int, time: float) -> bool:
+        """An instance that left while firing counts as failing in its successor's place, until that has had
+        enough samples for a run. Otherwise a service that keeps replacing its instances would never fail."""
+        # What is held against a host or a tenant must have been seen there.
+        actions = (action for action in self.world.policy.actions.values() if action.target != "service")
+        elsewhere, slots = {p.condition for action in actions for p in action.when}, self.tables.slots
+        passed_on = [
+            table.stand_in(slots.item(left), slots.item(joined), UNLABELLED, time, position)
+            for name, table in self.tables.of_series(left).items()
+            if name not in elsewhere
+        ]
+        if any(passed_on):
+            self.note(joined, position)
+        return any(passed_on)
+
     def changed_at(self, series: int) -> int:
-        """The position at which a condition's state, a fact's value or a service's notices last changed."""
+        """The position at which a reading, a fact's value or a service's notices last changed."""
         return self._changed.item(series)
+
+    def note(self, series: int, position: int) -> None:
+        """Records a change that has been made, and tells the watcher."""
+        self._changed[series] = position
+        self._watcher.moved(series, position)
 
     # The fold
 
@@ -192,141 +249,103 @@ class Observations:
             return lambda _: None
         resolver = Resolver(samples)
         samples = resolver.samples
-        skim = Skim(samples.columns, samples.variants, samples.spans)
+        fold = Fold(samples.columns, samples.variants, samples.pods, samples.spans)
+        cursor, positions, numbers = fold.cursor, samples.positions, samples.series
 
         def fold_before(end: int) -> None:
             resolver.resolve_before(end, self.world)
-            skim.use(self.tracks.table, self.world.policy.unknown_after_s)
-            while why := skim.go(end):
-                if self._attend(why, skim, samples):
-                    skim.cursor.next += 1
+            fold.aim(self.tables.routes, end)
+            while why := fold.go():
+                at = cursor.next
+                if why & CHANGED:
+                    self.note(numbers.item(at), positions.item(at))
+                if why & REVISED:
+                    self.deploys.late_sample(numbers.item(at), positions.item(at))
+                if why & STATEMENT:
+                    self._hear(samples, at, samples.spans[cursor.span][1])
+                cursor.next = at + 1
 
         return fold_before
 
-    def _attend(self, why: int, skim: Skim, samples: Samples) -> bool:
-        """Deals with the sample that stopped the skim. False if it is ready to be filed now."""
-        cursor, tracks = skim.cursor, self.tracks
-        at = cursor.next
-        position, series = samples.positions.item(at), samples.series.item(at)
-        time, ts = samples.spans[cursor.span][1], cursor.dated
-        if why == Stop.LOUD:
-            evicted = cursor.evicted_ts, cursor.evicted_value
-            self.note(series, position, tracks.take(series, cursor.row, cursor.place, evicted, position))
-            if deploys := self.deploys.late_sample(series, cursor.row, ts, samples.ts.item(at)):
-                self.note(deploys, position)
-            if time >= self._swept + SWEEP_EVERY_S:
-                self._swept = time
-                tracks.sweep(time)
-            return True
-        value = samples.value.item(at)
-        if why == Stop.STATEMENT:
-            if series == STRAY or self.world.is_deploy[series]:
-                samples.annotate([at], self.world.policy.signals)
-            event = Early(position, time, samples.ts.item(at), value, samples.version_at(at))
-            self._hear(series, samples.strays.get(position), event)
-            return True
-        if why == Stop.UNSEEN:
-            variant = 0 if samples.variants is None else samples.variants.item(at)
-            if tracks.take_over(series, variant):
-                return False
-            if not tracks.rows_of(series):  # Its first sample is so old that it has fallen silent already.
-                tracks.table.rows["variant"][series], tracks.table.rows["heard"][series] = variant, ts
-            elif not tracks.admit(series, variant, ts, value, time, position):
-                return True
-        elif tracks.is_resolved(cursor.row):
-            tracks.table.rows["heard"][cursor.row] = ts
-        else:
-            tracks.restart(series, cursor.row, ts, time, position)
-        self.note(series, position)
-        return False
+    def _hear(self, samples: Samples, at: int, time: float) -> None:
+        world, series, position = self.world, samples.series.item(at), samples.positions.item(at)
+        if series == STRAY or world.is_deploy[series]:
+            samples.annotate([at], world.policy.signals)
+        variant = 0 if samples.variants is None else samples.variants.item(at)
+        sent_ts, value, version = samples.ts.item(at), samples.value.item(at), samples.version_at(at)
+        event = Early(position, time, sent_ts, value, version, UNLABELLED if variant == EARLY else variant)
+        if world.present[series]:
+            return self._state(series, event, position)
+        key: Key | None = samples.strays.get(position) if series == STRAY else self._key_of(series)
+        if key and (declared := world.policy.signals.get(key[0])):
+            self._waiting.add(needed_names(key, declared.of), event)
+        return None
 
-    def note(self, series: int, position: int, change: Change = Change.STATE) -> None:
-        """Records a change that has been made, and tells the watcher."""
-        if change is Change.STATE:
-            self._changed[series] = position
-        if change:
-            self._watcher.moved(series, position)
+    def _key_of(self, series: int) -> Key | None:
+        return self.world.catalog.keys_of(np.array([series]))[0]
 
-    def _hear(self, series: int, key: Key | None, event: Early) -> None:
-        if self.world.present[series]:
-            for moved, change in self._state(series, event, event.position).items():
-                self.note(moved, event.position, change)
-            return
-        key = key if series == STRAY else self.world.catalog.keys_of(np.array([series]))[0]
-        if key and key[0] in self.world.policy.signals:
-            self._waiting.add(_needed_names(key, self.world), event)
-
-    def _state(self, series: int, event: Early, position: int) -> dict[int, Change]:
-        """Takes a fact or a deploy when the log is at `position`, and returns what it did to each series."""
-        role = self.world.policy.signals[self.world.signal_of(series) or ""].role
-        if role == "deploy" and event.version:
-            return self.deploys.notice(
+    def _state(self, series: int, event: Early, position: int) -> None:
+        """Takes a fact or a deploy when the log is at `position`."""
+        policy, signal = self.world.policy, self.world.signal_of(series) or ""
+        declared = policy.signals[signal]
+        if declared.role == "deploy" and event.version:
+            self.deploys.notice(
                 series, Notice(event.version, event.ts, event.position, event.sent_ts), position
             )
-        if role != "fact" or math.isnan(event.value):
-            return {}
-        old = self.facts.get(series, NEVER_STATED)
-        new = self.facts[series] = old.stated(Statement(event.ts, event.position, event.sent_ts, event.value))
-        return {} if new.says_the_same(old) else {series: Change.STATE}
+        elif declared.role == "fact":
+            old, holding = self.facts.get(series, ()), self._holding.get(signal, ())
+            statement = Statement(event.stated_ts, event.position, event.sent_ts, event.value)
+            moved_after_s = policy.unknown_after_s if declared.of == "host" else math.inf
+            if (new := facts.heard(old, statement, event.variant, holding, moved_after_s)) is not old:
+                self.set_facts(series, new, position)
 
     # Edits
 
     def follow_policy(self, world: World, position: int) -> None:
         """Takes the policy that an edit at this position brings. The watcher is not called: every reading
         should be taken afresh."""
-        old = self.world
-        stays = np.pad(old.present, (0, len(world.present) - len(old.present))) & world.present
-        for signal, declared in world.policy.signals.items():
-            if old.policy.signals.get(signal) != declared:
-                stays[world.series[signal]] = False
-        self.facts = {series: fact for series, fact in self.facts.items() if stays[series]}
-        afresh = self._move_to(world, stays, position)
-        self._changed[afresh] = position
-
-    def _move_to(self, world: World, stays: NDArray[np.bool_], position: int) -> list[int]:
-        """Makes new tables. Returns the series whose conditions were worked out afresh."""
-        tracks, histories, marks = self.tracks, self.histories, self._marks(stays)
-        self._make_tables(world)
-        self._take_marks(marks)
-        edits.carry_notices(histories, self.histories)
-        return edits.carry_tracks(tracks, self.tracks, stays, position)
+        old, histories = self.world, self.histories
+        for signal, declared in old.policy.signals.items():
+            if world.policy.signals.get(signal) != declared:
+                self._changed[old.series[signal]] = 0
+                self.facts = {one: its for one, its in self.facts.items() if old.signal_of(one) != signal}
+        self._take(edits.carry_tables(self.tables, world, position))
+        self.tables.set_time(self.time)
+        self.deploys.carry(histories)
 
     def follow(self, touched: Touched, position: int, time: float) -> None:
         """Takes a patch that has just been applied to the world, at a cost that goes with what it touched."""
-        world, table = self.world, self.tracks.table
-        if touched.grew or table.abandoned > max(ABANDONED_ROWS_MIN, len(table.owners) // 2):
-            self._move_to(world, np.ones(len(world.present), np.bool_), position)
-        moved: dict[int, Change] = {}
-        for signal, series in self._series_of(touched.joined):
-            if world.policy.signals[signal].role == "sample":
-                self.tracks.expect(series, signal)
-                if signal in self._wanted_clear:  # It starts clear, and no healthy sample will say so.
-                    moved[series] = Change.STATE
-        for move in touched.moves if self.tracks.firing else ():
-            moved |= dict.fromkeys(edits.pass_on_failures(self.tracks, move, position, time), Change.STATE)
-        for signal, series in self._series_of(touched.left):
-            self._forget(series, signal, position)
-        for service, was in touched.old_versions.items():
-            moved |= edits.follow_version(self.histories, self.deploys, service, was, position, time)
-        for signal, series in self._series_of(touched.joined) if self._waiting.awaited else ():
-            if world.policy.signals[signal].role != "sample":
-                (key,) = world.catalog.keys_of(np.array([series]))
+        world, tables = self.world, self.tables
+        if touched.grew:
+            self._follow_growth()
+            tables.route()
+        for signal, slots in self._by_signal(touched.joined):
+            if signal in tables.by_signal:
+                tables.join(signal, slots)
+            for series in world.series[signal][slots].tolist() if signal in self._wanted_clear else ():
+                self.note(series, position)  # It starts clear, and no healthy sample will say so.
+        self.deploys.follow(touched, position, time)
+        for signal, slots in self._by_signal(touched.left):
+            self._forget(signal, slots, position)
+        for signal, slots in self._by_signal(touched.joined) if self._waiting.awaited else ():
+            numbers = world.series[signal][[] if signal in tables.by_signal else slots]
+            for series, key in zip(numbers.tolist(), world.catalog.keys_of(numbers), strict=True):
                 for event in self._waiting.admit(key, time) if key else ():
-                    moved |= self._state(series, event, position)
-        for series, change in moved.items():
-            self.note(series, position, change)
+                    self._state(series, event, position)
 
-    def _series_of(self, slots: dict[Subject, list[int]]) -> Iterator[tuple[str, int]]:
-        for signal, declared in self.world.policy.signals.items():
-            for slot in slots[declared.of]:
-                yield signal, self.world.series[signal].item(slot)
+    def _by_signal(self, slots: dict[Subject, list[int]]) -> Iterator[tuple[str, list[int]]]:
+        return ((signal, slots[one.of]) for signal, one in self.world.policy.signals.items() if slots[one.of])
 
-    def _forget(self, series: int, signal: str, position: int) -> None:
-        if self.world.policy.signals[signal].role == "sample":
-            self.tracks.forget(series)
-            self._changed[series] = 0
-        elif self.facts.pop(series, None) or self.histories.by_series.pop(series, None):
-            self.note(series, position)
+    def _forget(self, signal: str, slots: list[int], position: int) -> None:
+        """Whatever leaves the inventory is new if it comes back."""
+        numbers = self.world.series[signal][slots]
+        if signal in self.tables.by_signal:
+            self.tables.leave(signal, slots)
+            self._changed[numbers] = 0
+            return
+        for series in numbers.tolist():
+            if self.facts.pop(series, None) or self.histories.by_series.pop(series, None):
+                self.note(series, position)
 
     # Checkpoints
 
@@ -336,46 +355,23 @@ class Observations:
         def sifted(by_series: dict[int, T]) -> dict[int, T]:
             return by_series if only is None else {one: its for one, its in by_series.items() if only[one]}
 
-        mask = np.ones(self.world.catalog.size, np.bool_) if only is None else only
-        owners, rows, runs = self.tracks.save(mask)
+        changed = np.flatnonzero(self._changed if only is None else self._changed * only)
+        changes = np.stack([changed, self._changed[changed]], axis=1).astype("<i8")
         return Observed(
-            owners.view(np.uint8).data,
-            rows.view(np.uint8).data,
-            runs.reshape(-1).view(np.uint8).data,
-            sifted(self.tracks.by_series),
+            *self.tables.save(only),
             sifted(self.facts),
             sifted(self.histories.by_series),
             list(self._waiting.awaited.values()),
-            self._marks(mask).reshape(-1).view(np.uint8).data,
-            self._swept,
+            changes.reshape(-1).view(np.uint8).data,
+            self.time,
         )
 
     def restore(self, saved: Observed) -> None:
         """Nothing may have been folded yet."""
-        owners, rows = np.frombuffer(saved.owners, "<u4"), np.frombuffer(saved.rows, ROW)
-        self.tracks.restore(owners, rows, np.frombuffer(saved.runs).reshape(-1, 3), saved.tracks)
+        self.tables.restore(saved.tables, saved.records, saved.time)
         self.facts.update(saved.facts)
-        self._swept = saved.swept
+        self.time = saved.time
         self.histories.by_series.update(saved.notices)
         self._waiting.awaited.update({awaited.key: awaited for awaited in saved.awaited})
-        self._take_marks(np.frombuffer(saved.marks, "<i8").reshape(-1, 3))
-
-    def _marks(self, only: NDArray[np.bool_]) -> NDArray[np.int64]:
-        series = np.flatnonzero(only[: len(self._changed)] & (self._changed | self.tracks.recovered != 0))
-        return np.stack([series, self._changed[series], self.tracks.recovered[series]], axis=1)
-
-    def _take_marks(self, marks: NDArray[np.int64]) -> None:
-        series, changed, recovered = marks.T
-        self._changed[series], self.tracks.recovered[series] = changed, recovered
-
-
-def _needed_names(key: Key, world: World) -> Key:
-    """An event may name more than its signal needs, such as the tenant of a service."""
-    signal, service, host, tenant = key
-    of = world.policy.signals[signal].of
-    return (
-        signal,
-        service if of in ("service", "instance") else None,
-        host if of in ("host", "instance") else None,
-        tenant if of == "tenant" else None,
-    )
+        series, positions = np.frombuffer(saved.changes, "<i8").reshape(-1, 2).T
+        self._changed[series] = positions

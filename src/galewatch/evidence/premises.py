@@ -129,7 +129,7 @@ def explaining_fact(need: Need, seen: Observations) -> tuple[str | None, int]:
     for caution in action.unless:
         for series in seen.world.series_about(caution.fact or "", action.target, need.target):
             changed_at = max(changed_at, seen.changed_at(series))
-            if because is None and (seen.fact(series) == caution.equals or seen.fact_in_doubt(series)):
+            if because is None and (seen.fact_says(series, caution.equals) or seen.fact_in_doubt(series)):
                 because = caution.because
     return because, changed_at
 

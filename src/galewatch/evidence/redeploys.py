@@ -57,7 +57,7 @@ def needs_doubted(deploys: int, seen: Observations) -> Iterator[Need]:
     if _repeated(seen.histories.by_series.get(deploys, ())):
         service = world.subject_name(deploys, "service")
         for signal in {one.signal for one in world.policy.conditions.values() if one.reset_by_deploy}:
-            for series in seen.tracks.firing.intersection(world.series_about(signal, "service", service)):
+            for series in seen.firing(world.series_about(signal, "service", service)):
                 yield from world.needs_reading(series)
 
 

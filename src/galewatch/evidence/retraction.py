@@ -8,11 +8,10 @@ action, until its next run.
 import math
 
 import msgspec
+import numpy as np
 
-from galewatch.evidence.conditions import UNKNOWN, Machine
 from galewatch.evidence.observations import Observations
-from galewatch.evidence.releases import Notice, Proof
-from galewatch.evidence.tracks import Change, Tracks
+from galewatch.native.layouts import BLANK_MACHINE, DEPTH, MACHINE, UNKNOWN
 
 
 class Retraction(msgspec.Struct, frozen=True):
@@ -20,7 +19,7 @@ class Retraction(msgspec.Struct, frozen=True):
     first: int
     last: int
     last_time: float = math.inf
-    """The log time at `last`. Buffers keep few positions, but a sample dated later must have come later."""
+    """The log time at `last`. A sample that is dated later must have come later."""
     catalog_version: int = 0
     """Under which the series have these numbers."""
 
@@ -40,38 +39,30 @@ class Retraction(msgspec.Struct, frozen=True):
 
 def retract(seen: Observations, retraction: Retraction, position: int) -> None:
     """Applies the retraction that the log holds at `position`."""
-    taken, tracks = set(retraction.series), seen.tracks
     for series in retraction.series:
-        if old := seen.facts.get(series):
-            new = seen.facts[series] = old.without(retraction.first, retraction.last)
-            seen.note(series, position, Change.NONE if new.says_the_same(old) else Change.STATE)
-        changes = [_retract_from(tracks, series, row, retraction, position) for row in tracks.rows_of(series)]
-        seen.note(series, position, max(changes, default=Change.NONE))
-
-    def left(notice: Notice) -> list[Proof]:
-        return [
-            p
-            for p in notice.proofs
-            if p.series not in taken or not retraction.undermines(p.positions, p.dated)
-        ]
-
-    for series in sorted(
-        {seen.world.deploy_series_of(one) for one in taken} & seen.histories.by_series.keys()
-    ):
-        if seen.deploys.revise(series, left):
+        if facts := seen.facts.get(series):
+            seen.set_facts(
+                series, tuple(one.without(retraction.first, retraction.last) for one in facts), position
+            )
+        slots, has_changed = seen.tables.slots_of([series]), False
+        for table in seen.tables.of_series(series).values():
+            for row in table.rows_of(slots.item()):
+                _retract_from(row, retraction)
+            has_changed |= len(table.refresh(slots, position)) > 0
+        if has_changed:
             seen.note(series, position)
+    seen.deploys.retract(retraction, position)
 
 
-def _retract_from(tracks: Tracks, series: int, row: int, retraction: Retraction, position: int) -> Change:
-    track = tracks.caught_up(series, row)
-    for place, (ts, at, _) in enumerate(tracks.buffer(row, track)):
-        if retraction.covers(at) if at else ts <= retraction.last_time:
-            tracks.table.rows["value"][row, place] = math.nan
-    bases = {}
-    for name, cell in track.cells.items():
-        base = bases[name] = msgspec.structs.replace(cell.base)
-        if retraction.undermines(base.proof, base.dated):
-            bases[name] = Machine(UNKNOWN, reset=base.reset)
-        elif retraction.overlaps(base.positions):
-            base.end_run()
-    return tracks.work_out(series, row, track, position, bases)
+def _retract_from(row: np.void, retraction: Retraction) -> None:
+    buffered_ts = row["ts"][-DEPTH:]
+    for place, at in enumerate(row["position"].tolist()):
+        # A row from an earlier release may lack its samples' positions.
+        if retraction.covers(at) if at else buffered_ts[place] <= retraction.last_time:
+            row["value"][place] = math.nan
+    if retraction.undermines((row["base_proof_first"], row["base_proof_last"]), row["base_dated"]):
+        for name in set(MACHINE.names or ()) - {"resets_owed"}:
+            row[f"base_{name}"] = BLANK_MACHINE.get(name, 0)
+        row["base_state"] = UNKNOWN
+    elif retraction.overlaps((row["base_first_position"], row["base_last_position"])):
+        row["base_count"] = 0

@@ -1,7 +1,7 @@
 """Variants: the series that share one signal and one subject, such as the disks of a host.
 
-Each row of a frame carries its variant as one number, so the fold needs no labels. `native/conditions.h` has
-the same layout.
+Each row of a frame carries its variant as one number, so the fold needs no labels. `native/machine.h` has the
+same layout.
 
     bits 0-1    the `Origin`
     bits 2-15   a hash of the replica label. Variants that differ only here are *twins*: an HA pair's views
@@ -69,10 +69,6 @@ def mark_early(variants: _Variants) -> _Variants:
 
 def origin_of(variant: _Variants) -> _Variants:
     return variant & 3
-
-
-def names_its_server(variant: int) -> bool:
-    return variant >> 16 != 0 and variant >> 2 & 0x3FFF != 0
 
 
 def are_twins(one: int, other: int) -> bool:

@@ -8,10 +8,12 @@ from collections.abc import Callable
 from typing import Any
 
 from galewatch.errors import Malformed
+from galewatch.evidence.upgrade import observed_from_0_5_0
 from galewatch.gate import checkpoint
 from galewatch.gate.timers import NEVER
 from galewatch.gate.upgrade import memory_from_0_5_0
 from galewatch.policy.upgrade import world_from_0_5_0
+from galewatch.policy.world import World
 
 Plain = dict[str, Any]
 
@@ -43,6 +45,8 @@ def _from_0_5_0(state: Plain) -> None:
     }
     drop_working_state(state)
     state["world"] = world_from_0_5_0(state["world"])
+    partition, world = state["partition"], World.unpack(state["world"])
+    partition["observed"] = observed_from_0_5_0(partition["observed"], world)
     state["memory"] = memory_from_0_5_0(state["memory"])
 
 

@@ -35,6 +35,10 @@ def kernel(name: str, *arguments: type[Any], brief: bool = False) -> Callable[..
     return prototype(c_int64, *arguments)((name, _library))
 
 
+def constants(name: str, count: int) -> list[int]:
+    return list((c_int64 * count).in_dll(_library, name))
+
+
 def address(array: NDArray[Any], dtype: type[np.generic], size: int) -> int:
     """Of an array that has at least `size` items. The caller keeps the array alive."""
     if array.dtype != dtype or array.size < size or not (array.flags.c_contiguous and array.flags.aligned):

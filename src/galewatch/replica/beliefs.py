@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Iterable, Iterator
 from itertools import takewhile
 
+from galewatch.evidence.facts import Fact
 from galewatch.evidence.observations import Observations, Observed, Reading, State
 from galewatch.evidence.releases import Notice, changes
 from galewatch.evidence.samples import Samples
@@ -25,7 +26,7 @@ class Beliefs:
     def __init__(self, world: World, zone: int) -> None:
         self.world, self.weigher = world, Weigher(zone)
         # A cycle would keep replaced beliefs, and their world, until a full collection.
-        self.seen = Observations(world, weakref.proxy(self))
+        self.seen = Observations(world, weakref.proxy(self), gives_hints=True)
         self.stirred: set[Need] = set()
         """Needs whose beliefs have changed, until the stances have been rechecked."""
         self.revised: set[int] = set()
@@ -39,7 +40,12 @@ class Beliefs:
         return self.lasting(need) + [self._premise(need, premise, series) for premise, series, _ in premises]
 
     def lasting(self, need: Need) -> list[Belief]:
-        found = [self._fact(one) or self._deploy(one) for one in self._lasting_series(need)]
+        found = []
+        for series in self._lasting_series(need):
+            found += [
+                *(self._fact(series, one) for one in self.seen.facts.get(series, ())),
+                self._deploy(series),
+            ]
         return [belief for belief in found if belief]
 
     def basis(self, need: Need) -> int:
@@ -59,10 +65,10 @@ class Beliefs:
                 found += world.series_about(signal, world.policy.actions[need.kind].target, need.target)
         return found
 
-    def _fact(self, series: int) -> Belief | None:
-        fact, signal = self.seen.facts.get(series), self.world.signal_of(series) or ""
-        if fact is None or (value := fact.value) is None:
-            if fact is None or fact.forgotten is None:
+    def _fact(self, series: int, fact: Fact) -> Belief | None:
+        signal = self.world.signal_of(series) or ""
+        if (value := fact.value) is None:
+            if fact.forgotten is None:
                 return None
             claim = f"{signal} was stated, but what it was is no longer kept"
             return Belief("doubt", "", 0.0, claim, 0.0, fact.forgotten, signal, series)
@@ -80,7 +86,7 @@ class Beliefs:
 
     def _premise(self, need: Need, premise: Premise, series: list[int]) -> Belief:
         name, signal = premise.condition, self.world.policy.conditions[premise.condition].signal
-        readings = {one: self.seen.last_reading(one, name) for one in series}
+        readings = {one: self.seen.reading(one, name) for one in series}
         notable = {one: its for one, its in readings.items() if its.state is not State.CLEAR or its.toward}
         symptoms = [self._symptom(one, name, its) for one, its in notable.items()]
         if not symptoms:
@@ -128,6 +134,13 @@ class Beliefs:
         for edit in waiting:
             yield from self._edit(edit)
 
+    def catch_up(self, time: float, position: int) -> None:
+        """Stirs the needs that silence has changed, or that runs in progress may soon."""
+        self.seen.expire(time, position)
+        for signal, _, table in self.seen.tables:
+            for series in self.world.series[signal][table.take_hints()].tolist():
+                self.stirred.update(self.world.needs_reading(series))
+
     def _edit(self, edit: Edit) -> Iterator[World | Touched]:
         """The gate has accepted it, so it cannot be refused here."""
         if edit.policy:
@@ -136,7 +149,7 @@ class Beliefs:
             self._stir_all()
             yield old
         if edit.patch:
-            touched = self.world.apply(edit.patch)
+            touched = self.world.apply(edit.patch, edit.time)
             self.seen.follow(touched, edit.position, edit.time)
             yield touched
 

@@ -16,7 +16,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from galewatch.evidence.facts import NEVER_STATED, Fact
+from galewatch.evidence.facts import Facts, Statement
 from galewatch.evidence.frame import Detail, Frame
 from galewatch.evidence.releases import Notice
 from galewatch.evidence.retraction import Retraction
@@ -30,14 +30,18 @@ from galewatch.replica.beliefs import Beliefs
 class Delta(msgspec.Struct, frozen=True):
     series: int
     changed_at: int
-    fact: Fact = NEVER_STATED
+    facts: Facts = ()
     notices: tuple[Notice, ...] = ()
 
     @classmethod
     def of(cls, beliefs: Beliefs, series: int) -> "Delta":
         seen = beliefs.seen
-        fact, notices = seen.facts.get(series, NEVER_STATED), seen.histories.by_series.get(series, ())
-        return cls(series, seen.changed_at(series), fact, notices)
+        facts, notices = seen.facts.get(series, ()), seen.histories.by_series.get(series, ())
+        return cls(series, seen.changed_at(series), facts, notices)
+
+    @property
+    def statements(self) -> list[Statement]:
+        return [statement for fact in self.facts for statement in fact.statements]
 
     @property
     def sent(self) -> list[Notice]:
@@ -46,20 +50,21 @@ class Delta(msgspec.Struct, frozen=True):
 
     @property
     def cited(self) -> set[int]:
-        return {one.position for one in self.fact.statements} | {notice.position for notice in self.sent}
+        return {one.position for one in self.statements} | {notice.position for notice in self.sent}
 
     @property
     def rank(self) -> tuple[float, ...]:
         if self.notices:
             newest = max(notice.position for notice in self.notices)
             return newest, len(self.notices), sum(len(notice.failing) for notice in self.notices)
-        return max(((one.ts, one.position) for one in self.fact.statements), default=())
+        newest_stated = max(((one.ts, one.position) for one in self.statements), default=None)
+        return (*newest_stated, len(self.facts)) if newest_stated else ()
 
 
 class Logged(NamedTuple):
     key: Key | None
     dates: tuple[float, ...]
-    """The `ts` that a belief may give it: as capped at log time or, if it was converted, as sent or none."""
+    """The `ts` that a belief may give it: its arrival's, its own, or none if it was converted."""
     value: float
     version: str | None
 
@@ -92,9 +97,7 @@ class Excerpt:
             detail = details.get(row) or Detail(row)
             samples.annotate([row], detail.key[:1] if detail.key else ())
             key = detail.key or self.world.catalog.keys_of(np.array([series]))[0]
-            self.events[at] = Logged(
-                key, (min(ts, entry.time), ts, -math.inf), value, samples.version_at(row)
-            )
+            self.events[at] = Logged(key, (entry.time, ts, -math.inf), value, samples.version_at(row))
 
     def event(self, series: int, position: int) -> Logged:
         """One that matches nothing, unless the position holds an event of this series that still stands.
@@ -114,7 +117,7 @@ class Excerpt:
 def is_borne_out(delta: Delta, excerpt: Excerpt) -> bool:
     """The inventory's versions, and what was failing before a deploy, are taken on the peer's word. The gate
     checks both itself."""
-    statements = delta.fact.statements
+    statements = delta.statements
     for one in statements:
         event = excerpt.event(delta.series, one.position)
         if one.ts not in event.dates or one.value != event.value:
@@ -124,8 +127,12 @@ def is_borne_out(delta: Delta, excerpt: Excerpt) -> bool:
         if notice.ts not in event.dates or notice.version != event.version:
             return False
     is_deploy = bool(excerpt.world.is_deploy[delta.series])
-    times = [notice.ts for notice in delta.notices] if is_deploy else [one.ts for one in statements]
-    return not (statements if is_deploy else delta.notices) and times == sorted(times)
+    orders = [[one.ts for one in fact.statements] for fact in delta.facts] + [
+        [one.ts for one in delta.notices]
+    ]
+    return not (statements if is_deploy else delta.notices) and all(
+        times == sorted(times) for times in orders
+    )
 
 
 class Outcome(enum.Enum):
@@ -147,7 +154,7 @@ def graft(beliefs: Beliefs, theirs: Delta, excerpt: Excerpt, position: int) -> O
         return Outcome.UNCHECKED
     if max(ours.cited, default=0) > excerpt.prefix:
         return Outcome.UNCHECKED
-    sound = not theirs.fact.in_doubt and is_borne_out(theirs, excerpt)
+    sound = not any(fact.in_doubt for fact in theirs.facts) and is_borne_out(theirs, excerpt)
     ours_sound = is_borne_out(ours, excerpt)
     if sound and theirs.rank > (ours.rank if ours_sound else ()):
         _install(beliefs, theirs)
@@ -164,6 +171,6 @@ def _install(beliefs: Beliefs, delta: Delta) -> None:
     seen.histories.by_series.pop(series, None)
     if delta.notices:
         seen.histories.by_series[series] = delta.notices
-    elif delta.fact.statements:
-        seen.facts[series] = delta.fact
+    elif delta.statements:
+        seen.facts[series] = delta.facts
     seen.note(series, delta.changed_at)

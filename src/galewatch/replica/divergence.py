@@ -18,6 +18,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from galewatch.evidence import facts
 from galewatch.replica.beliefs import Beliefs
 from galewatch.replica.deltas import Delta, Excerpt, Outcome, graft
 
@@ -119,8 +120,6 @@ class Fingerprints:
         delta = Delta.of(self.beliefs, series)
         if delta.notices:
             gist: object = [(one.position, one.ts, one.version, one.failing) for one in delta.notices]
-        elif delta.fact.statements or delta.fact.in_doubt:
-            gist = delta.fact.value
-        else:
+        elif (gist := facts.gist(delta.facts)) == facts.gist(()):
             return 0
         return xxhash.xxh32_intdigest(repr(gist).encode()) | 1

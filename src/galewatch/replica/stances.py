@@ -144,6 +144,7 @@ class Stances:
             self.groups = set(update.groups)
         self.index = update.index
         self.prefix, self._time = update.position, update.time
+        self.beliefs.catch_up(update.time, update.position)
         for key, standing in update.standings.items():
             self._standings[key] = standing
             if standing == _UNTOUCHED:

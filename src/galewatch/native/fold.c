@@ -1,0 +1,388 @@
+// Files samples in their conditions' tables. It returns to Python only where a reading may have changed, and
+// for facts and deploys. docs/evidence.md has the rules.
+
+#include "table.h"
+
+// Why the fold stopped. The first two may come together, after the sample. The rest are before it.
+enum { END = 0, CHANGED = 1, REVISED = 2, STATEMENT = 4, NO_ROOM = 8, UNKNOWN_SERIES = 16 };
+
+// In place of a table's number: the series' events count for nothing, or are facts or deploys.
+enum { IGNORED = -1, STATED = -2 };
+
+// The marks on a row of a frame, and the variants that are special. See evidence/variants.py.
+enum { MARK_SHIFT = 61, MARK_ENDED = 1, MARK_GAP = 2, MARK_EARLY = 3, UNLABELLED = 1 << 2, EARLY = 2 << 2 };
+
+// A big table misses the cache at nearly every sample, so each of three look-ups starts this many early.
+enum { PREFETCH = 8 };
+
+#define GAP_STAMP UINT32_MAX
+#define JOINED_WITHIN_S 0.001  // Of one delta's end and the next one's start.
+#define ALERT_DOUBTED_S 5.0  // Copies of one notification come closer together than this.
+#define FASTEST_SCRAPE_S 0.25
+
+struct sample {
+    int64_t position, variant;
+    uint32_t pod, stamp;
+    double sent_ts, value;
+    double ts;  // What it counts as dated.
+    double time;  // The log's.
+};
+
+// Finding a sample's row
+
+static inline bool is_alert(int64_t variant) { return ORIGIN(variant) == ALERT; }
+
+static inline bool is_its_row(const struct row *row, const struct sample *s) {
+    // Gateways may differ on whether a series is a recording rule, and 0.5.0 knew no families or pods.
+    const bool has_its_labels = !((row->variant ^ s->variant) & 0xFFFFFFFFFFFC);
+    const bool is_old = LABELS(row->variant) && !FAMILY(row->variant);
+    return has_its_labels && is_alert(row->variant) == is_alert(s->variant) && (row->pod == s->pod || is_old);
+}
+
+static inline struct row *find(struct table *t, int64_t slot, const struct sample *s) {
+    struct row *row = row_at(t, t->first[slot]);
+    if (!row || is_its_row(row, s)) return row;
+    // A scrape has a series' variants in the same order each time, so most long chains need no walk.
+    uint32_t number = t->last_found ? row_at(t, t->last_found)->next : 0;
+    const struct row *guess = row_at(t, number);
+    if (!guess || guess->slot != slot || guess->variant != s->variant || guess->pod != s->pod)
+        for (number = row->next; number && !is_its_row(row_at(t, number), s);) number = row_at(t, number)->next;
+    return row_at(t, t->last_found = number);
+}
+
+static inline bool has_one_sample(const struct table *t, const struct row *row) {
+    return BUFFER_TS(t, row)[DEPTH - 2] == -INFINITY && BUFFER_TS(t, row)[DEPTH - 1] > -INFINITY;
+}
+
+// Whether a new variant carries on from this row, with its state and its run.
+static bool takes_its_place(const struct table *t, const struct row *row, const struct sample *s) {
+    if ((row->variant & ~3) == UNLABELLED) return true;
+    const bool is_kin = FAMILY(row->variant) && FAMILY(row->variant) == FAMILY(s->variant) &&
+                        REPLICA(row->variant) == REPLICA(s->variant) && row->pod == s->pod;
+    return t->rule.exporters_move && is_kin && (row->flags & ENDED || silent_after(t, row) < s->time);
+}
+
+// The link to the row that a full series gives up for a bad sample, or null. Variants that were seen only
+// once go first, so that a label which differs on every sample pushes out no real series.
+static uint32_t *least_wanted(struct table *t, int64_t slot) {
+    uint32_t *healthy = NULL, *last_single = NULL;
+    int singles = 0;
+    for (uint32_t *link = &t->first[slot]; *link; link = &row_at(t, *link)->next) {
+        const struct row *row = row_at(t, *link);
+        if (row->flags & FIRES) continue;
+        if (has_one_sample(t, row) && !row->run) return link;
+        if (has_one_sample(t, row)) singles++, last_single = link;
+        else if (!row->run && (!healthy || row->heard < row_at(t, *healthy)->heard)) healthy = link;
+    }
+    return singles > VARIANTS_MAX / 2 ? last_single : healthy;
+}
+
+// Counts a bad sample of a variant that was never seen. Many such, and no second of any, can make no run.
+static void count_stranger(struct table *t, struct series *series, double time) {
+    if (!series->strangers || series->strangers_to + t->rule.unknown_after_s < time)
+        series->strangers = 0, series->strangers_from = time;
+    series->strangers += series->strangers < UINT32_MAX, series->strangers_to = time;
+}
+
+// Finds a row for a variant that is new, or has been silent. Null if there is no room.
+static struct row *open_row(struct table *t, int64_t slot, const struct sample *s, int *news) {
+    struct series *series = &t->series[slot];
+    if (drop_silent_rows(t, slot, s->time)) *news |= CHANGED;
+    struct row *row = find(t, slot, s);
+    int count = 0;
+    bool is_watched = !t->first[slot] && !series->heard;  // A series starts clear.
+    FOR_ROWS(other, t, slot) {
+        count++, is_watched |= silent_after(t, other) >= s->time && !(other->flags & ENDED);
+        if (!row && takes_its_place(t, other, s)) row = other;
+    }
+    int state = is_watched ? CLEAR : UNKNOWN;
+    if (row) {
+        *news |= CHANGED;
+        row->variant = s->variant, row->pod = s->pod, row->flags &= ~ENDED;
+        if (silent_after(t, row) >= s->time) return row;
+        state = UNKNOWN;  // It was firing, or it would have been dropped.
+    } else {
+        const bool is_bad = leads_to(&t->rule, s->value) == FIRING;
+        if (is_bad && t->rule.samples > 1 && (s->variant || s->pod)) count_stranger(t, series, s->time);
+        if (count >= VARIANTS_MAX || (count && t->further >= FURTHER_ROWS_MAX)) {
+            if (overflows_until(t, slot) < s->time) *news |= CHANGED;
+            series->overflowed = s->time;
+            uint32_t *link = is_bad ? least_wanted(t, slot) : NULL;
+            if (!link) return NULL;
+            if (row_at(t, *link)->pod) *news |= CHANGED;
+            drop_row(t, link);
+        }
+        row = add_row(t, slot);
+        row->variant = s->variant, row->pod = s->pod;
+    }
+    restart(t, row, state, s->ts);
+    if (is_alert(s->variant)) row->born = smaller(s->sent_ts, s->ts);
+    if (state == UNKNOWN) row->since = row->began = s->position;
+    if (state == UNKNOWN || s->pod) *news |= CHANGED;
+    return row;
+}
+
+// Whether a sample counts
+
+static inline bool is_repeat(const struct row *row, const struct sample *s) {
+    for (int place = 0; place < DEPTH; place++)
+        if (row->stamp[place] == s->stamp && (row->value[place] == s->value || (isnan(s->value) && isnan(row->value[place]))))
+            return true;
+    return false;
+}
+
+// Samples that share a `ts`, or are all ahead of the log's clock, have no order but the log's. If they are
+// sent again, the last of them and the first would make a run that never happened. So a row remembers the
+// first of such a stretch, as its anchor. True if that has come again.
+static inline bool is_sent_again(struct row *row, const struct sample *s, double newest_ts) {
+    const uint32_t hash = s->stamp * 0x9E3779B1u + hash_of(s->value);
+    const bool is_ahead = s->sent_ts > s->time, was_ahead = row->flags & AHEAD;
+    row->flags = (row->flags & ~AHEAD) | (is_ahead ? AHEAD : 0);
+    if (hash == row->anchor && newest_ts > -INFINITY) return true;
+    if (is_ahead ? !was_ahead || s->ts >= newest_ts + 1 : s->ts > newest_ts) row->anchor = hash;
+    return false;
+}
+
+// A notification says how an alert stands now, so it is dated at its arrival. But Alertmanager's peers may
+// each send one, late. False for a "resolved" that is older than the alert's latest start.
+static bool hear_alert(struct row *row, const struct sample *s) {
+    const double sent_ts = smaller(s->sent_ts, s->time);
+    if (s->value == 0) {
+        if (row->flags & FIRES && (sent_ts < row->born || (sent_ts <= row->ended && row->born < row->ended))) return false;
+        row->ended = larger(row->ended, sent_ts), row->flags &= ~DOUBTED;
+    } else if (!isnan(s->value)) {
+        // An alert that really fires again may keep its first start too. Only that one will be repeated.
+        if (row->value[DEPTH - 1] == 0 && sent_ts < row->ended) row->flags |= DOUBTED, row->until = s->time + ALERT_DOUBTED_S;
+        else if (s->time >= row->until || sent_ts >= row->ended) row->flags &= ~DOUBTED;
+        row->born = larger(row->born, sent_ts);
+    }
+    return true;
+}
+
+// Filing
+
+// Moves the oldest sample from the buffer to the base machine. Returns the place of the new one.
+static inline int file(struct table *t, struct row *row, const struct sample *s, double value) {
+    take_place(&row->base, t, row, 0);
+    double *ts = BUFFER_TS(t, row);
+    for (int place = 0; place < t->rule.earlier; place++) row->ts[place] = row->ts[place + 1];
+    int place = 0;
+    for (; place < DEPTH - 1 && ts[place + 1] <= s->ts; place++) {
+        ts[place] = ts[place + 1], row->value[place] = row->value[place + 1];
+        row->position[place] = row->position[place + 1], row->stamp[place] = row->stamp[place + 1];
+    }
+    ts[place] = s->ts, row->value[place] = value, row->position[place] = s->position, row->stamp[place] = s->stamp;
+    if (!isnan(value) && s->ts > row->heard) row->heard = s->ts;
+    return place;
+}
+
+// A delta that comes late may close a gap that was read as zero. True if it has taken that zero's place.
+static bool closes_gap(struct table *t, struct row *row, const struct sample *s) {
+    for (int place = 0; place < DEPTH; place++)
+        if (row->stamp[place] == GAP_STAMP && fabs(BUFFER_TS(t, row)[place] - s->ts) <= JOINED_WITHIN_S) {
+            row->value[place] = s->value, row->position[place] = s->position, row->stamp[place] = s->stamp;
+            return true;
+        }
+    return false;
+}
+
+// The longest of three gaps that end at `ts` or before.
+static double longest_gap(const double *ts) {
+    double longest_s = 0;
+    for (int back = 0; back < 3 && ts[-back - 1] > -INFINITY; back++) longest_s = larger(longest_s, gap_before(ts - back));
+    return longest_s;
+}
+
+// A pod counts until it has missed three scrapes. Its samples may come in batches, so it is also allowed as
+// long again as this one took to come. True if the series must be looked at sooner than it would have been.
+static bool extend_pod(const struct table *t, struct row *row, const struct sample *s) {
+    const double *newest = BUFFER_TS(t, row) + DEPTH - 1, was = row->until;
+    double interval_s = newest[-2] > -INFINITY ? longest_gap(newest) : 0;
+    if (newest[-6] > -INFINITY) interval_s = smaller(interval_s, longest_gap(newest - 3));  // It was a pause.
+    const bool is_guess = interval_s < FASTEST_SCRAPE_S && !t->rule.scrape_s;
+    interval_s = is_guess ? USUAL_SCRAPE_S : larger(interval_s, t->rule.scrape_s);
+    const double until = s->time + (s->time - s->ts) + 3 * interval_s;
+    row->until = row->flags & GUESSED ? until : larger(was, until);
+    row->flags = (row->flags & ~GUESSED) | (is_guess ? GUESSED : 0);
+    return row->until < was;
+}
+
+// Drops the firing rows that have ended or fallen silent, and whose place this one has taken. An exporter
+// that has moved must first have a whole run of its own. True if there were any.
+static bool drop_predecessors(struct table *t, const struct row *row, const struct sample *s) {
+    bool any = false;
+    for (uint32_t *link = &t->first[row->slot]; *link;) {
+        struct row *old = row_at(t, *link);
+        const bool is_lost = old->flags & FIRES && (old->flags & ENDED || silent_after(t, old) < s->time);
+        if (is_lost && succeeds(t, row, old, replay(t, old, THE_END).fired_ts) && row->state != UNKNOWN && !row->run &&
+            (LABELS(row->variant) == LABELS(old->variant) || replay(t, row, THE_END).dated > old->heard)) {
+            old->since = s->position;
+            drop_row(t, link), any = true;
+        } else {
+            link = &old->next;
+        }
+    }
+    return any;
+}
+
+// For each of the series' two deploys, a bit: whether the row was firing just before it.
+static int fired_before_deploys(const struct table *t, const struct row *row) {
+    int bits = 0;
+    for (int which = 0; which < 2; which++) {
+        const struct moment deploy = t->series[row->slot].resets[which];
+        const struct machine then = replay(t, row, deploy);
+        bits |= (deploy.position && fired_before(row, &then, deploy.ts)) << which;
+    }
+    return bits;
+}
+
+// Files a sample in a row that is live. Returns CHANGED, REVISED, both or neither.
+static inline int take_into(struct table *t, struct row *row, const struct sample *s, bool is_new) {
+    const double *ts = BUFFER_TS(t, row), newest_ts = ts[DEPTH - 1];
+    const bool alert = is_alert(s->variant), has_value = !isnan(s->value);
+    if (!alert && (s->ts < ts[0] || is_repeat(row, s))) return END;
+    const bool may_be_late = alert || row->base.resets_owed || !t->rule.is_reset_by_deploy;
+    const struct moment *deploy = &t->series[row->slot].resets[1];
+    const bool is_late = may_be_late && s->sent_ts < deploy->ts && deploy->position;
+    const int fired = is_late ? fired_before_deploys(t, row) : 0;
+    const double born = row->born;
+    if (alert && !hear_alert(row, s)) return END;
+    if (may_be_late && has_value && deploy->position && s->ts >= deploy->ts) row->resumed = smaller(row->resumed, s->ts);
+
+    int news = row->pod != s->pod || row->born != born ? CHANGED : END;
+    if (ORIGIN(row->variant) != RULE || !FAMILY(row->variant)) row->variant = s->variant;
+    row->pod = s->pod;
+    if (row->flags & ENDED && has_value && s->ts >= row->ended) row->flags &= ~ENDED, news |= CHANGED;
+    struct series *series = &t->series[row->slot];
+    if (has_one_sample(t, row) && leads_to(&t->rule, row->value[DEPTH - 1]) == FIRING && series->strangers)
+        series->strangers = 0, series->strangers_from = series->strangers_to = 0;
+
+    if (s->ts < row->born && !alert) {  // It is older than the sample that opened the row.
+        if (row->base.state == UNKNOWN) row->base.dated = smaller(row->base.dated, s->ts);
+        row->born = s->ts;
+    }
+
+    bool is_newest = false;
+    if (s->ts > newest_ts + JOINED_WITHIN_S || !closes_gap(t, row, s)) {
+        const bool breaks_run = !alert && is_sent_again(row, s, newest_ts);
+        if (breaks_run) file(t, row, s, NAN);
+        is_newest = file(t, row, s, s->value) == DEPTH - 1 && !breaks_run;
+    }
+    // Nearly always it is the newest sample and does not lead away from the state, so it can only end a run.
+    const int leads = leads_to(&t->rule, s->value);
+    const bool is_usual = is_newest && !news && !is_new && !alert && !(row->flags & ENDED) && !row->base.stands_in;
+    if (is_usual && (leads == row->state || leads == NEITHER)) set_run(t, row, NEITHER, 0);
+    else if (settle(t, row, s->position)) news |= CHANGED;
+    if (!is_newest && row->flags & FIRES) news |= CHANGED;  // It may have fired sooner or later than it seemed.
+
+    bool is_sooner = is_new || alert;
+    if (row->pod && has_value && !alert) {
+        if (row->until < t->time) news |= CHANGED;
+        is_sooner |= extend_pod(t, row, s);
+    }
+    const bool has_company = row->next || row != row_at(t, t->first[row->slot]);
+    if (has_company && t->firing[row->slot] > (row->flags & FIRES) && drop_predecessors(t, row, s)) news |= CHANGED;
+    if (is_late && fired != fired_before_deploys(t, row)) news |= REVISED;
+    if (news || is_sooner) set_due(t, row->slot);
+    return news;
+}
+
+static inline int take(struct table *t, int64_t slot, struct sample s, int mark) {
+    struct row *row = find(t, slot, &s);
+    const double newest_ts = row ? BUFFER_TS(t, row)[DEPTH - 1] : -INFINITY;
+    if (mark == MARK_ENDED) {
+        if (!row || s.ts < newest_ts || row->flags & ENDED || is_alert(s.variant)) return END;
+        row->flags |= ENDED, row->ended = s.ts;
+        settle(t, row, s.position);
+        return CHANGED;
+    }
+    if (mark == MARK_GAP) {
+        if (!row || s.ts <= newest_ts + JOINED_WITHIN_S || s.sent_ts > s.time || s.stamp == row->stamp[DEPTH - 1]) return END;
+        s.value = 0, s.stamp = GAP_STAMP;
+    }
+    if (s.ts + t->rule.unknown_after_s < s.time) {
+        struct series *series = &t->series[slot];
+        if (t->first[slot] || series->heard || isnan(s.value)) return END;
+        series->heard = series->sampled = larger(s.ts, 1);  // Its first sample is so old that it is silent already.
+        return CHANGED;
+    }
+    int news = END;
+    const bool is_new = !row || silent_after(t, row) < s.time;
+    if (is_new) {
+        if (isnan(s.value) || mark == MARK_GAP) return END;
+        row = open_row(t, slot, &s, &news);
+        // A row that changes hands may refuse its first sample as too old.
+        if (row && news && settle(t, row, s.position)) news |= CHANGED;
+        if (news) set_due(t, slot);
+    }
+    return row ? news | take_into(t, row, &s, is_new) : news;
+}
+
+// The walk
+
+// The log time from this position on.
+struct span {
+    int64_t position;
+    double time;
+};
+
+struct route {
+    int32_t table, slot;  // The first table of the series' signal, and the slot of its subject.
+};
+
+struct cursor {
+    struct table *const *tables;  // Those of each signal, and then a null.
+    const struct route *routes;
+    uint64_t series_count;
+    const int64_t *positions;
+    const uint64_t *series;
+    const double *ts, *value;
+    const int64_t *variants, *pods;  // Each is null if it would be all zeros.
+    int64_t count;
+    const struct span *spans;
+    int64_t span_count;
+    int64_t before;  // The position to stop short of.
+    int64_t next, span;  // The sample that it stopped at, or will go on from, and that sample's span.
+};
+
+static inline const struct route *route_of(const struct cursor *c, int64_t at) {
+    return at < c->count && c->series[at] < c->series_count ? &c->routes[c->series[at]] : NULL;
+}
+
+static inline void prefetch(const struct cursor *c, int64_t at) {
+    const struct route *soon = route_of(c, at + PREFETCH), *later = route_of(c, at + 2 * PREFETCH);
+    __builtin_prefetch(route_of(c, at + 3 * PREFETCH));
+    if (later && later->table >= 0) __builtin_prefetch(&c->tables[later->table]->first[later->slot]);
+    if (!soon || soon->table < 0) return;
+    const struct table *t = c->tables[soon->table];
+    const char *row = t->rows + t->first[soon->slot] * t->stride;
+    for (unsigned line = 0; line < sizeof(struct row) + 16 * sizeof(double); line += 64) __builtin_prefetch(row + line, 1);
+}
+
+// Returns why it stopped, with `next` at the sample in question.
+int64_t fold(struct cursor *c) {
+    for (; c->next < c->count && c->positions[c->next] < c->before; c->next++) {
+        const int64_t at = c->next, position = c->positions[at], marked = c->variants ? c->variants[at] : 0;
+        const int mark = marked >> MARK_SHIFT & 3;
+        while (c->span + 1 < c->span_count && c->spans[c->span + 1].position <= position) c->span++;
+        prefetch(c, at);
+        const struct route *route = route_of(c, at);
+        if (!route) return UNKNOWN_SERIES;
+        if (route->table == STATED || (route->table == IGNORED && (mark == MARK_EARLY || marked == EARLY))) return STATEMENT;
+        if (route->table == IGNORED) continue;
+
+        const double time = c->spans[c->span].time, sent_ts = c->ts[at];
+        const int64_t variant = marked & (((int64_t)1 << MARK_SHIFT) - 1);
+        const struct sample sample = {
+            .position = position, .variant = variant, .pod = c->pods ? c->pods[at] : 0, .stamp = hash_of(sent_ts),
+            .sent_ts = sent_ts, .value = c->value[at], .ts = sent_ts < time && !is_alert(variant) ? sent_ts : time,
+            .time = time,
+        };
+        int news = END;
+        for (struct table *const *t = &c->tables[route->table]; *t; t++)
+            if (!has_room(*t)) return NO_ROOM;
+        for (struct table *const *t = &c->tables[route->table]; *t; t++) news |= take(*t, route->slot, sample, mark);
+        if (news) return news;
+    }
+    return END;
+}

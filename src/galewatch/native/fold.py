@@ -1,0 +1,94 @@
+"""The walk that files a run of samples in their tables."""
+
+import ctypes
+from collections.abc import Iterable, Sequence
+from ctypes import c_int64, c_void_p
+
+import numpy as np
+
+from galewatch.errors import Malformed
+from galewatch.native.layouts import Records
+from galewatch.native.library import Columns, Integers, address, addresses, kernel
+from galewatch.native.table import Table
+
+# Why the fold stopped. The first two may come together.
+CHANGED = 1
+"""The sample has been filed, and its series may read otherwise."""
+REVISED = 2
+"""The sample has been filed. It was late, and changes what was firing before a deploy."""
+STATEMENT = 4
+"""The event is a fact or a deploy."""
+_NO_ROOM, _UNKNOWN_SERIES = 8, 16
+
+IGNORED, STATED = -1, -2
+"""In place of a route's table: the series' events count for nothing, or are facts or deploys."""
+
+_ROUTE = np.dtype([("table", np.int32), ("slot", np.int32)])
+_SPAN = np.dtype([("position", np.int64), ("time", np.float64)])
+_fold = kernel("fold", c_void_p, brief=True)
+
+
+class Routes:
+    """Which tables each series' samples go to."""
+
+    def __init__(self, series_count: int) -> None:
+        self.by_series: Records = np.zeros(series_count, _ROUTE)
+        self.by_series["table"] = IGNORED
+        self.tables: list[Table] = []
+        self.pointers = np.zeros(0, np.int64)
+        """To each signal's tables, and then a null."""
+
+    def add_signal(self, tables: Iterable[Table], series: Integers) -> int:
+        """`series` has one for each of the tables' slots. Returns the `table` that leads a route to them."""
+        number, added = len(self.pointers), list(tables)
+        self.tables += added
+        self.pointers = np.append(self.pointers, [*(table.address for table in added), 0])
+        self.by_series["slot"][series] = np.arange(len(series))
+        return number
+
+
+class _Cursor(ctypes.Structure):
+    _fields_ = (
+        *((name, c_void_p) for name in ("tables", "routes")),
+        ("series_count", c_int64),
+        *((name, c_void_p) for name in ("positions", "series", "ts", "value", "variants", "pods")),
+        ("count", c_int64),
+        ("spans", c_void_p),
+        *((name, c_int64) for name in ("span_count", "before", "next", "span")),
+    )
+
+
+class Fold:
+    def __init__(
+        self,
+        columns: Columns,
+        variants: Integers | None,
+        pods: Integers | None,
+        spans: Sequence[tuple[int, float]],
+    ) -> None:
+        if not spans:
+            raise Malformed("samples came without their log time")
+        times, count = np.array(spans, _SPAN), len(columns[0])
+        self._kept_alive = columns, variants, pods, times
+        optional = (
+            None if column is None else address(column, np.int64, count) for column in (variants, pods)
+        )
+        self.cursor = _Cursor(
+            None, None, 0, *addresses(columns), *optional, count, times.ctypes.data, len(times)
+        )
+        self._at = ctypes.addressof(self.cursor)
+
+    def aim(self, routes: Routes, before: int) -> None:
+        """It will stop short of this position."""
+        self._routes, cursor = routes, self.cursor
+        cursor.tables, cursor.routes = routes.pointers.ctypes.data, routes.by_series.ctypes.data
+        cursor.series_count, cursor.before = len(routes.by_series), before
+
+    def go(self) -> int:
+        """Goes on from sample `cursor.next`, and leaves that where it stopped. Returns why, or 0."""
+        while (why := _fold(self._at)) == _NO_ROOM:
+            for table in self._routes.tables:
+                table.make_room()
+        if why == _UNKNOWN_SERIES:
+            raise Malformed(f"a sample names a series beyond the catalog's {len(self._routes.by_series)}")
+        return why

@@ -1,0 +1,70 @@
+"""The records of `machine.h` and `table.h`, which say what each field means, as NumPy types."""
+
+import math
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+Records = NDArray[Any]
+
+CLEAR, FIRING, UNKNOWN, NEITHER = range(4)
+FIRES, ENDED, DOUBTED, GUESSED = 1, 2, 4, 8
+DEPTH = 4
+"""How many samples a row's buffer holds."""
+
+
+def _record(**fields: Any) -> np.dtype[Any]:
+    return np.dtype(list(fields.items()))
+
+
+MACHINE = _record(
+    dated="<f8", fired_ts="<f8", cleared_ts="<f8", proof_first="<i8", proof_last="<i8",
+    first_ts="<f8", first_position="<i8", last_position="<i8", longest_gap_s="<f4", pair_interval_s="<f4",
+    value_hash="<u4", copies="u1", copies_before="u1", steady="u1", copies_usual="u1",
+    count="<u2", stands_in="<u2", state="u1", leads="u1", resets_owed="u1", padding="u1",
+)  # fmt: skip
+
+SERIES = _record(
+    heard="<f8", sampled="<f8", recovered="<i8", resumed="<f8", overflowed="<f8",
+    strangers_from="<f8", strangers_to="<f8", strangers="<u4", older_spares="<u2", reset_spares="<u2",
+    older_ts="<f8", older_position="<i8", reset_ts="<f8", reset_position="<i8",
+)  # fmt: skip
+
+
+def row_type(earlier: int) -> np.dtype[Any]:
+    """Of a row that keeps so many timestamps beyond its buffer's. Its machine's fields begin with `base_`."""
+    return _record(
+        next="<u4", slot="<u4", variant="<i8", pod="<u4", anchor="<u4", run="<u2", state="u1", toward="u1",
+        flags="<u4", heard="<f8", born="<f8", ended="<f8", resumed="<f8", until="<f8",
+        since="<i8", began="<i8",
+        **{f"base_{name}": MACHINE[name] for name in MACHINE.names or ()},
+        value=("<f8", DEPTH), position=("<i8", DEPTH), stamp=("<u4", DEPTH), ts=("<f8", earlier + DEPTH),
+    )  # fmt: skip
+
+
+BLANK_MACHINE = {"dated": -math.inf, "fired_ts": math.inf, "cleared_ts": math.inf, "leads": NEITHER}
+_BLANK_ROW = {"toward": NEITHER, "resumed": math.inf, "value": math.nan, "ts": -math.inf} | {
+    f"base_{name}": value for name, value in BLANK_MACHINE.items()
+}
+
+
+def blank_rows(count: int, dtype: np.dtype[Any]) -> Records:
+    rows = np.zeros(count, dtype)
+    for name, value in _BLANK_ROW.items():
+        rows[name] = value
+    return rows
+
+
+def converted(records: Records, dtype: np.dtype[Any]) -> Records:
+    """Column by column, by name. One that is missing is blank, and a list keeps its last items."""
+    if records.dtype == dtype:
+        return records
+    new = np.zeros(len(records), dtype) if dtype == SERIES else blank_rows(len(records), dtype)
+    for name in set(dtype.names or ()) & set(records.dtype.names or ()):
+        if dtype[name].shape:
+            length = min(dtype[name].shape[0], records.dtype[name].shape[0])
+            new[name][:, -length:] = records[name][:, -length:]
+        else:
+            new[name] = records[name]
+    return new

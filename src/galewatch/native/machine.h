@@ -1,0 +1,207 @@
+// One condition on one variant, as a state machine that takes samples in order of `ts`.
+//
+//     CLEAR ◀──▶ FIRING      after a whole run of samples that lead there
+//     UNKNOWN ──▶ either     likewise. A machine is unknown after silence, an edit or a retraction
+//     any ──▶ CLEAR          at a deploy, if the rule says so
+//
+// `step` is given a pointer into its row's timestamps, so it can look back at earlier ones without keeping
+// them. Rules such as "N of M" or "for five minutes" belong in `is_whole`.
+
+#pragma once
+
+#include <math.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <string.h>
+
+// NEITHER is for a value between the thresholds, or none.
+enum { CLEAR, FIRING, UNKNOWN, NEITHER };
+
+// Who sent a variant, and its other parts. See evidence/variants.py.
+enum { PLAIN, SCRAPE, RULE, ALERT };
+#define ORIGIN(variant) ((variant) & 3)
+#define REPLICA(variant) ((variant) >> 2 & 0x3FFF)
+#define LABELS(variant) ((variant) >> 16 & 0xFFFFFFFF)
+#define FAMILY(variant) ((variant) >> 48 & 0x1FFF)
+
+#define USUAL_SCRAPE_S 15.0
+#define PHASE_JITTER_S 0.01
+#define SLOWEST_SCRAPE_S 60.0
+
+// A threshold that is met from below has a sign of -1, and its value negated.
+struct rule {
+    double fires_sign, fires, clears_sign, clears;
+    double scrape_s;  // As the policy declares it, or 0.
+    double unknown_after_s;
+    int64_t samples;
+    int64_t earlier;  // How many timestamps a row keeps of samples that have left its buffer.
+    int64_t is_reset_by_deploy;
+    int64_t exporters_move;  // Whether a variant may take the place of an ended one of its family.
+};
+
+struct machine {
+    double dated;  // When the newest whole run that agrees with the state began. If unknown: since when.
+    double fired_ts, cleared_ts;  // It last fired from the one until the other. Infinite until it happens.
+    int64_t proof_first, proof_last;  // The positions of the run that brought it to this state.
+
+    // The newest samples in a row that lead one way, which may be the state's own.
+    double first_ts;
+    int64_t first_position, last_position;
+    float longest_gap_s;
+    float pair_interval_s;  // If two servers have taken turns in it.
+
+    // How often a sender repeats a reading, as its values show. See `learn_copies`.
+    uint32_t value_hash;
+    uint8_t copies, copies_before, steady, copies_usual;
+
+    uint16_t count;  // Of the run.
+    uint16_t stands_in;  // While it fires in the place of an instance that left: the samples still to come.
+    uint8_t state, leads;
+    uint8_t resets_owed;  // How many of its series' newest deploys it has yet to take.
+    uint8_t padding;
+};
+
+static inline struct machine new_machine(int state, double ts) {
+    return (struct machine){.dated = state == UNKNOWN ? ts : -INFINITY, .fired_ts = INFINITY,
+                            .cleared_ts = INFINITY, .state = state, .leads = NEITHER};
+}
+
+static inline uint32_t hash_of(double number) {
+    uint64_t bits;
+    memcpy(&bits, &number, sizeof bits);
+    return bits ^ bits >> 32;
+}
+
+static inline double larger(double one, double other) { return one > other ? one : other; }
+static inline double smaller(double one, double other) { return one < other ? one : other; }
+
+static inline int leads_to(const struct rule *rule, double value) {
+    if (value * rule->fires_sign > rule->fires) return FIRING;
+    return value * rule->clears_sign > rule->clears ? CLEAR : NEITHER;
+}
+
+static inline bool fired_at(const struct machine *m, double ts) { return m->fired_ts <= ts && ts < m->cleared_ts; }
+
+static inline void become(struct machine *m, int state, double ts) {
+    if (state == FIRING) m->fired_ts = ts, m->cleared_ts = INFINITY;
+    else if (m->fired_ts < m->cleared_ts && m->cleared_ts == INFINITY) m->cleared_ts = ts;
+    m->state = state;
+}
+
+// For a state that no run brought about.
+static inline void clear_without_proof(struct machine *m, double ts) {
+    become(m, CLEAR, ts);
+    m->proof_first = m->proof_last = m->stands_in = 0, m->dated = -INFINITY;
+}
+
+// Senders that repeat a reading under new timestamps
+
+// The time since the sample before. Infinite if there was none.
+static inline double gap_before(const double *ts) { return ts[-1] == -INFINITY ? INFINITY : ts[0] - ts[-1]; }
+
+static inline bool is_whole_seconds(double seconds) {
+    return seconds < 1e9 && fabs(seconds - (int64_t)(seconds + 0.5)) <= PHASE_JITTER_S;
+}
+
+// The scrape interval, if the last three gaps are those of two servers that take turns. Otherwise 0.
+//
+// Each server keeps its own phase to within milliseconds, so the gaps alternate, and two of them add up to an
+// interval in whole seconds. A missed scrape looks the same, so the middle gap counts as no longer than the
+// one in its place a turn before. Equal gaps are a pair's too if nobody would scrape so, as every 7.5 s.
+static inline double interval_of_pair(const double *ts) {
+    const double first = gap_before(ts - 2), third = gap_before(ts);
+    const double second = smaller(gap_before(ts - 1), gap_before(ts - 3));
+    if (!(first > 0 && fabs(first - third) <= PHASE_JITTER_S && is_whole_seconds(second + third))) return 0;
+    const bool alternates = fabs(second - third) > 2 * PHASE_JITTER_S;
+    return alternates || (third > 2 && fabs(third - (int64_t)third - 0.5) < 0.1) ? second + third : 0;
+}
+
+// A recording rule that runs five times for each scrape gives every value five times. Once three values in
+// a row have each come equally often, that many samples count as one reading.
+static inline void learn_copies(struct machine *m, int leads, double value, double gap_s) {
+    if (hash_of(value) == m->value_hash) {
+        m->copies += m->copies < UINT8_MAX;
+        return;
+    }
+    if (leads == m->leads && leads != NEITHER) {  // How long an incident lasted says nothing of the sender.
+        const int most = m->copies > m->copies_before ? m->copies : m->copies_before;
+        const int difference = 2 * most - m->copies - m->copies_before;
+        const bool agrees = most > 1 && difference <= (most > 3) && most * gap_s <= 1.1 * SLOWEST_SCRAPE_S;
+        m->steady = agrees ? m->steady + (m->steady < 2) : 0;
+        m->copies_usual = m->steady == 2 ? most : 0, m->copies_before = m->copies;
+    }
+    m->value_hash = hash_of(value), m->copies = 1;
+}
+
+// Follows the gaps of a run that has just taken a sample.
+static inline void measure_gaps(struct machine *m, const double *ts) {
+    const double gap_s = gap_before(ts);
+    if (m->count > 1) {
+        m->longest_gap_s = larger(m->longest_gap_s, gap_s);
+        m->pair_interval_s = larger(m->pair_interval_s, interval_of_pair(ts));
+        return;
+    }
+    // The gap before a run counts too, unless it was a pause. An interval recurs, and a pause does not.
+    const double recurring_s = larger(gap_before(ts - 1), larger(gap_before(ts - 2), gap_before(ts - 3)));
+    m->longest_gap_s = gap_s < INFINITY ? smaller(gap_s, smaller(recurring_s, USUAL_SCRAPE_S)) : 0;
+    m->pair_interval_s = 0;
+}
+
+// Whether the run is enough to change the state. It must last as long as so many real scrapes would. Copies
+// of one reading come close together, so its longest gap is the best guess at the interval.
+static inline bool is_whole(const struct machine *m, const struct rule *rule, int64_t variant, double ts) {
+    const int origin = ORIGIN(variant);
+    const double gaps = rule->samples - 1, lasted_s = ts - m->first_ts;
+    if (m->count < rule->samples) return false;
+    if (origin == PLAIN) return true;
+    double scrape_s = rule->scrape_s;
+    if (!scrape_s) {
+        if (m->count <= gaps * m->copies_usual) return false;
+        if (origin == SCRAPE && LABELS(variant) && REPLICA(variant)) return true;  // One server of a pair.
+        scrape_s = origin == SCRAPE ? m->pair_interval_s : USUAL_SCRAPE_S;
+    }
+    return lasted_s >= (gaps - 0.5) * m->longest_gap_s && lasted_s >= 0.99 * gaps * scrape_s;
+}
+
+// Transitions
+
+static inline void step(
+    struct machine *m, const struct rule *rule, int64_t variant, const double *ts, double value, int64_t position
+) {
+    const int leads = leads_to(rule, value);
+    const bool may_repeat = ORIGIN(variant) != PLAIN;
+    if (may_repeat) learn_copies(m, leads, value, gap_before(ts));
+    if (leads != m->leads || !m->count)
+        m->leads = leads, m->count = 0, m->first_ts = *ts, m->first_position = m->last_position = position;
+    if (position < m->first_position) m->first_position = position;
+    if (position > m->last_position) m->last_position = position;
+    m->count += m->count < UINT16_MAX;
+    if (leads != NEITHER && leads != m->state) {
+        if (may_repeat) measure_gaps(m, ts);
+        if (is_whole(m, rule, variant, *ts)) {
+            become(m, leads, *ts);
+            m->proof_first = m->first_position, m->proof_last = m->last_position;
+        }
+    } else {
+        m->longest_gap_s = m->pair_interval_s = 0;
+    }
+    const bool agrees = leads == m->state && m->count >= rule->samples;
+    if (agrees && rule->samples - 1 <= rule->earlier) m->dated = ts[1 - rule->samples];
+    else if (agrees) m->dated = m->first_ts, m->count = 0;  // Runs too long to look back on go end to end.
+    if (m->stands_in && !isnan(value) && !--m->stands_in && !agrees) clear_without_proof(m, *ts);
+}
+
+// Takes a deploy. Its notice may be so late that the machine has taken samples dated after it, the last of
+// them at `last`. Those count as they would have if the notice had come in time.
+static inline void reset(struct machine *m, const struct rule *rule, const double *last, double ts, bool spares) {
+    if (spares && fired_at(m, ts)) return;
+    // Just after the deploy, so that it still counts as having fired at the deploy.
+    if (m->dated <= ts) clear_without_proof(m, ts + 1e-6);
+    if (!m->count || m->first_ts > ts) return;
+    int after = 0;
+    while (after < m->count && after < rule->earlier && last[-after] > ts) after++;
+    const bool may_be_whole = after == rule->earlier && after < rule->samples - 1;
+    if (may_be_whole && m->leads == FIRING && m->state == CLEAR) m->state = UNKNOWN, m->dated = *last;
+    m->count = after;
+    if (after) m->first_ts = last[1 - after];
+}

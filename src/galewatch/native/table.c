@@ -1,0 +1,268 @@
+// Reading a condition's table, and changing it other than by samples. Python checks every slot's bounds.
+
+#include "table.h"
+
+const int64_t layout_sizes[] = {sizeof(struct row), sizeof(struct series), sizeof(struct table), VARIANTS_MAX};
+
+// What some rows of a series say together. They fire when any does, and are clear only when all are.
+struct reading {
+    int64_t state, since, began;
+    int64_t toward, run, run_began;
+    double interval_s;
+    int64_t pod, counts, lost;
+    double fired_ts, dated, heard, born;
+    int64_t proof_first, proof_last;
+    double resumed, resolved_ts;
+};
+
+enum { ALL_THAT_COUNT = -1 };
+
+struct question {
+    int64_t slot;
+    double time;
+    struct moment before;  // THE_END, unless it asks what was firing at a deploy.
+    bool has_pods;  // Whether any named pod counts.
+};
+
+static bool is_counted_pod(const struct table *t, const struct row *row, const struct question *q) {
+    return row->pod && counts_until(t, row) >= q->time && (!q->before.position || row->born <= q->time);
+}
+
+static void take_state(struct reading *out, const struct row *row, const struct machine *m) {
+    out->since = row->since, out->began = row->began, out->proof_first = m->proof_first, out->proof_last = m->proof_last;
+}
+
+static void take_run(struct reading *out, const struct table *t, const struct row *row, const struct machine *m) {
+    const double gap_s = gap_before(BUFFER_TS(t, row) + DEPTH - 1);
+    out->toward = row->toward, out->run = row->run, out->run_began = m->first_position;
+    out->interval_s = gap_s < INFINITY ? gap_s : 0;
+}
+
+static struct reading combine(const struct table *t, const struct question *q, int64_t pod) {
+    const struct series *series = &t->series[q->slot];
+    struct reading out = {
+        .since = series->recovered, .began = series->recovered, .toward = NEITHER, .pod = pod > 0 ? pod : 0,
+        .counts = pod <= 0 && !(pod == 0 && q->has_pods), .fired_ts = INFINITY, .born = -INFINITY,
+        .heard = pod <= 0 && series->heard ? series->heard : -INFINITY, .resolved_ts = -INFINITY,
+        .resumed = pod <= 0 && series->resumed ? series->resumed : INFINITY,
+    };
+    struct reading rising = {.run = 0}, falling = {.run = INT64_MAX};
+    double firing_dated = -INFINITY, clear_dated = INFINITY;
+    int live = 0, firing = 0, unclear = 0, clearing = 0;
+    FOR_ROWS(row, t, q->slot) {
+        if (pod != ALL_THAT_COUNT && row->pod != pod) continue;
+        const bool is_counted = is_counted_pod(t, row, q);
+        out.heard = larger(out.heard, row->heard), out.resumed = smaller(out.resumed, row->resumed), out.counts |= is_counted;
+        if (pod == ALL_THAT_COUNT && (row->pod ? !is_counted : q->has_pods)) continue;
+        out.born = out.born > -INFINITY ? smaller(out.born, row->born) : row->born;
+
+        const struct machine m = replay(t, row, q->before);
+        const bool is_past = q->before.position, fires = is_past ? fired_before(row, &m, q->time) : row->flags & FIRES;
+        const int state = is_past ? fires : row->state;
+        const bool is_live = silent_after(t, row) >= q->time && (is_past || !(row->flags & ENDED));
+        if (fires) out.fired_ts = smaller(out.fired_ts, ORIGIN(row->variant) == ALERT ? row->born : m.fired_ts);
+        if (is_live && state == FIRING) {
+            if (!firing++ || row->since < out.since) take_state(&out, row, &m);
+            firing_dated = larger(firing_dated, is_past ? smaller(m.dated, q->time) : m.dated);
+        } else if (!firing && row->since > out.since) {
+            take_state(&out, row, &m);
+        }
+        out.lost |= fires && !is_live;
+        if (!is_live) continue;
+        live++, unclear += state != CLEAR, clearing += row->toward == CLEAR;
+        if (is_resolved(row)) out.resolved_ts = larger(out.resolved_ts, row->heard);
+        else if (state == CLEAR) clear_dated = smaller(clear_dated, m.dated);
+        if (row->toward == FIRING && row->run > rising.run) take_run(&rising, t, row, &m);
+        if (row->toward == CLEAR && row->run < falling.run) take_run(&falling, t, row, &m);
+    }
+    const bool is_new = !t->first[q->slot] && !series->heard;
+    const bool is_clear = live && !unclear && !out.lost && (pod > 0 || overflows_until(t, q->slot) < q->time);
+    out.state = firing ? FIRING : is_clear || is_new ? CLEAR : UNKNOWN;
+    out.dated = firing ? firing_dated : is_clear ? clear_dated : -INFINITY;
+    // The run that would change the state: the first to fire, or the last to clear.
+    const struct reading *run = !firing && rising.run ? &rising : unclear && clearing == unclear ? &falling : NULL;
+    if (run) out.toward = run->toward, out.run = run->run, out.run_began = run->run_began, out.interval_s = run->interval_s;
+    return out;
+}
+
+static struct question ask(const struct table *t, int64_t slot, double time, int64_t before) {
+    struct question q = {slot, time, before ? (struct moment){time, before} : THE_END, false};
+    FOR_ROWS(row, t, slot) q.has_pods |= is_counted_pod(t, row, &q);
+    return q;
+}
+
+int64_t read_series(const struct table *t, int64_t slot, double time, struct reading *out) {
+    const struct question q = ask(t, slot, time, 0);
+    *out = combine(t, &q, ALL_THAT_COUNT);
+    return 1;
+}
+
+// A reading for each pod, at most VARIANTS_MAX + 1. With a position, they are as of a deploy dated `time`.
+int64_t read_pods(const struct table *t, int64_t slot, double time, int64_t before, struct reading *out) {
+    const struct question q = ask(t, slot, time, before);
+    int64_t count = 0;
+    if (!q.has_pods) out[count++] = combine(t, &q, 0);
+    FOR_ROWS(row, t, slot) {
+        int64_t known = 0;
+        while (known < count && out[known].pod != row->pod) known++;
+        if (known == count && count <= VARIANTS_MAX) out[count++] = combine(t, &q, row->pod);
+    }
+    return count;
+}
+
+// The newest `ts` of each series, alerts aside, or -infinity. An ended row counts as dated `ended_ts` at most.
+int64_t read_sampled(const struct table *t, const int64_t *slots, int64_t count, double ended_ts, double *out) {
+    for (int64_t at = 0; at < count; at++) {
+        if (at + 8 < count) __builtin_prefetch(row_at(t, t->first[slots[at + 8]]));
+        out[at] = t->series[slots[at]].sampled ? t->series[slots[at]].sampled : -INFINITY;
+        FOR_ROWS(row, t, slots[at])
+            if (ORIGIN(row->variant) != ALERT) out[at] = larger(out[at], row->flags & ENDED ? smaller(row->heard, ended_ts) : row->heard);
+    }
+    return count;
+}
+
+// For each series: whether a row fell silent while it was firing, and no other has taken its place.
+int64_t read_lost(const struct table *t, const int64_t *slots, int64_t count, double time, int64_t *out) {
+    for (int64_t at = 0; at < count; at++) {
+        out[at] = false;
+        FOR_ROWS(row, t, slots[at]) {
+            if (!(row->flags & FIRES) || silent_after(t, row) >= time) continue;
+            const double fired_ts = replay(t, row, THE_END).fired_ts;
+            bool is_replaced = false;
+            FOR_ROWS(other, t, slots[at]) is_replaced |= silent_after(t, other) >= time && succeeds(t, other, row, fired_ts);
+            out[at] |= !is_replaced;
+        }
+    }
+    return count;
+}
+
+// For each series: how many of its rows are in a state, or in a run towards it of at least `run_min`.
+int64_t read_near(const struct table *t, const int64_t *slots, int64_t count, int64_t state, int64_t run_min, int64_t *out) {
+    for (int64_t at = 0; at < count; at++) {
+        out[at] = 0;
+        FOR_ROWS(row, t, slots[at]) out[at] += row->state == state || (row->toward == state && row->run >= run_min);
+    }
+    return count;
+}
+
+int64_t read_dates(const struct table *t, const int64_t *slots, int64_t count, const int64_t *pods, double time, double *out) {
+    for (int64_t at = 0; at < count; at++) out[at] = combine(t, &(struct question){slots[at], time, THE_END, false}, pods[at]).dated;
+    return count;
+}
+
+int64_t read_next_change(const struct table *t, int64_t slot, double time, double *out) {
+    *out = next_change(t, slot, time);
+    return 1;
+}
+
+// Copies the rows of some series, one chain after another. With a null `out` it only counts them.
+int64_t copy_rows(const struct table *t, const int64_t *slots, int64_t count, char *out) {
+    int64_t copied = 0;
+    for (int64_t at = 0; at < count; at++)
+        FOR_ROWS(row, t, slots[at]) {
+            if (out) memcpy(out + copied * t->stride, row, t->stride), memset(out + copied * t->stride, 0, sizeof row->next);
+            copied++;
+        }
+    return copied;
+}
+
+// The present machine of each of some rows that `copy_rows` gave.
+int64_t read_machines(const struct table *t, const char *rows, int64_t count, struct machine *out) {
+    for (int64_t at = 0; at < count; at++) out[at] = replay(t, (const struct row *)(rows + at * t->stride), THE_END);
+    return count;
+}
+
+// Changes. Each writes the slots whose readings may have changed to `out`, and returns how many.
+
+// Moves the table's time on.
+int64_t expire(struct table *t, double time, int64_t *out) {
+    const double was = t->time;
+    int64_t changed = 0;
+    t->time = time;
+    for (int64_t start = 0; start < t->slots; start += SLOTS_PER_BLOCK) {
+        double *block_due = &t->blocks_due[start / SLOTS_PER_BLOCK];
+        if (*block_due >= time) continue;
+        *block_due = INFINITY;
+        for (int64_t slot = start; slot < start + SLOTS_PER_BLOCK && slot < t->slots; slot++) {
+            if (t->due[slot] < time) {
+                const bool has_lapsed = next_change(t, slot, was) < time;
+                if (drop_silent_rows(t, slot, time) || has_lapsed) out[changed++] = slot;
+                set_due(t, slot);
+            }
+            *block_due = smaller(*block_due, t->due[slot]);
+        }
+    }
+    return changed;
+}
+
+// True if a state changed, or the run that a firing one rests on may have.
+static bool settle_series(struct table *t, int64_t slot, int64_t position) {
+    bool has_changed = false;
+    FOR_ROWS(row, t, slot) has_changed |= settle(t, row, position);
+    set_due(t, slot);
+    return has_changed || t->firing[slot];
+}
+
+// After Python has changed some series' values or base machines.
+int64_t refresh(struct table *t, const int64_t *slots, int64_t count, int64_t position, int64_t *out) {
+    int64_t changed = 0;
+    for (int64_t at = 0; at < count; at++)
+        if (settle_series(t, slots[at], position)) out[changed++] = slots[at];
+    return changed;
+}
+
+static double first_since(const struct table *t, const struct row *row, double ts) {
+    for (int at = 0; at < t->rule.earlier + DEPTH; at++)
+        if (row->ts[at] >= ts && (at < t->rule.earlier || !isnan(row->value[at - t->rule.earlier]))) return row->ts[at];
+    return INFINITY;
+}
+
+// Gives series a deploy, unless they have it or two newer ones.
+int64_t add_reset(
+    struct table *t, const int64_t *slots, int64_t count, double ts, int64_t notice, int64_t spares, int64_t position,
+    int64_t *out
+) {
+    const struct moment deploy = {ts, notice};
+    int64_t changed = 0;
+    for (int64_t at = 0; at < count; at++) {
+        struct series *series = &t->series[slots[at]];
+        const bool is_newest = !series->resets[1].position || precedes(series->resets[1], deploy);
+        const bool is_second = precedes(deploy, series->resets[1]) && (!series->resets[0].position || precedes(series->resets[0], deploy));
+        if (!is_newest && !is_second) continue;
+        FOR_ROWS(row, t, slots[at]) {
+            if (row->base.resets_owed == 2) take_resets(&row->base, t, row, BUFFER_TS(t, row) - 1, (struct moment){series->resets[0].ts, series->resets[0].position + 1});
+            if (t->rule.is_reset_by_deploy && (is_newest || row->base.resets_owed)) row->base.resets_owed++;
+            if (is_newest) row->resumed = first_since(t, row, ts);
+        }
+        if (is_newest) series->resumed = 0, series->resets[0] = series->resets[1], series->spares[0] = series->spares[1];
+        series->resets[is_newest] = deploy, series->spares[is_newest] = spares;
+        if (settle_series(t, slots[at], position)) out[changed++] = slots[at];
+    }
+    return changed;
+}
+
+// Their subjects have left.
+int64_t forget(struct table *t, const int64_t *slots, int64_t count) {
+    for (int64_t at = 0; at < count; at++) {
+        while (t->first[slots[at]]) drop_row(t, &t->first[slots[at]]);
+        t->series[slots[at]] = (struct series){0};
+    }
+    return 0;
+}
+
+// Gives a series a row that fires as another series does, until it has had enough samples for a run.
+// Returns whether that one fires. The caller has checked `has_room`.
+int64_t stand_in(struct table *t, int64_t left, int64_t joined, int64_t variant, double time, int64_t position) {
+    FOR_ROWS(old, t, left) {
+        if (!(old->flags & FIRES) || silent_after(t, old) < time || t->first[joined]) continue;
+        const struct machine was = replay(t, old, THE_END);
+        struct row *row = add_row(t, joined);
+        restart(t, row, FIRING, -INFINITY);
+        row->variant = variant, row->since = old->since, row->began = old->began, row->born = time;
+        row->base.dated = was.dated, row->base.fired_ts = was.fired_ts, row->base.stands_in = t->rule.samples;
+        row->base.proof_first = was.proof_first, row->base.proof_last = was.proof_last, row->base.resets_owed = 0;
+        settle_series(t, joined, position);
+        return true;
+    }
+    return false;
+}

@@ -1,0 +1,277 @@
+// The table of one condition: a row for each variant of each series. native/table.py has the same layouts.
+//
+// A row keeps its last few samples in order of `ts`, so that a late one can take its place. Its `base` machine
+// has taken the samples that left this buffer. Its present state is what `replay` gives: the base, and then
+// the buffer. The last few samples alone would not do, since a state lasts through any number that lie
+// between the thresholds.
+//
+// Invariants:
+// - A reading depends only on the rows and on the time that is asked for. No result depends on a row's number.
+// - Whatever changes a reading at `table.time` is reported, by the fold or by the next `expire`.
+
+#pragma once
+
+#include "machine.h"
+
+enum { DEPTH = 4, VARIANTS_MAX = 256, FURTHER_ROWS_MAX = 1 << 20, SLOTS_PER_BLOCK = 64, RUNS_COUNTED = 4 };
+
+// For so long a pod that fell silent while firing is remembered, so that a person can be told.
+#define LOST_POD_KEPT_S 900.0
+
+enum {
+    FIRES = 1,  // Its machine does, although the row may read as unknown.
+    ENDED = 2,  // By a stale marker.
+    DOUBTED = 4,  // An alert that fires after it resolved, which may be a late copy.
+    GUESSED = 8,  // A pod whose scrape interval is not known yet.
+    AHEAD = 16,  // Its newest sample was dated ahead of log time.
+};
+
+struct row {
+    uint32_t next, slot;  // The rows of a series form a chain. Row 0 is none.
+    int64_t variant;
+    uint32_t pod;  // A hash of the name of a pod that the inventory does not list, or 0.
+    uint32_t anchor;  // See `is_sent_again`.
+    uint16_t run;  // How many samples in a row lead away from the state.
+    uint8_t state, toward;
+    uint32_t flags;
+    double heard;  // The newest `ts` that came with a value.
+    double born, ended;  // The `ts` of its first sample and of its stale marker. For an alert: its own times.
+    double resumed;  // The least `ts` with a value since its series' newest deploy, or infinity.
+    double until;  // The log time until which a pod counts, or an alert is doubted.
+    int64_t since, began;  // Where the state was taken, and where the run for it began.
+    struct machine base;
+    double value[DEPTH];
+    int64_t position[DEPTH];
+    uint32_t stamp[DEPTH];  // A hash of the `ts` as it was sent, which may have been ahead of log time.
+    double ts[];  // `rule.earlier` that have left the buffer, and then its own. An empty place has -infinity.
+};
+
+// A place in a series' order of samples. `position` is 0 if there is none.
+struct moment {
+    double ts;
+    int64_t position;
+};
+
+// What a series remembers apart from its rows. It is all zeros for nearly every series.
+struct series {
+    double heard, sampled;  // Of the rows that have been dropped. The second leaves out alerts.
+    int64_t recovered;  // The latest `since` among those.
+    double resumed;  // The least among those, or 0.
+    double overflowed;  // The log time at which a variant last found no room.
+    double strangers_from, strangers_to;  // Bad samples that were each the first of a variant, and its last.
+    uint32_t strangers;
+    uint16_t spares[2];
+    struct moment resets[2];  // Its last two deploys, the newer last.
+};
+
+struct table {
+    struct rule rule;
+    char *rows;
+    int64_t stride, used, capacity, free;
+    int64_t further;  // Rows in use that are not the first of their series.
+    int64_t last_found;
+
+    // By the slot of the series' subject.
+    int64_t slots;
+    uint32_t *first;
+    struct series *series;
+    uint16_t *firing;  // How many of its rows have FIRES.
+    double *due;  // No reading changes by time alone before this.
+    double *blocks_due;  // The earliest of each SLOTS_PER_BLOCK.
+    double time;  // Of the last `expire`.
+
+    // For replicas: the slots whose runs have grown or broken. Null in a gate.
+    uint32_t *hints;
+    uint8_t *hinted;
+    int64_t hint_count;
+    int64_t hint_run;  // A shorter run towards firing is not worth a hint.
+    int64_t runs[RUNS_COUNTED];  // How many runs have fired, and how many have reached each length from 1.
+};
+
+static inline struct row *row_at(const struct table *t, uint32_t number) {
+    return number ? (struct row *)(t->rows + number * t->stride) : NULL;
+}
+
+#define FOR_ROWS(name, t, slot) for (struct row *name = row_at(t, (t)->first[slot]); name; name = row_at(t, name->next))
+#define BUFFER_TS(t, row) ((row)->ts + (t)->rule.earlier)
+
+static const struct moment THE_END = {INFINITY, 0};
+
+static inline bool precedes(struct moment one, struct moment other) {
+    return one.ts < other.ts || (one.ts == other.ts && one.position < other.position);
+}
+
+// Silence
+
+// A resolved alert says "clear" for as long as it says nothing.
+static inline bool is_resolved(const struct row *row) {
+    return ORIGIN(row->variant) == ALERT && row->value[DEPTH - 1] == 0 && !row->pod;
+}
+
+// Nor does a row fall silent that stands in for an instance which has yet to report.
+static inline double silent_after(const struct table *t, const struct row *row) {
+    return row->heard == -INFINITY || is_resolved(row) ? INFINITY : row->heard + t->rule.unknown_after_s;
+}
+
+static inline double counts_until(const struct table *t, const struct row *row) {
+    return ORIGIN(row->variant) == ALERT ? silent_after(t, row) : smaller(row->until, silent_after(t, row));
+}
+
+// A silent row is forgotten, unless it was firing.
+static inline double dropped_after(const struct table *t, const struct row *row) {
+    return silent_after(t, row) + (!(row->flags & FIRES) ? 0 : row->pod ? LOST_POD_KEPT_S : INFINITY);
+}
+
+static inline double overflows_until(const struct table *t, int64_t slot) {
+    return t->series[slot].overflowed ? t->series[slot].overflowed + t->rule.unknown_after_s : -INFINITY;
+}
+
+// The first time, not before `time`, after which the series reads otherwise with no further event.
+static inline double next_change(const struct table *t, int64_t slot, double time) {
+    double soonest = overflows_until(t, slot) >= time ? overflows_until(t, slot) : INFINITY;
+    FOR_ROWS(row, t, slot) {
+        const double ends[] = {silent_after(t, row), row->pod ? counts_until(t, row) : INFINITY};
+        for (int end = 0; end < 2; end++)
+            if (ends[end] >= time) soonest = smaller(soonest, ends[end]);
+    }
+    return soonest;
+}
+
+// Makes sure that `expire` looks at the series in time. Looking too early does no harm.
+static inline void set_due(struct table *t, int64_t slot) {
+    double due = next_change(t, slot, t->time);
+    FOR_ROWS(row, t, slot) due = smaller(due, dropped_after(t, row));
+    t->due[slot] = due;
+    t->blocks_due[slot / SLOTS_PER_BLOCK] = smaller(t->blocks_due[slot / SLOTS_PER_BLOCK], due);
+}
+
+// Whether `other` sees what `row` saw, and has been heard since: it is the other server of an HA pair, or the
+// same exporter at a new address. One that was healthy all the while measures something else.
+static inline bool succeeds(const struct table *t, const struct row *other, const struct row *row, double fired_ts) {
+    if (other->heard <= row->heard || other->pod != row->pod || !LABELS(row->variant)) return false;
+    if (LABELS(other->variant) == LABELS(row->variant)) return true;
+    const bool is_kin = FAMILY(row->variant) && FAMILY(other->variant) == FAMILY(row->variant);
+    return t->rule.exporters_move && is_kin && other->born > fired_ts;
+}
+
+// The machine
+
+// Takes the deploys that are owed and come before a moment. The machine's last sample is at `last`.
+static inline void take_resets(
+    struct machine *m, const struct table *t, const struct row *row, const double *last, struct moment before
+) {
+    const struct series *series = &t->series[row->slot];
+    for (; m->resets_owed && precedes(series->resets[2 - m->resets_owed], before); m->resets_owed--) {
+        const int which = 2 - m->resets_owed;
+        reset(m, &t->rule, last, series->resets[which].ts, row->pod || series->spares[which]);
+    }
+}
+
+static inline void take_place(struct machine *m, const struct table *t, const struct row *row, int place) {
+    const double *ts = BUFFER_TS(t, row) + place;
+    if (*ts == -INFINITY) return;
+    if (m->resets_owed) take_resets(m, t, row, ts - 1, (struct moment){*ts, row->position[place]});
+    step(m, &t->rule, row->variant, ts, row->value[place], row->position[place]);
+}
+
+// The machine as it stands after the samples and deploys before a moment.
+static inline struct machine replay(const struct table *t, const struct row *row, struct moment before) {
+    struct machine m = row->base;
+    const double *ts = BUFFER_TS(t, row);
+    int place = 0;
+    for (; place < DEPTH && precedes((struct moment){ts[place], row->position[place]}, before); place++)
+        take_place(&m, t, row, place);
+    if (m.resets_owed) take_resets(&m, t, row, ts + place - 1, before);
+    return m;
+}
+
+// An alert counts from its arrival, but it says itself when it began.
+static inline bool fired_before(const struct row *row, const struct machine *then, double ts) {
+    return fired_at(then, ts) || (ORIGIN(row->variant) == ALERT && row->flags & FIRES && row->born < ts);
+}
+
+static inline void set_run(struct table *t, struct row *row, int toward, int run) {
+    if (t->hints && (run != row->run || toward != row->toward)) {
+        if (toward == FIRING && run > row->run && run < RUNS_COUNTED) t->runs[run]++;
+        const bool was_near = row->run && (row->toward == CLEAR || row->run >= t->hint_run);
+        const bool is_near = run && (toward == CLEAR || run >= t->hint_run);
+        if ((was_near || is_near) && !t->hinted[row->slot])
+            t->hinted[row->slot] = true, t->hints[t->hint_count++] = row->slot;
+    }
+    row->toward = toward, row->run = run;
+}
+
+// Works out a row's state and run, when the log is at `position`. True if the state changed.
+static inline bool settle(struct table *t, struct row *row, int64_t position) {
+    const struct machine now = replay(t, row, THE_END);
+    const bool is_unjudged = ORIGIN(row->variant) == ALERT && isnan(row->value[DEPTH - 1]);
+    const int state = row->flags & (ENDED | DOUBTED) || is_unjudged ? UNKNOWN : now.state;
+    // A run may have enough samples, and not yet span enough time.
+    const int run = now.count < t->rule.samples ? now.count : t->rule.samples - 1;
+    if (run && now.leads != NEITHER && now.leads != now.state) set_run(t, row, now.leads, run);
+    else set_run(t, row, NEITHER, 0);
+    const int fires = (now.state == FIRING) - !!(row->flags & FIRES);
+    if (fires) row->flags ^= FIRES, t->firing[row->slot] += fires, t->runs[0] += fires > 0;
+    if (state == row->state) return fires;
+    // A late sample or a retraction may bring back a state whose run is older than the state before.
+    row->began = state == now.state && now.proof_first && now.proof_last > row->since ? now.proof_first : position;
+    row->state = state, row->since = position;
+    return true;
+}
+
+// Rows
+
+// Empties a row, which keeps its variant. Its first sample will be dated `ts`.
+static inline void restart(struct table *t, struct row *row, int state, double ts) {
+    const struct series *series = &t->series[row->slot];
+    t->firing[row->slot] -= row->flags & FIRES;
+    row->base = new_machine(state, ts);
+    if (t->rule.is_reset_by_deploy) row->base.resets_owed = !!series->resets[0].position + !!series->resets[1].position;
+    row->flags = GUESSED, row->state = state, row->toward = NEITHER, row->run = row->anchor = 0;
+    row->heard = row->born = ts, row->resumed = INFINITY;
+    row->ended = row->until = row->since = row->began = 0;
+    for (int place = 0; place < DEPTH; place++) row->value[place] = NAN, row->position[place] = row->stamp[place] = 0;
+    for (int place = 0; place < t->rule.earlier + DEPTH; place++) row->ts[place] = -INFINITY;
+}
+
+static inline bool has_room(const struct table *t) { return t->free || t->used < t->capacity; }
+
+// At the end of the series' chain. The caller has checked `has_room`, and calls `restart`.
+static inline struct row *add_row(struct table *t, int64_t slot) {
+    const uint32_t number = t->free ? t->free : t->used++;
+    struct row *added = row_at(t, number);
+    t->free = t->free ? added->next : 0, t->further += t->first[slot] != 0;
+    uint32_t *link = &t->first[slot];
+    while (*link) link = &row_at(t, *link)->next;
+    memset(added, 0, t->stride);
+    *link = number, added->slot = slot;
+    return added;
+}
+
+// Drops the row that a link of a chain points at. The series remembers when it was heard.
+static inline void drop_row(struct table *t, uint32_t *link) {
+    const uint32_t number = *link;
+    struct row *row = row_at(t, number);
+    const uint32_t slot = row->slot;
+    struct series *series = &t->series[slot];
+    series->heard = larger(series->heard, row->heard);
+    if (ORIGIN(row->variant) != ALERT) series->sampled = larger(series->sampled, row->heard);
+    if (row->resumed < (series->resumed ? series->resumed : INFINITY)) series->resumed = row->resumed;
+    if (row->since > series->recovered) series->recovered = row->since;
+    t->firing[slot] -= row->flags & FIRES;
+    *link = row->next;
+    t->further -= t->first[slot] != 0, t->last_found = 0;
+    memset(row, 0, t->stride);
+    row->next = t->free, t->free = number;
+}
+
+// True if there were any.
+static inline bool drop_silent_rows(struct table *t, int64_t slot, double time) {
+    bool any = false;
+    for (uint32_t *link = &t->first[slot]; *link;) {
+        struct row *row = row_at(t, *link);
+        if (dropped_after(t, row) < time) drop_row(t, link), any = true;
+        else link = &row->next;
+    }
+    return any;
+}

@@ -1,0 +1,264 @@
+"""The table of one condition. This owns its memory, and `table.c` and `fold.c` work on it.
+
+Series are known here by the slots of their subjects.
+"""
+
+import ctypes
+import math
+import struct
+from collections.abc import Iterator
+from ctypes import c_double, c_int64, c_void_p
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.errors import Malformed
+from galewatch.native.layouts import FIRES, MACHINE, SERIES, Records, converted, row_type
+from galewatch.native.library import Floats, Integers, address, constants, kernel
+
+EARLIER_MIN, EARLIER_MAX = 4, 60
+"""How many timestamps a row keeps beyond its buffer's. It takes one less than a run has, to date the run."""
+RUNS_COUNTED = 4
+_SLOTS_PER_BLOCK = 64
+
+
+class Rule(NamedTuple):
+    fires_sign: float = 1.0
+    fires: float = math.inf
+    clears_sign: float = 1.0
+    clears: float = math.inf
+    scrape_s: float = 0.0
+    unknown_after_s: float = math.inf
+    samples: int = 1
+    is_reset_by_deploy: bool = False
+    exporters_move: bool = False
+
+
+class _Table(ctypes.Structure):
+    _fields_ = (
+        *((name, c_double) for name in Rule._fields[:6]),
+        *((name, c_int64) for name in ("samples", "earlier", "is_reset_by_deploy", "exporters_move")),
+        ("rows", c_void_p),
+        *(
+            (name, c_int64)
+            for name in ("stride", "used", "capacity", "free", "further", "last_found", "slots")
+        ),
+        *((name, c_void_p) for name in ("first", "series", "firing", "due", "blocks_due")),
+        ("time", c_double),
+        *((name, c_void_p) for name in ("hints", "hinted")),
+        *((name, c_int64) for name in ("hint_count", "hint_run")),
+        ("runs", c_int64 * RUNS_COUNTED),
+    )
+
+
+*_sizes, VARIANTS_MAX = constants("layout_sizes", 4)
+if _sizes != [row_type(0).fields["ts"][1], SERIES.itemsize, ctypes.sizeof(_Table)]:  # type: ignore[index]
+    raise ImportError(f"the layouts of native/table.h, of {_sizes} bytes, are not those of native/layouts.py")
+
+_READING = struct.Struct("<6qd3q4d2q2d")
+RawReading = tuple[Any, ...]
+"""The fields of `struct reading`."""
+
+
+def _of_table(name: str, *arguments: type[Any]) -> Any:
+    return kernel(name, c_void_p, *arguments, brief=True)
+
+
+def _of_slots(name: str, *arguments: type[Any]) -> Any:
+    return _of_table(name, c_void_p, c_int64, *arguments)
+
+
+_read_series = _of_table("read_series", c_int64, c_double, c_void_p)
+_read_pods = _of_table("read_pods", c_int64, c_double, c_int64, c_void_p)
+_read_next_change = _of_table("read_next_change", c_int64, c_double, c_void_p)
+_read_machines = _of_table("read_machines", c_void_p, c_int64, c_void_p)
+_expire = _of_table("expire", c_double, c_void_p)
+_stand_in = _of_table("stand_in", c_int64, c_int64, c_int64, c_double, c_int64)
+_read_sampled = _of_slots("read_sampled", c_double, c_void_p)
+_read_lost = _of_slots("read_lost", c_double, c_void_p)
+_read_near = _of_slots("read_near", c_int64, c_int64, c_void_p)
+_read_dates = _of_slots("read_dates", c_void_p, c_double, c_void_p)
+_copy_rows = _of_slots("copy_rows", c_void_p)
+_refresh = _of_slots("refresh", c_int64, c_void_p)
+_add_reset = _of_slots("add_reset", c_double, c_int64, c_int64, c_int64, c_void_p)
+_forget = _of_slots("forget")
+
+
+class Table:
+    def __init__(self, rule: Rule, slots: int, gives_hints: bool = False) -> None:
+        earlier = min(max(rule.samples - 1, EARLIER_MIN), EARLIER_MAX)
+        self.row_type, self._gives_hints = row_type(earlier), gives_hints
+        self.native = _Table(earlier=earlier, stride=self.row_type.itemsize, used=1, hint_run=1)
+        self.address = ctypes.addressof(self.native)
+        self._readings = ctypes.create_string_buffer((VARIANTS_MAX + 1) * _READING.size)
+        self.rows: Records = np.zeros(1, self.row_type)
+        """Row 0 is none, and so is any other that is all zeros but for `next`."""
+        self.first, self.series = np.zeros(0, np.uint32), np.zeros(0, SERIES)
+        self.firing, self._due = np.zeros(0, np.uint16), np.zeros(0)
+        self._hints, self._hinted = np.zeros(0, np.uint32), np.zeros(0, np.uint8)
+        self.grow(slots)
+        self.set_rule(rule)
+        self._hold(slots + 64)
+
+    def set_rule(self, rule: Rule) -> None:
+        """Its `samples` must be those that the table was made for."""
+        self.rule = rule
+        for name, value in rule._asdict().items():
+            setattr(self.native, name, value)
+        self._look_at_all()
+
+    def _look_at_all(self) -> None:
+        self._due[self.first != 0] = self._due[self.remembered()] = self._blocks_due[:] = 0
+
+    # Memory. Pages of zeros that are never written take none.
+
+    def grow(self, slots: int) -> None:
+        remembered, series = self.remembered(), np.zeros(slots, SERIES)
+        series[remembered] = self.series[remembered]
+        more, native = (0, slots - len(self.first)), self.native
+        self.first, self.firing, self.series = np.pad(self.first, more), np.pad(self.firing, more), series
+        self._due = np.pad(self._due, more, constant_values=math.inf)
+        self._blocks_due = np.zeros(slots // _SLOTS_PER_BLOCK + 1)
+        self._changed = np.empty(slots, np.int64)
+        self._changed_at = self._changed.ctypes.data
+        native.slots, native.first, native.series = slots, self.first.ctypes.data, series.ctypes.data
+        native.firing, native.due = self.firing.ctypes.data, self._due.ctypes.data
+        native.blocks_due = self._blocks_due.ctypes.data
+        if self._gives_hints:
+            self._hints, self._hinted = np.pad(self._hints, more), np.pad(self._hinted, more)
+            native.hints, native.hinted = self._hints.ctypes.data, self._hinted.ctypes.data
+
+    def make_room(self) -> None:
+        """For one more row."""
+        if not self.native.free and self.native.used == self.native.capacity:
+            self._hold(self.native.capacity * 3 // 2)
+
+    def _hold(self, capacity: int) -> None:
+        rows, used = np.zeros(capacity, self.row_type), self.native.used
+        rows[:used].view(np.uint8)[:] = self.rows[:used].view(np.uint8)
+        self.rows, self.native.rows, self.native.capacity = rows, rows.ctypes.data, capacity
+
+    def _checked(self, slot: int) -> int:
+        if not 0 <= slot < len(self.first):
+            raise IndexError(f"slot {slot} is beyond the table's {len(self.first)}")
+        return slot
+
+    def _on(self, function: Any, slots: Integers, *arguments: Any) -> int:
+        if len(slots):
+            self._checked(slots.view(np.uint64).max().item())
+        count: int = function(self.address, address(slots, np.int64, len(slots)), len(slots), *arguments)
+        return count
+
+    def _column(
+        self, function: Any, slots: Integers, dtype: type[np.generic], *arguments: Any
+    ) -> NDArray[Any]:
+        """It has as many items as the function wrote."""
+        out = np.empty(len(slots), dtype)
+        return out[: self._on(function, slots, *arguments, out.ctypes.data)]
+
+    # Reading
+
+    def read(self, slot: int, time: float) -> RawReading:
+        _read_series(self.address, self._checked(slot), time, self._readings)
+        return _READING.unpack_from(self._readings)
+
+    def read_pods(self, slot: int, time: float, deploy_position: int = 0) -> Iterator[RawReading]:
+        """With a position, as they stood at a deploy that is dated `time`."""
+        count = _read_pods(self.address, self._checked(slot), time, deploy_position, self._readings)
+        return _READING.iter_unpack(self._readings[: count * _READING.size])  # type: ignore[arg-type]
+
+    def next_change(self, slot: int, time: float) -> float:
+        _read_next_change(self.address, self._checked(slot), time, ctypes.byref(out := c_double()))
+        return out.value
+
+    def sampled(self, slots: Integers, ended_ts: float = math.inf) -> Floats:
+        return self._column(_read_sampled, slots, np.float64, ended_ts)
+
+    def dates(self, slots: Integers, pods: Integers, time: float) -> Floats:
+        return self._column(_read_dates, slots, np.float64, address(pods, np.int64, len(slots)), time)
+
+    def near(self, slots: Integers, state: int, run_min: int) -> Integers:
+        return self._column(_read_near, slots, np.int64, state, run_min)
+
+    def lost(self, time: float) -> Integers:
+        firing = np.flatnonzero(self.firing)
+        return firing.compress(self._column(_read_lost, firing, np.int64, time))
+
+    def rows_of(self, slot: int) -> Iterator[np.void]:
+        """Views, through which a row can be changed. `refresh` must follow."""
+        number = self.first[slot]
+        while number:
+            yield (row := self.rows[number])
+            number = row["next"]
+
+    def machines(self, rows: Records) -> Records:
+        """Where each of these copies of its rows stands now."""
+        rows, out = np.ascontiguousarray(rows, self.row_type), np.empty(len(rows), MACHINE)
+        _read_machines(self.address, rows.ctypes.data, len(rows), out.ctypes.data)
+        return out
+
+    def remembered(self) -> Integers:
+        """The slots whose record in `series` is not blank."""
+        names = "heard", "recovered", "overflowed", "strangers", "reset_position"
+        return np.flatnonzero(np.logical_or.reduce([self.series[name] != 0 for name in names]))
+
+    def take_hints(self) -> Integers:
+        slots = self._hints[: self.native.hint_count].astype(np.int64)
+        self._hinted[slots], self.native.hint_count = 0, 0
+        return slots
+
+    # Changes. Each returns the slots whose readings may have changed.
+
+    def expire(self, time: float) -> Integers:
+        """The result lasts until the next call."""
+        return self._changed[: _expire(self.address, time, self._changed_at)]
+
+    def refresh(self, slots: Integers, position: int) -> Integers:
+        return self._column(_refresh, slots, np.int64, position)
+
+    def add_reset(self, slots: Integers, moment: tuple[float, int], spares: bool, position: int) -> Integers:
+        return self._column(_add_reset, slots, np.int64, *moment, spares, position)
+
+    def stand_in(self, left: int, joined: int, variant: int, time: float, position: int) -> bool:
+        self.make_room()
+        return bool(
+            _stand_in(self.address, self._checked(left), self._checked(joined), variant, time, position)
+        )
+
+    def forget(self, slots: Integers) -> None:
+        self._on(_forget, slots)
+
+    # Copies
+
+    def count_rows(self, slots: Integers) -> int:
+        return (
+            self._on(_copy_rows, slots, None)
+            if self.native.further
+            else int(np.count_nonzero(self.first[slots]))
+        )
+
+    def copy_rows(self, slots: Integers, out: NDArray[np.uint8] | None = None) -> Records:
+        """In the order of the slots, and then of their chains."""
+        size = self.count_rows(slots) * self.row_type.itemsize
+        out = np.empty(size, np.uint8) if out is None else out
+        self._on(_copy_rows, slots, address(out, np.uint8, size))
+        return out[:size].view(self.row_type)
+
+    def load(self, rows: Records, slots: Integers, series: Records) -> None:
+        """Fills an empty table with rows, which are in order of slot, and with some slots' records."""
+        count, owners = len(rows), rows["slot"].astype(np.int64)
+        if (np.diff(owners) < 0).any() or max(owners.max(initial=-1), slots.max(initial=-1)) >= len(
+            self.first
+        ):
+            raise Malformed("a stored table's rows are out of order, or beyond the catalog")
+        if count >= self.native.capacity:
+            self._hold(count + count // 8 + 64)
+        loaded, numbers = self.rows[1 : count + 1], np.arange(1, count + 1)
+        loaded.view(np.uint8)[:] = np.ascontiguousarray(converted(rows, self.row_type)).view(np.uint8)
+        is_first, is_last = np.diff(owners, prepend=-1) != 0, np.diff(owners, append=-1) != 0
+        loaded["next"], self.first[owners[is_first]] = np.where(is_last, 0, numbers + 1), numbers[is_first]
+        self.native.used, self.native.further = count + 1, count - int(is_first.sum())
+        self.firing[:] = np.bincount(owners[loaded["flags"] & FIRES != 0], minlength=len(self.firing))
+        self.series[slots] = converted(series, SERIES)
+        self._look_at_all()
