@@ -22,7 +22,9 @@ from galewatch.recovery.salvage import entries_in, salvage
 
 def main(data):
     found = salvage([Remains.read(data)])
-    entries = [entry for path in found.sealed.values() for entry in entries_in(path.read_bytes())] + found.tail
+    entries = [
+        entry for path in found.sealed.values() for entry in entries_in(path.read_bytes())
+    ] + found.tail
     gate, by_table, spent, extend = Gate(), Counter(), Counter(), Gate._extend_digest
 
     def timed(*arguments):
@@ -30,12 +32,13 @@ def main(data):
         extend(*arguments)
         spent["rows"] += time.thread_time() - began
 
-    Gate._extend_digest, snapshots = timed, []
+    Gate._extend_digest, snapshots, founded = timed, [], 0
     for entry in entries:
         began = time.thread_time()
         output = gate.apply([entry])
         spent["all"] += (time.thread_time() - began) * bool(gate.memory.totals.slots)
         spent["rows"] *= bool(gate.memory.totals.slots)  # Founding the cluster is left out.
+        founded = founded if gate.memory.totals.slots else entry.index
         for step in output.steps if gate.memory.totals.slots else ():
             rows = msgspec.msgpack.decode(step.rows, type=Rows)
             for name, part in [*rows.put.items(), ("decisions", rows.decisions), ("ended", rows.ended)]:
@@ -44,10 +47,12 @@ def main(data):
             lasting = msgspec.msgpack.encode((gate.memory, gate.arbiter.state.targets))
             snapshots.append(len(zstandard.compress(lasting, 1)))
     decisions, total = gate.memory.totals.decisions, sum(len(entry.payload) for entry in entries)
-    marks = [entry.payload for entry in entries if entry.kind is Kind.MARK]
+    marks = [entry.payload for entry in entries if entry.kind is Kind.MARK and entry.index > founded]
     carried = sum(len(one) - len(bare(one)) for one in marks)
     print(f"{decisions} decisions, {len(marks)} marks, {total / 1e6:.1f} MB of payloads")
-    print(f"rows in the log: {carried / decisions:.0f} bytes a decision, {carried / (total - carried):.1%} more")
+    print(
+        f"rows in the log: {carried / decisions:.0f} bytes a decision, {carried / (total - carried):.1%} more"
+    )
     print("one copy, uncompressed:", {name: size // decisions for name, size in by_table.most_common(8)})
     print(f"finding, encoding and hashing them: {spent['rows'] / spent['all']:.1%} of the fold's CPU")
     print(f"a snapshot of the lasting state instead: {sum(snapshots) // len(snapshots)} bytes each")
