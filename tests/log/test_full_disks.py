@@ -114,3 +114,10 @@ def test_a_disk_that_finishes_no_write_is_a_trouble():
     stage.until(lambda: [trouble.key for trouble in follower.status().troubles] == ["disk_stalled"], 15)
     stage.stalled = set()
     stage.until(lambda: not follower.status().troubles)
+
+
+def test_a_sound_member_has_no_trouble_between_two_looks():
+    stage = Stage.running(trouble_s=0.5, census_s=1.0)
+    for _ in range(30):
+        stage.run(0.1)
+        assert not any(member.status().troubles for member in stage.members.values())

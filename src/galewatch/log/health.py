@@ -1,5 +1,7 @@
 """What is wrong with a member that a person must put right."""
 
+import math
+
 from galewatch.log.census import Census
 from galewatch.log.ranges import Ranges
 from galewatch.log.state import State
@@ -15,7 +17,8 @@ class Health:
         self._census = census
         self._upkeep = upkeep
         self._look_at = state.now
-        self._enough_copies_at = self._disk_worked_at = state.now
+        self._few_copies_since = self._stalled_since = math.inf
+        """When a look first found it so, or infinity if the latest did not."""
 
     def tick(self) -> None:
         state = self._state
@@ -23,10 +26,10 @@ class Health:
             return
         self._look_at = state.now + state.settings.census_s
         # A member that is out of touch cannot tell how many copies there are.
-        if not state.keeping_up or self._census.fewest_copies() >= state.members.majority:
-            self._enough_copies_at = state.now
-        if not state.store.stalled(state.now):
-            self._disk_worked_at = state.now
+        few_copies = state.keeping_up and self._census.fewest_copies() < state.members.majority
+        self._few_copies_since = min(self._few_copies_since, state.now) if few_copies else math.inf
+        stalled = state.store.stalled(state.now)
+        self._stalled_since = min(self._stalled_since, state.now) if stalled else math.inf
 
     def troubles(self) -> list[Trouble]:
         state, store, patience_s = self._state, self._state.store, self._state.settings.trouble_s
@@ -35,7 +38,7 @@ class Health:
             free_mb = store.reserve.free_bytes // 10**6
             summary = f"The disk of {state.name} is full ({free_mb:,} MB free). Make room on it."
             found.append(Trouble("disk_full", summary))
-        elif state.now - self._disk_worked_at > patience_s:
+        elif state.now - self._stalled_since > patience_s:
             found.append(Trouble("disk_stalled", f"The disk of {state.name} has stopped finishing writes."))
         if lost := self._census.lost:
             summary = (
@@ -43,7 +46,7 @@ class Health:
                 "Put their segments back, or run `galewatch recover`."
             )
             found.append(Trouble("history_lost", summary))
-        elif state.now - self._enough_copies_at > patience_s:
+        elif state.now - self._few_copies_since > patience_s:
             copies = self._census.fewest_copies()
             summary = (
                 f"Part of the log is on only {copies} of the disks that are in touch. Replace no disk now."
