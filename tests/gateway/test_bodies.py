@@ -129,3 +129,14 @@ def test_readers_that_stall_give_way_to_one_that_reads_and_are_dropped_in_the_en
             await until_held(client.app[bodies.DOWNLOADS], 0)
 
     asyncio.run(run())
+
+
+@pytest.mark.parametrize("encoding", ["snappy", "x-snappy-framed"])
+def test_framed_snappy_is_read_within_the_limit_and_only_whole(encoding):
+    plain = bytes(range(256)) * 1000
+    body = bytes(cramjam.snappy.compress(plain))
+    assert bodies.inflate(body, encoding, len(plain)) == plain
+    with pytest.raises(web.HTTPRequestEntityTooLarge):
+        bodies.inflate(body, encoding, len(plain) - 1)
+    with pytest.raises(InvalidInput):
+        bodies.inflate(body[:-1], encoding, len(plain))

@@ -22,12 +22,16 @@ DOWNLOAD_PATIENCE_S = 30.0
 """For each step of an answer."""
 INFLATE_IN_LINE_BYTES_MAX = 256 << 10
 
+_SNAPPY_STREAM = b"\xff\x06\x00\x00sNaPpY"
+"""How snappy's framed format begins. No valid block does."""
 _CODECS = {
     "gzip": cramjam.gzip.decompress_into,
     "x-gzip": cramjam.gzip.decompress_into,
     "deflate": cramjam.zlib.decompress_into,
+    "zlib": cramjam.zlib.decompress_into,
     "zstd": cramjam.zstd.decompress_into,
     "snappy": cramjam.snappy.decompress_raw_into,
+    "x-snappy-framed": cramjam.snappy.decompress_into,
 }
 _OUT_OF_ROOM = "failed to write whole buffer", "is smaller than required"
 """cramjam has one exception for everything, so only its words tell a body that is too large."""
@@ -86,6 +90,8 @@ async def _receive(request: web.Request, limit: int) -> bytes:
 
 def inflate(body: bytes, encoding: str, limit: int) -> bytes:
     """Every member or frame of the body. One that lacks its end is an error, and yields nothing."""
+    if encoding == "snappy" and body.startswith(_SNAPPY_STREAM):
+        encoding = "x-snappy-framed"  # The OpenTelemetry Collector called it snappy before 0.131.
     with mmap.mmap(-1, limit) as plain:  # Only the pages that are written take memory.
         try:
             return plain[: _CODECS[encoding](body, plain)]
