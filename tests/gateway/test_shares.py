@@ -12,6 +12,7 @@ from galewatch.gateway import pace
 from galewatch.gateway.intake import HELD_BYTES_EACH, HELD_BYTES_MAX, HELD_BYTES_RESERVED, Intake
 from galewatch.gateway.shares import RESERVED_EVENTS, Shares
 from galewatch.gateway.unmatched import Unmatched
+from galewatch.log.basis import Basis
 from galewatch.log.entries import Appended, Batch, Stored
 
 FLOOD, MODEST = 1, 2
@@ -66,12 +67,12 @@ class StuckGates:
     configured = False
 
     def __init__(self):
-        self.unmatched = Unmatched()
+        self.unmatched, self.basis = Unmatched(), Basis(0, 0, 0)
         self.let_go = asyncio.Event()
         self.log = SimpleNamespace(append=self._append)
         self.gates = SimpleNamespace(await_majority=self._wait, ask_any=self._wait)
 
-    async def _append(self, kind, payload, batches, resend):
+    async def _append(self, kind, payload, batches, resend, basis):
         return Appended(1, [Stored(1, batch.count) for batch in batches])
 
     async def _wait(self, *_):

@@ -28,6 +28,7 @@ def read(monkeypatch):
         backend = SimpleNamespace(
             site=SimpleNamespace(machine=SimpleNamespace(name="n1"), cluster=None),
             configured=True,
+            tokens=SimpleNamespace(is_loaded=True),
             unmatched=Unmatched(),
             settings=SimpleNamespace(controls=SimpleNamespace(generation=0)),
             log=answering(LogStatus(True, "n2", 1, Head(5, 9), log_waits_for, list(log), 4, 1000)),

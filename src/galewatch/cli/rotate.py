@@ -17,9 +17,9 @@ from galewatch.cluster.config import load_cluster
 from galewatch.cluster.folder import write_cluster
 from galewatch.cluster.rotation import LAST_STEP, Rotation
 from galewatch.errors import InvalidInput
-from galewatch.gate.controls import FIRST_TOKEN
 from galewatch.gate.records import Role
 from galewatch.gateway.machines import Credentials, Listed
+from galewatch.log.tokens import FIRST_TOKEN
 
 POLL_S = 0.5
 ANSWER_S = 3.0

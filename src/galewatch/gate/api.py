@@ -15,7 +15,7 @@ from galewatch.gate.memory import Answer, Retracted
 from galewatch.gate.pages import Page
 from galewatch.gate.support import Mood
 from galewatch.policy.catalog import Catalog, Naming
-from galewatch.policy.schema import Policy, Signal, Target
+from galewatch.policy.schema import Policy, Signal, Subject, Target
 from galewatch.policy.world import Edit, Need
 from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Method
@@ -24,6 +24,8 @@ WAIT_S = 1.0
 """The longest that a gate holds a request, at each of its two waits: for the log, and for marks."""
 NOT_FOLDING = "gate is out of service"
 """In the refusal of a gate that has not caught up since it last started. Another gate may answer."""
+BEHIND = "gate is catching up with the log"
+"""In the refusal of one that did not reach a request's index in time."""
 
 
 def not_folding(machine: str, cause: str) -> Unavailable:
@@ -103,8 +105,6 @@ class Settings(msgspec.Struct, frozen=True):
     version: int
     policy: Policy
     policy_text: str
-    catalog_version: int
-    """From this one on, the catalog has series for all of the policy's signals."""
 
 
 class Known(msgspec.Struct, frozen=True):
@@ -113,31 +113,62 @@ class Known(msgspec.Struct, frozen=True):
     version: int
 
 
-class NamesWanted(msgspec.Struct, frozen=True):
+class Cursor(msgspec.Struct, frozen=True):
+    """The entries of the log up to which a gateway has heard the news."""
+
+    epoch: int = -1
+    """Of the marks."""
+    aliases: int = -1
+    numbers: int = -1
+    numbers_time: float = 0
+    """No patch after `numbers` has an earlier log time."""
+    settings: int = -1
+
+
+class NewsWanted(msgspec.Struct, frozen=True):
+    cursor: Cursor
     index: int
+    numbers: int
+    """The answer waits until it can give the numbers up to this entry."""
+
+
+class Renumbering(msgspec.Struct, frozen=True, array_like=True):
+    """What one patch did to the catalog, whose `version` it then had."""
+
     version: int
-    """Of the caller's catalog, or -1 if it has none."""
+    named: list[Naming]
+    joined: dict[Subject, list[int]]
+    left: dict[Subject, list[int]]
 
 
-class Names(msgspec.Struct, frozen=True):
-    """What takes the caller's catalog to `version`: either names to assign in turn, or a whole catalog."""
-
-    version: int
+class WholeCatalog(msgspec.Struct, frozen=True):
+    catalog: Catalog
     present: bytes
     """A bit for each series, as `np.packbits` makes them: whether its subject is in the inventory now."""
-    named: list[Naming] = []
-    catalog: Catalog | None = None
-    signals: dict[str, Signal] = {}
-    """The policy's, given with a whole catalog."""
+    signals: dict[str, Signal]
 
 
 class Aliases(msgspec.Struct, frozen=True):
-    """The hosts and services that were patched up to `position`, or else all. None is one that has left."""
+    """Of the hosts and services that were patched, or else of all. None is one that has left."""
 
-    position: int
     is_whole: bool
     hosts: dict[str, tuple[str, ...] | None]
     services: dict[str, dict[str, str] | None]
+    instances: dict[str, dict[str, str] | None]
+
+
+class Names(msgspec.Struct, frozen=True):
+    cursor: Cursor
+    aliases: Aliases
+    numberings: list[Renumbering]
+    whole: WholeCatalog | None = None
+    """In place of the numberings."""
+
+
+class News(msgspec.Struct, frozen=True):
+    names: Names
+    settings: Settings | None
+    """None if they have not changed."""
 
 
 class Filter(msgspec.Struct, frozen=True):
@@ -258,10 +289,8 @@ ACTION: Method[ActionLookup, bytes | None] = Method("action", ActionLookup, byte
 ANSWER: Method[Lookup, Answer | None] = Method("answer", Lookup, Answer | None)
 CHANGED: Method[Lookup, Answer | None] = Method("changed", Lookup, Answer | None)
 """The answer to a `Change`. An acceptance, like that of evidence, waits for no marks. A refusal does."""
-NAMES: Method[NamesWanted, Names] = Method("names", NamesWanted, Names)
-"""It does not wait for news. News costs a round of marks, so ask about once a second."""
-ALIASES: Method[int, Aliases] = Method("aliases", int, Aliases)
-"""Since the position of the last answer, or -1."""
+NEWS: Method[NewsWanted, News] = Method("news", NewsWanted, News)
+"""All that a gateway lacks after its cursor. It does not wait for something to happen."""
 CLOSED_CATALOG: Method[int, bytes | None] = Method("closed_catalog", int, bytes | None)
 """The JSON of the last `Catalog` of the epoch that held a version. None if that epoch is still open."""
 OVERVIEW: Method[int, Overview] = Method("overview", int, Overview)

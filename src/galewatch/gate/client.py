@@ -2,7 +2,7 @@
 
 A machine uses its own zone's gate. Every gate holds the same state, so a machine that has none of its own
 borrows another zone's while that one is down, and goes back when it has caught up. Losing a log member then
-costs its zone no votes.
+costs its zone no votes. A member's replicas stay with its own gate. `ask_any` leaves even that if it hangs.
 """
 
 import asyncio
@@ -26,6 +26,11 @@ _ANSWER_S = 2 * api.WAIT_S + 0.5
 _PROBE_AFTER_S = 0.25
 _REVIEW_EVERY_S = 3.0
 _FILE_S = 30.0
+_SHUN_S = 2.0
+
+
+class _Silent(Unavailable):
+    """A gate has stopped answering even the shortest of questions."""
 
 
 class GateClient:
@@ -36,6 +41,8 @@ class GateClient:
         self._current = self._members[0]
         self._review: asyncio.Task[None] | None = None
         self._reviewed_at = time.monotonic()
+        self._shunned_until: dict[str, float] = {}
+        self._watches: dict[str, asyncio.Task[None]] = {}
 
     async def append(self, record: records.Record, *, resend: bool = True) -> Appended:
         return await self._log.append(Kind.RECORD, records.pack_record(record), resend=resend)
@@ -82,15 +89,39 @@ class GateClient:
             raise
 
     async def ask_any(self, method: Method[Req, Rep], request: Req, timeout_s: float = _ANSWER_S) -> Rep:
-        """Asks this machine's gate or, if that is down, another."""
-        others = [gate for gate in self._members if gate != self._current]
-        with contextlib.suppress(NotSent):
-            return await self.ask(method, request, timeout_s)
-        self._start_review()
-        for gate in others:
-            with contextlib.suppress(NotSent):
+        """Asks this machine's gate or, if that is down or hangs, another."""
+        now = time.monotonic()
+        gates = dict.fromkeys([self._current, *self._members])
+        if self._current != self._members[0]:
+            self._start_review()
+        for gate in sorted(
+            gates, key=lambda gate: gate.name in self._watches or self._shunned_until.get(gate.name, 0) > now
+        ):
+            try:
                 return await self._ask_while_alive(gate, method, request, timeout_s)
+            except NotSent:
+                self._leave(gate)
+            except _Silent:
+                self._start_watching(gate)
+            except Unavailable as error:
+                if api.BEHIND in str(error):  # The caller's next try goes to one that may be further.
+                    self._shunned_until[gate.name] = time.monotonic() + _SHUN_S
+                raise
         raise Unavailable("no gate can be reached")
+
+    def _start_watching(self, gate: Machine) -> None:
+        """Keeps calls away from a silent gate until it answers, so that only the first of them is slow."""
+
+        async def watch() -> None:
+            while gate in self._members:
+                with contextlib.suppress(Unavailable):
+                    await self._link(gate).call(api.REACH, (await self._log.barrier()).index, SILENT_AFTER_S)
+                    break
+                await asyncio.sleep(_SHUN_S)
+            del self._watches[gate.name]
+
+        if gate.name not in self._watches:
+            self._watches[gate.name] = asyncio.create_task(watch())
 
     def beside_gates(self, port: Port) -> list[Link]:
         """Another process of each member, starting with the one whose gate this machine uses now."""
@@ -147,12 +178,12 @@ class GateClient:
             await asyncio.wait([call, probe], return_when=asyncio.FIRST_COMPLETED)
             if not call.done() and (silence := probe.exception()) and api.NOT_FOLDING not in str(silence):
                 self._leave(gate)
-                raise silence
+                raise _Silent(str(silence))
         finally:
             _abandon(probe)
 
     def _leave(self, gate: Machine) -> None:
-        if gate == self._current:
+        if gate == self._current and not self._site.machine.holds_log:
             later = self._members[self._members.index(gate) + 1 :] if gate in self._members else []
             self._current = (later or self._members)[0]
         self._start_review()

@@ -1,4 +1,4 @@
-"""What operators have set: the stop switch, holds, each kind's mode, the cluster's settings, and tokens."""
+"""What operators have set: the stop switch, holds, each kind's mode, and the cluster's settings."""
 
 from collections.abc import Iterable
 from typing import get_args
@@ -11,10 +11,8 @@ from galewatch.errors import InvalidInput, Refusal
 from galewatch.gate.clock import Moment
 from galewatch.gate.records import (
     Follow,
-    Grant,
     Hold,
     Mode,
-    Revoke,
     SetMode,
     Setting,
     SettingName,
@@ -23,9 +21,6 @@ from galewatch.gate.records import (
     hold_name,
 )
 from galewatch.policy.schema import Target
-
-FIRST_TOKEN = "admin"
-TOKENS_MAX = 10_000
 
 
 class Controls(msgspec.Struct):
@@ -42,8 +37,6 @@ class Controls(msgspec.Struct):
     holds: dict[str, Hold] = {}
     """By `Hold.name`."""
     modes: dict[str, SetMode] = {}
-    tokens: dict[str, Grant] = {}
-    first_token_revoked: bool = False
     set_at: dict[str, int] = {}
     """The position of the stop, and of each hold and mode."""
     founded_with: dict[SettingName, str] = {}
@@ -100,23 +93,6 @@ class Controls(msgspec.Struct):
             self.set_at[name] = position
         else:
             self.set_at.pop(name, None)
-
-    def grant(self, grant: Grant) -> None:
-        if grant.name in self.tokens or grant.name in (FIRST_TOKEN, "agent"):
-            raise InvalidInput(f"the name {grant.name!r} is taken")
-        if len(self.tokens) == TOKENS_MAX:
-            raise InvalidInput(f"there are already {TOKENS_MAX} tokens, which is the limit")
-        self.tokens[grant.name] = grant
-
-    def revoke(self, revoke: Revoke) -> None:
-        first = revoke.name == FIRST_TOKEN
-        if not first and revoke.name not in self.tokens:
-            raise InvalidInput(f"no token is named {revoke.name!r}")
-        others = [t for t in self.tokens.values() if "operate" in t.roles and t.name != revoke.name]
-        if not others and (first or self.first_token_revoked):
-            raise InvalidInput("that is the last token that can operate: create another first")
-        self.first_token_revoked |= first
-        self.tokens.pop(revoke.name, None)
 
 
 def check_tenants(actuator: str | None, source: str | None, has_tenants_by_label: bool = False) -> None:

@@ -15,6 +15,9 @@ from galewatch.log.orders import FORMAT as FORMAT
 from galewatch.log.orders import Order as Order
 from galewatch.log.orders import Tagged as Tagged
 from galewatch.log.orders import pack_record as pack_record
+from galewatch.log.tokens import Grant as Grant
+from galewatch.log.tokens import Revoke as Revoke
+from galewatch.log.tokens import Role as Role
 from galewatch.policy.inventory import Inventory, Patch
 from galewatch.policy.schema import Params, Policy, Target
 from galewatch.policy.world import Need, target_key
@@ -26,7 +29,6 @@ Mode = Literal["live", "approve", "shadow"]
 Learnt = Literal["running", "started", "done", "failed", "overruled", "refused", "void", "unsent", "unknown"]
 """`running` says only that the claimant is still at work. `started` says that the target has begun."""
 SettingName = Literal["actuator", "pager", "reasoner", "archive", "inventory"]
-Role = Literal["send", "read", "operate"]
 
 
 # From replicas
@@ -283,23 +285,12 @@ class NewGeneration(Order, frozen=True, tag="generation"):
     machines: list[Machine] = []
     """If given, these replace all that the cluster had."""
     revoke_tokens: bool = False
+    """The log's ledger does that."""
 
 
-class Grant(Order, frozen=True):
-    name: str
-    digest: str
-    roles: list[Role]
-
-
-class Revoke(Order, frozen=True):
-    name: str
-
-
-Control = (
-    Stop | Hold | SetMode | Approve | Resolve | Setting | Follow | SourceRead | NewGeneration | Grant | Revoke
-)
+Control = Stop | Hold | SetMode | Approve | Resolve | Setting | Follow | SourceRead | NewGeneration
 AnyOrder = Configure | Change | Enlist | Retract | Request | Control
-Record = Join | Report | Claim | Result | Steps | Reverted | Paged | Warn | AnyOrder
+Record = Join | Report | Claim | Result | Steps | Reverted | Paged | Warn | Grant | Revoke | AnyOrder
 
 
 _decoder: msgspec.msgpack.Decoder[Record] = msgspec.msgpack.Decoder(Record)

@@ -1,9 +1,10 @@
-"""A gateway's connections to the log, the gate and the replicas, and its copy of the settings."""
+"""A gateway's connections to the log, the gate and the replicas, and its copies of what they know."""
 
 import asyncio
 import contextlib
 import logging
 import time
+from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
 import msgspec
@@ -17,8 +18,11 @@ from galewatch.gateway.names import SLOW_S as SLOW_S
 from galewatch.gateway.names import Names
 from galewatch.gateway.polls import DecisionPolls
 from galewatch.gateway.settings import founding
+from galewatch.gateway.tokens import TokenCopy
 from galewatch.gateway.unmatched import Unmatched
+from galewatch.log.basis import Basis, Outdated
 from galewatch.log.client import LogClient
+from galewatch.log.entries import Head
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import parse_policy
 from galewatch.wire.machine import MachineClient
@@ -26,6 +30,8 @@ from galewatch.wire.rpc import Link
 
 log = logging.getLogger(__name__)
 
+REFRESH_EVERY_S = 0.5
+RETRY_S = 0.1
 FOUNDING_TURN_S = 1.5
 LOG_PAGES_AT_ONCE = 4
 WARN_EVERY_S = 60.0
@@ -44,22 +50,39 @@ class Backend:
         self.executor = Link(site, site.machine, Port.EXECUTOR)
         self.supervisor = MachineClient(site)
         self.log_readers = asyncio.Semaphore(LOG_PAGES_AT_ONCE)
-        self._settings: api.Settings | None = None
+        self.tokens = TokenCopy(site, self.log)
         self.unmatched = Unmatched()
         self._warned_at: dict[str, float] = {}
         self._bell = Bell()
 
     @property
     def configured(self) -> bool:
-        return self._settings is not None and self._settings.version > 0
+        return self.names.settings is not None and self.names.settings.version > 0
 
     @property
     def settings(self) -> api.Settings:
-        if self._settings is None or not self.configured:
+        if self.names.settings is None or not self.configured:
             raise Unavailable(
                 f"{self.site.machine.name} has not read the policy and inventory from the log yet"
             )
-        return self._settings
+        return self.names.settings
+
+    @property
+    def basis(self) -> Basis:
+        """Of events that are authorised and numbered now."""
+        tokens, names = self.tokens.basis, self.names
+        if not self.configured:
+            raise Outdated(f"{self.site.machine.name} has not read the policy and inventory from the log yet")
+        if tokens.generation != names.generation:
+            raise Outdated("the log has begun a new generation")
+        return Basis(tokens.generation, tokens.tokens_index, names.cursor.numbers, names.cursor.numbers_time)
+
+    async def catch_up(self, *, numbers: bool = False) -> Head:
+        """Brings in every token, policy and patch that was answered before this call. See `Names.reach`."""
+        head = await self.log.barrier()
+        await self.tokens.reach(head)
+        await self.names.reach(head, numbers=numbers)
+        return head
 
     async def head_index(self) -> int:
         """Reading the gate from this index on makes the read linearizable."""
@@ -76,7 +99,7 @@ class Backend:
             await asyncio.sleep(REVIEW_UNMATCHED_EVERY_S)
             with contextlib.suppress(Unavailable):
                 if self.unmatched.has_suspects:
-                    await self.names.refresh(await self.head_index())
+                    await self.catch_up(numbers=True)
                 patience_s = self.settings.policy.unknown_after_s
                 for example in self.unmatched.review(self.names.index.are_absent, time.time(), patience_s):
                     await self.warn(
@@ -95,28 +118,26 @@ class Backend:
             author=author,
         )
 
-    async def keep_current(self) -> NoReturn:
-        known = None
+    async def keep_current(self) -> None:
+        """The tokens are refreshed apart, so that they never wait for a gate."""
+        await asyncio.gather(self._keep(self.tokens.reach), self._keep(self.names.keep_up_with))
+
+    async def _keep(self, refresh: Callable[[Head], Awaitable[None]]) -> NoReturn:
         while True:
             try:
-                # Start from the head, so that a gate that is catching up cannot revive a revoked token.
-                known = known or api.Known(await self.head_index(), -1)
-                settings = await self.gates.ask_any(api.SETTINGS, known, SLOW_S)
-                if settings and (self._settings is None or settings.version != self._settings.version):
-                    await self.names.refresh(settings.index)
+                await refresh(await self.log.barrier())
             except Unavailable:
-                await asyncio.sleep(0.1)
-                continue
-            if settings is not None:
-                self._settings, known = settings, api.Known(settings.index, settings.version)
+                await asyncio.sleep(RETRY_S)
+            else:
                 self._bell.ring()
+                await asyncio.sleep(REFRESH_EVERY_S if self.configured else RETRY_S)
 
     async def found(self) -> None:
         """Puts the folder's machines, policy and inventory into a new log. Members take turns to try."""
         if self.site.cluster.generation:
             return  # An empty log then means that the recovered one was not copied. It must not act.
         turn_s = FOUNDING_TURN_S * self.site.machine.zone
-        while not await self._bell.wait(lambda: self._settings, SLOW_S):
+        while not await self._bell.wait(lambda: self.names.settings, SLOW_S):
             pass
         while self.site.machine.holds_log and not await self._bell.wait(lambda: self.configured, turn_s):
             turn_s = FOUNDING_TURN_S * ZONES

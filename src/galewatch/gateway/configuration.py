@@ -169,7 +169,9 @@ def _replaces(request: web.Request) -> int:
 
 
 async def _apply(request: web.Request, configure: records.Configure, key: str, version: int) -> web.Response:
-    """One that changes nothing is logged too, so that a late copy of it cannot undo what came since."""
+    """Under a key, even one that changes nothing is logged. A late copy then cannot undo what came since."""
+    if not (configure.policy or configure.patch or IDEMPOTENCY_KEY in request.headers):
+        return json_response(Applied(version, changed=False))
     answer = await obey(request, replace(configure, key=key), SLOW_S)
     return json_response(
         Applied(version if answer.unchanged else configure.replaces + 1, not answer.unchanged)

@@ -25,13 +25,13 @@ from galewatch.actuators.api import KEEP_CREDENTIALS, Credentials
 from galewatch.cluster.config import ZONES, Machine, Port, token_digest
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate import api, records
-from galewatch.gate.controls import FIRST_TOKEN
 from galewatch.gate.memory import Answer
 from galewatch.gateway import settings
-from galewatch.gateway.backend import SLOW_S, Backend
+from galewatch.gateway.backend import Backend
 from galewatch.gateway.decisions import read_action
-from galewatch.gateway.http import BACKEND, authorize, json_response, read_json
+from galewatch.gateway.http import BACKEND, authorize, head_of, json_response, read_json
 from galewatch.log.entries import Kind
+from galewatch.log.orders import content_hash
 from galewatch.policy.inventory import Id
 from galewatch.policy.schema import Target
 from galewatch.wire.fanout import Fanout
@@ -139,12 +139,8 @@ class ControlsView(msgspec.Struct):
 
 async def settings_at_head(backend: Backend) -> api.Settings:
     """The gateway's own copy may be a moment old. This one is linearizable."""
-    index = await backend.head_index()
-    await backend.gates.ask_any(api.REACH, index)
-    known = await backend.gates.ask_any(api.SETTINGS, api.Known(0, backend.settings.version), SLOW_S)
-    if known is None or known.index < index:
-        raise Unavailable("the gate is catching up with the log")
-    return known
+    await backend.names.reach_settings(await backend.head_index())
+    return backend.settings
 
 
 def key_of(request: web.Request, given: str = "") -> str:
@@ -194,12 +190,12 @@ async def _read(request: web.Request, shape: type[T], empty: T | None = None) ->
     return empty if empty is not None and not request.body_exists else await read_json(request, shape)
 
 
-async def _prefix(request: web.Request, given: SwitchOrder) -> int:
+def _prefix(request: web.Request, given: SwitchOrder) -> int:
     """For an order that lets the agent do more. The gate refuses it if its switch was set after this.
 
     `obey` then finds the sender still waiting, so whatever that orders next comes after the head.
     """
-    head = (await request.app[BACKEND].log.barrier()).position
+    head = head_of(request).position
     return head if given.prefix is None else min(head, given.prefix)
 
 
@@ -225,7 +221,7 @@ async def post_stop(request: web.Request) -> web.Response:
 @routes.post("/v1/resume")
 async def post_resume(request: web.Request) -> web.Response:
     given = await _read(request, SwitchOrder, SwitchOrder())
-    await obey(request, records.Stop(False, prefix=await _prefix(request, given), **_signed(request, given)))
+    await obey(request, records.Stop(False, prefix=_prefix(request, given), **_signed(request, given)))
     return json_response({"stopped": False})
 
 
@@ -234,14 +230,14 @@ async def post_resume(request: web.Request) -> web.Response:
 async def post_hold(request: web.Request) -> web.Response:
     hold, held = await _read(request, HoldOrder), request.path == "/v1/hold"
     of = hold.of or await _likely_type(hold.target, request.app[BACKEND])
-    prefix, signed = None if held else await _prefix(request, hold), _signed(request, hold)
+    prefix, signed = None if held else _prefix(request, hold), _signed(request, hold)
     order = records.Hold(of, hold.target, held, hold.kind, is_guess=not hold.of, prefix=prefix, **signed)
     return json_response({"of": (await obey(request, order)).of or of, "target": hold.target, "held": held})
 
 
 async def _likely_type(target: str, backend: Backend) -> Target:
     """Only for those who read the order in the log. The gate decides what the target is."""
-    await backend.names.refresh(await backend.head_index())
+    await backend.catch_up(numbers=True)
     settings, catalog = backend.settings, backend.names.index.catalog
     known: list[Target] = [of for of in get_args(Target) if target in catalog.names(of)]
     return (settings.controls.types_on_hold(target, settings.policy.actions) or known or ["host"])[0]
@@ -250,7 +246,7 @@ async def _likely_type(target: str, backend: Backend) -> Target:
 @routes.post("/v1/mode")
 async def post_mode(request: web.Request) -> web.Response:
     given = await _read(request, ModeOrder)
-    prefix = None if given.mode == "shadow" else await _prefix(request, given)
+    prefix = None if given.mode == "shadow" else _prefix(request, given)
     order = records.SetMode(given.kind, given.mode, given.expires_s, prefix=prefix, **_signed(request, given))
     # Sent again with its prefix and no key, it would look as if its own first copy had overtaken it.
     in_force = (await settings_at_head(request.app[BACKEND])).controls.modes.get(given.kind)
@@ -331,9 +327,18 @@ def _derived(request: web.Request, *parts: str) -> bytes:
 @routes.get("/v1/tokens")
 async def get_tokens(request: web.Request) -> web.Response:
     authorize(request, "operate")
-    controls = (await settings_at_head(request.app[BACKEND])).controls
-    first = [] if controls.first_token_revoked else [Token(FIRST_TOKEN, list(get_args(records.Role)), "init")]
-    return json_response(first + [Token(t.name, t.roles, t.author) for t in controls.tokens.values()])
+    return json_response([Token(t.name, t.roles, t.author) for t in request.app[BACKEND].tokens.listed()])
+
+
+async def _obey_in_log(request: web.Request, order: records.Grant | records.Revoke) -> None:
+    """The log's ledger answers these, and no gate."""
+    backend = request.app[BACKEND]
+    await check_sender_waits(request)
+    await backend.gates.append(order)
+    await backend.tokens.reach(await backend.log.barrier())
+    if refusal := backend.tokens.table.receipts.get(content_hash(order)):
+        raise InvalidInput(refusal)
+    report(order)
 
 
 @routes.post("/v1/tokens")
@@ -343,12 +348,12 @@ async def post_token(request: web.Request) -> web.Response:
     # A repeat must show the same token, so it follows from the key. The key itself is then not logged.
     token = base64.urlsafe_b64encode(_derived(request, signed["key"], given.name)).decode().rstrip("=")
     signed["key"] = token_digest(signed["key"])
-    await obey(request, records.Grant(given.name, token_digest(token), roles, **signed))
+    await _obey_in_log(request, records.Grant(given.name, token_digest(token), roles, **signed))
     return json_response(Token(given.name, roles, signed["author"], token))
 
 
 @routes.post("/v1/tokens/revoke")
 async def post_revocation(request: web.Request) -> web.Response:
     given = await _read(request, TokenName)
-    await obey(request, records.Revoke(given.name, **_signed(request, given)))
+    await _obey_in_log(request, records.Revoke(given.name, **_signed(request, given)))
     return json_response({"revoked": given.name})

@@ -14,6 +14,8 @@ from galewatch.gateway.backend import Backend
 from galewatch.gateway.http import (
     BACKEND,
     authorize,
+    check_tokens,
+    head_of,
     json_response,
     lines_response,
     query_limit,
@@ -45,17 +47,18 @@ async def get_decisions(request: web.Request) -> web.Response:
         return lines_response(b"")
     loop, wanted = asyncio.get_running_loop(), _filter(request)
     deadline = loop.time() + query_number(request, "wait", 0.0, 0, WAIT_S_MAX)
+    index = head_of(request).index
     while True:
         wait_s = max(0.0, min(QUORUM_CHECK_EVERY_S, deadline - loop.time()))
-        found = await backend.decisions.read(
-            api.Read(await backend.head_index(), after, limit, wait_s, wanted)
-        )
+        found = await backend.decisions.read(api.Read(index, after, limit, wait_s, wanted))
         lines = await _fill_page(backend, found, limit, wanted)
         if lines or loop.time() >= deadline or request.transport is None:
             response = lines_response(b"\n".join([*lines, b""]))
             response.headers[GENERATION_AFTER_HEADER] = str(backend.settings.controls.generation_after)
             return response
-        after = max(after, found.total)
+        await check_tokens(request)
+        authorize(request, "read")
+        after, index = max(after, found.total), head_of(request).index
 
 
 def _filter(request: web.Request) -> api.Filter | None:

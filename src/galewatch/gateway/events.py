@@ -10,9 +10,9 @@ import zstandard
 from aiohttp import web
 
 from galewatch.client.producer import COLUMNS, WIDE_COLUMNS
-from galewatch.errors import InvalidInput
+from galewatch.errors import InvalidInput, Unavailable
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import Frame, Rows
+from galewatch.evidence.frame import Frame
 from galewatch.gate.records import FORMAT, unpack_patch
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.columns import Columns, numbers_of
@@ -21,6 +21,9 @@ from galewatch.gateway.http import (
     INTAKE,
     authorize,
     authorize_sender,
+    check_tokens,
+    current_names,
+    head_of,
     json_response,
     lines_response,
     numbering,
@@ -30,7 +33,8 @@ from galewatch.gateway.http import (
     read_json,
 )
 from galewatch.gateway.intake import BODY_BYTES_MAX
-from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.log.basis import Outdated
+from galewatch.log.entries import Batch, Entry, Kind, Stored
 from galewatch.log.ledger import members_in
 
 NUMBER_BITS = {COLUMNS: 32, WIDE_COLUMNS: 64}
@@ -43,28 +47,43 @@ _lines = msgspec.json.Encoder()
 
 @routes.post("/v1/events")
 async def post_events(request: web.Request) -> web.Response:
-    sender = authorize_sender(request)
-    producer, seq = numbering(request)
-    backend, intake = request.app[BACKEND], request.app[INTAKE]
+    """It waits for no barrier. The leader checks that the tokens and names were new enough, as it appends."""
+    try:
+        sender = authorize_sender(request)
+    except (web.HTTPError, Unavailable):  # The token may have just been granted.
+        await check_tokens(request)
+        sender = authorize_sender(request)
+    backend, intake, (producer, seq) = request.app[BACKEND], request.app[INTAKE], numbering(request)
     intake.admit(sender, min(request.content_length or 0, BODY_BYTES_MAX))
     body = await read_body(request, BODY_BYTES_MAX)
-    with intake.room_for(sender, len(body)):
-        if bits := NUMBER_BITS.get(request.content_type):
-            rows = await _from_columns(backend, Columns(body, bits))
-        else:
-            rows = backend.names.index.rows_of_lines(body)
+    bits, digest = NUMBER_BITS.get(request.content_type), xxhash.xxh3_64_intdigest(body) if producer else 0
+
+    async def store(columns: Columns | None) -> Stored:
+        authorize(request, "send")  # Again, by the copy that the basis speaks of.
+        basis, index = backend.basis, backend.names.index
+        try:
+            rows = columns.rows(index, basis.generation) if columns else index.rows_of_lines(body)
+        except InvalidInput as error:
+            if columns and not is_current:  # Another machine may have given out a number that is news here.
+                raise Outdated(str(error)) from None
+            raise
         if not len(rows.series):
             raise InvalidInput("the body holds no event")
-        batch = Batch(len(rows.series), producer, seq, xxhash.xxh3_64_intdigest(body) if producer else 0)
-        stored = await intake.store_rows(sender, rows, batch, len(body))
+        return await intake.store_rows(
+            sender, rows, Batch(len(rows.series), producer, seq, digest), len(body)
+        )
+
+    with intake.room_for(sender, len(body)):
+        columns, is_current = Columns(body, bits) if bits else None, False
+        try:
+            stored = await store(columns)
+        except Outdated:
+            await backend.tokens.reach(await backend.log.barrier())
+            authorize(request, "send")
+            await backend.catch_up(numbers=True)
+            is_current = True
+            stored = await store(columns)
     return json_response({"first": stored.first, "count": stored.count})
-
-
-async def _from_columns(backend: Backend, columns: Columns) -> Rows:
-    try:
-        return columns.rows(backend.names.index)
-    except InvalidInput:  # Another machine may have given out a number that this one has yet to learn.
-        return columns.rows(await backend.names.refresh(await backend.head_index()))
 
 
 class SeriesName(msgspec.Struct, forbid_unknown_fields=True, gc=False):
@@ -72,26 +91,31 @@ class SeriesName(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     service: str | None = None
     host: str | None = None
     tenant: str | None = None
+    instance: str | None = None
 
 
 @routes.post("/v1/series")
 async def post_series(request: web.Request) -> web.Response:
     """The number of each series named, for sending columns; 0 for one that is not declared."""
-    request.app[INTAKE].admit(authorize_sender(request))
-    backend, bits = request.app[BACKEND], query_number(request, "bits", 32, 32, 64)
+    sender, backend, intake = authorize_sender(request), request.app[BACKEND], request.app[INTAKE]
+    intake.admit(sender)
+    bits = query_number(request, "bits", 32, 32, 64)
     if bits not in NUMBER_BITS.values():
         raise InvalidInput("bits: give 32 or 64")
+    await current_names(request, numbers=True)
+    # Nothing waits once the body has come, so only one request at a time holds the names that it decodes to.
     names = await read_json(request, list[SeriesName], BODY_BYTES_MAX)
-    index = await backend.names.refresh(await backend.head_index())
     keys = [(name.signal, name.service, name.host, name.tenant) for name in names]
-    return json_response(numbers_of(keys, index, bits).tolist())
+    instances = [name.instance for name in names]
+    numbers = numbers_of(keys, backend.names.index, bits, backend.basis.generation, instances)
+    return json_response(numbers.tolist())
 
 
 @routes.get("/v1/head")
 async def get_head(request: web.Request) -> web.Response:
     """Unlike the head in a machine's status, this one is linearizable."""
     authorize(request, "read")
-    return json_response({"position": (await request.app[BACKEND].log.barrier()).position})
+    return json_response({"position": head_of(request).position})
 
 
 class _EventLine(msgspec.Struct, gc=False):
@@ -106,7 +130,7 @@ async def get_log(request: web.Request) -> web.Response:
     authorize(request, "read")
     backend, position = request.app[BACKEND], query_number(request, "from", 1, 1)
     limit = query_limit(request, 1000, LOG_LIMIT_MAX)
-    stop = min(position + limit, (await backend.log.barrier()).position + 1)
+    stop = min(position + limit, head_of(request).position + 1)
     page = bytearray()
     async with backend.log_readers:
         while position < stop and len(page) < LOG_PAGE_BYTES_MAX and request.transport:

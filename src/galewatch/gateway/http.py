@@ -1,6 +1,7 @@
 """What all routes share: tokens and roles, errors, query numbers and bodies."""
 
-import hmac
+import asyncio
+import contextlib
 import logging
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
@@ -9,13 +10,12 @@ import msgspec
 from aiohttp import web
 
 from galewatch.client.client import GENERATION_HEADER
-from galewatch.cluster.config import token_digest
 from galewatch.errors import InvalidInput, Refusal, Unavailable
-from galewatch.gate.controls import FIRST_TOKEN
 from galewatch.gate.records import Role
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.bodies import read_body as read_body
 from galewatch.gateway.intake import Intake
+from galewatch.log.entries import Head
 
 T = TypeVar("T")
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
@@ -28,21 +28,64 @@ PRODUCER_CHARACTERS_MAX = 200
 MESSAGE_CHARACTERS_MAX = 2000
 """An error may quote its input, which may be megabytes long."""
 
+OWN_VIEW_PATIENCE_S = 0.5
+
+_CHECK_FOR_THEMSELVES = frozenset({"/v1/events", "/v1/status", "/metrics"})
+_HEAD = "head"
+
 log = logging.getLogger(__name__)
+
+
+@web.middleware
+async def with_current_tokens(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """Brings the gateway's copy of the tokens up to the head of the log, for `authorize`."""
+    if request.path not in _CHECK_FOR_THEMSELVES and _bearer(request) is not None:
+        await check_tokens(request)
+    return await handler(request)
+
+
+async def check_tokens(request: web.Request) -> None:
+    """A failure is left for `authorize` to raise, since OTLP's routes have their own form for errors."""
+    backend = request.app[BACKEND]
+    try:
+        request[_HEAD] = head = await backend.log.barrier()
+        await backend.tokens.reach(head)
+    except Unavailable as error:
+        request[_HEAD] = error
+
+
+async def check_tokens_if_able(request: web.Request) -> None:
+    """For what a machine says of itself even without a quorum. It then goes by the tokens last read."""
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(check_tokens(request), OWN_VIEW_PATIENCE_S)
+    request.pop(_HEAD, None)
+
+
+def head_of(request: web.Request) -> Head:
+    """A head of the log from after the request came. It saves a route its own barrier."""
+    head: Head | Unavailable = request[_HEAD]
+    if isinstance(head, Unavailable):
+        raise head
+    return head
+
+
+async def current_names(request: web.Request, *, numbers: bool = False) -> None:
+    """Makes the gateway read the request under every policy and patch that was answered before it came."""
+    await request.app[BACKEND].names.reach(head_of(request), numbers=numbers)
+
+
+def _bearer(request: web.Request) -> str | None:
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    return token.strip() if scheme.lower() == "bearer" else None
 
 
 def authorize(request: web.Request, role: Role) -> str:
     """The name of the request's token, which must have this role. One that may operate may also read."""
-    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-    if scheme.lower() != "bearer":
+    if (token := _bearer(request)) is None:
         raise web.HTTPUnauthorized(text="send the header `Authorization: Bearer TOKEN`")
-    backend, digest = request.app[BACKEND], token_digest(token.strip())
-    controls = backend.settings.controls
-    if not controls.first_token_revoked and hmac.compare_digest(
-        digest, backend.site.cluster.first_token_digest
-    ):
-        return FIRST_TOKEN
-    grant = next((grant for grant in controls.tokens.values() if grant.digest == digest), None)
+    if _HEAD in request:
+        head_of(request)
+    grant = request.app[BACKEND].tokens.find(token)
     if grant is None:
         raise web.HTTPUnauthorized(text="the token is wrong, or has been revoked")
     if role not in grant.roles and not (role == "read" and "operate" in grant.roles):

@@ -21,6 +21,7 @@ from galewatch.evidence.frame import Rows, pack_frame
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.pace import Pace
 from galewatch.gateway.shares import Shares
+from galewatch.log.basis import Basis, Outdated
 from galewatch.log.entries import Batch, Kind, Refused, Stored
 
 BODY_BYTES_MAX = 16 << 20
@@ -42,8 +43,14 @@ class _Waiting(msgspec.Struct, frozen=True):
     rows: Rows
     batch: Batch
     size: int
+    basis: Basis
     since: float
     answer: asyncio.Future[Stored | Refused]
+
+    @property
+    def footing(self) -> tuple[int, int, int]:
+        """What all of a frame's batches must share."""
+        return self.rows.epoch, self.basis.generation, self.basis.tokens_index
 
 
 class _Lane:
@@ -81,16 +88,21 @@ class Intake:
         finally:
             self._held_bytes -= size + HELD_BYTES_EACH
 
-    async def store_rows(self, sender: int, rows: Rows, batch: Batch, size: int) -> Stored:
+    async def store_rows(
+        self, sender: int, rows: Rows, batch: Batch, size: int, basis: Basis | None = None
+    ) -> Stored:
+        """`basis` is the backend's when the rows were numbered, if not just now. It may raise `Outdated`."""
         now, lane = time.monotonic(), self._lanes[batch.producer is not None]
-        waiting = _Waiting(rows, batch, size, now, asyncio.get_running_loop().create_future())
+        waiting = _Waiting(
+            rows, batch, size, basis or self._backend.basis, now, asyncio.get_running_loop().create_future()
+        )
         (lane.modest if self._shares.take(sender, batch.count, now) else lane.others).append(waiting)
         self._bell.ring()
         verdict = await waiting.answer
         if isinstance(verdict, Refused):
             raise Refusal(verdict.code, verdict.message)
         self.events_stored += verdict.count
-        self._backend.unmatched.suspect(rows.unmatched)
+        self._backend.unmatched.suspect(rows.unmatched, rows.unmatched_instances)
         return verdict
 
     async def run(self) -> None:
@@ -126,17 +138,20 @@ class Intake:
 
     async def _send(self, frame: list[_Waiting], events: int, lane: _Lane) -> None:
         payload, batches, index = pack_frame([w.rows for w in frame]), [w.batch for w in frame], None
+        basis = min((waiting.basis for waiting in frame), key=lambda basis: basis.names_index or 0)
         try:
-            appended = await self._backend.log.append(Kind.EVENTS, payload, batches, resend=lane.resend)
+            appended = await self._backend.log.append(
+                Kind.EVENTS, payload, batches, resend=lane.resend, basis=basis
+            )
         except Unavailable as error:
             # Those who queued behind this frame have waited as long, and would fail the same way.
             stale = time.monotonic() - QUEUED_S_MAX
-            for queue in lane.modest, lane.others:
+            for queue in () if isinstance(error, Outdated) else (lane.modest, lane.others):
                 while queue and queue[0].since < stale:
                     frame.append(queue.popleft())
             for waiting in frame:
                 if not waiting.answer.done():
-                    waiting.answer.set_exception(Unavailable(str(error)))
+                    waiting.answer.set_exception(type(error)(str(error)))
         else:
             index = appended.index
             for waiting, verdict in zip(frame, appended.verdicts, strict=True):
@@ -148,7 +163,7 @@ class Intake:
 
 
 def _take_frame(queues: list[deque[_Waiting]]) -> list[_Waiting]:
-    """All of one epoch, since a frame is read with one catalog."""
+    """All of one epoch, since a frame is read with one catalog, and all authorised by the same tokens."""
     frame: list[_Waiting] = []
     events = size = 0
     for queue in queues:
@@ -157,7 +172,7 @@ def _take_frame(queues: list[deque[_Waiting]]) -> list[_Waiting]:
             and events < FRAME_EVENTS_MAX
             and size < FRAME_BYTES_MAX
             and len(frame) < FRAME_BATCHES_MAX
-            and (not frame or queue[0].rows.epoch == frame[0].rows.epoch)
+            and (not frame or queue[0].footing == frame[0].footing)
         ):
             frame.append(queue.popleft())
             events, size = events + frame[-1].batch.count, size + frame[-1].size

@@ -19,7 +19,7 @@ from prometheus_client.registry import Collector
 from galewatch.errors import Unavailable
 from galewatch.gate import api
 from galewatch.gateway.backend import Backend
-from galewatch.gateway.http import BACKEND, INTAKE, authorize
+from galewatch.gateway.http import BACKEND, INTAKE, authorize, check_tokens_if_able
 from galewatch.gateway.overview import Counts
 from galewatch.gateway.status import Status, read_status
 
@@ -193,6 +193,7 @@ async def measured(request: web.Request, handler: Handler) -> web.StreamResponse
 
 @routes.get("/metrics")
 async def get_metrics(request: web.Request) -> web.Response:
+    await check_tokens_if_able(request)
     authorize(request, "read")
     app = request.app
     page = await app[METERS].scrape(app[BACKEND], app[INTAKE].events_stored)

@@ -1,28 +1,31 @@
-"""A gateway's copy of the catalog, which numbers events on their way in and names them on their way out.
+"""A gateway's copy of the settings, the series' numbers and the aliases, which one stream keeps current.
 
-The copy may be a second old. That costs no evidence: an event that it cannot number carries its own names,
-and the gate numbers it.
+The copy is refreshed twice a second, and whenever a request needs more. That is enough for events that give
+their subjects' ids. One that the copy cannot number carries its names, the gate reads a number that has just
+been retired by its name, and the leader declines a frame whose `basis` is too old for that.
+Whatever resolves an alias, or hands out a number, must `reach` the head of the log first.
 """
 
 import asyncio
-import contextlib
 from collections import deque
-from typing import NoReturn
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from galewatch.errors import Unavailable
 from galewatch.evidence.frame import Frame
 from galewatch.evidence.index import SeriesIndex
 from galewatch.gate import api
 from galewatch.gate.client import GateClient
-from galewatch.ingest.subjects import Directory
+from galewatch.ingest.directory import Directory
+from galewatch.log.entries import Head, Latest
 from galewatch.policy.catalog import STRAY, Catalog, Key
 
-REFRESH_EVERY_S = 1.0
 SLOW_S = 60.0
 """For calls whose cost grows with the inventory."""
+PATIENCE_S = 2.5
+"""How long a request waits for the copy to catch up."""
 CLOSED_KEPT = 2
 """Readers go through the log in order, so they need few closed epochs at a time."""
 
@@ -30,31 +33,87 @@ CLOSED_KEPT = 2
 class Names:
     def __init__(self, gates: GateClient) -> None:
         self._gates = gates
-        self.index = SeriesIndex(Catalog(), {})
-        self.directory, self._directory_position = Directory(), -1
-        self._refreshing = asyncio.Lock()
+        self.settings: api.Settings | None = None
+        self.index, self.directory = SeriesIndex(Catalog(), {}), Directory()
+        self.cursor, self.generation = api.Cursor(), -1
+        self._wanted_index = self._wanted_numbers = 0
+        self._pull: asyncio.Task[None] | None = None
         self._closed = deque[Catalog](maxlen=CLOSED_KEPT)
 
-    async def keep_current(self) -> NoReturn:
-        while True:
-            with contextlib.suppress(Unavailable):
-                await self.refresh(0)
-            await asyncio.sleep(REFRESH_EVERY_S)
+    async def reach(self, head: Head, *, numbers: bool = False) -> None:
+        """Afterwards the policy and aliases are as new as the head. The newest numbers may not be."""
+        latest = self._follow_generation(head)
+        await self._await(latest.edit, latest.edit if numbers else latest.policy)
 
     async def refresh(self, log_index: int) -> SeriesIndex:
-        """Learns every name that was given up to this entry of the log."""
-        async with self._refreshing:
-            version = self.index.catalog.version
-            news = await self._gates.ask_any(api.NAMES, api.NamesWanted(log_index, version or -1), SLOW_S)
-            if news.catalog is not None:
-                self.index = await asyncio.to_thread(SeriesIndex, news.catalog, news.signals)
-            present = np.unpackbits(np.frombuffer(news.present, np.uint8)).view(np.bool_)
-            self.index.follow(news.version, news.named, present)
-            aliases = await self._gates.ask_any(api.ALIASES, self._directory_position, SLOW_S)
-            directory = Directory() if aliases.is_whole else self.directory
-            directory.update(aliases.hosts, aliases.services)
-            self.directory, self._directory_position = directory, aliases.position
-            return self.index
+        """Learns everything up to this entry of the log, settings and numbers too."""
+        await self._await(log_index, log_index, SLOW_S)
+        return self.index
+
+    async def reach_settings(self, log_index: int) -> None:
+        await self._await(log_index, 0)
+
+    async def keep_up_with(self, head: Head) -> None:
+        """Takes whatever the gate has, and does not hurry it."""
+        latest, cursor = self._follow_generation(head), self.cursor
+        if self._pull is None and cursor.numbers >= latest.edit and self.settings:
+            # Nothing has changed, so a gate that has restarted meanwhile need not send everything again.
+            index = max(cursor.aliases, head.index)
+            self.cursor = replace(cursor, aliases=index, numbers=index)
+        await asyncio.shield(self._start_pull())
+
+    def _follow_generation(self, head: Head) -> Latest:
+        latest = head.latest
+        if latest.generation != self.generation:
+            # After a restore, the same indexes may hold other entries.
+            self.cursor, self.generation = api.Cursor(), latest.generation
+            self._wanted_index, self._wanted_numbers = head.index, 0
+            self._closed.clear()
+        return latest
+
+    async def _await(self, index: int, numbers: int, patience_s: float = PATIENCE_S) -> None:
+        if self._has(index, numbers):
+            return
+        try:
+            async with asyncio.timeout(patience_s):
+                while not self._has(index, numbers):
+                    self._wanted_index = max(self._wanted_index, index)
+                    self._wanted_numbers = max(self._wanted_numbers, numbers)
+                    await asyncio.shield(self._start_pull())
+        except TimeoutError:
+            raise Unavailable("this machine has yet to catch up with the policy and inventory") from None
+
+    def _has(self, index: int, numbers: int) -> bool:
+        cursor = self.cursor
+        return cursor.settings >= index and cursor.aliases >= index and cursor.numbers >= numbers
+
+    def _start_pull(self) -> asyncio.Task[None]:
+        """One runs at a time. It outlives the requests that wait for it, since a whole catalog takes long."""
+        if self._pull is None:
+            self._pull = asyncio.create_task(self._pull_once())
+            self._pull.add_done_callback(lambda pull: pull.cancelled() or pull.exception())
+        return self._pull
+
+    async def _pull_once(self) -> None:
+        generation = self.generation
+        wanted = api.NewsWanted(self.cursor, self._wanted_index, self._wanted_numbers)
+        self._wanted_numbers = 0  # If marks are stuck, later pulls for aliases alone must not wait for them.
+        try:
+            news = await self._gates.ask_any(api.NEWS, wanted, SLOW_S)
+            names, index = news.names, self.index
+            if names.whole:
+                index = await asyncio.to_thread(_index_of, names.whole)
+            directory = Directory() if names.aliases.is_whole else self.directory
+            if generation == self.generation:
+                for numbering in names.numberings:
+                    index.follow_changes(numbering.version, numbering.named, numbering.joined, numbering.left)
+                directory.update(names.aliases.hosts, names.aliases.services, names.aliases.instances)
+                self.index, self.directory, self.cursor = index, directory, names.cursor
+                self.settings = news.settings or self.settings
+        finally:
+            self._pull = None
+
+    # Reading frames
 
     async def catalog_of(self, frame: Frame) -> Catalog:
         """A frame gives the oldest version of its batches, so it may hold names that came after that."""
@@ -82,3 +141,11 @@ class Names:
             raise Unavailable(f"the gate does not have the catalog of version {version} yet")
         self._closed.append(catalog := await asyncio.to_thread(msgspec.json.decode, stored, type=Catalog))
         return catalog
+
+
+def _index_of(whole: api.WholeCatalog) -> SeriesIndex:
+    index = SeriesIndex(whole.catalog, whole.signals)
+    index.follow(
+        whole.catalog.version, [], np.unpackbits(np.frombuffer(whole.present, np.uint8)).view(np.bool_)
+    )
+    return index

@@ -12,7 +12,7 @@ from galewatch.gate import api
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.controls import ControlsView
 from galewatch.gateway.decisions import ActionState
-from galewatch.gateway.http import BACKEND, authorize, json_response, query_number
+from galewatch.gateway.http import BACKEND, authorize, head_of, json_response, query_number
 from galewatch.log import api as log_api
 from galewatch.wire.fanout import Fanout
 
@@ -85,7 +85,9 @@ class OverviewView(msgspec.Struct):
 async def get_overview(request: web.Request) -> web.Response:
     authorize(request, "read")
     backend, limit = request.app[BACKEND], query_number(request, "limit", 100, 1, LIST_LIMIT_MAX)
-    index, problems = await asyncio.gather(backend.head_index(), _problems_of_members(backend))
+    index = head_of(request).index
+    await backend.names.reach_settings(index)
+    problems = await _problems_of_members(backend)
     seen = await backend.gates.ask_any(api.OVERVIEW, index)
     unfinished = sorted(seen.unfinished, key=lambda a: (a.state != "unknown", a.approve_by is None, a.fence))
     pages = sorted(seen.pages, key=lambda page: (page.resolved, -page.number))

@@ -25,7 +25,7 @@ from galewatch.gateway import (
 )
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.haste import Haste
-from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors, name_generation
+from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors, name_generation, with_current_tokens
 from galewatch.gateway.intake import Intake
 from galewatch.gateway.transfers import Transfers
 
@@ -47,7 +47,9 @@ ROUTES = [
 
 
 async def serve(site: Site) -> None:
-    app = web.Application(middlewares=[metrics.measured, as_json_errors, bodies.bounded_answers])
+    app = web.Application(
+        middlewares=[metrics.measured, as_json_errors, with_current_tokens, bodies.bounded_answers]
+    )
     app.on_response_prepare.append(name_generation)
     app[bodies.UPLOADS] = Transfers(bodies.UPLOAD_ROOM_BYTES)
     app[bodies.DOWNLOADS] = Transfers(bodies.DOWNLOAD_ROOM_BYTES)
@@ -68,7 +70,6 @@ async def serve(site: Site) -> None:
         runner, site.machine.host, site.machine.port + Port.HTTP, ssl_context=tls, backlog=4096
     ).start()
     async with asyncio.TaskGroup() as tasks:
-        for watch in backend.names.keep_current(), backend.watch_unmatched():
-            tasks.create_task(watch)
+        tasks.create_task(backend.watch_unmatched())
         for job in backend.keep_current(), backend.found(), machines.keep_roster(backend), intake.run():
             tasks.create_task(job)

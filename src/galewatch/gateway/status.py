@@ -10,10 +10,13 @@ from aiohttp import web
 from galewatch.actuators import api as executor_api
 from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
+from galewatch.gate import records
 from galewatch.gateway.backend import Backend
-from galewatch.gateway.http import BACKEND, authorize, json_response
+from galewatch.gateway.controls import ControlsView
+from galewatch.gateway.http import BACKEND, authorize, check_tokens_if_able, json_response
 from galewatch.gateway.settings import differences
 from galewatch.gateway.unmatched import UnmatchedView
+from galewatch.log.entries import LogStatus
 from galewatch.replica import api as replica_api
 from galewatch.trouble import Trouble
 
@@ -44,11 +47,13 @@ class Status(msgspec.Struct):
     """These do not page."""
     unmatched: UnmatchedView
     """Telemetry of a declared signal whose subject is not in the inventory."""
+    stop: records.Stop | None
+    """The stop in force, as far as this machine last heard. Only for a token that may read."""
     gate: gate_api.GateStatus | None
     replicas: replica_api.WorkerStatus | None
 
 
-async def read_status(backend: Backend, with_examples: bool = False) -> Status:
+async def read_status(backend: Backend, may_read: bool = False) -> Status:
     log = await _or_none(backend.log.status())
     head = log.committed.position if log else 0
     machine, executor, gate, replicas = await asyncio.gather(
@@ -61,6 +66,8 @@ async def read_status(backend: Backend, with_examples: bool = False) -> Status:
         waiting_for = log.waiting_for if log else "its log to answer"
     elif gate is None or replicas is None:
         waiting_for = f"its {'replicas' if gate else 'gate'} to answer"
+    elif not backend.tokens.is_loaded:
+        waiting_for = "the tokens"
     elif not backend.configured:
         waiting_for = "the policy and inventory"
     elif not gate.history_complete:
@@ -89,19 +96,39 @@ async def read_status(backend: Backend, with_examples: bool = False) -> Status:
         archive_moving=log is not None and not log.archives.gathered,
         troubles=list(troubles.values()),
         warnings=differences(backend.site.cluster, controls) if controls else [],
-        unmatched=backend.unmatched.view(with_examples),
+        unmatched=backend.unmatched.view(may_read),
+        stop=_last_known_stop(backend, log) if may_read else None,
         gate=gate,
         replicas=replicas,
     )
 
 
+def _last_known_stop(backend: Backend, log: LogStatus | None) -> records.Stop | None:
+    """The log knows of a stop that no gate has folded, though not who gave it."""
+    known = backend.names.settings
+    if known and (stop := ControlsView.of(known).stop):
+        return stop
+    if known and log and log.committed.stop_index > backend.names.cursor.settings:
+        return records.Stop(True, reason="it is in the log, and no gate has confirmed it yet")
+    return None
+
+
 @routes.get("/v1/status")
 async def get_status(request: web.Request) -> web.Response:
+    backend = request.app[BACKEND]
+    status = await read_status(backend, _may_read(request))
+    if status.stop or status.unmatched.examples:
+        await check_tokens_if_able(request)
+        if not _may_read(request):
+            status = await read_status(backend)
+    return json_response(status)
+
+
+def _may_read(request: web.Request) -> bool:
     try:
-        may_read = bool(authorize(request, "read"))
+        return bool(authorize(request, "read"))
     except (web.HTTPError, Unavailable):
-        may_read = False
-    return json_response(await read_status(request.app[BACKEND], with_examples=may_read))
+        return False
 
 
 async def _or_none(answer: Awaitable[T]) -> T | None:

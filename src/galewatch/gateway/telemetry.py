@@ -21,7 +21,7 @@ from opentelemetry.proto.collector.metrics.v1.metrics_service_pb2 import ExportM
 from galewatch.errors import InvalidInput
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.bodies import encoding_of, read_body
-from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors, authorize_sender
+from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors, authorize_sender, current_names
 from galewatch.ingest.alertmanager import decode_alerts
 from galewatch.ingest.collector import Collected
 from galewatch.ingest.limits import ALERTS_BYTES_MAX, OTLP_BYTES_MAX, REMOTE_WRITE_BYTES_MAX, TooLarge
@@ -119,6 +119,7 @@ async def _take(
     backend, intake = request.app[BACKEND], request.app[INTAKE]
     intake.admit(sender)
     body = await read_body(request, limit)
+    await current_names(request)
     reader = _reader_of(backend)
     with intake.room_for(sender, len(body)):
         try:

@@ -4,11 +4,13 @@ import msgspec
 
 from galewatch.cluster.config import Machine, Site
 from galewatch.log.attestations import Attested
+from galewatch.log.basis import Basis
 from galewatch.log.entries import Appended, Batch, Entry, Head, Kind, LogStatus
 from galewatch.log.ledger import Members
 from galewatch.log.messages import Message
 from galewatch.log.requests import Declined
 from galewatch.log.segment import Span
+from galewatch.log.tokens import Tokens
 from galewatch.wire.rpc import Method, Topic
 
 PATIENCE_S = 2.3
@@ -19,6 +21,7 @@ class Write(msgspec.Struct, frozen=True, array_like=True, tag=True):
     kind: Kind
     payload: bytes
     batches: list[Batch]
+    basis: Basis | None = None
 
 
 class Barrier(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -74,6 +77,8 @@ READ: Method[Read, list[Entry] | None] = Method("log.read", Read, list[Entry] | 
 VIEW: Method[None, View] = Method("log.view", None, View)
 STATUS: Method[None, LogStatus] = Method("log.status", None, LogStatus)
 ATTESTED: Method[None, Attested] = Method("log.attested", None, Attested)
+TOKENS: Method[None, tuple[int, Tokens | None]] = Method("log.tokens", None, tuple[int, Tokens | None])
+"""The index that the member has committed, and the tokens there if it knows them."""
 HAND_OVER: Method[None, bool] = Method("log.hand_over", None, bool)
 
 

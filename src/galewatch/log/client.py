@@ -12,9 +12,11 @@ from galewatch.errors import Unavailable
 from galewatch.log import api
 from galewatch.log.archive_setting import ArchiveChange
 from galewatch.log.attestations import Attested
+from galewatch.log.basis import Basis
 from galewatch.log.entries import Appended, Batch, Entry, Head, Kind, LogStatus
 from galewatch.log.routing import Router
 from galewatch.log.segment import Span
+from galewatch.log.tokens import Tokens, pack_restatement
 from galewatch.wire.rpc import Method
 
 T = TypeVar("T")
@@ -44,14 +46,20 @@ class LogClient:
         self._barrier_task: asyncio.Task[None] | None = None
 
     async def append(
-        self, kind: Kind, payload: bytes, batches: Sequence[Batch] = (), *, resend: bool
+        self,
+        kind: Kind,
+        payload: bytes,
+        batches: Sequence[Batch] = (),
+        *,
+        resend: bool,
+        basis: Basis | None = None,
     ) -> Appended:
         """With `resend`, the entry may be appended twice.
 
-        Without, it is sent again only if it certainly was not.
+        Without, it is sent again only if it certainly was not. With a `basis`, it may raise `Outdated`.
         """
         reply = await self._router.call(
-            api.Write(kind, payload, list(batches)), resend, _now() + api.PATIENCE_S
+            api.Write(kind, payload, list(batches), basis), resend, _now() + api.PATIENCE_S
         )
         return _present(reply.appended)
 
@@ -98,6 +106,19 @@ class LogClient:
                 if (attested := await self._ask(name, api.ATTESTED)).index >= min_index:
                     return attested
         raise Unavailable(f"no member within reach has committed entry {min_index}")
+
+    async def tokens(self, min_index: int) -> tuple[int, Tokens]:
+        """An index from `min_index` on, and the tokens there, from the nearest member that knows them."""
+        for name in self._nearest_first():
+            with contextlib.suppress(Unavailable):
+                index, tokens = await self._ask(name, api.TOKENS)
+                if tokens is not None and index >= min_index:
+                    return index, tokens
+        raise Unavailable("no member within reach knows the tokens: the cluster is starting, or upgrading")
+
+    async def restate_tokens(self, tokens: Tokens, basis: Basis) -> None:
+        """Gives every member the tokens as they were at the basis, unless they have changed since."""
+        await self.append(Kind.MARK, pack_restatement(tokens), resend=True, basis=basis)
 
     async def set_archive(self, address: str | None, position: int) -> None:
         """`address` was the cluster's setting at `position`. It appends nothing if the log uses it."""

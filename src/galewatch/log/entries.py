@@ -86,11 +86,23 @@ class Appended(msgspec.Struct, frozen=True, array_like=True):
     """One for each batch. A record has exactly one, and an entry without a position has none."""
 
 
+class Latest(msgspec.Struct, frozen=True, array_like=True):
+    """The index of the newest entry of each sort that a gateway must not miss, or else a later index."""
+
+    edit: int = 0
+    """Of the inventory or the policy."""
+    policy: int = 0
+    tokens: int = 0
+    generation: int = 0
+    """The log's, and no index. Indexes from another generation mean nothing."""
+
+
 class Head(msgspec.Struct, frozen=True, array_like=True):
     index: int
     position: int
     stop_index: int = 0
     """Of the newest committed `Kind.STOP` entry."""
+    latest: Latest = Latest()
 
 
 class LogStatus(msgspec.Struct, frozen=True):

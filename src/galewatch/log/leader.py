@@ -22,7 +22,8 @@ import msgspec
 from galewatch.cluster.config import Machine
 from galewatch.errors import InvalidInput
 from galewatch.log import generation
-from galewatch.log.entries import Batch, Entry, Head, Kind, Refused, Stored
+from galewatch.log.basis import Basis
+from galewatch.log.entries import Batch, Entry, Head, Kind, Latest, Refused, Stored
 from galewatch.log.ledger import Members
 from galewatch.log.messages import Accepted, Heartbeat, HeartbeatReply, Rejected, TakeOver
 from galewatch.log.replication import Stream
@@ -76,16 +77,25 @@ class Leader:
         inherited = store.tail.between(store.commit_index, store.tail.last.index)
         stops = [entry.index for entry in inherited if entry.kind == Kind.STOP]
         opening, _ = self._append(Kind.TICK, state.rng.randbytes(_ERA_BYTES))
-        self._opening = Head(opening.index, opening.last, max(stops, default=store.ledger.stop_index))
+        self._opening = Head(
+            opening.index, opening.last, max(stops, default=store.ledger.stop_index), self._latest()
+        )
         if state.store.ledger.members is None and state.store.tail.latest_change is None:
             self._change_members(state.members)
 
-    def append(self, request: int, kind: Kind, payload: bytes, batches: Sequence[Batch]) -> None:
+    def append(
+        self, request: int, kind: Kind, payload: bytes, batches: Sequence[Batch], basis: Basis | None
+    ) -> None:
         state = self._state
         if declined := self._obstacle(kind):
             state.requests.answer(request, declined)
-            return
-        state.requests.answer_on_commit(request, *self._append(kind, payload, batches))
+        elif basis and (lack := basis.lacks(self._latest(), self._sequencer.times()[0])):
+            state.requests.answer(request, Declined(f"{lack}, and this machine is behind", outdated=True))
+        else:
+            state.requests.answer_on_commit(request, *self._append(kind, payload, batches))
+
+    def _latest(self) -> Latest:
+        return msgspec.structs.replace(self._sequencer.latest, generation=self._state.members.generation)
 
     def read(self, request: int) -> None:
         store = self._state.store

@@ -1,6 +1,6 @@
 """The log's own replicated state: a fold over committed entries, and all that a snapshot holds.
 
-What the entries mean is no concern of the log. Readers keep their own checkpoints, and read entries again.
+It holds only what must be known while no gate runs. Readers keep their own checkpoints.
 """
 
 import bisect
@@ -11,10 +11,12 @@ from collections.abc import Iterator
 import msgspec
 
 from galewatch.cluster.config import Machine
-from galewatch.log import records
+from galewatch.log import records, tokens
 from galewatch.log.archive_setting import Archives, change_in
 from galewatch.log.attestations import Attested
-from galewatch.log.entries import Batch, Entry, Head, Kind, Refused, Stored
+from galewatch.log.basis import latest_after
+from galewatch.log.entries import Batch, Entry, Head, Kind, Latest, Refused, Stored
+from galewatch.log.tokens import Tokens
 from galewatch.wire.frames import unpack
 
 BATCHES_REMEMBERED = 64
@@ -119,6 +121,8 @@ class _Snapshot(msgspec.Struct, frozen=True):
     stop_index: int = 0
     attested: Attested = msgspec.field(default_factory=Attested)
     archives: Archives = Archives()
+    latest: Latest | None = None
+    tokens: Tokens | None = None
 
 
 _SNAPSHOT = msgspec.msgpack.Decoder(_Snapshot)
@@ -131,6 +135,8 @@ class Ledger:
         self.stop_index = 0
         self.attested = Attested()
         self.archives = Archives()
+        self.latest = Latest()
+        self.tokens: Tokens | None = None
         self.producers: OrderedDict[str, bytes] = OrderedDict()
         """The one that has been silent the longest comes first, and is the first to be forgotten."""
         self._producers_max = producers_max
@@ -138,7 +144,7 @@ class Ledger:
 
     @property
     def head(self) -> Head:
-        return Head(self.last.index, self.last.last, self.stop_index)
+        return Head(self.last.index, self.last.last, self.stop_index, self.latest)
 
     def apply(self, entry: Entry) -> None:
         if entry.term != self.last.term:
@@ -146,6 +152,7 @@ class Ledger:
             del self._term_starts[:-_TERMS_REMEMBERED]
         if entry.kind == Kind.MEMBERS:
             self.members = members_in(entry)
+            self.latest = msgspec.structs.replace(self.latest, generation=self.members.generation)
         elif entry.kind == Kind.STOP:
             self.stop_index = entry.index
         elif entry.kind == Kind.ARCHIVE:
@@ -155,6 +162,8 @@ class Ledger:
             if len(self.producers) > self._producers_max:
                 self.producers.popitem(last=False)
         self.attested.apply(entry)
+        if entry.kind is not Kind.EVENTS:
+            self.latest, self.tokens = latest_after(self.latest, entry), tokens.after(self.tokens, entry)
         self.last = entry
 
     def includes(self, entry: Entry) -> bool:
@@ -174,6 +183,8 @@ class Ledger:
                 self.stop_index,
                 self.attested,
                 self.archives,
+                self.latest,
+                self.tokens,
             )
         )
 
@@ -185,6 +196,9 @@ class Ledger:
         ledger.members = snapshot.members
         ledger.stop_index = snapshot.stop_index
         ledger.archives = snapshot.archives
+        index, generation = snapshot.last.index, snapshot.members.generation if snapshot.members else 0
+        ledger.latest = snapshot.latest or Latest(index, index, index, generation)
+        ledger.tokens = snapshot.tokens
         ledger.attested = snapshot.attested
         ledger.attested.index = snapshot.last.index
         ledger.producers = OrderedDict(snapshot.producers)

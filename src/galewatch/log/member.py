@@ -16,6 +16,7 @@ from galewatch.cluster.config import Machine
 from galewatch.errors import InvalidInput
 from galewatch.log import messages
 from galewatch.log.archive_setting import change_in
+from galewatch.log.basis import Basis
 from galewatch.log.census import Census
 from galewatch.log.disk import Disk
 from galewatch.log.election import Election
@@ -109,10 +110,17 @@ class Member:
         entries = self.store.tail.read(span, self.store.commit_index)
         return self.store.shelf.starting(span) if entries is None else entries
 
-    def append(self, request: int, kind: Kind, payload: bytes, batches: Sequence[Batch] = ()) -> None:
+    def append(
+        self,
+        request: int,
+        kind: Kind,
+        payload: bytes,
+        batches: Sequence[Batch] = (),
+        basis: Basis | None = None,
+    ) -> None:
         check_append(kind, payload, batches)
         if leader := self._leader_for(request):
-            leader.append(request, kind, payload, batches)
+            leader.append(request, kind, payload, batches, basis)
 
     def barrier(self, request: int) -> None:
         if leader := self._leader_for(request):

@@ -3,6 +3,8 @@
 import msgspec
 import xxhash
 
+from galewatch.log.entries import Entry
+
 FORMAT = b"\x01"
 """Comes before the MessagePack of every record."""
 
@@ -20,6 +22,14 @@ class Order(Tagged, frozen=True, kw_only=True):
 
 def pack_record(record: msgspec.Struct) -> bytes:
     return FORMAT + msgspec.msgpack.encode(record)
+
+
+def type_of(entry: Entry) -> bytes | None:
+    """A record's type, without decoding it: that is its map's first item, and a short string."""
+    payload = entry.payload
+    if not entry.holds_record or not payload.startswith(b"\xa4type", 2) or len(payload) < 8:
+        return None
+    return payload[8 : 8 + (payload[7] & 0x1F)]
 
 
 def content_hash(content: object) -> int:

@@ -14,6 +14,8 @@ class Declined(msgspec.Struct, frozen=True):
     reason: str
     overloaded: bool = False
     """Trying again at once would only make it worse."""
+    outdated: bool = False
+    """See `basis.py`."""
 
 
 class Unknown(NamedTuple):

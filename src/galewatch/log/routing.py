@@ -13,6 +13,7 @@ from typing import NamedTuple
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
 from galewatch.log import api
+from galewatch.log.basis import Outdated
 from galewatch.wire.rpc import Link, NotSent
 
 _SLOW_S = 0.1
@@ -122,6 +123,8 @@ class Router:
             flight.scope = None
         if reply.declined is None:
             return reply
+        if reply.declined.outdated:
+            raise Outdated(reply.declined.reason)
         if reply.declined.overloaded:
             raise Unavailable(reply.declined.reason)
         return reply.declined.reason

@@ -7,6 +7,7 @@ its own entry commits, and with it everything before.
 from collections.abc import Sequence
 
 from galewatch.log import ledger
+from galewatch.log.basis import latest_after
 from galewatch.log.entries import Batch, Entry, Kind, Refused, Stored
 from galewatch.log.state import State
 
@@ -20,7 +21,10 @@ class Sequencer:
         self._uncommitted: dict[str, tuple[bytes, int]] = {}
         """Producers' histories that are ahead of the ledger's, each with the index that last changed it."""
         store = state.store
+        self.latest = store.ledger.latest
+        """Unlike the ledger's, it covers the entries that have not committed."""
         for entry in store.tail.between(store.commit_index, store.tail.last.index):
+            self.latest = latest_after(self.latest, entry)
             for producer, batch, first in ledger.numbered_batches(entry):
                 self._uncommitted[producer] = (
                     ledger.extend(self._history(producer), batch, first),
@@ -46,14 +50,18 @@ class Sequencer:
             else:
                 skipped.append(number)
             verdicts.append(verdict)
-        passed = state.now - state.appended_at if last.index else 0.0
-        time = max(state.wall_clock(), last.time + passed * _SLOWEST_RATE)
+        time, steady = self.times()
         payload = payload if count or not kind.takes_positions else b""
-        entry = Entry(
-            index, state.term, first, count, time, last.steady + passed, kind, list(batches), skipped, payload
-        )
+        entry = Entry(index, state.term, first, count, time, steady, kind, list(batches), skipped, payload)
         state.append(entry)
+        self.latest = latest_after(self.latest, entry)
         return entry, verdicts
+
+    def times(self) -> tuple[float, float]:
+        """The log time and the steady time that an entry would get now."""
+        state, last = self._state, self._state.store.tail.last
+        passed = state.now - state.appended_at if last.index else 0.0
+        return max(state.wall_clock(), last.time + passed * _SLOWEST_RATE), last.steady + passed
 
     def committed(self, entries: list[Entry]) -> None:
         for entry in entries:

@@ -32,6 +32,7 @@ from galewatch.log.segment import Segment, Span
 from galewatch.log.settings import Settings
 from galewatch.log.store import Job
 from galewatch.log.thread import DiskThread
+from galewatch.log.tokens import Tokens
 from galewatch.log.upkeep import Outcome
 from galewatch.wire.rpc import Link, NotSent, Server
 
@@ -107,6 +108,7 @@ class _Process:
         server.on(api.VIEW, self._on_view)
         server.on(api.STATUS, self._on_status)
         server.on(api.ATTESTED, self._on_attested)
+        server.on(api.TOKENS, self._on_tokens)
         server.on(api.HAND_OVER, self._on_hand_over)
         terminated = asyncio.Event()
         self._loop.add_signal_handler(signal.SIGTERM, terminated.set)
@@ -276,7 +278,7 @@ class _Process:
         return reply
 
     def _let_write(self, number: int, write: api.Write) -> None:
-        self._member.append(number, write.kind, write.payload, write.batches)
+        self._member.append(number, write.kind, write.payload, write.batches, write.basis)
         self._stir()
 
     def _propose_archive(self, change: bytes) -> None:
@@ -342,6 +344,10 @@ class _Process:
 
     async def _on_attested(self, _: None) -> Attested:
         return self._member.store.ledger.attested
+
+    async def _on_tokens(self, _: None) -> tuple[int, Tokens | None]:
+        ledger = self._member.store.ledger
+        return ledger.last.index, ledger.tokens
 
     async def _on_hand_over(self, _: None) -> bool:
         """Returns whether this member has stopped leading. It stays to vote for its heir."""

@@ -16,7 +16,6 @@ import msgspec
 from galewatch.cluster.config import Cluster, token_digest
 from galewatch.cluster.folder import copy_tree, sync, write_cluster, write_file
 from galewatch.errors import Malformed
-from galewatch.gate.controls import FIRST_TOKEN
 from galewatch.gate.history import files
 from galewatch.gate.records import Grant, NewGeneration, Record, Role, pack_record
 from galewatch.log import records
@@ -26,6 +25,7 @@ from galewatch.log.ledger import Members
 from galewatch.log.settings import Settings
 from galewatch.log.survey import PROMISES, SNAPSHOT, Promises, open_name
 from galewatch.log.tail import Tail
+from galewatch.log.tokens import FIRST_TOKEN
 from galewatch.recovery.salvage import Salvage
 
 AUTHOR = "recover"

@@ -6,6 +6,7 @@ import shutil
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from galewatch.cluster.config import Site
 from galewatch.errors import Unavailable
@@ -13,8 +14,10 @@ from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
 from galewatch.gate.server import names
 from galewatch.gate.server.names import RecentNames
+from galewatch.gateway.names import Names
 from galewatch.log.client import LogClient
-from galewatch.policy.catalog import Catalog
+from galewatch.log.entries import Head, Latest
+from galewatch.policy.catalog import STRAY, Catalog
 from galewatch.policy.inventory import parse_patch
 from tests.gate.server.conftest import ALL, await_seal
 
@@ -27,32 +30,73 @@ def copy_of(value):
     return msgspec.msgpack.decode(msgspec.msgpack.encode(value), type=type(value))
 
 
-def followed(catalog, news):
-    catalog = news.catalog or catalog
-    for naming in news.named:
-        catalog.assign(naming)
-    catalog.version = news.version
-    return catalog
+class OneGate:
+    """Stands in for the gates: it tells the news of a rig's gate, with marks `unconfirmed` entries behind."""
+
+    def __init__(self, rig, monkeypatch):
+        self.gate, self.recent, apply = rig.gate, RecentNames(rig.gate, epoch=0), rig.gate.apply
+        monkeypatch.setattr(
+            rig.gate, "apply", lambda *given: self.recent.publish(out := apply(*given)) or out
+        )
+        self.unconfirmed, self.told = 0, []
+
+    async def ask_any(self, method, wanted, timeout_s):
+        confirmed = max(self.gate.clock.index - self.unconfirmed, wanted.numbers)
+        told, _ = self.recent.after(wanted.cursor, confirmed)
+        self.told.append(told := replace(told, cursor=replace(told.cursor, settings=self.gate.clock.index)))
+        return copy_of(api.News(told, None))
+
+    def head(self):
+        return Head(self.gate.clock.index, 0, 0, Latest(edit=self.recent.changed_index))
 
 
 @pytest.mark.parametrize("asks_every", [1, 3, 20])
-def test_a_catalog_that_follows_the_news_stays_equal_through_growth_and_epochs(rig, monkeypatch, asks_every):
-    monkeypatch.setattr(names, "NAMINGS_KEPT", 100)
-    recent, apply = RecentNames(rig.gate), rig.gate.apply
-    monkeypatch.setattr(rig.gate, "apply", lambda *given: recent.publish(output := apply(*given)) or output)
-    catalog, whole = Catalog(-1), []
+def test_a_copy_that_follows_the_news_stays_equal_through_growth_and_epochs(rig, monkeypatch, asks_every):
+    monkeypatch.setattr(names, "CHANGES_KEPT", 500)
+    gates = OneGate(rig, monkeypatch)
+    copy = Names(gates)
     for step in range(100):
         gone = [host["id"] for host in hosts(f"x{step - 1}-", 20)] if step else []
-        assert not rig.patch(hosts=hosts(f"x{step}-", 20), remove={"hosts": gone}).error
+        coming = [host | {"aliases": [f"10.0.0.{n}"]} for n, host in enumerate(hosts(f"x{step}-", 20))]
+        assert not rig.patch(hosts=coming, remove={"hosts": gone}).error
         if step % asks_every == 0:
-            news = copy_of(recent.after(catalog.version))
-            whole.append(news.catalog is not None)
-            catalog = followed(catalog, news)
-            assert catalog == rig.gate.world.catalog
+            asyncio.run(copy.reach(gates.head(), numbers=True))
+            assert copy.index.catalog == rig.gate.world.catalog
+            assert copy.directory.host("10.0.0.7:9100") == f"x{step}-7"
+            keys = [("hw_errors", None, name, None) for name in (f"x{step}-0", f"x{step - 1}-0")]
+            assert copy.index.are_absent(keys) == [False, True]
     assert rig.gate.world.catalog.epoch_start
-    assert all(whole) == (asks_every == 20)
-    with pytest.raises(Unavailable):
-        recent.after(10**6)
+    assert all(told.whole for told in gates.told) == (asks_every == 20)
+
+
+def test_aliases_are_told_before_marks_confirm_them_and_numbers_only_after(rig, monkeypatch):
+    gates = OneGate(rig, monkeypatch)
+    copy, key = Names(gates), ("hw_errors", None, "new0", None)
+    rig.patch(hosts=hosts("spare", 1))  # The catalog grows, so that the next host finds a slot.
+    asyncio.run(copy.reach(gates.head()))
+    gates.unconfirmed = 1
+    rig.patch(hosts=[{"id": "new0", "rack": "new", "aliases": ["10.0.0.1"]}])
+    asyncio.run(copy.reach(gates.head()))
+    assert copy.directory.host("10.0.0.1") == "new0"
+    assert copy.index.find([key]).tolist() == [STRAY]
+    assert copy.cursor.numbers < gates.recent.changed_index
+    asyncio.run(copy.reach(gates.head(), numbers=True))
+    assert copy.index.find([key]).tolist() != [STRAY]
+    assert [bool(told.whole) for told in gates.told] == [True, False, False]
+
+
+def test_a_copy_starts_afresh_in_a_new_generation_of_the_log_or_epoch_of_the_marks(rig, monkeypatch):
+    gates = OneGate(rig, monkeypatch)
+    copy = Names(gates)
+    asyncio.run(copy.reach(gates.head()))
+    asyncio.run(copy.reach(replace(gates.head(), latest=Latest(generation=7))))
+    gates.recent = RecentNames(rig.gate, epoch=1)
+    asyncio.run(copy.keep_up_with(replace(gates.head(), latest=Latest(generation=7))))
+    assert [(bool(told.whole), told.aliases.is_whole) for told in gates.told] == [(True, True)] * 3
+
+
+async def catalog_at(gates, index):
+    return (await gates.ask(api.NEWS, api.NewsWanted(api.Cursor(), index, index))).names.whole.catalog
 
 
 def on_gate(cluster, name, work):
@@ -77,27 +121,26 @@ def test_a_change_is_answered_by_one_gate_alone_and_its_numbers_only_once_they_a
         index = await change(gates, hosts=hosts("late", 1))
         assert await gates.ask(api.SETTINGS, api.Known(settings.index, settings.version)) is None
         with pytest.raises(Unavailable, match="confirm"):
-            await gates.ask(api.NAMES, api.NamesWanted(index, settings.catalog_version))
+            await catalog_at(gates, index)
         return index
 
     with cluster.paused("gate", *ALL[1:]):
         index = on_gate(cluster, "n1", add_a_host)
     await_seal(cluster)
-    news = on_gate(cluster, "n1", lambda gates, _: gates.ask(api.NAMES, api.NamesWanted(index, -1)))
-    assert "late0" in news.catalog.hosts
+    assert "late0" in on_gate(cluster, "n1", lambda gates, _: catalog_at(gates, index)).hosts
 
 
 def test_a_wiped_member_names_the_slots_of_an_epoch_that_has_closed(cluster):
     async def replace_hosts(gates, log):
         index = await change(gates, hosts=hosts("first-", 200))
-        first = (await gates.ask(api.NAMES, api.NamesWanted(index, -1))).catalog
+        first = await catalog_at(gates, index)
         assert await gates.ask(api.CLOSED_CATALOG, first.version) is None
         gone = hosts("first-", 200)
         for step in range(20):
             coming = hosts(f"x{step}-", 200)
             index = await change(gates, hosts=coming, remove={"hosts": [host["id"] for host in gone]})
             gone = coming
-        return first, (await gates.ask(api.NAMES, api.NamesWanted(index, -1))).catalog
+        return first, await catalog_at(gates, index)
 
     first, last = on_gate(cluster, "n1", replace_hosts)
     assert "first-0" not in last.hosts

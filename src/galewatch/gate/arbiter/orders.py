@@ -62,10 +62,6 @@ class Orders:
                 self._resolve(order)
             case records.NewGeneration():
                 self._begin_generation(order)
-            case records.Grant():
-                controls.grant(order)
-            case records.Revoke():
-                controls.revoke(order)
         return None
 
     def _note_source_read(self) -> None:
@@ -178,9 +174,6 @@ class Orders:
         if order.generation <= controls.generation:
             return
         controls.generation, controls.generation_after = order.generation, self._memory.totals.decisions
-        if order.revoke_tokens:
-            controls.tokens.clear()
-            controls.first_token_revoked = True
         if order.machines:
             self._memory.roster.replace_all(order.machines, self._clock)
             self._memory.roster.place(self._world.groups, self._clock)

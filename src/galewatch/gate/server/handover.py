@@ -25,6 +25,7 @@ from galewatch.gate.released import convert as released
 from galewatch.gate.reopen import MarkedRows, Reopening
 from galewatch.gate.server import fold
 from galewatch.gate.server.follower import attest
+from galewatch.gate.upgrade import carry_tokens
 from galewatch.log.attestations import RULES_OF_0_5_0, Attested, Seal, Waiting
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry
@@ -129,7 +130,9 @@ class HandOver:
     async def _reopen(self, attested: Attested) -> Reopening:
         if attested.rules == RULES_OF_0_5_0:  # Its marks carry no rows, so it takes that release's own fold.
             content = await released.convert(self._site, self._log, self._files, self._repair, attested)
-            return await asyncio.to_thread(Reopening, *snapshot.parse(content), [], attested.digest)
+            history, converted = snapshot.parse(content)
+            await carry_tokens(self._log, converted)
+            return await asyncio.to_thread(Reopening, history, converted, [], attested.digest)
         for seal in reversed(attested.seals):
             try:
                 return await self._from_marks(attested, seal)

@@ -1,14 +1,16 @@
 """What a gate that has caught up answers to workers, executors and gateways.
 
 Invariant: no answer leaves until marks confirm all the output that it could show. Exempt are the workers'
-feeds, which only lead to proposals, and the acceptance of a change of the inventory.
+feeds, which only lead to proposals, and the acceptance of a change of the inventory, with its aliases.
 """
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from itertools import takewhile
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from galewatch.errors import Unavailable
 from galewatch.evidence import passes
@@ -18,7 +20,6 @@ from galewatch.gate.memory import Answer, Retracted
 from galewatch.gate.output import Output
 from galewatch.gate.overview import overview
 from galewatch.gate.retractions import series_about
-from galewatch.gate.server.aliases import RecentAliases
 from galewatch.gate.server.dispatch import Dispatcher
 from galewatch.gate.server.follower import Follower
 from galewatch.gate.server.names import RecentNames
@@ -30,8 +31,10 @@ class Queries:
     def __init__(self, name: str, follower: Follower, reader: Reader) -> None:
         self._name, self._follower, self._reader = name, follower, reader
         self._fold, self._gate, self._bell = follower.fold, follower.fold.gate, follower.bell
-        self._dispatcher, self._names = Dispatcher(self._gate), RecentNames(self._gate)
-        self._aliases, self._ordered_index = RecentAliases(self._gate), self._gate.clock.index
+        self._dispatcher = Dispatcher(self._gate)
+        self._names = RecentNames(self._gate, self._fold.confirmer.epoch)
+        self._ordered_index = self._refused_index = self._gate.clock.index
+        self._published_position = self._gate.clock.position
         follower.on_output = self._publish
 
     async def answer(self, method: Method[Any, Any], request: object) -> object:
@@ -40,7 +43,7 @@ class Queries:
         # The gate's state changes in place, so the answer is encoded before the wait.
         encoded = msgspec.Raw(msgspec.msgpack.encode(await HELD[method](self, request)))
         index = self._gate.clock.index
-        if method in (api.NAMES, api.SERIES):  # A change that was set aside would take its numbers back.
+        if method is api.SERIES:  # A change that was set aside would take its numbers back.
             await self._confirmed(self._names.changed_index)
         await self._released(index)
         return encoded
@@ -48,9 +51,12 @@ class Queries:
     def _publish(self, output: Output) -> None:
         self._dispatcher.publish(output)
         self._names.publish(output)
-        self._aliases.publish(output)
         if output.ordered:
             self._ordered_index = self._gate.clock.index
+        answers, before = self._gate.memory.answers, self._published_position
+        if any(answers[position].error for position in takewhile(before.__lt__, reversed(answers))):
+            self._refused_index = self._gate.clock.index
+        self._published_position = self._gate.clock.position
 
     async def _wait(self, condition: Callable[[], object], timeout_s: float = api.WAIT_S) -> bool:
         came_true = await self._bell.wait(condition, timeout_s)
@@ -61,7 +67,7 @@ class Queries:
     async def _reach(self, index: int) -> None:
         self._follower.hurry_to(index)
         if not await self._wait(lambda: self._gate.clock.index >= index):
-            raise Unavailable(f"{self._name}'s gate is catching up with the log")
+            raise Unavailable(f"{self._name}'s {api.BEHIND}")
 
     async def _released(self, index: int) -> None:
         if not await self._wait(lambda: self._fold.confirmer.released >= index):
@@ -69,10 +75,14 @@ class Queries:
 
     async def _confirmed(self, index: int) -> None:
         """For what changed with no output. Nothing up to this entry can then be set aside."""
-        self._fold.confirmer.ask_for(index)
-        self._bell.ring()
+        self._ask_for_marks(index)
         if not await self._wait(lambda: self._fold.confirmer.confirmed >= index):
             raise Unavailable(f"{self._name}'s gate is waiting for another member to confirm its state")
+
+    def _ask_for_marks(self, index: int) -> None:
+        if index > self._fold.confirmer.confirmed:
+            self._fold.confirmer.ask_for(index)
+            self._bell.ring()
 
     # Workers
 
@@ -125,6 +135,9 @@ class Queries:
         outdated = known.version != self._gate.world.version
         if not await self._wait(lambda: outdated or self._ordered_index > known.index):
             return None
+        return self._present_settings()
+
+    def _present_settings(self) -> api.Settings:
         world, memory = self._gate.world, self._gate.memory
         return api.Settings(
             self._gate.clock.index,
@@ -133,7 +146,6 @@ class Queries:
             world.version,
             world.policy,
             memory.policy_text,
-            world.catalog.version,
         )
 
     async def _decisions(self, read: api.Read) -> api.Decisions:
@@ -157,9 +169,10 @@ class Queries:
         return answer
 
     async def _changed(self, lookup: api.Lookup) -> Answer | None:
+        """A refusal is final only once it is confirmed: a later release might accept that patch. The same
+        holds for the acceptance of any patch after it, which the refused one could have made impossible."""
         answer = await self._logged_answer(lookup)
-        if answer and answer.error:  # Its sender may now do otherwise, so no gate may ever apply it.
-            await self._confirmed(lookup.index)
+        await self._confirmed(min(lookup.index, self._refused_index))
         return answer
 
     async def _logged_answer(self, lookup: api.Lookup) -> Answer | None:
@@ -171,12 +184,19 @@ class Queries:
             return Answer(error="invalid", message=cause)
         return self._gate.memory.answers.get(lookup.number)
 
-    async def _names_after(self, wanted: api.NamesWanted) -> api.Names:
-        await self._reach(wanted.index)
-        return self._names.after(wanted.version)
-
-    async def _aliases_after(self, position: int) -> api.Aliases:
-        return self._aliases.after(position)
+    async def _news(self, wanted: api.NewsWanted) -> msgspec.Raw:
+        cursor, confirmer = wanted.cursor, self._fold.confirmer
+        await self._reach(max(wanted.index, cursor.aliases))
+        names, must_be_confirmed = self._names.after(cursor, max(confirmer.confirmed, wanted.numbers))
+        names = replace(names, cursor=replace(names.cursor, settings=self._gate.clock.index))
+        ordered = self._ordered_index
+        has_settings = cursor.epoch == confirmer.epoch and cursor.settings >= ordered
+        news = api.News(names, None if has_settings else self._present_settings())
+        encoded = msgspec.Raw(msgspec.msgpack.encode(news))
+        self._ask_for_marks(self._names.changed_index)  # So that the next answer has those numbers.
+        await self._confirmed(must_be_confirmed)
+        await self._released(0 if has_settings else ordered)
+        return encoded
 
     async def _closed_catalog(self, version: int) -> bytes | None:
         """Any version that a frame can name has been confirmed, and later entries only add names to it."""
@@ -209,8 +229,6 @@ HELD: _Table = {
     api.SETTINGS: Queries._settings,
     api.ACTION: Queries._action,
     api.ANSWER: Queries._answer,
-    api.NAMES: Queries._names_after,
-    api.ALIASES: Queries._aliases_after,
     api.OVERVIEW: Queries._overview,
     api.WORLD: Queries._world,
     api.SERIES: Queries._series,
@@ -222,6 +240,7 @@ UNHELD: _Table = {
     api.PULL_FEED: Queries._pull_feed,
     api.REACH: Queries._reach,
     api.CHANGED: Queries._changed,
+    api.NEWS: Queries._news,  # It holds back what it must by itself.
     api.CLOSED_CATALOG: Queries._closed_catalog,
     api.DECISIONS: Queries._decisions,  # It reads only those that have been released.
 }
