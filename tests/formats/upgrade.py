@@ -10,18 +10,15 @@ that was lost. It judges the rest by the release's own rules, so those findings 
 import argparse
 import asyncio
 import json
-import os
 import subprocess
 import sys
 import time
 from pathlib import Path
-from unittest import mock
 
 from galewatch.lab.bench.ports import free_ports
 from galewatch.lab.check.record import Fault, write_seen
-from galewatch.lab.fleet.inventory import Fleet
 from tests.cluster import Cluster
-from tests.programs import eventually
+from tests.programs import eventually, released
 
 GALEWATCH = sys.executable, "-m", "galewatch"
 AFTER_S = 60
@@ -36,24 +33,14 @@ MUST_HOLD = {
 }
 
 
-def check_out(release, folder):
-    folder.mkdir(parents=True)
-    source = subprocess.check_output(["git", "archive", release])
-    subprocess.run(["tar", "-x", "-C", folder], input=source, check=True)
-    installed = folder.resolve() / "installed"
-    pip = sys.executable, "-m", "pip", "install", "-q", "--no-deps"
-    subprocess.run([*pip, "--target", installed, folder.resolve()], check=True)
-    return mock.patch.dict(os.environ, PYTHONPATH=str(installed))
-
-
 def upgrade(folder, release, scale, seed, members, before_s):
-    released, record, cluster = (
-        check_out(release, folder / "release"),
+    record, cluster, fleet = (
         folder / "record",
         Cluster(folder / "cluster"),
+        ("--seed", seed, "--scale", scale),
     )
     target = f"127.0.0.1:{free_ports(1)}"
-    options = "--seed", seed, "--scale", scale, "--duration", before_s + AFTER_S
+    options = *fleet, "--duration", before_s + AFTER_S
     words = "chaos", record, "--client", cluster.client, "--target", target, *options
 
     def claimed():
@@ -65,8 +52,9 @@ def upgrade(folder, release, scale, seed, members, before_s):
         ]
 
     try:
-        with released:
-            asyncio.run(cluster.init(Fleet(scale, seed).inventory(), f"http://{target}"))
+        with released(release):
+            inventory = json.loads(subprocess.check_output([*GALEWATCH, "bench-inventory", *map(str, fleet)]))
+            asyncio.run(cluster.init(inventory, f"http://{target}"))
             asyncio.run(cluster.start_all())
             load = subprocess.Popen([*GALEWATCH, *map(str, words)])
         with load:
@@ -90,7 +78,7 @@ def upgrade(folder, release, scale, seed, members, before_s):
     finally:
         for name in cluster.running:
             cluster.kill(name)
-    with released:
+    with released(release):
         verdict = subprocess.run([*GALEWATCH, "check", record, "--json"], capture_output=True, check=False)
     broken = json.loads(verdict.stdout)["broken"]
     print(f"The release's checker counts these as broken: {broken}")
@@ -100,7 +88,7 @@ def upgrade(folder, release, scale, seed, members, before_s):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path, metavar="DIR")
-    parser.add_argument("--release", required=True, help="A commit.")
+    parser.add_argument("--release", required=True, help="A commit: 8f0fb9d for 0.5.0, or 74e8a05 for 0.4.0.")
     parser.add_argument("--members", type=int, choices=(3, 4, 5), default=5, help="How many start again.")
     parser.add_argument("--before", type=float, default=60, help="Seconds of load before the kill.")
     parser.add_argument("--scale", type=float, default=0.1)

@@ -1,0 +1,139 @@
+"""Upgrades that involve the real 0.5.0: one machine at a time, and back again from one that cannot finish."""
+
+import asyncio
+import os
+import signal
+from contextlib import contextmanager
+
+import pytest
+
+from galewatch.log.disk import PARTIAL
+from tests.cluster import Cluster
+from tests.formats import checks_0_5_0 as checks
+from tests.formats.fixtures import at_its_ports, expected, later_target, started, target_port
+from tests.formats.freeze_source import COMMIT, PACKAGE
+from tests.programs import eventually, released
+from tests.system.repairs import drain, galewatch, is_stopped, kill_all
+
+
+@pytest.fixture
+def folder(tmp_path):
+    with at_its_ports("0.5.0-killed", tmp_path) as unpacked:
+        yield unpacked
+
+
+@pytest.fixture
+def target(folder):
+    with later_target(expected(folder), target_port(folder)) as server:
+        yield server
+
+
+@contextmanager
+def on_0_5_0(folder):
+    cluster = Cluster(folder)
+    try:
+        with released(COMMIT):
+            asyncio.run(cluster.start_all())
+        yield cluster
+    finally:
+        kill_all(cluster)
+
+
+def said(cluster, names, words):
+    outputs = [cluster.folder.with_name(f"{name}.log") for name in names]
+    eventually(lambda: all(words in output.read_text() for output in outputs), f"{names} to say {words!r}")
+
+
+def check_that_no_action_ran_twice(folder, target):
+    calls = [body for path, body in target.calls if path == "/execute"]
+    ids = [call["id"] for call in (*expected(folder)["executed"], *calls) if call["target"] != "h80"]
+    assert len(ids) == len(set(ids))
+
+
+def test_a_running_cluster_is_upgraded_one_machine_at_a_time_and_0_5_0_then_refuses(folder, target):
+    told, drains = expected(folder), []
+    with on_0_5_0(folder) as cluster:
+        for name, host in zip(cluster.names, ("h25", "h35", "h48", "h58", "h65"), strict=True):
+            os.kill(cluster.pid(name), signal.SIGTERM)
+            os.waitid(os.P_PID, cluster.pid(name), os.WEXITED | os.WNOWAIT)
+            cluster.kill(name)
+            cluster.start(name)
+            # The side that has three members serves.
+            cluster.usual = "n5" if name < "n3" else "n1"
+            drains.append(drain(cluster, host))
+        cluster.wait_ready()
+        checks.check_the_past(cluster, told)
+        checks.check_tokens(cluster, told)
+        assert not is_stopped(cluster) and all(one in cluster.decisions() for one in drains)
+    check_that_no_action_ran_twice(folder, target)
+
+    files = {path: path.stat().st_mtime_ns for path in folder.glob("data/**/*")}
+    with released(COMMIT):
+        for name in cluster.names:
+            refusal = galewatch("node", folder, name)
+            assert refusal.returncode and f"{name}/lock" in refusal.stderr
+    assert {path: path.stat().st_mtime_ns for path in folder.glob("data/**/*")} == files
+
+
+@contextmanager
+def only_two_members(cluster, _monkeypatch):
+    for name in "n1", "n2":
+        cluster.start(name)
+    eventually(lambda: all(cluster.http("GET", "/v1/status", on=name)[0] for name in cluster.running), "both")
+    yield
+
+
+@contextmanager
+def a_converter_that_fails(cluster, monkeypatch):
+    broken = cluster.folder.with_name("broken")
+    broken.mkdir()
+    (broken / f"{PACKAGE}.py").write_text("raise SystemExit(3)")
+    with monkeypatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(broken))
+        for name in cluster.names:
+            cluster.start(name)
+    said(cluster, cluster.names, "the converter ended with status 3")
+    yield
+
+
+@contextmanager
+def three_disks_that_take_no_snapshot(cluster, _monkeypatch):
+    """The other two convert, and vote."""
+    names = "n1", "n3", "n5"
+    obstacles = [cluster.folder / "data" / name / "seals" / f"next{PARTIAL}" for name in names]
+    for obstacle in obstacles:
+        obstacle.unlink(missing_ok=True)
+        obstacle.mkdir()
+    before = set(cluster.folder.glob("data/*/seals/snapshot-*"))
+    for name in cluster.names:
+        cluster.start(name)
+    said(cluster, names, "Is a directory")
+    eventually(lambda: len(set(cluster.folder.glob("data/n[24]/seals/snapshot-*")) - before) >= 2, "two")
+    yield
+    for obstacle in obstacles:
+        obstacle.rmdir()
+
+
+@pytest.mark.parametrize(
+    "hindrance", [only_two_members, a_converter_that_fails, three_disks_that_take_no_snapshot]
+)
+def test_after_an_upgrade_that_cannot_finish_0_5_0_serves_again(folder, target, hindrance, monkeypatch):
+    told, cluster, seals = expected(folder), Cluster(folder), set(folder.glob("data/n[1-4]/seals/*.zst"))
+    released(COMMIT)  # Skips the test, if it must, before anything has started.
+    try:
+        with hindrance(cluster, monkeypatch):
+            assert cluster.http("GET", "/v1/decisions")[0] == 503
+            kill_all(cluster)
+    finally:
+        kill_all(cluster)
+    assert seals <= set(folder.glob("data/*/seals/*"))
+
+    with on_0_5_0(folder) as cluster:
+        checks.check_the_past(cluster, told)
+        assert not is_stopped(cluster)
+        later = drain(cluster, "h25")
+    with started(folder) as cluster:  # What the first try left in the log must not count now.
+        checks.check_the_past(cluster, told)
+        assert later in cluster.decisions() and cluster.ended(later) == "done"
+        drain(cluster, "h35")
+    check_that_no_action_ran_twice(folder, target)
