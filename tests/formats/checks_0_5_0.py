@@ -6,7 +6,8 @@ import time
 from tests.cluster import samples
 from tests.formats.freeze_0_5_0 import digest, errors, whole_log
 
-UNDER_WAY = "h70", "h80"
+UNDER_WAY = {"h70": "done", "h80": "cancelled"}
+"""How the drains end that were under way at a kill."""
 
 
 def includes(now, was):
@@ -77,15 +78,15 @@ def check_series_numbers(cluster, told):
     ]
 
 
-def check_that_it_goes_on(cluster, told, target, recovered=False):
+def check_that_it_goes_on(cluster, told, target):
     """Budgets are still spent, facts and deploys are known, and no action runs twice.
 
-    The target never saw h80's call. So that is sent again, but not by a cluster that was `recovered`.
+    The target never saw h80's call. That action's deadline has long passed, so it is never sent again, and
+    only a new decision drains h80.
     """
     before = {call["id"]: call["target"] for call in told["executed"]}
     for host in set(UNDER_WAY) & set(before.values()):
-        is_sent = host == "h70" or not recovered
-        assert cluster.ended(cluster.decided("drain_host", host)) == ("done" if is_sent else "cancelled")
+        assert cluster.ended(cluster.decided("drain_host", host)) == UNDER_WAY[host]
     head = cluster.status()["head"]
     for kind, subject, rule in ("drain_host", "h40", "attempts"), ("drain_host", "h16", "rack_budget"):
         request = {"key": f"new {subject}", "kind": kind, "target": subject, "prefix": head}
@@ -107,7 +108,5 @@ def check_that_it_goes_on(cluster, told, target, recovered=False):
     assert cluster.ended(cluster.decided("drain_host", "h18")) == "done"
 
     executed = [body for path, body in target.calls if path == "/execute"]
-    again = [(body["target"], body["attempt"]) for body in executed if body["id"] in before]
-    assert again == [("h80", 2)] * ("h80" in before.values() and not recovered)
-    new = {body["target"] for body in executed if body["id"] not in before}
-    assert new - ({"h80"} if recovered else set()) == {"s25", "h10", "h18"}
+    assert [body for body in executed if body["id"] in before] == []
+    assert {body["target"] for body in executed} - {"h80"} == {"s25", "h10", "h18"}

@@ -42,4 +42,4 @@ def test_its_backup_is_recovered(tmp_path):
             checks.check_what_stands(cluster, told)
             assert {cluster.ask("GET", "/v1/head", token=one)[0] for one in told["secrets"].values()} == {401}
             succeeds("resume", "-c", folder)
-            checks.check_that_it_goes_on(cluster, told, target, recovered=True)
+            checks.check_that_it_goes_on(cluster, told, target)

@@ -46,7 +46,7 @@ def said(cluster, names, words):
 
 def check_that_no_action_ran_twice(folder, target):
     calls = [body for path, body in target.calls if path == "/execute"]
-    ids = [call["id"] for call in (*expected(folder)["executed"], *calls) if call["target"] != "h80"]
+    ids = [call["id"] for call in (*expected(folder)["executed"], *calls)]
     assert len(ids) == len(set(ids))
 
 

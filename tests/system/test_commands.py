@@ -89,4 +89,4 @@ def test_a_replaced_file_is_synced_before_its_folder_is(tmp_path, monkeypatch):
     synced = []
     monkeypatch.setattr(os, "fsync", lambda file: synced.append(os.readlink(f"/proc/self/fd/{file}")))
     write_file(tmp_path / "cluster.json", b"{}")
-    assert synced == [str(tmp_path / "cluster.json.draft"), str(tmp_path)]
+    assert synced == [str(tmp_path / f"cluster.json.{os.getpid()}.draft"), str(tmp_path)]
