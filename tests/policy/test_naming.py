@@ -24,7 +24,7 @@ from tests.gate.rig import Rig
 from tests.policy.test_instances import HOSTS, IDS, SERVICES, Fleet, bare_world, listing
 
 EVENTS = [
-    Event(1.0, "error_rate", service, host, value=1, instance=instance)
+    Event(1.0, "error_rate", service, host, None, 1, "worded" if host == "h1" else None, None, instance)
     for service, host, instance in itertools.product(SERVICES, [*HOSTS, None], [*IDS, None])
 ]
 
@@ -75,6 +75,8 @@ def test_an_event_counts_by_its_names_whatever_has_overtaken_its_frame(seed, mon
         epochs += touched.closed is not None
         if touched.grew or touched.closed:
             index = index_of(world)
+        elif seed % 2:
+            index.follow(world.catalog.version, touched.named, world.present)
         else:
             index.follow_changes(world.catalog.version, touched.named, touched.joined, touched.left)
         for _ in range(2):  # The second time, the index has seen all these names.
@@ -155,6 +157,14 @@ def test_a_number_for_a_service_on_a_host_follows_it_into_a_list_of_instances():
     entry = entry_of(column_of(held, 64).rows(index_of(world)))
     assert counted(Samples.read([entry]), world) == [(("a", "h0", None, "p"), 0)]
     assert Frame(entry).events(world.catalog, 0, 1) == [Event(1.0, *key, 1)]
+
+
+def test_a_service_on_a_host_has_the_number_of_its_only_instance_there():
+    world = bare_world()
+    world.apply(Patch(services=[listing("a", Instance("p", "h0"), Instance("q", "h0"), Instance("r", "h1"))]))
+    keys = [("error_rate", "a", host, None) for host in ("h0", "h1", "h1")]
+    shared, alone, named = numbers_of(keys, index_of(world), 64, 0, [None, None, "r"]).tolist()
+    assert (shared, alone) == (STRAY, named) != (STRAY, STRAY)
 
 
 def test_former_names_take_no_room_once_no_frame_can_need_them(monkeypatch):

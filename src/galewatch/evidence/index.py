@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from galewatch.evidence.event import EXACT_BELOW, NO_HOST, NO_INSTANCE, Event, parse_pieces, pod_number
 from galewatch.evidence.frame import Detail, Rows
+from galewatch.evidence.shorthands import Completions, Place, Shorthands
 from galewatch.evidence.variants import mark_early
 from galewatch.native.events import ODD, WORDED, SeriesTable
 from galewatch.native.library import Floats, Integers
@@ -18,10 +19,10 @@ from galewatch.policy.catalog import STRAY, Catalog, Key, Naming, needed_names
 from galewatch.policy.schema import Signal, Subject
 
 Slots = Mapping[Subject, Sequence[int]]
-_Place = tuple[str | None, str | None, str | None]
-"""A service, a host and an instance's id. An event may lack either of the last two."""
 
 _DOUBLE_MAX = 1e308
+SHORTHANDS_MIN = 1 << 17
+"""There is room for so many, or for one for each series."""
 
 
 class SeriesIndex:
@@ -30,6 +31,7 @@ class SeriesIndex:
     def __init__(self, catalog: Catalog, signals: Mapping[str, Signal]) -> None:
         self.catalog = catalog
         self._table = SeriesTable(Event, catalog.size - 1)
+        self._shorthands: Shorthands | None = None
         self.named = np.zeros(catalog.size, np.bool_)
         """For each series: whether its slot has a name."""
         for series in catalog.named_series():
@@ -52,7 +54,9 @@ class SeriesIndex:
     def follow(self, version: int, named: Iterable[Naming], present: NDArray[np.bool_]) -> None:
         """Catches up with the catalog within one epoch. `present` is the world's, at that version."""
         self._assign(version, named)
-        self._set_absent(~present[: self.catalog.size])
+        present = present[: self.catalog.size]
+        self._doubt_shorthands(np.flatnonzero(present & self._absent))
+        self._set_absent(~present)
 
     def follow_changes(self, version: int, named: Iterable[Naming], joined: Slots, left: Slots) -> None:
         """The same, for what one patch did."""
@@ -60,8 +64,14 @@ class SeriesIndex:
         for slots_of, is_absent in (left, True), (joined, False):
             for of, slots in slots_of.items():
                 series = self.catalog.series_of(of, slots)
+                self._doubt_shorthands(series)
                 self._absent[series] = self._superseded[series] | is_absent
                 self._spelt_out[series] = self._absent[series] | self._is_stated[series]
+
+    def _doubt_shorthands(self, series: Integers) -> None:
+        """Where one of these has joined, a service and a host may no longer mean one instance."""
+        if self._shorthands and len(series):
+            self._shorthands.forget(_named(filter(None, self.catalog.keys_of(series)), None))
 
     def _assign(self, version: int, named: Iterable[Naming]) -> None:
         catalog, slots = self.catalog, defaultdict[Subject, list[int]](list)
@@ -69,9 +79,10 @@ class SeriesIndex:
             catalog.assign(naming)
             slots[naming.of].append(naming.slot)
         for of, its in slots.items():
-            self._add(catalog.series_of(of, its))
+            self._add(series := catalog.series_of(of, its))
+            self._doubt_shorthands(series)
         if "_completions" in self.__dict__:
-            self._add_completions(self._completions, slots["instance"])
+            self._completions.add(slots["service"], slots["instance"])
         catalog.version = version
 
     def _add(self, series: Integers) -> None:
@@ -122,24 +133,16 @@ class SeriesIndex:
             series[of_row[chosen]], pods[of_row[chosen]] = found[chosen], np.array(marks)[chosen]
         return series, pods
 
-    def _candidates(self, service: str | None, host: str | None, id_: str | None) -> Sequence[_Place]:
+    def _candidates(self, service: str | None, host: str | None, id_: str | None) -> Sequence[Place]:
         """The instances that an event may be about, though they do not have exactly its names."""
         if host and id_:
             return [(service, host, None)]
-        return self._completions.get((service, host or None, id_), ())
+        return self._completions.of((service, host or None, id_))
 
     @cached_property
-    def _completions(self) -> dict[_Place, list[_Place]]:
-        """The listed instances, by names that lack the host or the id. Most senders never need it."""
-        completions = dict[_Place, list[_Place]]()
-        self._add_completions(completions, range(self.catalog.subjects("instance")))
-        return completions
-
-    def _add_completions(self, completions: dict[_Place, list[_Place]], instances: Iterable[int]) -> None:
-        for slot in filter(self.catalog.instance_ids.__getitem__, instances):
-            service, host, _, id_ = self.catalog.subject_names("instance", slot)
-            for partial in (service, host, None), (service, None, id_):
-                completions.setdefault(partial, []).append((service, host, id_))
+    def _completions(self) -> Completions:
+        """Most senders never need it."""
+        return Completions(self.catalog)
 
     def are_absent(self, keys: list[Key], instances: Sequence[str | None] = ()) -> list[bool]:
         """For each: whether its signal is declared, and it names no one subject of the inventory."""
@@ -202,18 +205,42 @@ class SeriesIndex:
     def _details(self, events: list[Event], columns: Integers, first: int) -> list[Detail]:
         """What the columns cannot hold. It corrects those of odd events, and turns the marks into pods."""
         series, value, marks = columns[0], columns[2].view(np.float64), columns[3]
-        worded, odd = (np.flatnonzero(marks == mark).tolist() for mark in (WORDED, ODD))
-        details, keys = [Detail(first + row, events[row].text, events[row].labels) for row in worded], []
+        worded, are_odd = np.flatnonzero(marks == WORDED).tolist(), marks == ODD
+        details = [Detail(first + row, events[row].text, events[row].labels) for row in worded]
+        marks.fill(0)
+        if self._shorthands and are_odd.any():
+            found, pods = self._shorthands.look_up(events)
+            known = np.flatnonzero(are_odd & ~self._spelt_out.take(found) & ~(np.abs(value) >= EXACT_BELOW))
+            series[known], marks[known], are_odd[known] = found[known], pods[known], False
+            for row, is_pod in zip(known.tolist(), (pods[known] > NO_HOST).tolist(), strict=True):
+                e = events[row]
+                if is_pod or e.text is not None or e.labels is not None:
+                    details.append(Detail(first + row, e.text, e.labels, None, None, e.instance))
+        odd, keys = np.flatnonzero(are_odd).tolist(), []
         for row in odd:
             e, integer = events[row], None
             if isinstance(e.value, int) and abs(e.value) >= EXACT_BELOW:
                 integer, value[row] = str(e.value), min(max(e.value, -_DOUBLE_MAX), _DOUBLE_MAX)
             keys.append(key := (e.signal, e.service, e.host, e.tenant))
             details.append(Detail(first + row, e.text, e.labels, key, integer, e.instance))
-        marks.fill(0)
         if odd:
             series[odd], marks[odd] = self._locate(keys, [events[row].instance for row in odd])
+            self._learn_shorthands(events, series, marks, np.flatnonzero(are_odd & (marks != 0)).tolist())
         return details
+
+    def _learn_shorthands(
+        self, events: list[Event], series: Integers, pods: Integers, rows: list[int]
+    ) -> None:
+        """Only of events that a frame can give back from their series, their pod and their instance."""
+        by_names = {
+            (e.signal, e.service, e.host, e.instance): row
+            for row in rows
+            if (e := events[row]).tenant is None and e.host != "" and e.instance != ""
+        }
+        if rows := list(by_names.values()):
+            self._shorthands = self._shorthands or Shorthands(max(SHORTHANDS_MIN, self.catalog.size))
+            if not self._shorthands.learn([events[row] for row in rows], series[rows], pods[rows]):
+                self._shorthands = None
 
     def _finish(
         self,

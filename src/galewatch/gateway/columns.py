@@ -16,7 +16,7 @@ import numpy as np
 import xxhash
 
 from galewatch.errors import InvalidInput, Refusal
-from galewatch.evidence.event import FINER_THAN_SECONDS
+from galewatch.evidence.event import FINER_THAN_SECONDS, NO_HOST, NO_INSTANCE
 from galewatch.evidence.frame import Rows
 from galewatch.evidence.index import SeriesIndex
 from galewatch.native.library import Integers
@@ -38,8 +38,11 @@ def _tags(generation: int, bits: int) -> int:
 def numbers_of(
     keys: list[Key], index: SeriesIndex, bits: int, generation: int = 0, instances: Sequence[str | None] = ()
 ) -> Integers:
-    """0 for names that are not exactly those of a series."""
+    """0 for names that stand for no one series. A number cannot say which unlisted pod it is about."""
     series = index.find(keys, instances or None)
+    if rows := np.flatnonzero(series == STRAY).tolist():
+        found, pods = index.locate([keys[row] for row in rows], [instances[row] for row in rows if instances])
+        series[rows] = np.where((pods == NO_INSTANCE) | (pods == NO_HOST), found, STRAY)
     freed_at = index.freed_at.take(series)
     if bits < 64 and freed_at.any():
         raise Refusal(
