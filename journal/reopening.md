@@ -32,7 +32,7 @@ The first four rows are from a model of the protocol that was run before this wo
 
 | option | verdict |
 |---|---|
-| Each place that changes lasting state also emits a row | Not built. About 40 places, and the evidence layer and the arbiter were being rewritten at the same time. One that forgot would lose data only at an upgrade, a year later |
+| Each place that changes lasting state also emits a row | Not built. There are dozens, and the evidence layer and the arbiter were being rewritten at the same time. One that forgot would lose data only at an upgrade, a year later |
 | Compare the state before and after a step | Not built: it costs the size of the state at every step |
 | **Dictionaries that remember which keys were written** | Chosen. `Watch` walks the structs, and takes every field unless it is listed as working state. So a new field is logged by default, and a list or a set is refused at the start |
 

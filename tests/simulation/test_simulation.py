@@ -69,6 +69,12 @@ def test_a_cluster_is_upgraded_under_faults(way, monkeypatch):
     assert outcome.marks["upgrade: a later release took over"]
 
 
+def test_the_inventory_follows_its_source_through_faults():
+    outcome = simulate(Scope.DISCOVERY, 0)
+    assert outcome.failure is None
+    assert outcome.marks["inventory: discovery logged a change"]
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_a_gate_that_is_restored_or_reopened_is_the_same_gate(seed):
     outcome = simulate(Scope.RESTORES, seed)

@@ -14,8 +14,8 @@ def simulate(
     scope: Annotated[
         Scope,
         typer.Argument(
-            help="The log alone; or every process, also while machines change, after a disaster or across an"
-            " upgrade; or gates that are restored at random entries."
+            help="The log alone; or every process, also while machines change, after a disaster, across an"
+            " upgrade or following a source; or gates that are restored at random entries."
         ),
     ],
     first: Annotated[int, typer.Option(min=0, help="The first seed.")] = 0,

@@ -23,6 +23,7 @@ from galewatch.lab.check.history import ENDED
 from galewatch.lab.check.live import ACTION_END_S
 from galewatch.lab.check.record import Answer, Batch, Call, Patched
 from galewatch.lab.fleet.random_policy import random_patch
+from galewatch.lab.fleet.random_rollouts import random_flag, rollout_step
 from galewatch.lab.simulation.stage import PORT, Stage
 from galewatch.lab.simulation.timeline import Broken
 
@@ -62,7 +63,7 @@ def _patched(old: Inventory, patch: Patch) -> Inventory:
 
 
 class Clients:
-    def __init__(self, stage: Stage, token: str, suffix: str = "") -> None:
+    def __init__(self, stage: Stage, token: str, inventory: Inventory, suffix: str = "") -> None:
         self._stage, self._timeline, self._rng = stage, stage.timeline, stage.timeline.rng
         access = Access({f"n{n}": f"http://127.0.0.{n}:{PORT}" for n in range(1, 255)}, token)
         self._access, self._session = access, access.session(TIMEOUT_S)
@@ -73,14 +74,18 @@ class Clients:
         self.troubled = True
         self.regroups = True
         """Whether a change of the inventory may add or empty a group."""
-        self._inventory = INVENTORY
+        self._inventory = inventory
+        self._rolling_out: dict[str, str] = {}
+        """The version that each service's listed instances are moving to."""
+        self.publish: Callable[[Inventory], None] | None = None
+        """Given if changes go to the inventory's source, and not to the cluster."""
         self.head = 0
         """The last position that was acknowledged."""
         self._seqs: dict[str, int] = {}
         self._versions = itertools.count(1)
         spawn = stage.spawn
         self._writers = [*(spawn(self._produce(name + suffix)) for name in "ab"), spawn(self._operate())]
-        if self._timeline.chance(0.5):
+        if inventory != INVENTORY or self._timeline.chance(0.5):
             self._writers.append(spawn(self._churn("churn" + suffix)))
         self._readers = [spawn(self._follow()), spawn(self._probe())]
 
@@ -125,20 +130,29 @@ class Clients:
             rng.choice(_TENANTS),
         )
         bad, run = rng.random() < 0.6, rng.choice([1, 3, 3, 3])
+        instances: list[Event] = [{"host": one} for one in service.hosts]
+        if service.instances is not None:
+            instances = [{"host": one.host, "instance": one.id} for one in service.instances]
         errors = [
-            {"service": service.id, "host": one, "signal": "error_rate", "value": 0.1 * bad}
-            for one in rng.sample(service.hosts, rng.randint(1, len(service.hosts))) * run
+            {"service": service.id, **one, "signal": "error_rate", "value": 0.1 * bad}
+            for one in rng.sample(instances, rng.randint(1, len(instances))) * run
         ]
         deploy: Event = {"service": service.id, "signal": "deploy", "text": f"v{next(self._versions)}"}
+        # Noise: spikes, which never come three in a row, and values between the thresholds.
+        noise = [20 * (n % 3 > 0) if rng.random() < 0.3 else rng.choice([0, 0, 0, 5]) for n in range(10)]
         choices: list[list[Event]] = [
             [{"host": host, "signal": "hw_errors", "value": 20 * bad}] * run,
             [{"tenant": tenant, "signal": "quota_used", "value": 2 * bad}] * run,
             errors,
             [deploy, *errors],
+            [{"host": host, "signal": "hw_errors", "value": value} for value in noise],
             [{"host": host, "signal": "burn_in", "value": rng.randrange(2)}],
             [{"tenant": tenant, "signal": "launch", "value": rng.randrange(2)}],
         ]
-        return rng.choices(choices, [4, 4, 2, 1, 1, 1])[0]
+        chosen = rng.choices(choices, [4, 4, 2, 1.5, 1, 1, 1])[0]
+        if deploy in chosen and service.instances is not None:
+            self._rolling_out[service.id] = deploy["text"]
+        return chosen
 
     async def _produce(self, producer: str) -> None:
         pace_s = self._timeline.between(0.3, 1.0)
@@ -190,14 +204,34 @@ class Clients:
         pace_s, seq = self._timeline.between(0.2, 3.0), 1
         while self.troubled:
             await asyncio.sleep(self._rng.expovariate(1 / pace_s))
-            patch = random_patch(self._rng, self._inventory, _ROOM_TO_CHURN)
-            if self._is_disruptive(patch):
+            if self._is_disruptive(patch := self._next_patch()):
+                continue
+            if self.publish:
+                self._inventory = _patched(self._inventory, patch)
+                self.publish(self._inventory)
                 continue
             self.recorder.seen.append(sent := Patched(producer, seq, time.time(), patch, []))
             body = msgspec.json.encode(patch)
             if (await self.insist(partial(self._deliver, "PATCH", "inventory", sent, body))).status == 200:
                 self._timeline.marks["inventory: a change was made"] += 1
                 self._inventory, seq = _patched(self._inventory, patch), seq + 1
+
+    def _next_patch(self) -> Patch:
+        """Rollouts go in fits and starts, so they overlap, stall and are overtaken by rollbacks."""
+        rng, now = self._rng, self._inventory
+        for decision in self.decisions[-3:]:
+            if decision.action and "to" in decision.action.params and rng.random() < 0.3:
+                self._rolling_out[decision.action.target] = str(decision.action.params["to"])
+        if listed := [service for service in now.services if service.instances is not None]:
+            flag = random_flag(rng, now)
+            if rng.random() < 0.1 and all(tenant.id != CANARY for tenant in flag.tenants):
+                return flag
+            if self.publish or rng.random() < 0.8:
+                service = rng.choice([one for one in listed if one.id in self._rolling_out] * 3 + listed)
+                version = self._rolling_out.get(service.id, service.version)
+                hosts = [host.id for host in now.hosts]
+                return Patch(services=[rollout_step(rng, service, version, hosts, time.time())])
+        return random_patch(rng, now, _ROOM_TO_CHURN)
 
     def _is_disruptive(self, patch: Patch) -> bool:
         """The operator's targets stay, so that a request that is sent again is not refused."""

@@ -1,6 +1,7 @@
 """The gate's invariants.
 
 - Its state depends on the log alone, and not on chunking, seals, restarts or the machine.
+- It decides the same with any number of partitions, however late their batches come.
 - A capture of it shows nothing that was applied afterwards.
 - It counts a vote only from the worker that has the group now, and never from one that was replaced.
 """
@@ -19,6 +20,7 @@ from galewatch.gate.output import Output
 from galewatch.gate.records import RULES, Report, unpack_record
 from galewatch.gate.reopen import MarkedRows, Reopening
 from galewatch.gate.server.fold import Fold, Pass
+from galewatch.lab.replay.split import fold_split
 from galewatch.lab.simulation import later_release
 from galewatch.lab.simulation.process import current
 from galewatch.lab.simulation.timeline import Broken, Timeline
@@ -164,6 +166,18 @@ def check_voters(era: Era) -> None:
                     raise Broken(
                         f"a replaced replica voted: {report.worker} as {voter.replica}, in {decision.number}"
                     )
+
+
+def check_partitions(era: Era, timeline: Timeline) -> None:
+    """Against the one partition that the gates ran."""
+    (whole := era.gate()).apply(era.entries)
+    for partitions, shards in (1, 1), (2, 2), (64, timeline.rng.randint(2, 4)):
+        split = fold_split(era.entries, partitions, shards, timeline.rng)
+        if (split.memory.totals, split.memory.pages) != (whole.memory.totals, whole.memory.pages):
+            raise Broken(
+                f"partitions differ: {partitions} in {shards} shards decide or page otherwise than one"
+            )
+        timeline.marks["gate: partitions were compared"] += 1
 
 
 def _up_to(index: int, indexes: list[int]) -> list[int]:

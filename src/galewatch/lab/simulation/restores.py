@@ -21,9 +21,11 @@ from galewatch.gate.gate import Gate
 from galewatch.gate.history.rows import History
 from galewatch.gate.lasting import Rows
 from galewatch.gate.reopen import Reopening
+from galewatch.lab.check import api
 from galewatch.lab.check.fleet import Fleet
 from galewatch.lab.fleet.random_events import random_events
 from galewatch.lab.fleet.random_policy import edited, random_inventory, random_patch, random_policy
+from galewatch.lab.fleet.random_rollouts import from_instances, random_flag, rollout_step, with_instances
 from galewatch.lab.replay.rehearsal import NAME, Rehearsal
 from galewatch.lab.simulation import later_release
 from galewatch.lab.simulation.gates import first_difference, plain
@@ -43,7 +45,10 @@ class _Life(Rehearsal):
 
     def __init__(self, rng: Random) -> None:
         self._rng, self._policy, self._whole = rng, random_policy(rng), random_inventory(rng)
-        self._fleet = Fleet(self._whole)
+        self._drawn_for = self._whole
+        if rng.random() < 0.6:
+            self._whole = with_instances(rng, self._whole)
+        self._fleet, self._deployed = Fleet(self._whole), dict[str | None, str]()
         self.entries: list[Entry] = []
         reasoner = ReasonerSettings(error=rng.choice([0, 0.05, 0.4]), seed=rng.getrandbits(32))
         policy, inventory = parse_policy(_encode(self._policy)), parse_inventory(_encode(self._whole))
@@ -52,13 +57,27 @@ class _Life(Rehearsal):
 
     def live(self) -> None:
         rng = self._rng
-        arrivals = random_events(rng, self._policy, self._whole, (EPOCH, EPOCH + LIFE_S))
+        arrivals = random_events(rng, self._policy, self._drawn_for, (EPOCH, EPOCH + LIFE_S))
         for tenth, batch in groupby(arrivals, lambda arrival: int(10 * arrival.time) + 1):
             self.run_until(tenth / 10)
-            self.send([Event(**msgspec.structs.asdict(arrival.event)) for arrival in batch])
-            for meddle, share in (self._give_order, 0.02), (self._patch, 0.02), (self._edit_policy, 0.001):
+            if events := [event for arrival in batch for event in self._as_sent(arrival.event)]:
+                self.send([Event(**msgspec.structs.asdict(event)) for event in events])
+            for meddle, share in (self._give_order, 0.02), (self._patch, 0.08), (self._edit_policy, 0.001):
                 if rng.random() < share:
                     meddle()
+
+    def _as_sent(self, event: api.Event) -> list[api.Event]:
+        if event.text:
+            self._deployed[event.service] = event.text
+        if (now := self._fleet.services.get(event.service or "")) is None:
+            return [event]
+        drawn_for = next(service for service in self._drawn_for.services if service.id == now.id)
+        if (
+            now.instances is None and event.host and now.id in ("s1", "s2")
+        ):  # Only its telemetry names its pods.
+            pod = f"{self._deployed.get(now.id)}-{self._rng.randrange(2)}"
+            return [msgspec.structs.replace(event, instance=pod)]
+        return from_instances(self._rng, event, drawn_for, now)
 
     def _append(
         self, kind: Kind, payload: bytes, count: int, batches: list[Batch], skipped: list[int]
@@ -103,7 +122,16 @@ class _Life(Rehearsal):
                 self._record(records.Join(name, NAME))
 
     def _patch(self) -> None:
-        patch = random_patch(self._rng, self._fleet.inventory(), self._whole)
+        rng, now = self._rng, self._fleet.inventory()
+        patch, service = (
+            rng.choice([random_patch(rng, now, self._whole), random_flag(rng, now)]),
+            rng.choice(now.services),
+        )
+        if service.instances is not None and rng.random() < 0.8:
+            version = self._deployed.get(service.id, service.version)
+            patch = api.Patch(
+                services=[rollout_step(rng, service, version, list(self._fleet.hosts), self.time)]
+            )
         packed: Any = patch  # The checker's type, which has the same fields.
         self._edit(records.Change(records.pack_patch(packed), key=str(self.position)))
         if self._fleet.fits(patch):

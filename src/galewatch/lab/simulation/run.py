@@ -33,6 +33,7 @@ class Scope(enum.StrEnum):
     CHANGES = "changes"
     DISASTERS = "disasters"
     UPGRADES = "upgrades"
+    DISCOVERY = "discovery"
     RESTORES = "restores"
 
 
@@ -56,7 +57,8 @@ def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None
         stack.callback(asyncio.events._set_running_loop, None)
         stack.enter_context(narrating(timeline))
         stack.enter_context(counting_branches(timeline))
-        stage = LogStage(timeline) if scope is Scope.LOG else stack.enter_context(system_stage(timeline))
+        whole_system = system_stage(timeline, follows_a_source=scope is Scope.DISCOVERY)
+        stage = LogStage(timeline) if scope is Scope.LOG else stack.enter_context(whole_system)
         story: list[asyncio.Task[object]] = []
         stage.outside.programs["clients"] = lambda _: story.append(stage.spawn(_tell(stage, scope)))
         stage.outside.start()
@@ -111,6 +113,10 @@ async def _tell(stage: Stage, scope: Scope) -> None:
         assert isinstance(stage, SystemStage)
         await Upgrades(stage, nemesis).make_one()
         stage.storm_s = 2 * _LAST_STORM_S
+    elif scope is Scope.DISCOVERY:
+        assert isinstance(stage, SystemStage) and stage.source
+        await nemesis.await_recovery()
+        await stage.source.open()
     elif timeline.chance(0.9):
         await nemesis.await_recovery()
         if timeline.chance(0.1):

@@ -23,11 +23,13 @@ from galewatch.gate.server import fold
 from galewatch.lab.check import record
 from galewatch.lab.check.judge import judge
 from galewatch.lab.check.promises import Check
+from galewatch.lab.fleet.random_rollouts import with_instances
 from galewatch.lab.fleet.target import MockTarget, Quirk
 from galewatch.lab.simulation import later_release
 from galewatch.lab.simulation.calls import check_calls
 from galewatch.lab.simulation.clients import CANARY, INVENTORY, Clients
-from galewatch.lab.simulation.gates import GateAudit, check_voters, entries_set_aside, eras
+from galewatch.lab.simulation.discovery import Source
+from galewatch.lab.simulation.gates import GateAudit, check_partitions, check_voters, entries_set_aside, eras
 from galewatch.lab.simulation.host import Host
 from galewatch.lab.simulation.process import Process
 from galewatch.lab.simulation.replicas import ReplicaAudit
@@ -62,11 +64,11 @@ _BLIND_TO_SETTING_ASIDE = _BLIND_TO_RETRACTIONS | {
 
 
 @contextlib.contextmanager
-def system_stage(timeline: Timeline) -> Iterator["SystemStage"]:
+def system_stage(timeline: Timeline, follows_a_source: bool = False) -> Iterator["SystemStage"]:
     rng = timeline.rng
     with contextlib.ExitStack() as stack:
         folder = stack.enter_context(tempfile.TemporaryDirectory(prefix="galewatch-simulation-"))
-        stage = SystemStage(timeline, Path(folder))
+        stage = SystemStage(timeline, Path(folder), follows_a_source)
         for context in (
             sandbox(timeline, stage.audit),
             stage.gates.watching(),
@@ -94,7 +96,7 @@ def _open(target: MockTarget, process: Process) -> None:
 class SystemStage(Stage):
     clients: Clients
 
-    def __init__(self, timeline: Timeline, folder: Path) -> None:
+    def __init__(self, timeline: Timeline, folder: Path, follows_a_source: bool) -> None:
         super().__init__(timeline)
         rng = timeline.rng
         self.settings = replace(self.settings, segment_entries=4 * self.settings.segment_entries, scrub_s=0.3)
@@ -117,7 +119,10 @@ class SystemStage(Stage):
             1, "simulated", [], "token", "secret", False, reasoner, f"http://target:{PORT}"
         )
         (folder / "policy.yaml").write_bytes(default_policy_text())
-        (folder / "inventory.json").write_bytes(msgspec.json.encode(INVENTORY))
+        lists_instances = follows_a_source or timeline.chance(0.5)
+        self.inventory = with_instances(rng, INVENTORY) if lists_instances else INVENTORY
+        (folder / "inventory.json").write_bytes(msgspec.json.encode(self.inventory))
+        self.source = Source(self) if follows_a_source else None
 
     def data(self, host: Host) -> Path:
         return self.folder / "data" / host.name
@@ -137,7 +142,8 @@ class SystemStage(Stage):
             site.data.mkdir(parents=True, exist_ok=True)
             process.run(self._serve(process.role, site, host))
 
-        for role in ["machine", *["log", "gate"] * machine.holds_log, "replicas", "executor", "gateway"]:
+        of_members = ["log", "gate", *["discovery"] * bool(self.source)]
+        for role in ["machine", *of_members * machine.holds_log, "replicas", "executor", "gateway"]:
             host.programs[role] = serve
 
     def leave_out(self, host: Host) -> None:
@@ -150,7 +156,7 @@ class SystemStage(Stage):
         self.audit.rewind(index)
         self.gates.forget()
         self.replicas.forget()
-        self.clients = Clients(self, self.cluster.token, suffix=str(self._restores))
+        self.clients = Clients(self, self.cluster.token, self.inventory, suffix=str(self._restores))
         for host in self.hosts:
             host.start()
 
@@ -169,7 +175,7 @@ class SystemStage(Stage):
         timeline, members = self.timeline, [host.name for host in self.log_hosts]
         settles = timeline.chance(0.6)
         record.start_record(
-            self._record, record.Run(1, INVENTORY, "settles" if settles else "cannot_settle", members)
+            self._record, record.Run(1, self.inventory, "settles" if settles else "cannot_settle", members)
         )
         accepts_early = timeline.chance(0.3)
         quirks = {quirk: timeline.rng.choice([0, 0.03, 0.15]) for quirk in Quirk}
@@ -186,7 +192,8 @@ class SystemStage(Stage):
             )
             host.programs[f"target {port}"] = partial(_open, target)
         host.start()
-        self.clients = Clients(self, self.cluster.token)
+        self.clients = Clients(self, self.cluster.token, self.inventory)
+        self.clients.publish = self.source.publish if self.source else None
 
     @property
     def takes_orders(self) -> bool:
@@ -194,7 +201,7 @@ class SystemStage(Stage):
         return self.clients.head > 0
 
     def own_faults(self) -> list[Fault]:
-        return self.faults.all()
+        return self.faults.all() + ([self.source.fail] * 3 if self.source else [])
 
     async def replace_member(self, old: Host, new: Machine) -> None:
         path, body = f"machines/{old}/successor", {"machine": address(new)}
@@ -223,6 +230,9 @@ class SystemStage(Stage):
         clients.hosts = self.hosts
         deadline = self.timeline.now + _LAST_READS_S
         await self.demand_end("the last reads", clients.finish(), deadline)
+        if self.source:
+            await self.source.await_last()
+        deadline = self.timeline.now + _LAST_READS_S
         targets = record.Record.load(self._record)
         pages = [] if self._restores else await self.demand_end("the log", clients.read_log(), deadline)
         outages = [record.Fault("storm", EPOCH, whole_at, targets.run.log_machines)]
@@ -230,7 +240,7 @@ class SystemStage(Stage):
             outages.append(record.Fault("clock", EPOCH, whole_at, [], clocks=jumps))
         entries = self.audit.entries
         set_aside = entries_set_aside(entries)
-        if self._restores:  # The checker judges only one history, from its start.
+        if self._restores or self.source:  # The checker judges one history, with its clients' patches.
             check_calls(targets.all(record.Execute))
         else:
             seen = [*targets.seen, *clients.recorder.seen, *outages]
@@ -239,6 +249,10 @@ class SystemStage(Stage):
             check_voters(era)
             self.gates.check(era)
             self.replicas.check(era)
+            if self.source:
+                self.source.check(era)
+            if not (set_aside or era.attested.taken_over_at or era.is_later):
+                check_partitions(era, self.timeline)
             self.timeline.marks["upgrade: a later release took over"] += era.start is not None
         self._count_records()
 

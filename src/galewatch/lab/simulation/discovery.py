@@ -1,0 +1,94 @@
+"""A cluster that follows a source of its inventory, while both the cluster and the source fail.
+
+- The inventory passes only through states that the source has had, and never goes back to an earlier one.
+- Once all is well again, it reaches the source's last.
+"""
+
+import asyncio
+import math
+from typing import TYPE_CHECKING
+
+import msgspec
+from aiohttp import web
+
+from galewatch.lab.check import api
+from galewatch.lab.simulation.gates import Era
+from galewatch.lab.simulation.host import Host
+from galewatch.lab.simulation.stage import PORT
+from galewatch.lab.simulation.timeline import Broken
+from galewatch.policy.inventory import Inventory, parse_inventory
+
+if TYPE_CHECKING:
+    from galewatch.lab.simulation.system_stage import SystemStage
+
+CATCH_UP_S = 120.0
+
+
+class Source:
+    def __init__(self, stage: "SystemStage") -> None:
+        self._stage, self._timeline = stage, stage.timeline
+        self._states = [msgspec.json.encode(stage.inventory)]
+        self._failing_until = 0.0
+
+    async def open(self) -> None:
+        host = Host("source", self._stage.network)
+        host.programs["source"] = lambda process: process.run(self._serve())
+        host.start()
+        setting = {"name": "inventory", "value": f"http://source:{PORT}/fleet", "key": "source"}
+        await self._stage.clients.order("POST", "settings", setting)
+
+    def publish(self, inventory: api.Inventory) -> None:
+        self._states.append(msgspec.json.encode(inventory))
+
+    async def fail(self) -> None:
+        self._timeline.mark("fault: the inventory's source failed")
+        self._failing_until = self._timeline.now + self._timeline.between(1, 12)
+
+    async def _serve(self) -> None:
+        app = web.Application()
+        app.router.add_get("/fleet", self._list)
+        await (runner := web.AppRunner(app, access_log=None)).setup()
+        await web.TCPSite(runner, "source", PORT).start()
+        await asyncio.sleep(math.inf)
+
+    async def _list(self, _: web.Request) -> web.Response:
+        """While it fails it refuses, or answers late with what was true when it was asked."""
+        state, timeline = self._states[-1], self._timeline
+        if timeline.now < self._failing_until:
+            if timeline.chance(0.5):
+                return web.Response(status=500)
+            await asyncio.sleep(timeline.between(1, 20))
+        return web.Response(body=state)
+
+    async def await_last(self) -> None:
+        async def follow() -> None:
+            while _items(msgspec.json.encode(await self._stage.clients.order("GET", "inventory"))) != last:
+                await asyncio.sleep(1)
+
+        last = _items(self._states[-1])
+        await self._stage.demand_end("the source's last state", follow(), self._timeline.now + CATCH_UP_S)
+
+    def check(self, era: Era) -> None:
+        gate, states, reached = era.gate(), list(map(_items, self._states)), 0
+        for entry in era.entries:
+            if era.fold(gate, entry).edits:
+                logged = _items(msgspec.json.encode(gate.world.topology.inventory()))
+                if logged not in states[reached:]:
+                    how = "went back" if logged in states else "took a state that its source never had"
+                    raise Broken(f"the inventory {how}, at position {entry.first}")
+                reached = states.index(logged, reached)
+                self._timeline.marks["inventory: discovery logged a change"] += bool(reached)
+
+
+def _items(text: bytes) -> set[bytes]:
+    """What an inventory says, in whatever order."""
+    inventory: Inventory = parse_inventory(text)
+    services = (
+        msgspec.structs.replace(
+            one,
+            hosts=tuple(sorted(one.hosts)),
+            instances=one.instances and tuple(sorted(one.instances, key=lambda instance: instance.id)),
+        )
+        for one in inventory.services
+    )
+    return set(map(msgspec.json.encode, [*inventory.hosts, *inventory.tenants, *services]))
