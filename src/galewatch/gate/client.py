@@ -15,6 +15,7 @@ from galewatch.cluster.config import ZONES, Machine, Port, Site
 from galewatch.errors import Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.memory import Answer
+from galewatch.log.basis import Basis
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Appended, Kind, Stored
 from galewatch.wire.methods import Rep, Req
@@ -44,8 +45,10 @@ class GateClient:
         self._shunned_until: dict[str, float] = {}
         self._watches: dict[str, asyncio.Task[None]] = {}
 
-    async def append(self, record: records.Record, *, resend: bool = True) -> Appended:
-        return await self._log.append(Kind.RECORD, records.pack_record(record), resend=resend)
+    async def append(
+        self, record: records.Record, *, resend: bool = True, basis: Basis | None = None
+    ) -> Appended:
+        return await self._log.append(Kind.RECORD, records.pack_record(record), resend=resend, basis=basis)
 
     async def order(
         self,
@@ -55,9 +58,10 @@ class GateClient:
         patience_s: float = 2,
         answered_by: Method[api.Lookup, Answer | None] = api.ANSWER,
         hurry: bool = True,
+        basis: Basis | None = None,
     ) -> Answer:
         """Logs an operator's record, and returns the gate's answer to it."""
-        appended = await self.append(order, resend=resend)
+        appended = await self.append(order, resend=resend, basis=basis)
         (stored,) = appended.verdicts
         assert isinstance(stored, Stored)
         lookup, deadline = (

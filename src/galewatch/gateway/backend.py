@@ -34,6 +34,7 @@ REFRESH_EVERY_S = 0.5
 RETRY_S = 0.1
 FOUNDING_TURN_S = 1.5
 LOG_PAGES_AT_ONCE = 4
+LARGE_ANSWERS_AT_ONCE = 8
 WARN_EVERY_S = 60.0
 REVIEW_UNMATCHED_EVERY_S = 1.0
 
@@ -50,6 +51,8 @@ class Backend:
         self.executor = Link(site, site.machine, Port.EXECUTOR)
         self.supervisor = MachineClient(site)
         self.log_readers = asyncio.Semaphore(LOG_PAGES_AT_ONCE)
+        self.large_answers = asyncio.Semaphore(LARGE_ANSWERS_AT_ONCE)
+        self.decision_readers = asyncio.Semaphore(LARGE_ANSWERS_AT_ONCE)
         self.tokens = TokenCopy(site, self.log)
         self.unmatched = Unmatched()
         self._warned_at: dict[str, float] = {}

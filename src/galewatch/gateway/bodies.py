@@ -9,13 +9,15 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.gateway.transfers import STEP_BYTES, Transfers
+from galewatch.gateway.transfers import STEP_BYTES, Room, Transfers
 
 UPLOADS = web.AppKey("uploads", Transfers)
 DOWNLOADS = web.AppKey("downloads", Transfers)
 
 UPLOAD_ROOM_BYTES = 64 << 20
 DOWNLOAD_ROOM_BYTES = 128 << 20
+COMPRESSED_ROOM_BYTES = 64 << 20
+"""For bodies that wait for a thread to decompress them."""
 UPLOAD_PATIENCE_S = 60.0
 """For a whole body."""
 DOWNLOAD_PATIENCE_S = 30.0
@@ -36,6 +38,7 @@ _CODECS = {
 _OUT_OF_ROOM = "failed to write whole buffer", "is smaller than required"
 """cramjam has one exception for everything, so only its words tell a body that is too large."""
 _threads = asyncio.Semaphore(2)
+_compressed = Room(COMPRESSED_ROOM_BYTES, "compressed bodies")
 
 
 def encoding_of(request: web.Request) -> str:
@@ -61,8 +64,9 @@ async def read_body(request: web.Request, limit: int) -> bytes:
         return body
     if len(body) <= INFLATE_IN_LINE_BYTES_MAX:
         return inflate(body, encoding, limit)
-    async with _threads:
-        return await asyncio.to_thread(inflate, body, encoding, limit)
+    with _compressed.hold(len(body)):
+        async with _threads:
+            return await asyncio.to_thread(inflate, body, encoding, limit)
 
 
 async def _receive(request: web.Request, limit: int) -> bytes:

@@ -16,12 +16,25 @@ from galewatch.cluster.config import Port
 from galewatch.discovery import api as discovery
 from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
+from galewatch.gate.memory import Answer
 from galewatch.gate.trial import SMALL_PATCH_BYTES, try_out
 from galewatch.gateway.backend import SLOW_S, Backend
 from galewatch.gateway.controls import IDEMPOTENCY_KEY, key_of, key_with_content, obey, settings_at_head
 from galewatch.gateway.haste import Haste
-from galewatch.gateway.http import BACKEND, authorize, json_response, numbering, query_number, read_body
+from galewatch.gateway.http import (
+    BACKEND,
+    authorize,
+    authorize_for_now,
+    check_tokens,
+    json_response,
+    numbering,
+    query_number,
+    read_body,
+    takes_turns,
+)
 from galewatch.gateway.settings import check_kinds
+from galewatch.gateway.transfers import Room
+from galewatch.log.basis import Outdated
 from galewatch.policy.inventory import INVENTORY_BYTES_MAX, Inventory, Patch, parse_inventory, parse_patch
 from galewatch.policy.parse import POLICY_BYTES_MAX
 from galewatch.policy.world import World
@@ -31,10 +44,14 @@ WORLD = "application/vnd.galewatch.world.v1"
 ENTRIES = "application/vnd.galewatch.entries.v1"
 ENTRIES_POSITIONS_MAX = 1_000_000
 PATCH_BYTES_MAX = 16 << 20
+WAITING_BYTES_MAX = 64 << 20
+WAITING_BYTES_EACH = 4096
 DIFFERENCES_TRIED = 3
 
 ONE_INVENTORY = web.AppKey("one_inventory", asyncio.Lock)
 """Each can take a few hundred megabytes while it is parsed."""
+WAITING = web.AppKey("waiting", Room)
+"""For the bodies of patches and policies, until they are answered."""
 HASTE = web.AppKey("haste", Haste)
 
 routes = web.RouteTableDef()
@@ -69,8 +86,15 @@ async def get_policy(request: web.Request) -> web.Response:
 
 @routes.put("/v1/policy")
 async def put_policy(request: web.Request) -> web.Response:
-    author, backend, replaces = authorize(request, "operate"), request.app[BACKEND], _replaces(request)
+    author, replaces = authorize(request, "operate"), _replaces(request)
     text = await read_body(request, POLICY_BYTES_MAX)
+    with request.app[WAITING].hold(len(text)):
+        async with request.app[ONE_INVENTORY]:
+            return await _replace_policy(request, text, author, replaces)
+
+
+async def _replace_policy(request: web.Request, text: bytes, author: str, replaces: int) -> web.Response:
+    backend = request.app[BACKEND]
     configure = await asyncio.to_thread(backend.configure, replaces, author, text)
     key, settings = f"{key_with_content(request, text)} {replaces}", await settings_at_head(backend)
     if configure.policy_text == settings.policy_text:
@@ -119,20 +143,36 @@ async def _replace(
 
 @routes.patch("/v1/inventory")
 async def patch_inventory(request: web.Request) -> web.Response:
-    author, backend, (producer, seq) = authorize(request, "operate"), request.app[BACKEND], numbering(request)
-    text = await read_body(request, PATCH_BYTES_MAX)
-    if len(text) <= SMALL_PATCH_BYTES:
-        packed, patience_s = records.pack_patch(parse_patch(text)), 2.0
-    else:
-        async with _turn(request):
-            packed, patience_s = await _tried(backend, text), SLOW_S
+    author, (producer, seq) = await authorize_for_now(request, "operate"), numbering(request)
     key = key_of(request) if IDEMPOTENCY_KEY in request.headers else ""
-    change = records.Change(packed, producer, seq, author=author, key=key)
-    with request.app[HASTE].change() as hurry:
-        answer = await backend.order(
-            change, resend=bool(producer or key), patience_s=patience_s, answered_by=api.CHANGED, hurry=hurry
-        )
+    text = await read_body(request, PATCH_BYTES_MAX)
+    with request.app[WAITING].hold(len(text) + WAITING_BYTES_EACH):
+        if len(text) <= SMALL_PATCH_BYTES:
+            packed, patience_s = records.pack_patch(parse_patch(text)), 2.0
+        else:
+            async with _turn(request):
+                packed, patience_s = await _tried(request.app[BACKEND], text), SLOW_S
+        change = records.Change(packed, producer, seq, author=author, key=key)
+        try:
+            answer = await _order_change(request, change, patience_s)
+        except Outdated:
+            await check_tokens(request)
+            answer = await _order_change(request, change, patience_s)
     return json_response(Patched(answer.position))
+
+
+async def _order_change(request: web.Request, change: records.Change, patience_s: float) -> Answer:
+    authorize(request, "operate")  # Again, by the copy that the basis speaks of.
+    backend, resend = request.app[BACKEND], bool(change.producer or change.key)
+    with request.app[HASTE].change() as hurry:
+        return await backend.order(
+            change,
+            resend=resend,
+            patience_s=patience_s,
+            answered_by=api.CHANGED,
+            hurry=hurry,
+            basis=backend.tokens.basis,
+        )
 
 
 @routes.post("/v1/inventory/accept")
@@ -190,12 +230,14 @@ async def _world(backend: Backend) -> World:
 
 
 @routes.get("/v1/replay/world")
+@takes_turns
 async def get_world(request: web.Request) -> web.Response:
     authorize(request, "read")
     return web.Response(body=await _packed_world(request.app[BACKEND]), content_type=WORLD)
 
 
 @routes.get("/v1/replay/entries")
+@takes_turns
 async def get_entries(request: web.Request) -> web.Response:
     authorize(request, "read")
     backend, position = request.app[BACKEND], query_number(request, "from", 1, 1)

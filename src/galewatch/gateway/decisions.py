@@ -26,6 +26,8 @@ from galewatch.policy.schema import Params
 
 DECISIONS_LIMIT_MAX = 100_000
 PAGE_BYTES_MAX = 64 << 20
+FIRST_READ_MAX = 128
+"""Any number of requests may hold so many decisions. Those that want more take turns."""
 OUTCOMES = get_args(Outcome)
 WAIT_S_MAX = 3600
 GENERATION_AFTER_HEADER = "Galewatch-Generation-After"
@@ -50,7 +52,9 @@ async def get_decisions(request: web.Request) -> web.Response:
     index = head_of(request).index
     while True:
         wait_s = max(0.0, min(QUORUM_CHECK_EVERY_S, deadline - loop.time()))
-        found = await backend.decisions.read(api.Read(index, after, limit, wait_s, wanted))
+        found = await backend.decisions.read(
+            api.Read(index, after, min(limit, FIRST_READ_MAX), wait_s, wanted)
+        )
         lines = await _fill_page(backend, found, limit, wanted)
         if lines or loop.time() >= deadline or request.transport is None:
             response = lines_response(b"\n".join([*lines, b""]))
@@ -81,7 +85,7 @@ async def _fill_page(
     """Reads on through the decisions that existed at the gate's first answer, until the page is full."""
     lines, after, size = list(first.lines), first.looked_to, sum(map(len, first.lines))
     if after < first.total and len(lines) < limit:
-        async with backend.log_readers:
+        async with backend.decision_readers:
             while after < first.total and len(lines) < limit and size < PAGE_BYTES_MAX:
                 read = api.Read(first.index, after, limit - len(lines), filter=wanted)
                 found = await backend.gates.ask_any(api.DECISIONS, read)

@@ -10,7 +10,7 @@ import zstandard
 from aiohttp import web
 
 from galewatch.client.producer import COLUMNS, WIDE_COLUMNS
-from galewatch.errors import InvalidInput, Unavailable
+from galewatch.errors import InvalidInput
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import Frame
 from galewatch.gate.records import FORMAT, unpack_patch
@@ -20,6 +20,7 @@ from galewatch.gateway.http import (
     BACKEND,
     INTAKE,
     authorize,
+    authorize_for_now,
     authorize_sender,
     check_tokens,
     current_names,
@@ -48,11 +49,8 @@ _lines = msgspec.json.Encoder()
 @routes.post("/v1/events")
 async def post_events(request: web.Request) -> web.Response:
     """It waits for no barrier. The leader checks that the tokens and names were new enough, as it appends."""
-    try:
-        sender = authorize_sender(request)
-    except (web.HTTPError, Unavailable):  # The token may have just been granted.
-        await check_tokens(request)
-        sender = authorize_sender(request)
+    await authorize_for_now(request, "send")
+    sender = authorize_sender(request)
     backend, intake, (producer, seq) = request.app[BACKEND], request.app[INTAKE], numbering(request)
     intake.admit(sender, min(request.content_length or 0, BODY_BYTES_MAX))
     body = await read_body(request, BODY_BYTES_MAX)
@@ -78,9 +76,9 @@ async def post_events(request: web.Request) -> web.Response:
         try:
             stored = await store(columns)
         except Outdated:
-            await backend.tokens.reach(await backend.log.barrier())
+            await check_tokens(request)
             authorize(request, "send")
-            await backend.catch_up(numbers=True)
+            await current_names(request, numbers=True)
             is_current = True
             stored = await store(columns)
     return json_response({"first": stored.first, "count": stored.count})

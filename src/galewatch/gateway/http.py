@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
@@ -30,7 +31,10 @@ MESSAGE_CHARACTERS_MAX = 2000
 
 OWN_VIEW_PATIENCE_S = 0.5
 
-_CHECK_FOR_THEMSELVES = frozenset({"/v1/events", "/v1/status", "/metrics"})
+_CHECK_FOR_THEMSELVES = frozenset(
+    {"POST /v1/events", "PATCH /v1/inventory", "GET /v1/status", "GET /metrics"}
+)
+"""The first two come too often for a barrier each, and the others need no quorum."""
 _HEAD = "head"
 
 log = logging.getLogger(__name__)
@@ -39,7 +43,7 @@ log = logging.getLogger(__name__)
 @web.middleware
 async def with_current_tokens(request: web.Request, handler: Handler) -> web.StreamResponse:
     """Brings the gateway's copy of the tokens up to the head of the log, for `authorize`."""
-    if request.path not in _CHECK_FOR_THEMSELVES and _bearer(request) is not None:
+    if f"{request.method} {request.path}" not in _CHECK_FOR_THEMSELVES and _bearer(request) is not None:
         await check_tokens(request)
     return await handler(request)
 
@@ -93,6 +97,16 @@ def authorize(request: web.Request, role: Role) -> str:
     return grant.name
 
 
+async def authorize_for_now(request: web.Request, role: Role) -> str:
+    """With no barrier. It serves only for a write that gives the leader its basis, to have the last word."""
+    try:
+        return authorize(request, role)
+    except (web.HTTPError, Unavailable):  # The token may have just been granted.
+        if _bearer(request) is not None:
+            await check_tokens(request)
+        return authorize(request, role)
+
+
 def authorize_sender(request: web.Request) -> int:
     """Who is sending evidence, as far as sharing out an overloaded gateway goes."""
     return hash((authorize(request, "send"), request.remote, request.query.get("producer")))
@@ -106,6 +120,8 @@ async def as_json_errors(request: web.Request, handler: Handler) -> web.StreamRe
         return _error(409, error.code, str(error))
     except InvalidInput as error:
         return _error(400, "invalid", str(error))
+    except RecursionError:
+        return _error(400, "invalid", "the body is nested too deeply")
     except Unavailable as error:
         return _error(503, "unavailable", str(error), {"Retry-After": "1"})
     except web.HTTPError as error:
@@ -125,6 +141,20 @@ def _error(status: int, code: str, message: str, headers: dict[str, str] | None 
         message = f"{message[:half]} ... {message[-half:]}"
     # The standard encoder, since a message may quote input that is not valid Unicode.
     return web.json_response({"error": code, "message": message}, status=status, headers=headers)
+
+
+def takes_turns(handler: Handler) -> Handler:
+    """For a route whose answer grows with the fleet. Only a few are made at a time, and the rest wait."""
+
+    @functools.wraps(handler)
+    async def in_turn(request: web.Request) -> web.StreamResponse:
+        authorize(request, "read")
+        async with request.app[BACKEND].large_answers:
+            if request.transport is None:
+                raise Unavailable("the request's sender has gone")
+            return await handler(request)
+
+    return in_turn
 
 
 async def name_generation(request: web.Request, response: web.StreamResponse) -> None:

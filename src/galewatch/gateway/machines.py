@@ -14,7 +14,7 @@ from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.controls import key_of, obey, settings_at_head
-from galewatch.gateway.http import BACKEND, authorize, json_response, read_json
+from galewatch.gateway.http import BACKEND, authorize, json_response, read_json, takes_turns
 
 MACHINES_MAX = 500
 ROSTER_EVERY_S = 1.0
@@ -51,6 +51,7 @@ class Successor(msgspec.Struct, forbid_unknown_fields=True):
 
 
 @routes.get("/v1/machines")
+@takes_turns
 async def get_machines(request: web.Request) -> web.Response:
     authorize(request, "read")
     backend = request.app[BACKEND]

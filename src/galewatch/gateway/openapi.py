@@ -3,6 +3,7 @@
 A test checks that `OPERATIONS` has every route, and that each refuses what its role and its limit say.
 """
 
+import functools
 import re
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -198,6 +199,7 @@ OPERATIONS = {
 }
 
 
+@functools.cache
 def describe() -> dict[str, Any]:
     bodies = [body for op in OPERATIONS.values() for body in (*op.takes, op.gives) if body]
     shapes = list(dict.fromkeys([Problem, *(body.shape for body in bodies)]))

@@ -12,7 +12,7 @@ from galewatch.gate import api
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.controls import ControlsView
 from galewatch.gateway.decisions import ActionState
-from galewatch.gateway.http import BACKEND, authorize, head_of, json_response, query_number
+from galewatch.gateway.http import BACKEND, authorize, head_of, json_response, query_number, takes_turns
 from galewatch.log import api as log_api
 from galewatch.wire.fanout import Fanout
 
@@ -82,6 +82,7 @@ class OverviewView(msgspec.Struct):
 
 
 @routes.get("/v1/overview")
+@takes_turns
 async def get_overview(request: web.Request) -> web.Response:
     authorize(request, "read")
     backend, limit = request.app[BACKEND], query_number(request, "limit", 100, 1, LIST_LIMIT_MAX)

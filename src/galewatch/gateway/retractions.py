@@ -18,7 +18,7 @@ from galewatch.gate.retractions import RETRACTIONS_MAX
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.controls import Reasoned, key_with_content, obey
 from galewatch.gateway.decisions import read_decision
-from galewatch.gateway.http import BACKEND, authorize, json_response, read_json
+from galewatch.gateway.http import BACKEND, authorize, json_response, read_json, takes_turns
 from galewatch.gateway.scan import PARTS, Sought, scan
 from galewatch.gateway.why import read_proposal
 from galewatch.log.entries import Entry
@@ -63,6 +63,7 @@ async def post_retraction(request: web.Request) -> web.Response:
 
 
 @routes.get("/v1/retractions")
+@takes_turns
 async def get_retractions(request: web.Request) -> web.Response:
     authorize(request, "read")
     backend = request.app[BACKEND]
@@ -71,6 +72,7 @@ async def get_retractions(request: web.Request) -> web.Response:
 
 
 @routes.get(r"/v1/retractions/{position:[1-9]\d{0,17}}")
+@takes_turns
 async def get_retraction(request: web.Request) -> web.Response:
     authorize(request, "read")
     backend, position = request.app[BACKEND], int(request.match_info["position"])

@@ -27,7 +27,7 @@ from galewatch.gateway.backend import Backend
 from galewatch.gateway.haste import Haste
 from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors, name_generation, with_current_tokens
 from galewatch.gateway.intake import Intake
-from galewatch.gateway.transfers import Transfers
+from galewatch.gateway.transfers import Room, Transfers
 
 ROUTES = [
     configuration.routes,
@@ -56,6 +56,7 @@ async def serve(site: Site) -> None:
     backend = app[BACKEND] = Backend(site)
     intake = app[INTAKE] = Intake(backend)
     app[metrics.METERS], app[configuration.ONE_INVENTORY] = metrics.Meters(), asyncio.Lock()
+    app[configuration.WAITING] = Room(configuration.WAITING_BYTES_MAX, "patches and policies")
     app[configuration.HASTE] = Haste(time.monotonic)
     for routes in ROUTES:
         app.add_routes(routes)

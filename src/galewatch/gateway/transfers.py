@@ -10,6 +10,8 @@ import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
+from galewatch.errors import Unavailable
+
 STEP_BYTES = 64 << 10
 STALLED_AFTER_S = 0.5
 """A transfer that takes longer over one step counts as stalled, so a trickle does not keep its room."""
@@ -69,3 +71,21 @@ class Transfers:
         if transfer in self._open:
             self._open.remove(transfer)
             self.held_bytes -= transfer.held
+
+
+class Room:
+    """A bound on the bodies that wait for something once they have arrived."""
+
+    def __init__(self, room_bytes: int, what: str) -> None:
+        self._room_bytes, self._left, self._what = room_bytes, room_bytes, what
+
+    @contextlib.contextmanager
+    def hold(self, size: int) -> Iterator[None]:
+        size = min(size, self._room_bytes // 2)  # Or the largest could never pass.
+        if size > self._left:
+            raise Unavailable(f"overloaded: too many {self._what} are waiting")
+        self._left -= size
+        try:
+            yield
+        finally:
+            self._left += size
