@@ -1,4 +1,8 @@
-"""CPU time of the evidence fold alone, on 40,000 services: `python benchmarks/fold.py`."""
+"""CPU time of the evidence fold alone, on 40,000 services: `python benchmarks/fold.py`.
+
+It also runs under the Python of an installed 0.5.0, for comparison. The floor is a loop in NumPy that only
+reads each sample's row, from a table of the same size.
+"""
 
 import time
 
@@ -12,6 +16,7 @@ from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import World
 
 SERVICES, HOSTS, RUN, START = 40_000, 10_000, 4000, 1.8e9
+ROW_BYTES = 312
 
 
 class Unwatched:
@@ -34,8 +39,7 @@ def make_world() -> World:
     inventory = parse_inventory(
         msgspec.json.encode({"hosts": hosts, "tenants": [{"id": "t"}], "services": services})
     )
-    policy = parse_policy(default_policy_text())
-    return World.of(policy, inventory)
+    return World.of(parse_policy(default_policy_text()), inventory)
 
 
 def fold(seen: Observations, series: np.ndarray, values: np.ndarray, start: float = START) -> float:
@@ -45,7 +49,7 @@ def fold(seen: Observations, series: np.ndarray, values: np.ndarray, start: floa
         positions = np.arange(first, min(first + RUN, len(series)))
         ts = start + positions / 80_000
         runs.append(
-            Samples(positions + 1, series[positions], ts, values[positions], [(first + 1, ts[-1])], {})
+            Samples(positions + 1, series[positions], ts, values[positions], [(first + 1, ts.item(-1))], {})
         )
     began = time.process_time()
     for run in runs:
@@ -53,25 +57,31 @@ def fold(seen: Observations, series: np.ndarray, values: np.ndarray, start: floa
     return time.process_time() - began
 
 
+def floor_ns(order: np.ndarray) -> float:
+    table = np.ones((len(order), ROW_BYTES // 8))
+    began = time.process_time()
+    for first in range(0, len(order), RUN):
+        table.take(order[first : first + RUN], axis=0)
+    return (time.process_time() - began) / len(order) * 1e9
+
+
 def main() -> None:
     world, random = make_world(), np.random.default_rng(0)
-    every = np.concatenate([world.series["error_rate"], world.series["latency_ms"]])
-    for name, count, hot in (
-        ("all healthy", 2_000_000, 0.0),
-        ("the busiest series fails steadily", 2_000_000, 0.5),
-        ("one of its samples in 100 is bad", 2_000_000, (random.random(1_000_000) < 0.01) * 0.5),
-        ("it flaps at every sample", 200_000, np.arange(100_000) % 2 * 0.5),
-    ):
-        series, values = random.choice(every[1:], count), np.zeros(count)
-        series[::2], values[::2] = (series[::2] if name == "all healthy" else every[0]), hot
-        print(
-            f"{name}: {fold(Observations(world, Unwatched()), series, values) / count * 1e9:.0f} ns an event"
-        )
-    seen = Observations(world, Unwatched())
-    fold(seen, every, np.zeros(len(every)))
-    print(f"a checkpoint of {len(every):,} series: {len(msgspec.msgpack.encode(seen.save())) / 1e6:.0f} MB")
+    every = random.permutation(np.concatenate([world.series["error_rate"], world.series["latency_ms"]]))
+    print(f"the floor: {min(floor_ns(random.permutation(len(every))) for _ in range(3)):.0f} ns an event")
+    for share in 0, 0.01, 0.05, 0.2:
+        seen = Observations(world, Unwatched())
+        fold(seen, np.tile(every, 5), np.zeros(5 * len(every)), START - 15)
+        # Every third round is healthy, so that no series fires.
+        spikes = random.random((3, len(every))) < np.array([[1.5], [1.5], [0]]) * share
+        seconds = fold(seen, np.tile(every, 3), spikes.reshape(-1) * 1000.0)
+        print(f"{share:.0%} of samples spike: {seconds / spikes.size * 1e9:.0f} ns an event")
+    began = time.process_time()
+    saved = seen.save()
+    took_ms = (time.process_time() - began) * 1e3
+    print(f"a checkpoint: {len(msgspec.msgpack.encode(saved)) / 1e6:.0f} MB, copied in {took_ms:.0f} ms")
     seconds = fold(seen, np.tile(every, 8), np.zeros(8 * len(every)), START + 200)
-    print(f"all come back from silence: {seconds:.1f} s")
+    print(f"all {len(every):,} series come back from silence: {seconds:.1f} s")
 
 
 if __name__ == "__main__":

@@ -164,6 +164,7 @@ static bool hear_alert(struct row *row, const struct sample *s) {
 // Moves the oldest sample from the buffer to the base machine. Returns the place of the new one.
 static inline int file(struct table *t, struct row *row, const struct sample *s, double value) {
     take_place(&row->base, t, row, 0);
+    t->runs[0]++;
     double *ts = BUFFER_TS(t, row);
     for (int place = 0; place < t->rule.earlier; place++) row->ts[place] = row->ts[place + 1];
     int place = 0;
@@ -240,7 +241,8 @@ static int fired_before_deploys(const struct table *t, const struct row *row) {
 static inline int take_into(struct table *t, struct row *row, const struct sample *s, bool is_new) {
     const double *ts = BUFFER_TS(t, row), newest_ts = ts[DEPTH - 1];
     const bool alert = is_alert(s->variant), has_value = !isnan(s->value);
-    if (!alert && (s->ts < ts[0] || is_repeat(row, s))) return END;
+    const bool may_be_copy = !alert && s->stamp != GAP_STAMP;
+    if (may_be_copy && (s->ts < ts[0] || is_repeat(row, s))) return END;
     const bool may_be_late = alert || row->base.resets_owed || !t->rule.is_reset_by_deploy;
     const struct moment *deploy = &t->series[row->slot].resets[1];
     const bool is_late = may_be_late && s->sent_ts < deploy->ts && deploy->position;
@@ -264,7 +266,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
 
     bool is_newest = false;
     if (s->ts > newest_ts + JOINED_WITHIN_S || !closes_gap(t, row, s)) {
-        const bool breaks_run = !alert && is_sent_again(row, s, newest_ts);
+        const bool breaks_run = may_be_copy && is_sent_again(row, s, newest_ts);
         if (breaks_run) file(t, row, s, NAN);
         is_newest = file(t, row, s, s->value) == DEPTH - 1 && !breaks_run;
     }

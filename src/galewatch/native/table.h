@@ -80,12 +80,12 @@ struct table {
     double *blocks_due;  // The earliest of each SLOTS_PER_BLOCK.
     double time;  // Of the last `expire`.
 
-    // For replicas: the slots whose runs have grown or broken. Null in a gate.
+    // For replicas: the slots whose states have changed, or whose runs have grown or broken. Null in a gate.
     uint32_t *hints;
     uint8_t *hinted;
     int64_t hint_count;
     int64_t hint_run;  // A shorter run towards firing is not worth a hint.
-    int64_t runs[RUNS_COUNTED];  // How many runs have fired, and how many have reached each length from 1.
+    int64_t runs[RUNS_COUNTED];  // Counts of samples, and then of runs that broke after 1, 2 or more.
 };
 
 static inline struct row *row_at(const struct table *t, uint32_t number) {
@@ -190,15 +190,21 @@ static inline bool fired_before(const struct row *row, const struct machine *the
     return fired_at(then, ts) || (ORIGIN(row->variant) == ALERT && row->flags & FIRES && row->born < ts);
 }
 
+static inline void hint(struct table *t, uint32_t slot) {
+    if (t->hints && !t->hinted[slot]) t->hinted[slot] = true, t->hints[t->hint_count++] = slot;
+}
+
+static inline bool is_near(const struct table *t, const struct row *row) {
+    return row->run && (row->toward == CLEAR || row->run >= t->hint_run);
+}
+
 static inline void set_run(struct table *t, struct row *row, int toward, int run) {
-    if (t->hints && (run != row->run || toward != row->toward)) {
-        if (toward == FIRING && run > row->run && run < RUNS_COUNTED) t->runs[run]++;
-        const bool was_near = row->run && (row->toward == CLEAR || row->run >= t->hint_run);
-        const bool is_near = run && (toward == CLEAR || run >= t->hint_run);
-        if ((was_near || is_near) && !t->hinted[row->slot])
-            t->hinted[row->slot] = true, t->hints[t->hint_count++] = row->slot;
-    }
+    if (run == row->run && toward == row->toward) return;
+    if (row->toward == FIRING && toward != FIRING && !(row->flags & FIRES))
+        for (int length = 1; length <= row->run && length < RUNS_COUNTED; length++) t->runs[length]++;
+    const bool was_near = is_near(t, row);
     row->toward = toward, row->run = run;
+    if (was_near || is_near(t, row)) hint(t, row->slot);
 }
 
 // Works out a row's state and run, when the log is at `position`. True if the state changed.
@@ -206,16 +212,17 @@ static inline bool settle(struct table *t, struct row *row, int64_t position) {
     const struct machine now = replay(t, row, THE_END);
     const bool is_unjudged = ORIGIN(row->variant) == ALERT && isnan(row->value[DEPTH - 1]);
     const int state = row->flags & (ENDED | DOUBTED) || is_unjudged ? UNKNOWN : now.state;
+    const int fires = (now.state == FIRING) - !!(row->flags & FIRES);
+    if (fires) row->flags ^= FIRES, t->firing[row->slot] += fires;
     // A run may have enough samples, and not yet span enough time.
     const int run = now.count < t->rule.samples ? now.count : t->rule.samples - 1;
     if (run && now.leads != NEITHER && now.leads != now.state) set_run(t, row, now.leads, run);
     else set_run(t, row, NEITHER, 0);
-    const int fires = (now.state == FIRING) - !!(row->flags & FIRES);
-    if (fires) row->flags ^= FIRES, t->firing[row->slot] += fires, t->runs[0] += fires > 0;
     if (state == row->state) return fires;
     // A late sample or a retraction may bring back a state whose run is older than the state before.
     row->began = state == now.state && now.proof_first && now.proof_last > row->since ? now.proof_first : position;
     row->state = state, row->since = position;
+    hint(t, row->slot);
     return true;
 }
 
@@ -225,6 +232,7 @@ static inline bool settle(struct table *t, struct row *row, int64_t position) {
 static inline void restart(struct table *t, struct row *row, int state, double ts) {
     const struct series *series = &t->series[row->slot];
     t->firing[row->slot] -= row->flags & FIRES;
+    if (row->flags & FIRES || state == FIRING) hint(t, row->slot);
     row->base = new_machine(state, ts);
     if (t->rule.is_reset_by_deploy) row->base.resets_owed = !!series->resets[0].position + !!series->resets[1].position;
     row->flags = GUESSED, row->state = state, row->toward = NEITHER, row->run = row->anchor = 0;
@@ -259,6 +267,7 @@ static inline void drop_row(struct table *t, uint32_t *link) {
     if (row->resumed < (series->resumed ? series->resumed : INFINITY)) series->resumed = row->resumed;
     if (row->since > series->recovered) series->recovered = row->since;
     t->firing[slot] -= row->flags & FIRES;
+    if (row->flags & FIRES || is_near(t, row)) hint(t, slot);
     *link = row->next;
     t->further -= t->first[slot] != 0, t->last_found = 0;
     memset(row, 0, t->stride);

@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.errors import Malformed
-from galewatch.native.layouts import FIRES, MACHINE, SERIES, Records, converted, row_type
+from galewatch.native.layouts import CLEAR, FIRES, MACHINE, SERIES, Records, converted, row_type
 from galewatch.native.library import Floats, Integers, address, constants, kernel
 
 EARLIER_MIN, EARLIER_MAX = 4, 60
@@ -202,6 +202,17 @@ class Table:
         """The slots whose record in `series` is not blank."""
         names = "heard", "recovered", "overflowed", "strangers", "reset_position"
         return np.flatnonzero(np.logical_or.reduce([self.series[name] != 0 for name in names]))
+
+    def unwell(self) -> Integers:
+        """The slots with a row that is not clear, or is turning."""
+        rows = self.rows[: self.native.used]
+        return np.unique(rows["slot"][(rows["state"] != CLEAR) | (rows["run"] > 0)]).astype(np.int64)
+
+    def set_hint_run(self, run: int) -> None:
+        """A shorter run towards firing gives no hint. Every slot that this may bear on is hinted at."""
+        slots = np.union1d(self.take_hints(), self.unwell())
+        self._hints[: len(slots)], self._hinted[slots] = slots, 1
+        self.native.hint_run, self.native.hint_count = run, len(slots)
 
     def take_hints(self) -> Integers:
         slots = self._hints[: self.native.hint_count].astype(np.int64)

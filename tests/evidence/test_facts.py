@@ -1,0 +1,68 @@
+"""Facts that labels tell apart."""
+
+import pytest
+
+from galewatch.evidence.event import Event
+from galewatch.evidence.facts import VARIANTS_MAX
+from galewatch.evidence.premises import explaining_fact
+from galewatch.evidence.variants import ENDED, Origin, variant
+from galewatch.policy.world import Need
+from tests.evidence.stage import START, Stage, fleet
+
+
+def under(test, origin=Origin.SCRAPE, address="10.0.0.1", replica=None):
+    return variant(origin, {"test": test}, replica, {"instance": address})
+
+
+def state(stage, value, which, ts=None, after_s=1, host="h0"):
+    """Returns whether the host is then held to be under test."""
+    stage.time += after_s
+    stage.append([Event(ts or stage.time, "burn_in", host=host, value=value)], [which])
+    return explaining_fact(Need("drain_host", host), stage.seen)[0] is not None
+
+
+@pytest.mark.parametrize("origin", [Origin.SCRAPE, Origin.ALERT])
+def test_a_look_alike_holds_while_any_of_its_series_says_so(origin):
+    stage, memory, disk = Stage(), under("memory", origin), under("disk", origin)
+    assert all([state(stage, 1, memory), state(stage, 1, disk), *(state(stage, 0, disk) for _ in range(20))])
+    stage.restart()
+    assert state(stage, None, memory)
+    assert not state(stage, 0, memory)
+
+
+def test_alerts_count_in_their_order_of_arrival_but_a_late_resolved_ends_nothing():
+    stage, alert = Stage(), under("memory", Origin.ALERT)
+    notifications = (1, START - 600), (0, START - 30), (1, START - 600), (0, START - 30), (0, START)
+    assert [state(stage, value, alert, ts) for value, ts in notifications] == [True, False, True, True, False]
+
+
+def test_the_two_servers_of_a_pair_state_one_fact():
+    stage = Stage()
+    assert state(stage, 1, under("memory", replica="left"))
+    assert not state(stage, 0, under("memory", replica="right"))
+
+
+@pytest.mark.parametrize(
+    ("ends", "after_s", "holds"), [(True, 1, False), (False, 121, False), (False, 1, True)]
+)
+def test_an_exporter_that_has_moved_speaks_for_its_ended_series(ends, after_s, holds):
+    stage = Stage()
+    state(stage, 1, under("memory"))
+    assert not ends or state(stage, None, under("memory") | ENDED)
+    assert state(stage, 0, under("memory", address="10.0.0.2"), after_s=after_s) == holds
+
+
+@pytest.mark.parametrize("value", [0, 1])
+def test_a_fact_that_holds_is_never_dropped_for_room(value):
+    stage, tests = Stage(), [under(str(number)) for number in range(2 * VARIANTS_MAX)]
+    state(stage, 1, under("memory"))
+    assert all([state(stage, said, one, after_s=0.1) for said in (value, 0) for one in tests])
+    assert len(stage.seen.facts[stage.series("burn_in")]) <= VARIANTS_MAX
+
+
+def test_facts_that_came_before_their_host_keep_their_labels():
+    stage = Stage()
+    for value, test in (1, "memory"), *[(0, "disk")] * 9:
+        state(stage, value, under(test), host="h4")
+    stage.edit(inventory=fleet(hosts=5))
+    assert stage.seen.fact_says(stage.series("burn_in", "h4"), 1)
