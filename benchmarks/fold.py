@@ -51,18 +51,18 @@ def fold(seen: Observations, series: np.ndarray, values: np.ndarray, start: floa
         runs.append(
             Samples(positions + 1, series[positions], ts, values[positions], [(first + 1, ts.item(-1))], {})
         )
-    began = time.process_time()
+    began = time.thread_time()
     for run in runs:
         seen.fold(run)
-    return time.process_time() - began
+    return time.thread_time() - began
 
 
 def floor_ns(order: np.ndarray) -> float:
     table = np.ones((len(order), ROW_BYTES // 8))
-    began = time.process_time()
+    began = time.thread_time()
     for first in range(0, len(order), RUN):
         table.take(order[first : first + RUN], axis=0)
-    return (time.process_time() - began) / len(order) * 1e9
+    return (time.thread_time() - began) / len(order) * 1e9
 
 
 def main() -> None:
@@ -76,9 +76,9 @@ def main() -> None:
         spikes = random.random((3, len(every))) < np.array([[1.5], [1.5], [0]]) * share
         seconds = fold(seen, np.tile(every, 3), spikes.reshape(-1) * 1000.0)
         print(f"{share:.0%} of samples spike: {seconds / spikes.size * 1e9:.0f} ns an event")
-    began = time.process_time()
+    began = time.thread_time()
     saved = seen.save()
-    took_ms = (time.process_time() - began) * 1e3
+    took_ms = (time.thread_time() - began) * 1e3
     print(f"a checkpoint: {len(msgspec.msgpack.encode(saved)) / 1e6:.0f} MB, copied in {took_ms:.0f} ms")
     seconds = fold(seen, np.tile(every, 8), np.zeros(8 * len(every)), START + 200)
     print(f"all {len(every):,} series come back from silence: {seconds:.1f} s")

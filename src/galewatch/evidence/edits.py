@@ -74,7 +74,7 @@ def _work_out(old: Table, new: Table, is_its_successor: bool, position: int) -> 
     failing &= _is_still_bad(old.rule, rule, values[:, -1])
     for name in "fired_ts", "proof_first", "proof_last":
         rows[f"base_{name}"][failing] = was[name][failing]
-    for which in ("older", "reset") if rule.is_reset_by_deploy else ():
+    for which in "older", "reset":
         rows["base_resets_owed"] += old.series[f"{which}_ts"][rows["slot"]] >= np.maximum(oldest_ts, 1)
     new.load(rows, remembered, old.series[remembered])
     unsettled = ~is_clear | (rows["flags"] & (layouts.ENDED | layouts.DOUBTED) != 0) | np.isnan(values[:, -1])

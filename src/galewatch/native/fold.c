@@ -13,7 +13,7 @@ enum { IGNORED = -1, STATED = -2 };
 enum { MARK_SHIFT = 61, MARK_ENDED = 1, MARK_GAP = 2, MARK_EARLY = 3, UNLABELLED = 1 << 2, EARLY = 2 << 2 };
 
 // A big table misses the cache at nearly every sample, so each of three look-ups starts this many early.
-enum { PREFETCH = 8 };
+enum { PREFETCH = 8, USUAL_ROW_BYTES = sizeof(struct row) + 2 * DEPTH * sizeof(double) };
 
 #define GAP_STAMP UINT32_MAX
 #define JOINED_WITHIN_S 0.001  // Of one delta's end and the next one's start.
@@ -52,6 +52,10 @@ static inline struct row *find(struct table *t, int64_t slot, const struct sampl
 
 static inline bool has_one_sample(const struct table *t, const struct row *row) {
     return BUFFER_TS(t, row)[DEPTH - 2] == -INFINITY && BUFFER_TS(t, row)[DEPTH - 1] > -INFINITY;
+}
+
+static inline bool has_company(const struct table *t, const struct row *row) {
+    return row->next || row != row_at(t, t->first[row->slot]);
 }
 
 // Whether a new variant carries on from this row, with its state and its run.
@@ -131,14 +135,16 @@ static inline bool is_repeat(const struct row *row, const struct sample *s) {
     return false;
 }
 
+static inline uint32_t fingerprint(const struct sample *s) { return s->stamp * 0x9E3779B1u + hash_of(s->value); }
+
 // Samples that share a `ts`, or are all ahead of the log's clock, have no order but the log's. If they are
 // sent again, the last of them and the first would make a run that never happened. So a row remembers the
 // first of such a stretch, as its anchor. True if that has come again.
 static inline bool is_sent_again(struct row *row, const struct sample *s, double newest_ts) {
-    const uint32_t hash = s->stamp * 0x9E3779B1u + hash_of(s->value);
+    const uint32_t hash = fingerprint(s);
     const bool is_ahead = s->sent_ts > s->time, was_ahead = row->flags & AHEAD;
     row->flags = (row->flags & ~AHEAD) | (is_ahead ? AHEAD : 0);
-    if (hash == row->anchor && newest_ts > -INFINITY) return true;
+    if (hash == row->anchor && (is_ahead || was_ahead || s->ts <= newest_ts)) return true;
     if (is_ahead ? !was_ahead || s->ts >= newest_ts + 1 : s->ts > newest_ts) row->anchor = hash;
     return false;
 }
@@ -162,11 +168,12 @@ static bool hear_alert(struct row *row, const struct sample *s) {
 // Filing
 
 // Moves the oldest sample from the buffer to the base machine. Returns the place of the new one.
-static inline int file(struct table *t, struct row *row, const struct sample *s, double value) {
+__attribute__((always_inline)) static inline int file(struct table *t, struct row *row, const struct sample *s, double value) {
     take_place(&row->base, t, row, 0);
     t->runs[0]++;
     double *ts = BUFFER_TS(t, row);
-    for (int place = 0; place < t->rule.earlier; place++) row->ts[place] = row->ts[place + 1];
+    if (t->rule.earlier == DEPTH) memmove(row->ts, row->ts + 1, DEPTH * sizeof *ts);  // Which needs no call.
+    else memmove(row->ts, row->ts + 1, t->rule.earlier * sizeof *ts);
     int place = 0;
     for (; place < DEPTH - 1 && ts[place + 1] <= s->ts; place++) {
         ts[place] = ts[place + 1], row->value[place] = row->value[place + 1];
@@ -243,7 +250,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
     const bool alert = is_alert(s->variant), has_value = !isnan(s->value);
     const bool may_be_copy = !alert && s->stamp != GAP_STAMP;
     if (may_be_copy && (s->ts < ts[0] || is_repeat(row, s))) return END;
-    const bool may_be_late = alert || row->base.resets_owed || !t->rule.is_reset_by_deploy;
+    const bool may_be_late = alert || row->base.resets_owed;
     const struct moment *deploy = &t->series[row->slot].resets[1];
     const bool is_late = may_be_late && s->sent_ts < deploy->ts && deploy->position;
     const int fired = is_late ? fired_before_deploys(t, row) : 0;
@@ -270,11 +277,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
         if (breaks_run) file(t, row, s, NAN);
         is_newest = file(t, row, s, s->value) == DEPTH - 1 && !breaks_run;
     }
-    // Nearly always it is the newest sample and does not lead away from the state, so it can only end a run.
-    const int leads = leads_to(&t->rule, s->value);
-    const bool is_usual = is_newest && !news && !is_new && !alert && !(row->flags & ENDED) && !row->base.stands_in;
-    if (is_usual && (leads == row->state || leads == NEITHER)) set_run(t, row, NEITHER, 0);
-    else if (settle(t, row, s->position)) news |= CHANGED;
+    if (settle(t, row, s->position)) news |= CHANGED;
     if (!is_newest && row->flags & FIRES) news |= CHANGED;  // It may have fired sooner or later than it seemed.
 
     bool is_sooner = is_new || alert;
@@ -282,15 +285,14 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
         if (row->until < t->time) news |= CHANGED;
         is_sooner |= extend_pod(t, row, s);
     }
-    const bool has_company = row->next || row != row_at(t, t->first[row->slot]);
-    if (has_company && t->firing[row->slot] > (row->flags & FIRES) && drop_predecessors(t, row, s)) news |= CHANGED;
+    if (has_company(t, row) && t->firing[row->slot] > (row->flags & FIRES) && drop_predecessors(t, row, s)) news |= CHANGED;
     if (is_late && fired != fired_before_deploys(t, row)) news |= REVISED;
     if (news || is_sooner) set_due(t, row->slot);
     return news;
 }
 
-static inline int take(struct table *t, int64_t slot, struct sample s, int mark) {
-    struct row *row = find(t, slot, &s);
+// Any sample, and the row of its variant if there is one.
+__attribute__((noinline)) static int take(struct table *t, int64_t slot, struct row *row, struct sample s, int mark) {
     const double newest_ts = row ? BUFFER_TS(t, row)[DEPTH - 1] : -INFINITY;
     if (mark == MARK_ENDED) {
         if (!row || s.ts < newest_ts || row->flags & ENDED || is_alert(s.variant)) return END;
@@ -318,6 +320,25 @@ static inline int take(struct table *t, int64_t slot, struct sample s, int mark)
         if (news) set_due(t, slot);
     }
     return row ? news | take_into(t, row, &s, is_new) : news;
+}
+
+// A short cut for nearly every sample: the newest of a row in which nothing else is going on, and one that
+// does not lead away from the state. It can only end a run. False if the sample is not such a one.
+static inline bool take_routine(struct table *t, struct row *row, const struct sample *s) {
+    const double *ts = BUFFER_TS(t, row);
+    const int leads = leads_to(&t->rule, s->value);
+    const bool is_idle = !(row->flags & ~(FIRES | GUESSED)) && !row->base.resets_owed && !row->base.stands_in;
+    if (!is_idle || (leads != row->state && leads != NEITHER) || isnan(s->value)) return false;
+    if (row->variant != s->variant || is_alert(s->variant) || row->pod != s->pod) return false;
+    if (ts[0] == -INFINITY || s->sent_ts > s->time || s->ts <= ts[DEPTH - 1] + JOINED_WITHIN_S) return false;
+    if (row->heard + t->rule.unknown_after_s < s->time || is_repeat(row, s)) return false;
+    if (row->pod && (row->flags & GUESSED || row->until < t->time)) return false;
+    if (has_company(t, row) && t->firing[row->slot] > (row->flags & FIRES)) return false;
+    row->anchor = fingerprint(s);
+    file(t, row, s, s->value);
+    set_run(t, row, NEITHER, 0);
+    if (row->pod) extend_pod(t, row, s);
+    return true;
 }
 
 // The walk
@@ -358,7 +379,7 @@ static inline void prefetch(const struct cursor *c, int64_t at) {
     if (!soon || soon->table < 0) return;
     const struct table *t = c->tables[soon->table];
     const char *row = t->rows + t->first[soon->slot] * t->stride;
-    for (unsigned line = 0; line < sizeof(struct row) + 16 * sizeof(double); line += 64) __builtin_prefetch(row + line, 1);
+    for (unsigned line = 0; line < USUAL_ROW_BYTES + 56; line += 64) __builtin_prefetch(row + line, 1);
 }
 
 // Returns why it stopped, with `next` at the sample in question.
@@ -383,7 +404,10 @@ int64_t fold(struct cursor *c) {
         int news = END;
         for (struct table *const *t = &c->tables[route->table]; *t; t++)
             if (!has_room(*t)) return NO_ROOM;
-        for (struct table *const *t = &c->tables[route->table]; *t; t++) news |= take(*t, route->slot, sample, mark);
+        for (struct table *const *t = &c->tables[route->table]; *t; t++) {
+            struct row *row = find(*t, route->slot, &sample);
+            if (mark || !row || !take_routine(*t, row, &sample)) news |= take(*t, route->slot, row, sample, mark);
+        }
         if (news) return news;
     }
     return END;

@@ -194,7 +194,7 @@ static inline void step(
 // Takes a deploy. Its notice may be so late that the machine has taken samples dated after it, the last of
 // them at `last`. Those count as they would have if the notice had come in time.
 static inline void reset(struct machine *m, const struct rule *rule, const double *last, double ts, bool spares) {
-    if (spares && fired_at(m, ts)) return;
+    if (!rule->is_reset_by_deploy || (spares && fired_at(m, ts))) return;
     // Just after the deploy, so that it still counts as having fired at the deploy.
     if (m->dated <= ts) clear_without_proof(m, ts + 1e-6);
     if (!m->count || m->first_ts > ts) return;

@@ -231,7 +231,7 @@ int64_t add_reset(
         if (!is_newest && !is_second) continue;
         FOR_ROWS(row, t, slots[at]) {
             if (row->base.resets_owed == 2) take_resets(&row->base, t, row, BUFFER_TS(t, row) - 1, (struct moment){series->resets[0].ts, series->resets[0].position + 1});
-            if (t->rule.is_reset_by_deploy && (is_newest || row->base.resets_owed)) row->base.resets_owed++;
+            if (is_newest || row->base.resets_owed) row->base.resets_owed++;
             if (is_newest) row->resumed = first_since(t, row, ts);
         }
         if (is_newest) series->resumed = 0, series->resets[0] = series->resets[1], series->spares[0] = series->spares[1];

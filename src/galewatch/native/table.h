@@ -167,7 +167,7 @@ static inline void take_resets(
     }
 }
 
-static inline void take_place(struct machine *m, const struct table *t, const struct row *row, int place) {
+__attribute__((always_inline)) static inline void take_place(struct machine *m, const struct table *t, const struct row *row, int place) {
     const double *ts = BUFFER_TS(t, row) + place;
     if (*ts == -INFINITY) return;
     if (m->resets_owed) take_resets(m, t, row, ts - 1, (struct moment){*ts, row->position[place]});
@@ -234,7 +234,7 @@ static inline void restart(struct table *t, struct row *row, int state, double t
     t->firing[row->slot] -= row->flags & FIRES;
     if (row->flags & FIRES || state == FIRING) hint(t, row->slot);
     row->base = new_machine(state, ts);
-    if (t->rule.is_reset_by_deploy) row->base.resets_owed = !!series->resets[0].position + !!series->resets[1].position;
+    row->base.resets_owed = !!series->resets[0].position + !!series->resets[1].position;
     row->flags = GUESSED, row->state = state, row->toward = NEITHER, row->run = row->anchor = 0;
     row->heard = row->born = ts, row->resumed = INFINITY;
     row->ended = row->until = row->since = row->began = 0;
