@@ -18,6 +18,6 @@ remote_write:
     authorization: {credentials_file: token}
     queue_config: {batch_send_deadline: 200ms}  # The default would add up to 5 s to every decision.
     write_relabel_configs:
-      - {source_labels: [__name__], regex: "hw_errors|error_rate|latency_ms|quota_used|burn_in|launch", action: keep}
+      - {source_labels: [__name__], regex: "hw_errors|error_rate|latency_ms|quota_used|burn_in|launch|up", action: keep}
   - {<<: *galewatch, url: "http://127.0.0.1:7120/api/v1/write"}
   - {<<: *galewatch, url: "http://127.0.0.1:7140/api/v1/write"}
