@@ -2,16 +2,23 @@
 
 import random
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
+from galewatch.evidence.event import pod_number
+from galewatch.evidence.index import SeriesIndex
 from galewatch.evidence.variants import Origin, origin_of
 from galewatch.ingest import series
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import decode_remote_write
 from galewatch.ingest.series import SeriesReader
+from galewatch.policy.catalog import STRAY
+from galewatch.policy.inventory import Inventory
 from galewatch.policy.schema import Labels
+from galewatch.policy.world import World
+from tests.cluster import small_inventory
 from tests.ingest.decoding import POLICY, Decoded, write_request
 
 HOSTS, SERVICES = ["h1", "h2", "web-0"], ["web", "shop/web", "api"]
@@ -132,3 +139,25 @@ def test_without_up_a_metric_with_one_beat_for_several_targets_is_a_rule_by_its_
 )
 def test_a_scrape_is_not_taken_for_a_rule(requests):
     assert origins(*requests) == "SSSSS"
+
+
+def test_rows_tell_pods_apart_and_only_one_that_was_never_listed_is_unmatched():
+    inventory = small_inventory()
+    inventory["services"][0] |= {"hosts": ["h0"], "instances": [{"id": "new", "host": "h0"}]}
+    index = SeriesIndex(World.of(POLICY, msgspec.convert(inventory, Inventory)).catalog, POLICY.signals)
+    directory = Directory()
+    for name in "old", "new":
+        directory.update({}, {"s0": {name: "h0"}}, {"s0": {name: name}})
+    pods = [
+        ("s0", "h0", "new"),
+        ("s0", "h0", "old"),
+        ("s0", "h0", "typo"),
+        ("s1", "h1", "a"),
+        ("s1", "h1", "b"),
+    ]
+    body = write_request(*(("error_rate", {"service": s, "host": h, "pod": pod}, [1]) for s, h, pod in pods))
+    rows = decode_remote_write(body, SeriesReader(POLICY, directory), None).rows(index, directory)
+
+    assert [number != STRAY for number in rows.series] == [True, False, False, True, True]
+    assert list(rows.pods[3:]) == [pod_number("a"), pod_number("b")]
+    assert (rows.unmatched, rows.unmatched_instances) == ([("error_rate", "s0", "h0", None)], ["typo"])

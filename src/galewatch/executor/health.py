@@ -20,6 +20,7 @@ OUTAGE_S = 60.0
 _NO_QUORUM = Trouble("no_quorum", "It reaches no majority of the log. If none does, nothing is decided.")
 _LOG_SILENT = Trouble("log_silent", "Its log process does not answer.")
 _GATE_SILENT = Trouble("gate_silent", "Its gate process does not answer.")
+_DISCOVERY_SILENT = Trouble("discovery_silent", "Its discovery process does not answer.")
 
 
 class Health:
@@ -35,9 +36,6 @@ class Health:
         found = machine.troubles + machine.unpaged
         with contextlib.suppress(Unavailable):
             found += (await self._replicas.call(replica_api.STATUS, 0, api.WAIT_S)).troubles
-        with contextlib.suppress(Unavailable):
-            if discovers:
-                found += (await self._discovery.call(discovery_api.STATUS, None, api.WAIT_S)).troubles
         # Without a log of its own, it would be told another machine's troubles.
         outages = {_LOG_SILENT} if self._site.machine.holds_log else set()
         if outages:
@@ -48,6 +46,11 @@ class Health:
             with contextlib.suppress(Unavailable):
                 found += (await self._gates.ask(api.STATUS, None)).troubles
                 outages.discard(_GATE_SILENT)
+        try:
+            if discovers:
+                found += (await self._discovery.call(discovery_api.STATUS, None, api.WAIT_S)).troubles
+        except Unavailable:
+            outages = outages or {_DISCOVERY_SILENT}  # It needs the log and the gate to start.
         now = time.monotonic()
         self._outages = {outage: self._outages.get(outage, now) for outage in sorted(outages, key=str)}
         return found + [outage for outage, since in self._outages.items() if now - since >= OUTAGE_S]

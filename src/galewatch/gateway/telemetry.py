@@ -133,7 +133,7 @@ async def _take(
     del body
     if collected.series:
         with intake.room_for(sender, collected.size):
-            rows = collected.rows(backend.names.index)
+            rows = collected.rows(backend.names.index, backend.names.directory)
             await intake.store_rows(sender, rows, Batch(len(collected.series)), collected.size)
     for key, summary in collected.notices.items():
         await backend.warn(key, summary)

@@ -16,6 +16,7 @@ from galewatch.evidence.frame import Rows
 from galewatch.evidence.index import SeriesIndex
 from galewatch.evidence.variants import ENDED, MARKS, Origin
 from galewatch.ingest import limits
+from galewatch.ingest.directory import Directory
 from galewatch.ingest.series import PLACED, WRONG, Series, SeriesReader, Traits, traits_of, wrong
 from galewatch.native.library import Floats, Integers
 
@@ -43,10 +44,13 @@ class Collected:
     notices: dict[str, str]
     """By a key for each cause: faults in the sender's set-up that hide evidence. A person is paged."""
 
-    def rows(self, index: SeriesIndex) -> Rows:
+    def rows(self, index: SeriesIndex, directory: Directory) -> Rows:
         rows, variants = index.rows(self.series, self.source), self.variants
         if rows.variants is not None:
             variants = variants | rows.variants & MARKS
+        if not all(stay := [not directory.is_leaving(name) for name in rows.unmatched_instances]):
+            keys, instances = compress(rows.unmatched, stay), compress(rows.unmatched_instances, stay)
+            rows = msgspec.structs.replace(rows, unmatched=list(keys), unmatched_instances=list(instances))
         return msgspec.structs.replace(rows, ts=self.ts, value=self.value, variants=variants)
 
 

@@ -1,12 +1,16 @@
 """The names by which telemetry may call the inventory's hosts, services and instances."""
 
 import re
+import time
+from collections import OrderedDict
 from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
 BUCKETS = 1 << 20
+LEAVING_S, LEAVING_MAX = 3600.0, 100_000
+"""A pod leaves the inventory as it begins to terminate, and may report for the whole of its grace period."""
 _WITH_PORT = re.compile(r"\[(.+)\]:\d+|([^:]+):\d+")
 _NONE: Mapping[str, str] = {}
 
@@ -33,6 +37,7 @@ class Directory:
         """For each service that lists instances, their ids and aliases, with the id."""
         self.owners: dict[str, str | set[str]] = {}
         """For each name of an instance, its service. An id, unlike an alias, may be in several."""
+        self._left_at = OrderedDict[str, float]()
         self.version = 0
         self.changed_at: NDArray[np.int64] = np.zeros(BUCKETS, np.int64)
         """For each bucket of names, the version in which one of them last changed."""
@@ -64,6 +69,11 @@ class Directory:
         owners = self.owners.get(instance)
         return owners if isinstance(owners, str) else None
 
+    def is_leaving(self, instance: str | None) -> bool:
+        """Whether a service listed it until lately."""
+        left_at = self._left_at.get(instance or "")
+        return left_at is not None and time.monotonic() - left_at < LEAVING_S
+
     def _update_host(self, host: str, aliases: Sequence[str] | None) -> Iterable[str]:
         before = self.hosts.get(host, ())
         self.host_called.update(dict.fromkeys(aliases or (), host))
@@ -88,6 +98,13 @@ class Directory:
             self._own(name, service)
         for name in before.keys() - after.keys():
             self._disown(name, service)
+        for name in changed:
+            if ids.get(name) == name:
+                self._left_at.pop(name, None)
+            elif ids_before.get(name) == name:
+                self._left_at[name] = time.monotonic()
+                if len(self._left_at) > LEAVING_MAX:
+                    self._left_at.popitem(last=False)
         if ids:
             self.instance_ids[service] = ids
         else:
