@@ -70,7 +70,6 @@ class Collector:
         labels: dict[str, str],
         origin: Origin,
         text: str | None = None,
-        *,
         is_total: bool = False,
     ) -> Series:
         """A running total gets another name. One that rests at 11 would be over 10 for ever."""
@@ -80,7 +79,7 @@ class Collector:
                 " reads it. Send a gauge, a recording rule's rate, or an OTLP delta counter"
             )
             name += ":total"
-        series = self._reader.read(name, labels, origin, text, keep=not is_noticed)
+        series = self._reader.read(name, labels, origin, text, not is_noticed)
         # Each has its own copy of what records share, so this limit cannot wait for `collect`.
         if series.labels:
             self._read_bytes += (size := sum(map(len, labels)) + sum(map(len, labels.values())))

@@ -15,9 +15,9 @@ _WITH_PORT = re.compile(r"\[(.+)\]:\d+|([^:]+):\d+")
 _NONE: Mapping[str, str] = {}
 
 
-def bucket_of(name: str) -> int:
-    """Never 0, so that bucket never changes."""
-    return hash(name) % (BUCKETS - 1) + 1
+def buckets_of(names: Iterable[str]) -> set[int]:
+    """None is 0, so that bucket never changes."""
+    return {hash(name) % BUCKETS or 1 for name in names}
 
 
 def without_port(name: str) -> str:
@@ -53,7 +53,7 @@ class Directory:
         for service, placed in services.items():
             changed += self._update_service(service, placed, instances.get(service) or _NONE)
         # In this order, a reader on another thread never keeps an old answer under the new version.
-        self.changed_at[list(map(bucket_of, changed))] = self.version + 1
+        self.changed_at[list(buckets_of(changed))] = self.version + 1
         self.version += 1
 
     def host(self, name: str) -> str:
@@ -64,6 +64,10 @@ class Directory:
             return host
         bare = without_port(name)
         return bare if bare in self.hosts else self.host_called.get(bare, bare)
+
+    def lists_hosts(self, service: str) -> bool:
+        """Whether it is a service, and lists no instances."""
+        return service in self.services and service not in self.instance_ids
 
     def owner(self, instance: str) -> str | None:
         owners = self.owners.get(instance)

@@ -30,7 +30,8 @@ from galewatch.ingest.limits import (
 from galewatch.ingest.series import SAMPLED, Series, SeriesReader
 from galewatch.ingest.subjects import EXPORTED, first
 from galewatch.ingest.unicode import parse_json, parse_protobuf
-from galewatch.native.protobuf import POINT, Points, scan
+from galewatch.native.library import Integers
+from galewatch.native.protobuf import POINT, Points, labels_of, scan
 
 Data = TypeVar("Data", MetricsData, LogsData)
 """These have the same wire form as the export requests, whose modules would bring in gRPC's."""
@@ -61,19 +62,21 @@ _JSON_FIELDS = (
 )
 
 Attributes = dict[str, str]
-Describe = Callable[[int], tuple[str, Attributes, Attributes]]
-"""For the number of a point: its metric's name, its resource's attributes, and its own."""
+Description = tuple[str, Attributes, Attributes]
+"""A point's metric's name, its resource's attributes, and its own."""
+Describe = Callable[[Integers], Iterator[Description]]
+"""Describes the points that have these numbers."""
 
 
 def decode_metrics(body: bytes, reader: SeriesReader, *, as_json: bool) -> Collected:
     """Gauges and sums keep their names. A histogram or summary becomes `NAME_count` and `NAME_sum`."""
-    collector = Collector("otlp", reader)
+    collector, scrape = Collector("otlp", reader), Origin.SCRAPE
 
-    def read(row: int) -> Series:
-        name, shared, own = describe(numbers.item(row))
-        name = name and name + _SUFFIXES[suffixes.item(row)]
-        labels = _merged(name, shared, own, reader)
-        return collector.read(name, labels, Origin.SCRAPE, is_total=not is_level.item(row))
+    def read(rows: Integers) -> Iterator[Series]:
+        columns = describe(numbers[rows]), suffixes[rows].tolist(), is_level[rows].tolist()
+        for (name, shared, own), suffix, level in zip(*columns, strict=True):
+            name = name and name + _SUFFIXES[suffix]
+            yield collector.read(name, _merged(name, shared, own, reader), scrape, None, not level)
 
     check_size(len(body), OTLP_BYTES_MAX)
     with _refusing(MetricsData):
@@ -105,18 +108,25 @@ def decode_metrics(body: bytes, reader: SeriesReader, *, as_json: bool) -> Colle
 def _points_in_protobuf(body: bytes) -> tuple[Points, Describe]:
     if (points := scan(body, EVENTS_MAX, is_otlp=True)) is None:
         raise too_many_events()
-    kinds, messages, names, resources = (points[field] for field in ("kind", "message", "name", "resource"))
 
     def attributes(shape: Any, start: int, stop: int) -> Attributes:
         check_structure(part := body[start:stop], as_json=False)
         return _attributes(parse_protobuf(shape, part).attributes)
 
-    shared = lru_cache(1)(partial(attributes, Resource))
+    # Neighbours share these two.
+    name_at = lru_cache(1)(lambda start, stop: body[start:stop].decode(errors="replace"))
+    resource_at = lru_cache(1)(partial(attributes, Resource))
 
-    def describe(number: int) -> tuple[str, Attributes, Attributes]:
-        name = body[slice(*names[number].tolist())].decode(errors="replace")
-        own = attributes(_POINT_CLASSES[kinds.item(number)], *messages[number].tolist())
-        return name, shared(*resources[number].tolist()), own
+    def describe(numbers: Integers) -> Iterator[Description]:
+        wanted = points[numbers]
+        names, resources = (
+            map(name_at, *wanted["name"].T.tolist()),
+            map(resource_at, *wanted["resource"].T.tolist()),
+        )
+        for at, own in enumerate(labels_of(body, wanted, LABELS_MAX)):
+            if own is None:
+                own = attributes(_POINT_CLASSES[wanted["kind"].item(at)], *wanted["message"][at].tolist())
+            yield next(names), next(resources), own
 
     return points, describe
 
@@ -148,7 +158,7 @@ def _points_in_json(body: bytes, collector: Collector) -> tuple[Points, Describe
     points = np.zeros(len(described), POINT)
     for at, field in enumerate(_JSON_FIELDS):
         points[field] = found[at :: len(_JSON_FIELDS)]
-    return points, described.__getitem__
+    return points, lambda numbers: map(described.__getitem__, numbers.tolist())
 
 
 def decode_logs(body: bytes, reader: SeriesReader, *, as_json: bool, now: float) -> Collected:

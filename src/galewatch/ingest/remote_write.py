@@ -1,5 +1,7 @@
 """Prometheus remote write 1.0: a protobuf `WriteRequest` in snappy's block format."""
 
+from collections.abc import Iterator
+from operator import itemgetter
 from typing import Any
 
 import cramjam
@@ -9,11 +11,18 @@ from google.protobuf import descriptor_pb2, descriptor_pool, message, message_fa
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.evidence.variants import ENDED, Origin
 from galewatch.ingest.collector import Collected, Collector
-from galewatch.ingest.limits import EVENTS_MAX, REMOTE_WRITE_BYTES_MAX, check_size, too_many_events
+from galewatch.ingest.limits import (
+    EVENTS_MAX,
+    LABELS_MAX,
+    REMOTE_WRITE_BYTES_MAX,
+    check_size,
+    too_many_events,
+)
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.series import Series, SeriesReader
 from galewatch.ingest.unicode import parse_protobuf
-from galewatch.native.protobuf import scan
+from galewatch.native.library import Integers
+from galewatch.native.protobuf import labels_of, scan
 
 _Field = descriptor_pb2.FieldDescriptorProto
 _MESSAGES: dict[str, dict[str, Any]] = {
@@ -25,24 +34,21 @@ _MESSAGES: dict[str, dict[str, Any]] = {
 """The fields that we read. Metadata, exemplars and native histograms are skipped as unknown fields."""
 
 
-def _message_class(wanted: str, *repeated: str) -> Any:
+def _message_classes() -> dict[str, Any]:
     file = descriptor_pb2.FileDescriptorProto(name="remote_write.proto", syntax="proto3")
     for name, fields in _MESSAGES.items():
         declared = file.message_type.add(name=name)
         for number, (field_name, kind) in enumerate(fields.items(), 1):
-            label = _Field.LABEL_REPEATED if f"{name}.{field_name}" in repeated else _Field.LABEL_OPTIONAL
-            of = {"type_name" if isinstance(kind, str) else "type": kind}
-            declared.field.add(name=field_name, number=number, label=label, **of)
-    pool = descriptor_pool.DescriptorPool()
-    pool.Add(file)
-    return message_factory.GetMessageClass(pool.FindMessageTypeByName(wanted))
+            of = (
+                {"type_name": kind, "label": _Field.LABEL_REPEATED}
+                if isinstance(kind, str)
+                else {"type": kind}
+            )
+            declared.field.add(name=field_name, number=number, **of)
+    return message_factory.GetMessages([file], descriptor_pool.DescriptorPool())
 
 
-_REPEATED = "WriteRequest.timeseries", "TimeSeries.samples", "TimeSeries.labels"
-WriteRequest, _TimeSeries = (_message_class(name, *_REPEATED) for name in ("WriteRequest", "TimeSeries"))
-_Merged = _message_class("TimeSeries", "Label.name", "Label.value")
-"""Protobuf merges the repeats of a message that is not declared repeated. So this reads a series' labels as
-a list of names and a list of values, which saves making an object for each label."""
+WriteRequest, _TimeSeries = itemgetter("WriteRequest", "TimeSeries")(_message_classes())
 _RULE_EVALUATORS = "Prometheus/", "vmalert"
 
 
@@ -53,14 +59,17 @@ def decode_remote_write(
 
     `agent` is the request's User-Agent.
     """
-    collector = Collector("prometheus", reader)
+    collector, rule, scrape = Collector("prometheus", reader), Origin.RULE, Origin.SCRAPE
 
-    def read(row: int) -> Series:
-        start, stop = spans[row].tolist()
-        labels = _labels(body[start:stop])
-        name = labels.pop("__name__", "")
-        origin = Origin.RULE if ":" in name else Origin.SCRAPE  # The colon is reserved for recording rules.
-        return collector.read(name, labels, origin, is_total=name.endswith("_total"))
+    def read(rows: Integers) -> Iterator[Series]:
+        assert points is not None
+        for row, labels in zip(rows.tolist(), labels_of(body, points[rows], LABELS_MAX), strict=True):
+            if labels is None:  # An empty value means no label.
+                pairs = parse_protobuf(_TimeSeries, body[slice(*points["message"][row].tolist())]).labels
+                labels = {pair.name: pair.value for pair in pairs if pair.value}
+            name = labels.pop("__name__", "")
+            # The colon is reserved for recording rules.
+            yield collector.read(name, labels, rule if ":" in name else scrape, None, name.endswith("_total"))
 
     try:
         if snappy:
@@ -68,7 +77,6 @@ def decode_remote_write(
             body = bytes(cramjam.snappy.decompress_raw(body))
         if (points := scan(body, EVENTS_MAX, is_otlp=False)) is None:
             raise too_many_events()
-        spans = points["message"]
         series, traits = reader.look_up(points["key"], read)
     except cramjam.DecompressionError as error:
         raise InvalidInput(f"the body is not in snappy's block format: {error}") from None
@@ -79,12 +87,3 @@ def decode_remote_write(
         are_rules = rules.are_rules(traits, points["ts"])
         variants[are_rules] = variants[are_rules] & ~Origin.SCRAPE | Origin.RULE
     return collector.collect(series, traits, points["ts"], points["value"], variants)
-
-
-def _labels(time_series: bytes) -> dict[str, str]:
-    lists = parse_protobuf(_Merged, time_series).labels
-    names, values = lists.name[:], lists.value[:]  # A slice is quicker to walk than a repeated field.
-    if len(names) == len(values) and all(values):
-        return dict(zip(names, values))  # noqa: B905
-    # An empty value means no label. It is usually left out, and so shifts the rest.
-    return {pair.name: pair.value for pair in parse_protobuf(_TimeSeries, time_series).labels if pair.value}

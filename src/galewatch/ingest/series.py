@@ -6,9 +6,10 @@ directory, so what is stored never depends on what a gateway has kept.
 """
 
 import struct
-from collections.abc import Callable, Sequence
-from itertools import repeat
+from collections.abc import Callable, Iterable, Sequence
+from itertools import compress, repeat
 from operator import attrgetter
+from sys import intern
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,7 +17,7 @@ from numpy.typing import NDArray
 from galewatch.evidence.event import Event
 from galewatch.evidence.variants import Origin, variant
 from galewatch.ingest import limits
-from galewatch.ingest.directory import Directory, bucket_of
+from galewatch.ingest.directory import Directory, buckets_of
 from galewatch.ingest.subjects import Subjects, first
 from galewatch.native.library import Integers
 from galewatch.policy.schema import Policy, Signal
@@ -24,9 +25,7 @@ from galewatch.policy.schema import Policy, Signal
 PLACED_BYTES_MAX = 128 << 20
 UNPLACED_BYTES_MAX = 32 << 20
 """Room for the series that the policy reads, and for the others."""
-SERIES_BYTES = 450
-LABEL_BYTES = 100
-"""About what keeping a series takes, and each of its labels, besides their text."""
+SERIES_BYTES = 350
 NAMES_MAX = 8
 
 PLACED = 1
@@ -49,8 +48,8 @@ TRAITS = np.dtype(
     ]
 )
 Traits = NDArray[np.void]
-_pack = struct.Struct(f"=4q{2 + NAMES_MAX}I").pack
-_NO_BUCKETS = (0,) * NAMES_MAX
+_PACKS = [struct.Struct(f"=4q{2 + count}I{4 * (NAMES_MAX - count)}x").pack for count in range(NAMES_MAX + 1)]
+"""For each number of buckets."""
 _NEVER = -1
 """The version of a meaning that must be read afresh each time."""
 
@@ -58,7 +57,7 @@ _NEVER = -1
 class Series(Event, gc=False):
     """An event without its time and value."""
 
-    traits: bytes = _pack(0, _NEVER, 0, 0, 0, WRONG, *_NO_BUCKETS)
+    traits: bytes = _PACKS[0](0, _NEVER, 0, 0, 0, WRONG)
     """One item of `TRAITS`. A request's are joined, and read as columns."""
 
 
@@ -84,7 +83,7 @@ class SeriesReader:
         self.places = self._subjects.places
         self._kept: dict[int, Series] = {}
         self._bytes = [0, 0]
-        """That placed series take, and the others."""
+        """That the others take, and the placed series."""
         self._turned_away = 0
 
     def suits(self, policy: Policy, directory: Directory) -> bool:
@@ -96,24 +95,26 @@ class SeriesReader:
     def declared(self, name: str) -> Signal | None:
         return self._signals.get(self._names.signals.get(name, name))
 
-    def look_up(self, keys: Integers, read: Callable[[int], Series]) -> tuple[list[Series], Traits]:
-        """Each row's series, by a hash of its name and labels. `read` gives one that is not kept."""
+    def look_up(
+        self, keys: Integers, read: Callable[[Integers], Iterable[Series]]
+    ) -> tuple[list[Series], Traits]:
+        """Each row's series, by a hash of its name and labels. `read` gives those of rows that need it."""
         listed = keys.tolist()
         series = list(map(self._kept.get, listed, repeat(_UNSEEN)))
         traits = traits_of(series)
         is_stale = self._directory.changed_at.take(traits["buckets"]).max(axis=1) > traits["version"]
         if not is_stale.any():
             return series, traits
-        fresh: dict[int, Series] = {}
-        for row in np.flatnonzero(is_stale).tolist():
-            if (key := listed[row]) not in fresh:
-                fresh[key] = read(row)
-                self._keep(key, fresh[key])
-            series[row] = fresh[key]
-        return series, traits_of(series)
+        rows = np.flatnonzero(is_stale)
+        rows = np.sort(rows[np.unique(keys[rows], return_index=True)[1]])  # One for each series.
+        fresh = dict(zip(keys[rows].tolist(), read(rows), strict=True))
+        series = list(map(fresh.get, listed, series))
+        stale, traits = traits[rows], traits_of(series)
+        self._keep(fresh, traits[rows], stale)
+        return series, traits
 
     def read(
-        self, name: str, labels: dict[str, str], origin: Origin, text: str | None = None, *, keep: bool = True
+        self, name: str, labels: dict[str, str], origin: Origin, text: str | None = None, keep: bool = True
     ) -> Series:
         """It takes over `labels`."""
         if not name or len(labels) > limits.LABELS_MAX:
@@ -130,7 +131,17 @@ class SeriesReader:
             scraper = {key: labels.pop(key) for key in reading.roles.scraper if key in labels}
             which = variant(origin, labels, replica, scraper)
             service, host, tenant, instance = named
-            series = Series(0, signal, service, host, tenant, None, text, None, instance)
+            series = Series(
+                0,
+                intern(signal),
+                service and intern(service),
+                host and intern(host),
+                tenant,
+                None,
+                text,
+                None,
+                instance,
+            )
             flags = PLACED | SAMPLED if declared.role == "sample" else PLACED
             size = len(service or "") + len(host or "") + len(tenant or "") + len(instance or "")
         else:
@@ -141,36 +152,33 @@ class SeriesReader:
             size = len(signal) + sum(map(len, labels)) + sum(map(len, labels.values()))
         if (size := size + len(text or "")) > limits.EVENT_BYTES_MAX:
             return wrong(name, f"has over {limits.EVENT_BYTES_MAX >> 20} MiB of text and labels")
-        buckets = [*map(bucket_of, set(reading.consulted))] if reading else []
-        series.traits = _pack(
-            which,
-            version if len(buckets) <= NAMES_MAX else _NEVER,
-            hash(target) if all(target) else 0,
-            hash(name),
-            size,
-            flags | UP * (name == "up"),
-            *buckets[:NAMES_MAX],
-            *_NO_BUCKETS[len(buckets) :],
-        )
+        buckets = buckets_of(reading.consulted if reading else ())
+        if len(buckets) > NAMES_MAX:
+            buckets, version = set(), _NEVER
+        flags |= UP if name == "up" else 0
+        target_hash = hash(target) if all(target) else 0
+        series.traits = _PACKS[len(buckets)](which, version, target_hash, hash(name), size, flags, *buckets)
         return series
 
-    def _keep(self, key: int, series: Series) -> None:
+    def _keep(self, fresh: dict[int, Series], traits: Traits, stale: Traits) -> None:
         """Once full, it keeps what it has for a while. Else a fleet that is too large would get no hits."""
-        if stale := self._kept.pop(key, None):
-            self._bytes[bool(stale.labels)] -= _bytes_of(stale)
-        is_unplaced, size = bool(series.labels), _bytes_of(series)
-        if self._bytes[is_unplaced] + size <= (UNPLACED_BYTES_MAX if is_unplaced else PLACED_BYTES_MAX):
-            self._kept[key] = series
-            self._bytes[is_unplaced] += size
-        elif self._turned_away < max(20 * len(self._kept), 1000):
-            self._turned_away += 1
-        else:  # Many of those that it has may have ended.
+        kept_before = stale["version"] != _NEVER
+        for key in compress(fresh, kept_before.tolist()):
+            self._kept.pop(key, None)
+        for placed, room in (PLACED, PLACED_BYTES_MAX), (0, UNPLACED_BYTES_MAX):
+            self._bytes[placed] -= int(
+                _bytes_of(stale)[kept_before & (stale["flags"] & PLACED == placed)].sum()
+            )
+            is_wanted = (traits["version"] != _NEVER) & (traits["flags"] & PLACED == placed)
+            sizes = _bytes_of(traits) * is_wanted
+            fits = is_wanted & (self._bytes[placed] + sizes.cumsum() <= room)
+            self._kept.update(compress(fresh.items(), fits.tolist()))
+            self._bytes[placed] += int(sizes[fits].sum())
+            self._turned_away += int((is_wanted & ~fits).sum())
+        if self._turned_away > 20 * max(len(self._kept), 1):  # Many of those that it has may have ended.
             self._kept, self._bytes, self._turned_away = {}, [0, 0], 0
 
 
-def _bytes_of(series: Series) -> int:
-    size = SERIES_BYTES + len(series.signal) + len(series.service or "") + len(series.host or "")
-    size += len(series.tenant or "") + len(series.instance or "")
-    if labels := series.labels:
-        size += LABEL_BYTES * len(labels) + sum(map(len, labels)) + sum(map(len, labels.values()))
-    return size
+def _bytes_of(traits: Traits) -> Integers:
+    """About what keeping each takes. One that is not placed keeps its labels, which outweigh their text."""
+    return SERIES_BYTES + traits["size"].astype(np.int64) * np.where(traits["flags"] & PLACED, 1, 6)

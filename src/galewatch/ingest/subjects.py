@@ -57,6 +57,8 @@ class Roles(NamedTuple):
     """Those that change when an exporter moves, though what it reports on does not."""
     are_exported: bool
     """Whether any of those that are read has clashed with a scraper's."""
+    are_ids: bool
+    """Whether it has a plain `service` and `host`, and no pod."""
 
 
 class Subjects:
@@ -82,7 +84,9 @@ class Subjects:
         present = set(keys)
         found = [next(filter(present.__contains__, spellings), "") for spellings in self._spellings]
         are_exported = any(key.startswith(EXPORTED) for key in found)
-        return Roles._make([*found, tuple(self._scrapers & present), are_exported])
+        service, host, *_, pod, _ = found
+        are_ids = bool(service and host) and host not in (service, "host.name") and not (pod or are_exported)
+        return Roles._make([*found, tuple(self._scrapers & present), are_exported, are_ids])
 
 
 def _spelt(keys: list[str]) -> list[str]:
@@ -114,6 +118,9 @@ class Reading:
                 labels.pop(roles.tenant) if roles.tenant else self._value(roles.namespace),
                 None,
             )
+        if of == "instance" and roles.are_ids and self._directory.lists_hosts(labels[roles.service]):
+            self.consulted.append(service := labels.pop(roles.service))  # The usual case, and the quickest.
+            return service, self._host(labels.pop(roles.host)), None, None
         pod, host_key = self._value(roles.pod), roles.host
         # An SDK in a pod gives the pod's hostname as `host.name`.
         if pod and host_key and labels[host_key] == pod[:_HOSTNAME_MAX].rstrip("-."):

@@ -200,3 +200,48 @@ int64_t protobuf_scan(
     (is_otlp ? scan_metrics_data : scan_write_request)(&scan, (Span){0, size});
     return scan.error ? scan.error : scan.count;
 }
+
+// Labels as text, for the series that Python has not seen
+
+enum { END_OF_TEXT = 0, END_OF_SERIES = 1, NOT_PLAIN = 2 };
+
+// Appends a name or a value. Returns 0 if it is empty, or has a byte that could be taken for one of ours.
+static int copy_text(const Scan *scan, Span text, uint8_t **out) {
+    for (uint32_t at = text.start; at < text.stop; at++)
+        if ((*(*out)++ = scan->body[at]) <= NOT_PLAIN) return 0;
+    *(*out)++ = END_OF_TEXT;
+    return text.start < text.stop;
+}
+
+// A `Label`, or a `KeyValue` that holds a string. Returns 0 if it is anything but a name and then a value.
+static int copy_label(Scan *scan, Span label, int is_otlp, uint8_t **out) {
+    Field name, value;
+    if (!next(scan, &label, &name) || name.tag != TAG(1, BYTES)) return 0;
+    if (!next(scan, &label, &value) || value.tag != TAG(2, BYTES) || label.start < label.stop) return 0;
+    if (is_otlp) {
+        Span any = value.bytes;
+        if (!next(scan, &any, &value) || value.tag != TAG(1, BYTES) || any.start < any.stop) return 0;
+    }
+    return copy_text(scan, name.bytes, out) && copy_text(scan, value.bytes, out);
+}
+
+// Writes the labels of points that `protobuf_scan` found in this body, and returns how many bytes that took.
+// `text` needs room for each point's message, and two bytes more.
+int64_t protobuf_labels(const uint8_t *body, const Point *points, int64_t count, int64_t most, uint8_t *text) {
+    uint8_t *out = text;
+    for (const Point *point = points; point < points + count; point++) {
+        Scan scan = {.body = body};
+        const uint64_t tag = TAG(point->kind ? NUMBERS[point->kind].attributes : 1, BYTES);
+        uint8_t *const start = out;
+        int64_t labels = 0;
+        Field field;
+        for (Span rest = point->message; next(&scan, &rest, &field);) {
+            if (field.tag != tag || (++labels <= most && copy_label(&scan, field.bytes, point->kind, &out))) continue;
+            out = start;
+            *out++ = NOT_PLAIN;
+            break;
+        }
+        *out++ = END_OF_SERIES;
+    }
+    return out - text;
+}

@@ -5,6 +5,7 @@ It is not cryptographic, and need not be: whoever may send a sample may name any
 """
 
 import secrets
+from collections.abc import Iterator
 from ctypes import c_char_p, c_int64, c_uint32, c_void_p
 
 import numpy as np
@@ -35,9 +36,11 @@ POINT = np.dtype(
 Points = NDArray[np.void]
 
 _MALFORMED, _TOO_MANY = -1, -2
+_END_OF_TEXT, _END_OF_SERIES, _NOT_PLAIN = "\0\1\2"
 _USUAL_POINT_BYTES_MIN = 16
 _SEED = secrets.token_bytes(16)
 _scan = kernel("protobuf_scan", c_char_p, c_uint32, c_int64, c_char_p, c_void_p, c_int64)
+_labels = kernel("protobuf_labels", c_char_p, c_void_p, c_int64, c_int64, c_void_p)
 
 
 def scan(body: bytes, most: int, *, is_otlp: bool) -> Points | None:
@@ -52,3 +55,21 @@ def scan(body: bytes, most: int, *, is_otlp: bool) -> Points | None:
         if count != _TOO_MANY:
             return points[:count]
     return None
+
+
+def labels_of(body: bytes, points: Points, most: int) -> Iterator[dict[str, str] | None]:
+    """Each point's own labels, or None unless they are at most so many plain strings.
+
+    The points must come from `scan` of this body. Bytes that are not UTF-8 become U+FFFD.
+    """
+    starts, stops = points["message"].T
+    if stops.max(initial=0) > len(body):
+        raise IndexError("these points were found in another body")
+    text, points = (
+        np.empty(int((stops - starts).sum()) + 2 * len(points), np.uint8),
+        np.ascontiguousarray(points),
+    )
+    size = _labels(body, points.ctypes.data, len(points), most, text.ctypes.data)
+    for labels in text[:size].tobytes().decode(errors="replace").split(_END_OF_SERIES)[:-1]:
+        parts = iter(labels.split(_END_OF_TEXT))
+        yield None if labels == _NOT_PLAIN else dict(zip(parts, parts))  # noqa: B905
