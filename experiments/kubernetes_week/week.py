@@ -235,6 +235,18 @@ def gitops(s):
     return ROLLBACK * 2, True
 
 
+def selfheal(s):
+    """The controller puts the bad version back while the rollback is still under way."""
+    s.begin()
+    s.apply("bad")
+    s.acted()
+    for _ in range(60):
+        s.apply("bad")
+        time.sleep(1)
+    s.runs("bad")
+    return ROLLBACK, True
+
+
 def single(s):
     s.begin(1)
     s.apply("bad", 1)
@@ -283,7 +295,7 @@ def reclaimed(s):
 ON_ITS_OWN_NODE = vanishing, reclaimed
 STORIES = [
     *(good, autoscaled, helm4, helm3, configured, stateful, stuck, recreated, canary, hotfix, undone, gitops),
-    *(single, throttled, *ON_ITS_OWN_NODE),
+    *(selfheal, single, throttled, *ON_ITS_OWN_NODE),
 ]
 
 

@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from galewatch.actuators.kubernetes.rollback import LAST_ROLLBACK_LABEL, rollback_label
+from galewatch.discovery.guard import Guard
 from galewatch.discovery.kubernetes.fleet import Fleet
 from galewatch.discovery.kubernetes.labels import LabelKeys
 from galewatch.discovery.kubernetes.objects import Node, Object, Pod, Revision, Workload
@@ -194,6 +195,24 @@ def test_a_revision_that_holds_no_template_is_passed_over(data):
     scene = Scene(kind="StatefulSet")
     scene.put("ControllerRevision", scene.objects["ControllerRevision", "shop/web-1"] | {"data": data})
     assert scene.running() == dict.fromkeys("abc")
+
+
+@pytest.mark.parametrize(
+    ("replicas", "status", "held"),
+    [(3, {}, "3 of 3 instances"), (0, {}, None), (3, {"observedGeneration": 2}, None)],
+)
+def test_a_list_without_pods_is_doubted_unless_their_workload_says_that_it_has_none(
+    scene, replicas, status, held
+):
+    for pod in "abc":
+        scene.delete(pod)
+    scene.status = status
+    scene.edit(replicas=replicas)
+    scene.fail_over()
+
+    guard = Guard()
+    guard.admit(scene.fleet.find(scene.logged, scene.now).fleet, scene.logged, (), scene.now)
+    assert guard.held == held
 
 
 # Hosts and protection

@@ -64,7 +64,7 @@ class Guard:
         missing = missing_from(found, logged)
         self._missing_since = {one: self._missing_since.get(one, now) for one in missing if one in acted_on}
         if self.held:
-            return _with_instances_kept(_with_kept(missing, found, logged), logged)
+            return _with_instances_kept(_with_kept(missing, found, logged), logged, found.vouched_for)
         kept = [one for one, since in self._missing_since.items() if now - since < MISSING_S]
         return _with_kept(kept, found, logged) if kept else found
 
@@ -105,6 +105,10 @@ def _width(table: Table, service: str) -> int:
     return len(table.instances.get(service) or table.services[service].hosts)
 
 
+def _lost(old: Table, new: Table, service: str) -> int:
+    return max(0, _width(old, service) - _width(new, service)) if service in old.services else 0
+
+
 def _surviving(old: Table, new: Table) -> Size:
     """Newcomers make up for nothing, or another fleet's list could pass. But an instance may be replaced."""
     services = old.services.keys() & new.services.keys()
@@ -112,7 +116,7 @@ def _surviving(old: Table, new: Table) -> Size:
         len(old.hosts.keys() & new.hosts.keys()),
         len(old.tenants.keys() & new.tenants.keys()),
         len(services),
-        sum(min(_width(old, name), _width(new, name)) for name in services),
+        sum(_width(old, name) - (name not in new.vouched_for) * _lost(old, new, name) for name in services),
     )
 
 
@@ -132,14 +136,11 @@ def _with_kept(kept: list[Subject], found: Table, logged: Table) -> Table:
     return Table(new)
 
 
-def _with_instances_kept(found: Table, logged: Table) -> Table:
+def _with_instances_kept(found: Table, logged: Table, vouched_for: set[str]) -> Table:
     new = found.inventory()
     taken = _instance_aliases(new)
     for at, service in enumerate(new.services):
-        if (
-            service.id in logged.services
-            and (lost := _width(logged, service.id) - _width(found, service.id)) > 0
-        ):
+        if service.id not in vouched_for and (lost := _lost(logged, found, service.id)):
             was = _without_aliases(logged.whole_service(service.id), taken)
             new.services[at] = _widened(service, was, lost)
     return Table(new)

@@ -43,6 +43,8 @@ class Table:
         self.services: dict[str, Service] = {}
         """One that lists instances has none here. They are in `instances`."""
         self.instances: dict[str, dict[str, Instance]] = {}
+        self.vouched_for: set[str] = set()
+        """Services that the source says have no more instances than it lists, however few those are."""
         if inventory:
             self.apply(Patch(inventory.hosts, inventory.tenants, inventory.services))
 

@@ -4,13 +4,14 @@ import xxhash
 
 from galewatch.actuators.base import Outcome, Reply
 from galewatch.actuators.kubernetes.api import ApiError, Object
-from galewatch.actuators.kubernetes.change import Change, Declined, checked, labels
+from galewatch.actuators.kubernetes.change import Change, Declined, checked, labels, some_of
 from galewatch.actuators.kubernetes.ownership import hand_back_template, note_as_applied
 from galewatch.actuators.kubernetes.templates import Template
 from galewatch.actuators.kubernetes.throttle import Headroom
 from galewatch.actuators.kubernetes.workloads import WORKLOADS, Workload
 
 LAST_ROLLBACK_LABEL = "galewatch.io/last-rollback"
+REFERENCE_FIELDS = {"configMap", "configMapRef", "configMapKeyRef", "secret", "secretRef", "secretKeyRef"}
 
 
 def rollback_label(bad: object, good: object) -> str:
@@ -50,7 +51,15 @@ class Rollback(Change):
         this_rollback = rollback_label(self._bad, self._good)
         if labels(target).pop(LAST_ROLLBACK_LABEL, None) == this_rollback:
             return Reply(Outcome.OVERRULED, f"someone put version {self._bad!r} back after its last rollback")
-        target["spec"]["template"] = self._template_to_restore(await workload.history(), workload.kind)
+        template = self._template_to_restore(await workload.history(), workload.kind)
+        # A deployer deletes what its release no longer uses, and the agent has no right to look for it.
+        doubtful = sorted(_references(template) - _references(target["spec"]["template"]))
+        if doubtful and target["spec"].get("strategy", {}).get("type") == "Recreate":
+            raise Declined(
+                f"it would stop every pod first, and version {self._good!r} needs {some_of(doubtful)},"
+                " which may have been deleted"
+            )
+        target["spec"]["template"] = template
         note_as_applied(target)
         labels(target)[LAST_ROLLBACK_LABEL] = this_rollback
         return Reply(Outcome.RUNNING)
@@ -121,3 +130,14 @@ class Rollback(Change):
             return template
         skipped = f"version {versions[number]!r}" if template else "deleted"
         raise Declined(f"going back to {good!r} would skip revision {number} ({skipped}), which may be sound")
+
+
+def _references(part: object) -> set[str]:
+    """The names of the ConfigMaps and Secrets without which a template's pods cannot start."""
+    if not isinstance(part, dict | list):
+        return set()
+    found = set[str]().union(*map(_references, part.values() if isinstance(part, dict) else part))
+    for field in REFERENCE_FIELDS.intersection(part) if isinstance(part, dict) else ():
+        if isinstance(reference := part[field], dict) and not reference.get("optional"):
+            found.add(reference.get("name") or reference.get("secretName", ""))
+    return found

@@ -47,6 +47,7 @@ class _Workload(NamedTuple):
     protected: str | None
     """Its label."""
     depends_on: tuple[str, ...]
+    least_pods: int
     spec: Spec
 
 
@@ -105,7 +106,11 @@ class Fleet:
             old = self._workloads.get((kind, key))
             spec = Spec.of(kind, found, old.spec if old else None, now, is_news)
             workload = _Workload(
-                first(self._keys.group, labels), labels.get(PROTECTED_LABEL), _needs(found), spec
+                first(self._keys.group, labels),
+                labels.get(PROTECTED_LABEL),
+                _needs(found),
+                found.least_pods,
+                spec,
             )
             if workload != old:
                 self._workloads[kind, key] = workload
@@ -206,6 +211,7 @@ class Fleet:
 
     def _work_out(self, name: str, logged: Table, now: float) -> Deploy | None:
         namespace = self._namespaces.get(name.partition("/")[0])
+        self._table.vouched_for.discard(name)
         key = next(((kind, name) for kind in WORKLOADS if (kind, name) in self._workloads), None)
         if key is None or namespace is None:
             for kept in self._table.services, self._table.instances, self._listings, self._rollouts:
@@ -214,6 +220,8 @@ class Fleet:
         workload = self._workloads[key]
         release = Release(workload.spec, self._revisions_of.get(key, {}), logged.services.get(name))
         census = self._work_out_instances(key, release.versions)
+        if census.total() >= workload.least_pods:
+            self._table.vouched_for.add(name)
         self._table.services[name] = Service(
             name,
             workload.group or name.partition("/")[0],

@@ -215,6 +215,8 @@ class _WorkloadCondition(Fields):
 
 
 class _WorkloadStatus(Fields):
+    observed_generation: int = 0
+    replicas: int = 0
     conditions: list[_WorkloadCondition] = []
 
 
@@ -238,6 +240,12 @@ class Workload(Object):
             if condition.reason == "ProgressDeadlineExceeded" and condition.last_update_time:
                 return condition.last_update_time.timestamp()
         return None
+
+    @property
+    def least_pods(self) -> int:
+        """How many a whole list has at least. It has fewer than it wants while they are recreated."""
+        spec, status = self.spec, self.status
+        return min(spec.replicas, status.replicas) if status.observed_generation else spec.replicas
 
     @property
     def held_back(self) -> int:
