@@ -57,6 +57,19 @@ def test_helm_deploys_the_fix_after_a_rollback_of_its_stock_chart(plane, name, m
     assert (images_of(fix), fix["metadata"]["annotations"]) == ("nginx:fix", {"setting": "fix"})
 
 
+@pytest.mark.parametrize("major", [3, 4])
+def test_helms_fix_keeps_nothing_that_only_the_restored_release_had(plane, name, major):
+    def release(values):
+        plane.helm(major, "upgrade", "--install", "web", plane.stock_chart(), "-n", name, f"--set={values}")
+        return rolled_out(plane, name)
+
+    good, bad = release("image.tag=good,podAnnotations.old=x"), release("image.tag=bad")
+    finished(plane, roll_back(name, Template.of(bad).suffixed_name, Template.of(good).plain_name))
+    if major == 3:  # It removes only what its own last release had.
+        plane.helm(major, "rollback", "web", 1, "-n", name)
+    assert "annotations" not in release("image.tag=fix")["metadata"]
+
+
 @pytest.mark.parametrize("kind", ["Deployment", "StatefulSet"])
 @pytest.mark.parametrize("options", [(), ("--server-side",), ("--server-side", "--field-manager=flux")])
 def test_the_whole_template_is_restored_and_the_fix_then_applies_exactly(plane, name, kind, options):

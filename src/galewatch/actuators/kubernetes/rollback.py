@@ -134,10 +134,12 @@ class Rollback(Change):
 
 def _references(part: object) -> set[str]:
     """The names of the ConfigMaps and Secrets without which a template's pods cannot start."""
-    if not isinstance(part, dict | list):
+    if isinstance(part, list):
+        return set[str]().union(*map(_references, part))
+    if not isinstance(part, dict):
         return set()
-    found = set[str]().union(*map(_references, part.values() if isinstance(part, dict) else part))
-    for field in REFERENCE_FIELDS.intersection(part) if isinstance(part, dict) else ():
-        if isinstance(reference := part[field], dict) and not reference.get("optional"):
-            found.add(reference.get("name") or reference.get("secretName", ""))
-    return found
+    return _references(list(part.values())) | {
+        reference.get("name") or reference.get("secretName", "")
+        for field in REFERENCE_FIELDS
+        if isinstance(reference := part.get(field), dict) and not reference.get("optional")
+    }
