@@ -11,10 +11,10 @@ import zstandard
 from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 
-from galewatch.errors import InvalidInput
+from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gateway import bodies
 from galewatch.gateway.http import as_json_errors
-from galewatch.gateway.transfers import SMALL_BYTES, STALLED_AFTER_S, STEP_BYTES, Transfers
+from galewatch.gateway.transfers import SMALL_BYTES, STALLED_AFTER_S, STEP_BYTES, Room, Transfers
 
 MIB = 1 << 20
 TEXT = b"".join(b"line %d\n" % number for number in range(500))
@@ -140,3 +140,11 @@ def test_framed_snappy_is_read_within_the_limit_and_only_whole(encoding):
         bodies.inflate(body, encoding, len(plain) - 1)
     with pytest.raises(InvalidInput):
         bodies.inflate(body[:-1], encoding, len(plain))
+
+
+def test_bodies_that_wait_share_a_bounded_room_and_the_largest_can_still_pass():
+    room = Room(100, "bodies")
+    with room.hold(1000), room.hold(50), pytest.raises(Unavailable, match="too many bodies"), room.hold(1):
+        pass
+    with room.hold(50), room.hold(50):
+        pass

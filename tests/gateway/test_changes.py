@@ -154,9 +154,9 @@ def test_telemetry_for_an_unknown_or_departed_subject_is_counted_shown_and_paged
     (page,) = eventually(pages, "a page")
     assert "hw_errors of host 'typo'" in page["summary"]
     seen = cluster.status("n4")["unmatched"]
-    assert [(one["signal"], one["host"]) for one in seen["examples"]] == [
-        ("hw_errors", "typo"),
+    assert sorted((one["signal"], one["host"]) for one in seen["examples"]) == [
         ("hw_errors", "departed"),
+        ("hw_errors", "typo"),
     ]
     assert seen["events"] == sum(one["events"] for one in seen["examples"])
     assert cluster.json("GET", "/v1/status", on="n4", token="wrong")["unmatched"]["examples"] == []

@@ -12,6 +12,7 @@ from tests.cluster import running_cluster, small_inventory
 NOT_TEXT = [None, True, -1, 0.5, 2**63, 10**30, 10**400, 1e308, [], [[]], {}, {"": None}]
 TEXTS = ["", "\0", "\ud800", "é" * 5000, "²", "1e999", "nan", "-1", "9" * 30, "9" * 5000, "../%"]
 BODIES = [b"", b"\xff", b"null", b"[]", b"{}", b'{"a":' * 9000, b"[" * 60_000, b"a: &a [*a]", b"? [1]\n: 2"]
+BODIES += [around % (b"[" * 20_000 + b"]" * 20_000) for around in (b'{"x": %b}', b'{"hosts": [{"x": %b}]}')]
 
 ATTRIBUTES = [{"key": "host", "value": {"stringValue": "h1"}}]
 POINT = {"timeUnixNano": 1, "asInt": 1, "flags": 0, "attributes": ATTRIBUTES}

@@ -217,9 +217,11 @@ class Stage:
             assert self.now < deadline, {name: member.status() for name, member in self.members.items()}
             self.run(self.settings.beat_s)
 
-    def submit(self, payload=b"x", batches=(), at=None, kind=Kind.RECORD):
+    def submit(self, payload=b"x", batches=(), at=None, kind=Kind.RECORD, basis=None):
         request = next(self._requests)
-        self.members[at or self.leader].append(request, Kind.EVENTS if batches else kind, payload, batches)
+        self.members[at or self.leader].append(
+            request, Kind.EVENTS if batches else kind, payload, batches, basis
+        )
         self.settle()
         return request
 
