@@ -4,10 +4,8 @@ import asyncio
 import json
 import logging
 import os
-import random
 import secrets
 import signal
-import socket
 import subprocess
 import sys
 from functools import partial
@@ -18,21 +16,25 @@ import uvloop
 
 from galewatch.cluster.config import Cluster, Machine, Port, Site
 from galewatch.errors import Unavailable
+from galewatch.lab.bench.ports import BLOCK, free_ports
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Batch, Kind, Stored
 from galewatch.log.server import serve
 from galewatch.log.settings import Settings
 
 
-def free_machine(name, zone, holds_log=True):
+def _ports():
+    """From blocks that are claimed, so that no other test takes a port before its member has bound it."""
     while True:
-        port = random.randrange(10_000, 30_000)
-        with socket.socket() as probe:
-            try:
-                probe.bind(("127.0.0.1", port + Port.LOG))
-            except OSError:
-                continue
-        return Machine(name, "127.0.0.1", port, zone, holds_log)
+        first = free_ports(BLOCK)
+        yield from range(first, first + BLOCK - len(Port), len(Port))
+
+
+_PORTS = _ports()
+
+
+def free_machine(name, zone, holds_log=True):
+    return Machine(name, "127.0.0.1", next(_PORTS), zone, holds_log)
 
 
 async def eventually(condition, timeout_s=60):
