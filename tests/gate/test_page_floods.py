@@ -108,3 +108,14 @@ def test_pages_restored_at_every_step_and_in_any_order_are_the_same(small, seed)
         assert kept.state == restored.state
         for key in {key for keys_given in kept.state.sources.values() for key in keys_given}:
             assert key in kept.standing or f"more {key[0]}" in kept.standing
+
+
+def test_a_page_that_covers_others_is_raised_again_only_for_those_that_come_much_later():
+    book = Book()
+
+    def join(target):
+        book.pages.give(f"need drain\n{target}", [Cause("budget", "full", {}, covers_others=True)])
+        book.wait(40)
+        return book.standing["budget"].number, book.standing["budget"].summary
+
+    assert list(map(join, "abc")) == [(1, "full"), (1, "full (and 1 more)"), (2, "full (and 2 more)")]

@@ -24,6 +24,8 @@ TARGETS_NAMED_MAX = 20
 KEPT_S = 3600.0
 """A resolved page is listed this long. So is one about an event, which nothing resolves."""
 AGAIN_FIRST_S, AGAIN_LAST_S = 10.0, 3600.0
+SAME_ALARM_S = 60.0
+"""A page that covers others is only reworded, and not raised again, for those that join it within this."""
 
 
 class Page(msgspec.Struct, frozen=True):
@@ -44,6 +46,8 @@ class Cause(NamedTuple):
     key: str
     summary: str
     details: dict[str, str]
+    covers_others: bool = False
+    """Its page tells a person all that matters of any other source, as one about the fleet's budget does."""
 
 
 class PageState(msgspec.Struct):
@@ -117,7 +121,8 @@ class Pages:
             if key not in before:
                 self._givers[key].add(source)
                 if key in self._standing:
-                    state.news[key] = cause
+                    is_fresh = self._clock.steady - state.listed[key].steady < SAME_ALARM_S
+                    state.news[key] = cause if is_fresh else cause._replace(covers_others=False)
                 else:
                     self.notify(cause)
         for key in set(before).difference(keys):
@@ -142,6 +147,9 @@ class Pages:
         for key in sorted(news):
             if (page := listed.get(key)) is None:  # 0.5.0 dropped standing pages in a flood.
                 self.notify(news.pop(key))
+            elif news[key].covers_others:
+                summary, details = self._worded(news.pop(key))
+                listed[key], self.changed = replace(page, summary=summary, details=details), True
             elif steady - page.steady >= min(AGAIN_FIRST_S * 6 ** min(page.repeats, 8), AGAIN_LAST_S):
                 self._raise(news[key], page.repeats + 1)
         for page in [page for page in listed.values() if page.delivered and steady - page.steady > KEPT_S]:
@@ -154,13 +162,16 @@ class Pages:
             for page in heapq.nsmallest(surplus, resolved, lambda p: (not p.delivered, p.steady, p.number)):
                 self._forget(page)
 
+    def _worded(self, cause: Cause) -> tuple[str, dict[str, str]]:
+        """A summary and details that speak for all of its page's sources."""
+        keys = self._overflowed.get(cause.key, [cause.key])
+        if len(sources := {source for key in keys for source in self._givers.get(key, ())}) <= 1:
+            return cause.summary, cause.details
+        targets = ", ".join(heapq.nsmallest(TARGETS_NAMED_MAX, map(_target_in, sources)))
+        return f"{cause.summary} (and {len(sources) - 1} more)", cause.details | {"targets": targets}
+
     def _raise(self, cause: Cause, repeats: int = 0) -> None:
-        state, clock, (key, summary, details) = self._state, self._clock, cause
-        keys = self._overflowed.get(key, [key])
-        if len(sources := {source for one in keys for source in self._givers.get(one, ())}) > 1:
-            targets = heapq.nsmallest(TARGETS_NAMED_MAX, map(_target_in, sources))
-            summary += f" (and {len(sources) - 1} more)"
-            details = details | {"targets": ", ".join(targets)}
+        state, clock, key, (summary, details) = self._state, self._clock, cause.key, self._worded(cause)
         if earlier := state.listed.get(key):
             self._forget(earlier)
         state.raised += 1
