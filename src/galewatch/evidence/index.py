@@ -151,31 +151,19 @@ class SeriesIndex:
 
     # Making rows
 
-    def rows_of_columns(
-        self,
-        series: Integers,
-        ts: Floats,
-        value: Floats,
-        source: str | None = None,
-        variants: Integers | None = None,
-        pods: Integers | None = None,
-        details: Iterable[Detail] = (),
-    ) -> Rows:
-        """A stray needs a detail with its key. Any other row gets one here, if it must carry its names."""
-        by_row = {detail.row: detail for detail in details}
-        rows = np.flatnonzero(self._spelt_out.take(series))
-        if len(rows):
-            keys, ids = self.catalog.keys_of(series[rows]), self.catalog.instance_ids_of(series[rows])
-            for row, key, id_ in zip(rows.tolist(), keys, ids, strict=True):
-                if (detail := by_row.get(row) or Detail(row)).key is None:
-                    by_row[row] = msgspec.structs.replace(detail, key=key, instance=detail.instance or id_)
-        if len(absent := np.flatnonzero(self._absent.take(series) & (series != STRAY))):
-            series, pods = series.copy(), np.zeros_like(series) if pods is None else pods.copy()
-            spelt = [by_row[row] for row in absent.tolist()]
-            series[absent], pods[absent] = self._locate(
-                [detail.key for detail in spelt if detail.key], [detail.instance for detail in spelt]
-            )
-        return self._finish(series, ts, value, list(by_row.values()), source, variants, pods)
+    def rows_of_columns(self, series: Integers, ts: Floats, value: Floats) -> Rows:
+        """Each of the series has a name."""
+        details, pods = [], None
+        if len(rows := np.flatnonzero(self._spelt_out.take(series))):
+            keys = [key for key in self.catalog.keys_of(series[rows]) if key]
+            ids = self.catalog.instance_ids_of(series[rows])
+            details = [
+                Detail(row, key=key, instance=id_)
+                for row, key, id_ in zip(rows.tolist(), keys, ids, strict=True)
+            ]
+            series, pods = series.copy(), np.zeros_like(series)
+            series[rows], pods[rows] = self._locate(keys, ids)
+        return self._finish(series, ts, value, details, None, None, pods)
 
     def rows(self, events: list[Event], source: str | None = None, variants: Sequence[int] = ()) -> Rows:
         """`variants` has one for each event, or is empty if all are plain."""
