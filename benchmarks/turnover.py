@@ -1,13 +1,13 @@
 """Whether memory and snapshots stay flat while every instance is replaced, and the policy is edited.
 
-    python benchmarks/turnover.py [--rounds 20] [--edits 100] [--scale 1]
+    python benchmarks/turnover.py [--rounds 20] [--edits 100] [--scale 1] [--listed]
 
 Each round moves every instance to a host that it was not on, and sends one sample for each of its series.
+With --listed, services list their instances, and each round gives them new names and a new version.
 """
 
 import argparse
 import asyncio
-import itertools
 import tempfile
 import time
 from pathlib import Path
@@ -25,20 +25,26 @@ SERVICES_AT_ONCE = 200
 SEALED_WITHIN_S = 35
 
 
-async def replace_instances(client, services, hosts, turn):
+async def replace_instances(client, services, hosts, turn, listed):
     place = {host: number for number, host in enumerate(hosts)}
     for first in range(0, len(services), SERVICES_AT_ONCE):
-        some = [
-            msgspec.structs.replace(
-                one, hosts=[hosts[(place[h] + 487 * turn) % len(hosts)] for h in one.hosts]
+        some, subjects = [], []
+        for one in services[first : first + SERVICES_AT_ONCE]:
+            moved = [hosts[(place[host] + 487 * turn) % len(hosts)] for host in one.hosts]
+            ids = [f"{one.id}-{turn:03}-{number}" if listed else None for number in range(len(moved))]
+            pods = [
+                {"id": id_, "host": on, "version": f"v{turn:03}"} for id_, on in zip(ids, moved, strict=True)
+            ]
+            item = {"id": one.id, "group": one.group, "tenant": one.tenant, "version": one.version}
+            some.append(
+                item | ({"instances": pods, "version": f"v{turn:03}"} if listed else {"hosts": moved})
             )
-            for one in services[first : first + SERVICES_AT_ONCE]
-        ]
+            subjects += [{"service": one.id, "host": pod["host"], "instance": pod["id"]} for pod in pods]
         await client.patch_inventory({"services": some})
         events = [
-            {"ts": time.time(), "signal": signal, "service": one.id, "host": host, "value": 0}
-            for one in some
-            for host, signal in itertools.product(one.hosts, ("error_rate", "latency_ms"))
+            {"ts": time.time(), "signal": signal, "value": 0, **subject}
+            for subject in subjects
+            for signal in ("error_rate", "latency_ms")
         ]
         body = msgspec.json.Encoder().encode_lines(events)
         await client.request("POST", "/v1/events", body=body, repeatable=True)
@@ -67,7 +73,7 @@ async def report(cluster, when):
     )
 
 
-async def main(rounds, edits, scale):
+async def main(rounds, edits, scale, listed):
     inventory = Fleet(scale=scale, seed=1).inventory()
     hosts = [host.id for host in inventory.hosts]
     with tempfile.TemporaryDirectory() as folder:
@@ -76,7 +82,7 @@ async def main(rounds, edits, scale):
             await cluster.start_all()
             async with Client(cluster.client) as client:
                 for turn in range(1, rounds + 1):
-                    await replace_instances(client, inventory.services, hosts, turn)
+                    await replace_instances(client, inventory.services, hosts, turn, listed)
                     if turn in (2, rounds):
                         await report(cluster, f"after {turn} replacements")
                 for number in range(1, edits + 1):
@@ -90,4 +96,5 @@ if __name__ == "__main__":
     parser.add_argument("--rounds", type=int, default=20)
     parser.add_argument("--edits", type=int, default=100)
     parser.add_argument("--scale", type=float, default=1)
+    parser.add_argument("--listed", action="store_true")
     asyncio.run(main(**vars(parser.parse_args())))

@@ -5,7 +5,6 @@ from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
 from itertools import repeat
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
