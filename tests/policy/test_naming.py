@@ -167,6 +167,16 @@ def test_a_service_on_a_host_has_the_number_of_its_only_instance_there():
     assert (shared, alone) == (STRAY, named) != (STRAY, STRAY)
 
 
+def test_a_gate_drops_former_names_without_waiting_for_a_patch():
+    rig = Rig()
+    for turn in range(3):
+        coming, going = ([f"x{its}-{number}" for number in range(250)] for its in (turn, turn - 1))
+        rig.patch(hosts=[{"id": host, "rack": "new"} for host in coming], remove={"hosts": going})
+    assert rig.gate.world.topology.former.epochs
+    rig.wait(FORMER_NAMES_S + 1)
+    assert not rig.gate.world.topology.former.epochs
+
+
 def test_former_names_take_no_room_once_no_frame_can_need_them(monkeypatch):
     monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 6))
     world = bare_world()

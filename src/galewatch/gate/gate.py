@@ -232,6 +232,7 @@ class Gate:
             self.memory.roster.place(self.world.groups, self.clock)
         if before // PAGES_EVERY_S != now // PAGES_EVERY_S:
             self.arbiter.pages.review()
+        self.world.topology.former.expire(self.clock.time)
 
     # Orders
 
@@ -312,7 +313,7 @@ class Gate:
             numbering = touched.numbering
             self.shard.follow(touched)
             self.arbiter.follow(touched)
-            memory.roster.follow(self.world.groups, touched)
+            memory.roster.follow(touched)
             output.revisions.append(Revision(self.clock.index, self.world.catalog.version, touched))
             output.closed_catalogs += filter(None, [touched.closed])
         self._lasting.note("noted.effects", self.clock.position, Effect(numbering=numbering))

@@ -98,7 +98,7 @@ class Roster(msgspec.Struct):
             if 0 < len(worker.groups) < group_count:
                 worker.session = None
 
-    def follow(self, groups: list[str], touched: Touched) -> None:
+    def follow(self, touched: Touched) -> None:
         """A new group has no past, so a worker takes it on within its session."""
         for zone in range(ZONES) if touched.groups_changed else ():
             placed = [w.groups for w in self.workers.values() if w.machine.zone == zone and w.groups]
