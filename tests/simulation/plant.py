@@ -1,7 +1,10 @@
 """Shows that the simulation's checks can fail: `python -m tests.simulation.plant [NAME ...]`.
 
-Each bug goes into its own copy of the source. Seeds run from 0 until one fails, and that seed must pass on
-the source as it is. Prints a Markdown table, and exits with 1 if a bug got through.
+Each bug goes into its own copy of the source. Seeds run until one fails, and that seed must pass on the
+source as it is. Prints a Markdown table, and exits with 1 if a bug got through.
+
+The seed that last caught each bug is tried first. A change to the code gives a seed another story, so
+`--remember` writes down the new ones, which keeps the hunt short enough for every run of the tests.
 """
 
 import argparse
@@ -11,13 +14,15 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
 from tests.simulation.planted_bugs import BUGS, Bug
 
 SOURCE = Path(__file__).parents[2] / "src"
-SEEDS_MAX = {"log": 3000, "system": 100, "changes": 100, "disasters": 100}
+SEEDS_MAX = defaultdict(lambda: 100, log=3000)
+CAUGHT_BY = Path(__file__).with_name("caught_by.json")
 
 
 def first_failure(source: Path, scope: str, first: int, seeds: int) -> tuple[int, str] | None:
@@ -39,7 +44,9 @@ def hunt(bug: Bug) -> tuple[int, str] | None:
         )
         path = copy / "galewatch" / bug.file
         path.write_text(bug.planted_in(path.read_text()))
-        found = first_failure(copy, bug.scope, 0, SEEDS_MAX[bug.scope])
+        last = json.loads(CAUGHT_BY.read_text()).get(bug.name)
+        found = first_failure(copy, bug.scope, last, 1) if last else None
+        found = found or first_failure(copy, bug.scope, 0, SEEDS_MAX[bug.scope])
     if found and found[1].startswith("a crash"):
         raise RuntimeError(f"{bug.name!r} only made the code crash, which tests no check: {found[1]}")
     if found and first_failure(SOURCE, bug.scope, found[0], 1):
@@ -51,19 +58,25 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", metavar="NAME", help="By default, every bug.")
     parser.add_argument("--workers", type=int, default=os.cpu_count())
+    parser.add_argument("--remember", action="store_true", help="Keep the seeds that caught them.")
     arguments = parser.parse_args()
     if unknown := set(arguments.names) - {bug.name for bug in BUGS}:
         parser.error(f"no bug is named {min(unknown)!r}")
     bugs = [bug for bug in BUGS if bug.name in arguments.names or not arguments.names]
-    print("| bug | file | scope | seeds needed | what failed |\n|---|---|---|---|---|")
-    missed = 0
+    print("| bug | file | scope | seed | what failed |\n|---|---|---|---|---|")
+    missed, caught_by = 0, json.loads(CAUGHT_BY.read_text())
     with ThreadPoolExecutor(arguments.workers) as pool:
         hunts = {pool.submit(hunt, bug): bug for bug in bugs}
         for ended in as_completed(hunts):
             bug, found = hunts[ended], ended.result()
             missed += found is None
-            seeds, why = (found[0] + 1, found[1].partition(":")[0]) if found else ("", "**nothing**")
+            seeds, why = (found[0], found[1].partition(":")[0]) if found else ("", "**nothing**")
             print(f"| {bug.name} | `{bug.file}` | {bug.scope} | {seeds} | {why} |", flush=True)
+            caught_by[bug.name] = found[0] if found else 0
+    if arguments.remember:
+        CAUGHT_BY.write_text(
+            json.dumps({bug.name: caught_by.get(bug.name, 0) for bug in BUGS}, indent=1) + "\n"
+        )
     return 1 if missed else 0
 
 

@@ -261,6 +261,49 @@ BUGS = [
         {'            self.arbiter.orders.stop_unasked(f"set aside {entry.first}", cause)\n': ""},
     ),
     Bug(
+        "count a budget's window from the clock at a restore",
+        "restores",
+        "gate/arbiter/arbiter.py",
+        {
+            "        self._due: set[str] = set()\n": (
+                "        self._due: set[str] = set()\n"
+                "        for key in list(state.targets):\n"
+                "            self._expiry.review(key)\n"
+                "            self.holdings.update(key)\n"
+            )
+        },
+    ),
+    Bug(
+        "reverse the queues of blocked needs at a restore",
+        "restores",
+        "gate/arbiter/cases.py",
+        {"if case.queue):": "if case.queue)[::-1]:"},
+    ),
+    Bug(
+        "leave the targets out of the marks",
+        "restores",
+        "gate/checkpoint.py",
+        {'    "arbiter.silent_series",\n': '    "arbiter.silent_series",\n    "arbiter.targets",\n'},
+    ),
+    Bug(
+        "take over from the seal alone, without the marks' rows",
+        "upgrades",
+        "gate/server/handover.py",
+        {"history, sealed, steps, attested.digest": "history, sealed, steps[:1], attested.digest"},
+    ),
+    Bug(
+        "take a former follower's patches",
+        "discovery",
+        "gate/gate.py",
+        {"if change.session and change.session != self.memory.controls.following:": "if False:"},
+    ),
+    Bug(
+        "let the order of partitions' batches decide",
+        "system",
+        "gate/arbiter/cases.py",
+        {"self.due.clear()": "self.due.clear(); due.sort(key=lambda one: [*self.by_need].index(one[2]))"},
+    ),
+    Bug(
         "drop the rest of a share's pass",
         "changes",
         "replica/subscriber.py",

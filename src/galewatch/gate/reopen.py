@@ -125,6 +125,7 @@ class Reopening:
         # Marks hold only the cases that last, and the result should not show which seal it began from.
         cases = sorted(saved.arbiter.cases.items())
         saved.arbiter.cases = {need: case for need, case in cases if checkpoint.lasting_part(case)}
+        self._world.topology.former.expire(self.clock.time)
         shard = ShardState(self._shard.seen.save(), saved.partition.dismissals)
         state = Checkpoint(checkpoint.FORMAT, self._world.pack(), memory, shard, saved.arbiter)
         gate = Gate(checkpoint.encode(state))

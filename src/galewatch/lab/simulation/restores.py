@@ -160,7 +160,10 @@ def restore_at_random(timeline: Timeline) -> list[Entry]:
     rng, life = timeline.rng, _Life(timeline.rng)
     life.live()
     entries, timeline.now = life.entries, float(LIFE_S)
-    starts = rng.sample(range(1, len(entries)), min(RESTORES, len(entries) - 1))
+    # Half come just before the state changes, where a timer may be due and not yet have been looked at.
+    eves = [step.index - entries[0].index for step in Gate(life.founded).apply(entries).steps[1:]]
+    starts = rng.sample(eves, min(RESTORES // 2, len(eves)))
+    starts += rng.sample(range(1, len(entries)), RESTORES - len(starts))
     spans = [(start, min(len(entries), start + int(timeline.between(1, 300)))) for start in starts]
     moments, rows = _fold_once(life.founded, entries, {at for span in spans for at in span})
     for start, stop in spans:
