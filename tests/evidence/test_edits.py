@@ -104,6 +104,7 @@ def test_a_failure_that_edits_leave_unknown_counts_against_its_version_until_a_r
     assert stage.state(condition="service_errors") != "firing"
     stage.deploy("v2")
     assert bool(stage.release().failing_before) == failing
+    stage.errors(0)
     stage.deploy("v3", gap_s=1000)
     assert not stage.release().failing_before
 

@@ -5,7 +5,7 @@ import pytest
 
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import Frame
-from galewatch.evidence.premises import is_blind
+from galewatch.evidence.premises import Premises
 from galewatch.evidence.variants import UNLABELLED, Origin, variant
 from galewatch.native.table import VARIANTS_MAX
 from galewatch.policy.world import Need
@@ -247,7 +247,10 @@ def test_a_fleet_of_alerts_alone_is_called_blind_in_minutes_though_the_policy_al
     stage = Stage(edited(("unknown_after_s: 120", "unknown_after_s: 86400")))
     stage.hardware(1, 0, variant=FAN)
     undo = Need("undrain_host", "h0")
-    assert [is_blind(undo, stage.seen, stage.time + after_s) for after_s in (590, 610)] == [False, True]
+    assert [Premises(undo, stage.seen, stage.time + after_s).is_blind() for after_s in (590, 610)] == [
+        False,
+        True,
+    ]
 
 
 def test_a_resolved_alert_never_falls_silent_and_a_firing_one_does():

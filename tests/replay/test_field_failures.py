@@ -108,7 +108,10 @@ def test_8_a_bad_version_that_is_back_before_the_service_recovers_gets_a_page_an
         fleet.s0_reports(0.5, 120)
     assert [act.params for act in fleet.actions.values()] == [{"from": "v2", "to": "v1"}]
     # Once a minute after the rollback, and once when the version that was put back has failed in its turn.
-    assert [page.summary for page in fleet.pages] == ["rollback_deploy of s0 did not help"] * 2
+    assert [page.summary for page in fleet.pages] == [
+        "rollback_deploy of s0 did not help",
+        "The deploy of v2 to s0 is failing, and is not rolled back: the old version is no better",
+    ]
 
 
 def test_10_a_host_that_goes_silent_and_comes_back_unwell_is_one_incident():

@@ -1,25 +1,46 @@
-"""What a deploy's notice does: it resets conditions, and records what was failing just before it."""
+"""What a deploy's notice does: it records what was failing just before it, and resets conditions.
+
+`rollouts.py` has what a patch of the inventory says of versions.
+"""
+
+from __future__ import annotations
 
 import math
-import weakref
-from collections.abc import Callable, Iterator, Sequence
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from itertools import chain
+from operator import attrgetter
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from galewatch.evidence.conditions import FIRING
-from galewatch.evidence.releases import Notice, Proof, bounded, resets, with_notice
-from galewatch.policy.schema import Policy, share_of
-from galewatch.policy.topology import Touched
+from galewatch.evidence.census import NARROW_SERIES_MAX, listing
+from galewatch.evidence.conditions import State
+from galewatch.evidence.releases import (
+    Failure,
+    Headcount,
+    History,
+    Notice,
+    Proof,
+    bounded,
+    failures,
+    resets,
+    with_notice,
+)
+from galewatch.evidence.serving import Serving
+from galewatch.policy.schema import Policy
 from galewatch.policy.world import World
 
 if TYPE_CHECKING:
     from galewatch.evidence.observations import Observations
     from galewatch.evidence.retraction import Retraction
 
+SURVEY_LASTS_S = 10.0
+"""A sender may repeat a notice at every scrape. A wide service is surveyed for those only this often."""
+
 
 def rollback_symptoms(policy: Policy) -> dict[str, float]:
-    """For each condition that a rollback rests on: the share of a service's series that make it fail."""
+    """For each condition that a rollback rests on: the share of a service's instances that make it fail."""
     return {
         premise.condition: premise.on_more_than
         for action in policy.actions.values()
@@ -29,151 +50,199 @@ def rollback_symptoms(policy: Policy) -> dict[str, float]:
 
 
 class Histories:
-    """Each service's notices, by its deploy series. One that never had a deploy has no entry."""
+    """Each service's notices, by its deploy series. One that never had a deploy may have no entry."""
 
     def __init__(self, world: World) -> None:
         self.world = world
-        self.by_series: dict[int, tuple[Notice, ...]] = {}
+        self.by_series: dict[int, History] = {}
 
-    def of(self, service: str) -> tuple[Notice, ...]:
-        found = self.world.series_about(self.world.deploy_signal or "", "service", service)
-        history = self.by_series.get(found[0]) if found else None
+    def series_of(self, service: str) -> int | None:
+        """None if the policy has no signal for deploys."""
+        signal = self.world.deploy_signal
+        return self.world.series[signal].item(self.world.targets["service"][service]) if signal else None
+
+    def of(self, service: str) -> History:
+        history = self.by_series.get(self.series_of(service) or -1)
         return history or (Notice(bounded(self.world.topology.version_of(service)), -math.inf, 0),)
+
+    def carry(self, old: Histories) -> None:
+        """Takes over the notices that were kept under another policy."""
+        before, world = old.world, self.world
+        was, now = rollback_symptoms(before.policy), rollback_symptoms(world.policy)
+        if world.deploy_signal == before.deploy_signal and was == now:
+            self.by_series = old.by_series
+            return
+        for series, history in old.by_series.items():
+            if (moved := self.series_of(before.subject_name(series, "service"))) is not None:
+                self.by_series[moved] = tuple(_renamed(notice, was, now) for notice in history)
+
+
+def _renamed(notice: Notice, before: dict[str, float], now: dict[str, float]) -> Notice:
+    """A version that was failing is no better because rollbacks now rest on another condition."""
+    added = [name for name in now if name not in before]
+    fields = {
+        field: tuple(
+            replace(one, condition=name)
+            for one in getattr(notice, field)
+            for name in ([one.condition] if one.condition in now else added)
+        )
+        for field in ("failing", "proofs", "headcounts", "left_failing")
+    }
+    return replace(notice, **fields)
 
 
 class Deploys:
-    def __init__(self, seen: "Observations") -> None:
-        self._seen, self._histories, self._world = weakref.proxy(seen), seen.histories, seen.world
-        self._shares = rollback_symptoms(self._world.policy)
-        conditions = self._world.policy.conditions
-        self._signals = list(
-            dict.fromkeys(
-                one.signal for name, one in conditions.items() if one.reset_by_deploy or name in self._shares
-            )
-        )
+    def __init__(self, seen: Observations) -> None:
+        self._seen, self._histories, self._world = seen, seen.histories, seen.world
+        self.shares = rollback_symptoms(seen.world.policy)
+        self.serving = Serving(seen)
+        self._late: dict[int, dict[int, dict[int, list[Proof]]]] = {}
+        """New proofs, until `flush`: by deploy series, by a notice's position, and by series."""
 
     def notice(self, series: int, new: Notice, position: int) -> None:
         """Takes a notice when the log is at `position`."""
+        self.flush()
         service = self._world.subject_name(series, "service")
         old = self._histories.of(service)
-        if (history := with_notice(old, new)) == old:
+        history = with_notice(old, replace(new, never_ready=self.serving.is_unready(service, new.version)))
+        if history == old:
             return
-        proofs = [
-            proof
-            for name in self._shares
-            for one in self._series_of(name, service)
-            for proof in self._proofs(one, name, new)
-        ]
-        self._histories.by_series[series] = tuple(
-            self._judged(service, notice, proofs) if notice is new else notice for notice in history
-        )
-        for moment in sorted(set(resets(history)) - set(resets(old))):
-            for signal in self._signals:
-                self._seen.reset(self._world.series_about(signal, "service", service), moment, position)
+        if at := next((at for at, one in enumerate(history) if one.position == new.position), 0):
+            history = self._with_service_before(service, history, at)
+        self.store(series, history, position)
+        for moment in sorted(set(resets(history)).difference(resets(old))):
+            for signal in self.serving.signals:
+                self.reset(self._world.series_about(signal, "service", service), moment, position)
+
+    def store(self, series: int, history: History, position: int) -> None:
+        self._histories.by_series[series] = history
         self._seen.note(series, position)
 
-    def late_sample(self, series: int, position: int) -> None:
-        """A sample that is dated before a notice has changed what was firing then."""
-        signal, deploys = self._world.signal_of(series), self._world.deploy_series_of(series)
-        names = [name for name in self._shares if self._world.policy.conditions[name].signal == signal]
-        recent = resets(self._histories.by_series.get(deploys, ()))[-2:]
+    def reset(self, series: list[int], moment: tuple[float, int], position: int) -> None:
+        """Gives a deploy to one service's series of a signal. Their conditions know if it resets them.
 
-        def proofs(notice: Notice) -> Sequence[Proof]:
-            if (notice.ts, notice.position) not in recent:
-                return notice.proofs
-            its = [proof for name in names for proof in self._proofs(series, name, notice)]
-            return [proof for proof in notice.proofs if proof.series != series] + its
+        An instance with a listed version is left out, since no notice changes what it runs.
+        """
+        if series and not listing(series[0], self._world)[1]:
+            self._seen.reset(series, moment, position)
+        elif unversioned := [one for one in series if listing(one, self._world)[0] is None]:
+            self._seen.reset(unversioned, moment, position, spares_named=True)
 
-        if recent and self.revise(deploys, proofs):
-            self._seen.note(deploys, position)
+    def _with_service_before(self, service: str, history: History, at: int) -> History:
+        """Adds what a new notice must remember of the time before it."""
+        earlier, new, later = history[:at], history[at], history[at + 1 :]
+        previous = earlier[-1]
+        if _shares_a_survey(earlier, new):
+            new = replace(
+                new, failing=previous.failing, proofs=previous.proofs, headcounts=previous.headcounts
+            )
+        else:
+            signals = {name: self._world.policy.conditions[name].signal for name in self.shares}
+            series = {
+                name: self._world.series_about(its, "service", service) for name, its in signals.items()
+            }
+            proofs, headcounts = self.survey(series, (new.ts, new.position))
+            new = self._judged(replace(new, headcounts=headcounts), proofs, previous)
+        if new.version == previous.version:
+            kept = "never_ready", "never_heard", "left_failing"
+            new = replace(new, **{field: getattr(previous, field) for field in kept})
+        elif not later:
+            earlier = self.serving.with_heard(earlier, self.serving.series_of(service), new.ts)
+            had_reported = previous.never_heard or self.serving.had_reported(service, new.ts)
+            new = replace(new, never_heard=had_reported and new.sent_ts is not None)
+        return (*earlier, new, *later)
 
-    def retract(self, retraction: "Retraction", position: int) -> None:
-        taken = set(retraction.series)
+    # What was failing
 
-        def left(notice: Notice) -> list[Proof]:
-            return [
-                p
-                for p in notice.proofs
-                if p.series not in taken or not retraction.undermines(p.positions, p.dated)
-            ]
+    def survey(
+        self,
+        series: dict[str, list[int]],
+        moment: tuple[float, int],
+        version: str | None = None,
+    ) -> tuple[list[Proof], tuple[Headcount, ...]]:
+        """How some series of each condition stood at a moment. `version` is in place of their listed one."""
+        proofs, counts = [], Counter[tuple[str, str | None]]()
+        for name, its in series.items():
+            for one in its:
+                listed, is_named = listing(one, self._world)
+                listed = version or listed
+                for pod in self._seen.fired_before(one, name, moment):
+                    counts[name, listed] += pod.counts
+                    if pod.counts and pod.state is State.FIRING:
+                        fired_ts = pod.fired_ts if listed is None and (is_named or pod.pod) else math.inf
+                        proofs.append(
+                            Proof(name, one, pod.proof, min(pod.dated, moment[0]), listed, fired_ts)
+                        )
+        return proofs, tuple(Headcount(*key, count) for key, count in counts.items())
 
-        for series in sorted(
-            set(map(self._world.deploy_series_of, taken)) & self._histories.by_series.keys()
-        ):
-            if self.revise(series, left):
-                self._seen.note(series, position)
-
-    def follow(self, touched: Touched, position: int, time: float) -> None:
-        world, seen = self._world, self._seen
-        for move in touched.moves:
-            for signal in (
-                name for name in seen.tables.by_signal if world.policy.signals[name].of == "instance"
-            ):
-                left, joined = (world.series[signal][slots].tolist() for slots in (move.left, move.joined))
-                for pair in zip(seen.firing(left), joined, strict=False):
-                    seen.inherit(*pair, position, time)
-        for service, was in touched.old_versions.items():  # A deploy with no date.
-            for series in world.series_about(world.deploy_signal or "", "service", service):
-                history = self._histories.by_series.get(series) or (Notice(bounded(was), -math.inf, 0),)
-                if (version := bounded(world.topology.version_of(service))) != history[-1].version:
-                    self._histories.by_series[series] = history
-                    self.notice(series, Notice(version, time, position), position)
-
-    def carry(self, old: Histories) -> None:
-        """Takes over the notices of the world before an edit of the policy."""
-        before, world = old.world, self._world
-        if world.deploy_signal == before.deploy_signal and self._shares == rollback_symptoms(before.policy):
-            self._histories.by_series = old.by_series
-        elif world.deploy_signal is not None:
-            for series, history in old.by_series.items():
-                service = before.subject_name(series, "service")
-                (now,) = world.series_about(world.deploy_signal, "service", service)
-                self._histories.by_series[now] = tuple(
-                    _renamed(n, before.policy, world.policy) for n in history
-                )
-
-    def revise(self, series: int, proofs: Callable[[Notice], Sequence[Proof]]) -> bool:
-        """Gives a service's notices other proofs. True if that changes what was failing before any."""
-        service, old = self._world.subject_name(series, "service"), self._histories.by_series[series]
-        new = self._histories.by_series[series] = tuple(
-            notice
-            if (left := tuple(proofs(notice))) == notice.proofs
-            else self._judged(service, notice, left)
-            for notice in old
-        )
-        return [notice.failing for notice in new] != [notice.failing for notice in old]
-
-    def _series_of(self, condition: str, service: str) -> list[int]:
-        return self._world.series_about(self._world.policy.conditions[condition].signal, "service", service)
-
-    def _judged(self, service: str, notice: Notice, proofs: Sequence[Proof]) -> Notice:
-        failing = tuple(
-            name
-            for name, share in self._shares.items()
-            if sum(proof.condition == name for proof in proofs)
-            > share_of(share, len(self._series_of(name, service)))
+    def _judged(self, notice: Notice, proofs: Sequence[Proof], previous: Notice | None) -> Notice:
+        listed = {one.version for one in notice.headcounts}
+        left: Iterable[Failure] = previous.left_failing if previous else ()
+        failing = (
+            *failures(proofs, notice.headcounts, self.shares),
+            *(f for f in left if f.version not in listed),
         )
         return replace(notice, failing=failing, proofs=tuple(proofs))
 
-    def _proofs(self, series: int, name: str, notice: Notice) -> Iterator[Proof]:
-        """One, if the series was firing on its samples from before the notice."""
-        for pod in self._seen.fired_before(series, name, (notice.ts, notice.position)):
-            if pod.state is FIRING and pod.counts:
-                yield Proof(name, series, pod.proof, pod.dated)
-                return
+    def changed(self, series: int, position: int) -> None:
+        """An instance with a listed version is given no deploys, so its late samples show only here."""
+        if not (self._world.topology.listed and self._histories.by_series):
+            return
+        history = self._histories.by_series.get(self._world.deploy_series_of(series))
+        if history and listing(series, self._world)[0] and self._seen.newest(series) < history[-1].ts:
+            self.late_sample(series, position)
+
+    def late_sample(self, series: int, position: int) -> None:
+        """A series turns out to have stood otherwise before a notice. `flush` must follow."""
+        deploys, signal = self._world.deploy_series_of(series), self._world.signal_of(series)
+        names = [name for name in self.shares if self._world.policy.conditions[name].signal == signal]
+        if names and (history := self._histories.by_series.get(deploys)):
+            known_from = min(resets(history)[-2:], default=(-math.inf, 0))  # A series remembers two deploys.
+            late = self._late.setdefault(deploys, {})
+            for notice in history[1:]:
+                if (moment := (notice.ts, notice.position)) >= known_from:
+                    proofs, _ = self.survey({name: [series] for name in names}, moment)
+                    late.setdefault(notice.position, {})[series] = proofs
+            self._seen.note(deploys, position)
+
+    def flush(self) -> None:
+        """Judges each notice once, however many series had late samples."""
+        while self._late:
+            deploys, late = self._late.popitem()
+            revised = {}
+            for notice in self._histories.by_series[deploys]:
+                if (new := late.get(notice.position)) is not None:
+                    proofs = [proof for proof in notice.proofs if proof.series not in new]
+                    revised[notice.position] = sorted(chain(proofs, *new.values()), key=attrgetter("series"))
+            self._revise(deploys, revised)
+
+    def retract(self, retraction: Retraction, position: int) -> None:
+        taken, histories = set(retraction.series), self._histories.by_series
+        for deploys in sorted(histories.keys() & map(self._world.deploy_series_of, taken)):
+            revised = {}
+            for notice in histories[deploys]:
+                left = [
+                    p
+                    for p in notice.proofs
+                    if not (p.series in taken and retraction.undermines(p.positions, p.dated))
+                ]
+                if len(left) < len(notice.proofs):
+                    revised[notice.position] = left
+            if revised:
+                self._revise(deploys, revised)
+                self._seen.note(deploys, position)
+
+    def _revise(self, deploys: int, proofs: dict[int, list[Proof]]) -> None:
+        """Gives some of a service's notices other proofs, by position."""
+        old = self._histories.by_series[deploys]
+        self._histories.by_series[deploys] = tuple(
+            self._judged(notice, proofs[notice.position], previous) if notice.position in proofs else notice
+            for previous, notice in zip((None, *old), old, strict=False)
+        )
 
 
-def _renamed(notice: Notice, old: Policy, new: Policy) -> Notice:
-    """A version that was failing is no better because rollbacks now rest on another condition."""
-    if not (notice.failing or notice.proofs):
-        return notice
-    before, now = rollback_symptoms(old), rollback_symptoms(new)
-
-    def names(was: str) -> list[str]:
-        return [was] if was in now else [name for name in now if name not in before]
-
-    failing = tuple(dict.fromkeys(name for was in notice.failing for name in names(was)))
-    proofs = tuple(
-        replace(proof, condition=name) for proof in notice.proofs for name in names(proof.condition)
-    )
-    return replace(notice, failing=failing, proofs=proofs)
+def _shares_a_survey(earlier: History, new: Notice) -> bool:
+    """Whether it only repeats a repeat of a moment ago, on a service that is costly to survey."""
+    is_repeat = len(earlier) > 1 and earlier[-2].version == earlier[-1].version == new.version
+    is_wide = sum(one.count for one in earlier[-1].headcounts) > NARROW_SERIES_MAX
+    return is_repeat and is_wide and new.ts // SURVEY_LASTS_S == earlier[-1].ts // SURVEY_LASTS_S

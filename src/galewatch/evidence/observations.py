@@ -7,6 +7,7 @@ Invariants:
 """
 
 import math
+import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Protocol, TypeVar
 
@@ -15,11 +16,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.evidence import edits, facts, silence
+from galewatch.evidence.census import Censuses
 from galewatch.evidence.conditions import Moment, Reading, State, reading_of
 from galewatch.evidence.deploys import Deploys, Histories
 from galewatch.evidence.early import Awaited, Early, WaitingRoom
 from galewatch.evidence.facts import Facts, Statement
 from galewatch.evidence.releases import Notice
+from galewatch.evidence.rollouts import Rollouts
 from galewatch.evidence.samples import Resolver, Samples
 from galewatch.evidence.tables import StoredTable, Tables
 from galewatch.evidence.variants import EARLY, UNLABELLED
@@ -75,7 +78,8 @@ class Observations:
     def _take(self, tables: Tables) -> None:
         world, actions = tables.world, tables.world.policy.actions.values()
         self.world, self.tables, self.histories = world, tables, Histories(world)
-        self.deploys = Deploys(self)
+        itself = weakref.proxy(self)  # A cycle would keep replaced tables until a full collection.
+        self.deploys, self.censuses = Deploys(itself), Censuses(itself)
         self._wanted_clear = {
             world.policy.conditions[premise.condition].signal
             for action in actions
@@ -236,6 +240,7 @@ class Observations:
     def note(self, series: int, position: int) -> None:
         """Records a change that has been made, and tells the watcher."""
         self._changed[series] = position
+        self.censuses.moved(series)
         self._watcher.moved(series, position)
 
     # The fold
@@ -259,11 +264,13 @@ class Observations:
                 at = cursor.next
                 if why & CHANGED:
                     self.note(numbers.item(at), positions.item(at))
+                    self.deploys.changed(numbers.item(at), positions.item(at))
                 if why & REVISED:
                     self.deploys.late_sample(numbers.item(at), positions.item(at))
                 if why & STATEMENT:
                     self._hear(samples, at, samples.spans[cursor.span][1])
                 cursor.next = at + 1
+            self.deploys.flush()
 
         return fold_before
 
@@ -311,7 +318,7 @@ class Observations:
                 self.facts = {one: its for one, its in self.facts.items() if old.signal_of(one) != signal}
         self._take(edits.carry_tables(self.tables, world, position))
         self.tables.set_time(self.time)
-        self.deploys.carry(histories)
+        self.histories.carry(histories)
 
     def follow(self, touched: Touched, position: int, time: float) -> None:
         """Takes a patch that has just been applied to the world, at a cost that goes with what it touched."""
@@ -324,7 +331,8 @@ class Observations:
                 tables.join(signal, slots)
             for series in world.series[signal][slots].tolist() if signal in self._wanted_clear else ():
                 self.note(series, position)  # It starts clear, and no healthy sample will say so.
-        self.deploys.follow(touched, position, time)
+        self.censuses.follow(touched)
+        Rollouts(self, touched, position, time).follow()
         for signal, slots in self._by_signal(touched.left):
             self._forget(signal, slots, position)
         for signal, slots in self._by_signal(touched.joined) if self._waiting.awaited else ():

@@ -1,18 +1,19 @@
 """When an action is admissible: the one definition, which the gate and the replicas share.
 
-It has two halves. `symptoms` asks the evidence whether the premises hold, and knows nothing of actions.
-`plan` asks whether past decisions and deploys leave the action open, and reads no samples. In the gate, a
-partition computes the first and the arbiter the second.
+It has two halves. `Premises` asks the evidence whether they hold, and knows nothing of actions. `plan` asks
+whether past decisions and deploys leave the action open, and reads no samples. In the gate, a partition
+computes the first and the arbiter the second.
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
 import msgspec
 
-from galewatch.evidence.observations import Observations, Reading, State
-from galewatch.evidence.releases import Notice, Rollback, current_release
-from galewatch.policy.schema import Action, Params, Premise
+from galewatch.evidence.census import Census, Instance
+from galewatch.evidence.observations import Observations, State
+from galewatch.evidence.releases import Notice, Rollback, changes, current_release, latest_coming
+from galewatch.policy.schema import Action, Params, share_of
 from galewatch.policy.world import Need
 
 AGENT = "agent"
@@ -29,98 +30,115 @@ class Symptoms(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The position of the first sample of the run that made them true. No earlier call counts."""
     dated: float
     """The newest whole runs that show them hold no sample older than this `ts`."""
+    came_by: float = math.inf
+    """A notice that repeats the version is a deploy if it follows a rollback. These symptoms are that
+    deploy's only if it had come by this `ts`, since pods that were firing before ran the restored one."""
 
 
-def symptoms(need: Need, seen: Observations, time: float) -> Symptoms | None:
-    brief = seen.world.brief(need)
-    if brief is None:
-        return None
-    since, began, dated = [], 0, math.inf
-    for premise, series, enough in brief.premises:
-        found = [
-            pair for pair in readings(need, premise, series, seen, time) if pair[1].state == premise.state
+class Premises:
+    """What the evidence says of one need, at one moment. The inventory must have the need's target."""
+
+    def __init__(self, need: Need, seen: Observations, time: float) -> None:
+        self.need, self.seen, self.time = need, seen, time
+        self.action = seen.world.policy.actions[need.kind]
+        self.censuses = seen.censuses.of(need)
+        self.notices = notices_for(need, seen)
+
+    def witnesses(self, census: Census) -> list[Instance]:
+        """The instances that bear a premise out, the longest-standing first."""
+        if self.is_recovery(census):
+            return [one for one in census.witnesses if not self.is_unproven(one.series)]
+        return census.witnesses
+
+    def symptoms(self) -> Symptoms | None:
+        since, began, dated, came_by = [], 0, math.inf, math.inf
+        for census in self.censuses:
+            if len(witnesses := self.witnesses(census)) < (enough := census.enough):
+                return None
+            # The longest-standing instances make the premise true, so a flap in the rest voids nothing.
+            since.append(witnesses[enough - 1].since)
+            began = max(began, *[one.began for one in witnesses[:enough]])
+            dated = min(dated, census.dates(witnesses)[-enough])
+            if len(self.notices) > 1 and self.notices[-2].version == census.version:
+                came_by = min(came_by, self._latest_redeploy(census))
+        return Symptoms(tuple(since), began, dated, came_by)
+
+    def _latest_redeploy(self, census: Census) -> float:
+        deployed = max((notice.ts for notice in changes(self.notices)), default=-math.inf)
+        fired = [
+            w.fired_ts if w.keeps_version and w.fired_ts >= deployed else math.inf for w in census.witnesses
         ]
-        if len(found) < enough:
-            return None
-        # The longest-standing series make the premise true, so a flap in the rest voids nothing.
-        first = sorted((reading.since, reading.began) for _, reading in found)[:enough]
-        since.append(first[-1][0])
-        began = max(began, *(position for _, position in first))
-        dated = min(dated, sorted(seen.run_dated(one, premise.condition) for one, _ in found)[-enough])
-    return Symptoms(tuple(since), began, dated)
+        latest = latest_coming(sorted(fired), census.premise.on_more_than, census.on_version, census.total)
+        return -math.inf if latest is None else latest
 
+    # Recovery
 
-def readings(
-    need: Need, premise: Premise, series: list[int], seen: Observations, time: float
-) -> Iterator[tuple[int, Reading]]:
-    """Those that can bear the premise out."""
-    is_recovery = _is_recovery(need, premise, seen)
-    for one in series:
-        if not (is_recovery and _is_unproven(one, seen, time)):
-            yield one, seen.reading(one, premise.condition, time)
+    def is_recovery(self, census: Census) -> bool:
+        return self.action.undoes is not None and census.premise.state == "clear"
 
+    def is_unproven(self, series: int) -> bool:
+        """A series starts clear, and an alert resolves when its host dies. Neither is a recovery."""
+        return math.isnan(self.seen.newest(series)) or self.seen.recovery_is_unproven(series, self.time)
 
-def _is_recovery(need: Need, premise: Premise, seen: Observations) -> bool:
-    return premise.state == "clear" and seen.world.policy.actions[need.kind].undoes is not None
-
-
-def _is_unproven(series: int, seen: Observations, time: float) -> bool:
-    """A series starts clear, and an alert resolves when its host dies. Neither may pass for a recovery."""
-    return math.isnan(seen.newest(series)) or seen.recovery_is_unproven(series, time)
-
-
-def awaits_proof(need: Need, seen: Observations, time: float) -> bool:
-    """Whether healthy samples alone could make an undo admissible. The fold would tell nobody of those."""
-    brief = seen.world.brief(need)
-    return brief is not None and any(
-        _is_recovery(need, premise, seen) and any(_is_unproven(one, seen, time) for one in series)
-        for premise, series, _ in brief.premises
-    )
-
-
-def has_gone(need: Need, seen: Observations, time: float, since: float | None = None) -> bool:
-    """Whether some premise is known to be false on every series, which no one flapping instance can do.
-
-    With `since`, each series must show that by a whole run from then on.
-    """
-    brief = seen.world.brief(need)
-    return brief is None or any(
-        all(
-            seen.reading(one, premise.condition, time).state not in (premise.state, State.UNKNOWN)
-            and (since is None or seen.run_dated(one, premise.condition) >= since)
-            for one in series
+    def awaits_proof(self) -> bool:
+        """Whether healthy samples alone could make an undo admissible. The fold announces none of those."""
+        return any(
+            self.is_recovery(one) and any(map(self.is_unproven, one.instances)) for one in self.censuses
         )
-        for premise, series, _ in brief.premises
-    )
 
+    def has_gone(self, since: float | None = None) -> bool:
+        """Whether some premise is known to be false on every instance, which no one flapping instance can do.
 
-def has_recovered(need: Need, seen: Observations, time: float) -> bool:
-    """Whether its symptom has gone, and not merely because some series has never been heard."""
-    brief = seen.world.brief(need)
-    series = (one for _, its, _ in brief.premises for one in its) if brief else ()
-    return has_gone(need, seen, time) and not any(math.isnan(seen.newest(one)) for one in series)
+        With `since`, each must show that by a whole run from then on.
+        """
+        for census in self.censuses:
+            if not (census.agreeing or census.unknown):
+                instances = [one for its in census.instances.values() for one in its] if since else ()
+                if since is None or not instances or census.dates(instances)[0] >= since:
+                    return True
+        return False
 
+    def has_recovered(self) -> bool:
+        """Whether its symptom has gone, and not merely because some series has never been heard."""
+        return self.has_gone() and all(census.all_were_heard() for census in self.censuses)
 
-def is_blind(need: Need, seen: Observations, time: float) -> bool:
-    """Whether some premise is unknown on every series, or rests on recoveries that are long unproven."""
-    brief, policy = seen.world.brief(need), seen.world.policy
+    def is_blind(self) -> bool:
+        """Whether some premise is unknown on every instance, or rests on recoveries long unproven."""
+        return any(census.total and self._is_all_unknown(census) for census in self.censuses)
 
-    def is_unknown(premise: Premise, series: int) -> bool:
-        if _is_recovery(need, premise, seen) and _is_unproven(series, seen, time):
-            patience_s = policy.resolved_for_s + min(policy.unknown_after_s, PROOF_PATIENCE_MAX_S)
-            return not time < seen.newest(series) + patience_s
-        return seen.reading(series, premise.condition, time).state is State.UNKNOWN
+    def _is_all_unknown(self, census: Census) -> bool:
+        if not self.is_recovery(census):
+            return census.unknown == census.total
+        policy = self.seen.world.policy
+        patience_s = policy.resolved_for_s + min(policy.unknown_after_s, PROOF_PATIENCE_MAX_S)
+        return all(
+            not self.time < self.seen.newest(series) + patience_s
+            if self.is_unproven(series)
+            else all(one.state is State.UNKNOWN for one in instances)
+            for series, instances in census.instances.items()
+        )
 
-    return brief is not None and any(
-        series and all(is_unknown(premise, one) for one in series) for premise, series, _ in brief.premises
-    )
+    # For a rollback
 
+    def hold_on_all_versions(self) -> bool:
+        """Whether they would hold if instances were not told apart by version."""
+        return all(one.agreeing > share_of(one.premise.on_more_than, one.total) for one in self.censuses)
 
-def next_silence(need: Need, seen: Observations, time: float) -> float:
-    """When one of its series next falls silent, which may change what they say with no event."""
-    brief = seen.world.brief(need)
-    series = (one for _, its, _ in brief.premises for one in its) if brief else ()
-    return min((seen.next_silence(one, time) for one in series), default=math.inf)
+    def is_stalled(self) -> bool:
+        topology = self.seen.world.topology
+        rollout = topology.rollouts.get(slot := topology.targets["service"][self.need.target])
+        return rollout is not None and rollout.stalled and topology.versions[slot] == self.notices[-1].version
+
+    def failing_since(self) -> float:
+        """The `ts` since which most instances of the current version have fired, however few they are.
+        Infinity if they do not."""
+        since = -math.inf
+        for census in self.censuses:
+            if len(census.witnesses) <= (rank := share_of(census.premise.on_more_than, census.on_version)):
+                return math.inf
+            if census.premise.state == "firing":
+                since = max(since, sorted([one.fired_ts for one in census.witnesses])[rank])
+        return since
 
 
 def explaining_fact(need: Need, seen: Observations) -> tuple[str | None, int]:
@@ -166,9 +184,14 @@ class Plan(msgspec.Struct, frozen=True, gc=False):
     look_alike: str | None = None
     """Why the policy says that going back would not help."""
     known_bad: tuple[str, ...] = ()
+    deployed: float = -math.inf
 
     def is_shown_by(self, found: Symptoms) -> bool:
-        return found.dated >= self.dated_from
+        return found.dated >= self.dated_from and found.came_by >= self.deployed
+
+    def is_same_as(self, other: "Plan") -> bool:
+        """A rollout's progress gives an action more time, and leaves it the same action."""
+        return msgspec.structs.replace(self, expires=other.expires) == other
 
 
 def plan(
@@ -183,12 +206,14 @@ def plan(
     if (within_s := action.reverts_deploy_within_s) is None:
         return Plan(params, finished)
     release = current_release(notices, standing.rollbacks, within_s)
-    if release.last_good is None or time > release.ts + within_s:
+    if release.last_good is None or time > release.fresh_from + within_s:
         return None
     no_better = (c.because for c in action.unless if c.failing_before_deploy in release.failing_before)
     params |= {"from": release.version, "to": release.last_good}
-    dated_from, expires = max(finished, release.ts), release.ts + within_s
-    return Plan(params, dated_from, release.position, expires, next(no_better, None), release.skipped)
+    dated_from, expires = max(finished, release.ts), release.fresh_from + within_s
+    return Plan(
+        params, dated_from, release.position, expires, next(no_better, None), release.skipped, release.ts
+    )
 
 
 def declared_params(action: Action) -> Params:

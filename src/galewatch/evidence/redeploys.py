@@ -9,8 +9,9 @@ from itertools import pairwise
 
 import msgspec
 
-from galewatch.evidence.observations import Observations, State
-from galewatch.evidence.releases import Notice, Rollback, current_release
+from galewatch.evidence.observations import Observations
+from galewatch.evidence.premises import Premises
+from galewatch.evidence.releases import Notice, Rollback, current_release, without_proofs
 from galewatch.policy.world import Need
 
 
@@ -27,38 +28,41 @@ class Repeat(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return current_release(before, earlier, 0).version != notice.version
 
 
-def repeats(need: Need, seen: Observations, time: float) -> Iterator[Repeat]:
-    """For a need whose premises hold. There are none once enough series have had a newer run."""
-    world, brief = seen.world, seen.world.brief(need)
-    for premise, series, enough in brief.premises if brief else ():
+def repeats(premises: Premises) -> Iterator[Repeat]:
+    """For a need whose premises hold. There are none once enough instances have had a newer run."""
+    world, histories = premises.seen.world, premises.seen.histories.by_series
+    for census in premises.censuses:
+        premise = census.premise
         if premise.state != "firing" or not world.policy.conditions[premise.condition].reset_by_deploy:
             continue
-        services = {
-            deploys: world.subject_name(deploys, "service")
-            for deploys in set(map(world.deploy_series_of, series))
-            if _repeated(seen.histories.by_series.get(deploys, ()))
-        }
-        if not services:
-            continue
-        firing = [one for one in series if seen.reading(one, premise.condition, time).state is State.FIRING]
-        dated = sorted(seen.run_dated(one, premise.condition) for one in firing)[-enough]
-        for deploys in sorted(services.keys() & map(world.deploy_series_of, firing)):
-            notices = seen.histories.by_series[deploys]
-            yield from (
-                Repeat(services[deploys], notices[: at + 1])
-                for at in _repeated(notices)
-                if notices[at].ts > dated
-            )
+        of_each_service = census.witnesses[:1] if premises.action.target == "service" else census.witnesses
+        for deploys in sorted({world.deploy_series_of(one.series) for one in of_each_service}):
+            if places := _repeated(notices := histories.get(deploys, ())):
+                service, dated = (
+                    world.subject_name(deploys, "service"),
+                    census.dates(census.witnesses)[-census.enough],
+                )
+                yield from (
+                    Repeat(service, without_proofs(notices[: at + 1]))
+                    for at in places
+                    if notices[at].ts > dated
+                )
 
 
 def needs_doubted(deploys: int, seen: Observations) -> Iterator[Need]:
-    """Those that a repeat in this series of deploys may bear on, though the fold has moved none of theirs."""
-    world = seen.world
-    if _repeated(seen.histories.by_series.get(deploys, ())):
-        service = world.subject_name(deploys, "service")
-        for signal in {one.signal for one in world.policy.conditions.values() if one.reset_by_deploy}:
+    """Those that a repeat in this series of deploys may bear on, though the fold has moved none of theirs.
+
+    A rollback is not among them, since it reads its service's deploys anyway.
+    """
+    if not _repeated(seen.histories.by_series.get(deploys, ())):
+        return
+    world, service = seen.world, seen.world.subject_name(deploys, "service")
+    for kind, action in world.policy.actions.items():
+        conditions = [world.policy.conditions[premise.condition] for premise in action.when]
+        signals = {one.signal for one in conditions if one.reset_by_deploy}
+        for signal in () if action.reverts_deploy_within_s else signals:
             for series in seen.firing(world.series_about(signal, "service", service)):
-                yield from world.needs_reading(series)
+                yield Need(kind, world.subject_name(series, action.target))
 
 
 def _repeated(notices: Sequence[Notice]) -> list[int]:

@@ -121,9 +121,10 @@ class Gate:
     def take_over(self) -> Output:
         """For a gate that was rebuilt with no levels, at a change of rules. It decides nothing."""
         self.shard.examine_all()
-        self.shard.examine([*self.arbiter.state.cases, *self.arbiter.needs_in_play(self.world.policy)])
+        self.shard.examine(self.arbiter.needs_in_play(self.world.policy))
         self.arbiter.review_all()
         self.arbiter.hear(self._batches())
+        self.arbiter.drop_leftovers()
         self.arbiter.postpone()
         self._collect()
         output, self._output = self._output, Output()
@@ -242,7 +243,7 @@ class Gate:
 
     def _retract(self, order: records.Retract) -> None:
         retraction = retractions.resolve(order, self.world)
-        retract(self.partition.seen, retraction, self.clock.position)
+        retract(self.seen, retraction, self.clock.position)
         remember(self.memory.retractions, self.clock.position, retraction, retractions.RETRACTIONS_MAX)
         self._lasting.note("noted.effects", self.clock.position, Effect(retraction))
         # No vote counts again until its worker has read this record from the log, and rechecked.

@@ -4,10 +4,12 @@ from collections.abc import Collection
 
 import msgspec
 
+from galewatch.evidence.losses import Loss
 from galewatch.evidence.premises import Symptoms
 from galewatch.evidence.redeploys import Repeat
 from galewatch.evidence.releases import Notice
 from galewatch.gate.support import Tally
+from galewatch.gate.timers import NEVER
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World
 
@@ -29,13 +31,23 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """For a rollback: the service's deploys."""
     repeats: tuple[Repeat, ...] = ()
     """The symptoms are void if one of these notices follows a rollback, which makes it a deploy."""
+    persists: bool = False
+    """For a rollback: its premises would hold if instances were not told apart by version."""
+    failing_since: float = NEVER
+    """For a rollback: since when most instances of the current version have fired, however few they are."""
+    is_stalled: bool = False
+    """For a rollback: the current version's rollout is past its progress deadline."""
     tally: Tally | None = None
     """Left out while the votes agree and are merely too few."""
 
     @property
     def is_quiet(self) -> bool:
         """Neither side remembers such a level."""
-        return self.has_gone and self.symptoms is None
+        return self.has_gone and self.symptoms is None and not self.is_stalled
+
+    def is_of_another_version(self, other: "Level") -> bool:
+        """A deploy begins a new episode, though the old version's pods may keep the symptom from going."""
+        return bool(self.notices and other.notices) and self.notices[-1].version != other.notices[-1].version
 
 
 QUIET = Level()
@@ -44,8 +56,9 @@ QUIET = Level()
 class Silence(msgspec.Struct, frozen=True):
     by_signal: dict[str, tuple[int, int]]
     """How many series have fallen silent, and how many were ever heard."""
-    while_firing: list[tuple[str, str]]
-    """The signal and subject of each series that fell silent while it fired."""
+    while_firing: list[Loss]
+    crowded: list[tuple[str, str]]
+    """The signal and subject of each series whose labels keep its bad samples from making a run."""
 
 
 class Batch(msgspec.Struct):

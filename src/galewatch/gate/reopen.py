@@ -96,11 +96,13 @@ class Reopening:
     def _refold(self, entries: list[Entry]) -> None:
         fold_before = self._shard.seen.folding(Samples.read(entries))
         for entry in entries:
-            if effect := entry.holds_record and self._noted.effects.get(entry.first):
+            if is_step := entry.count and entry.kind is not Kind.EVENTS:
                 fold_before(entry.first)
             self.clock.advance(entry)
-            if effect:
+            if effect := entry.holds_record and self._noted.effects.get(entry.first):
                 self._repeat(records.unpack_record(entry.payload), effect)
+            if is_step:
+                self._shard.seen.expire(self.clock.time, self.clock.position)
         fold_before(self.clock.position + 1)
 
     def _repeat(self, record: records.Record, effect: Effect) -> None:

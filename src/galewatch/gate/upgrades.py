@@ -9,6 +9,7 @@ from typing import Any
 
 from galewatch.errors import Malformed
 from galewatch.evidence.upgrade import observed_from_0_5_0
+from galewatch.evidence.upgrade_notices import notices_from_0_5_0
 from galewatch.gate import checkpoint
 from galewatch.gate.timers import NEVER
 from galewatch.gate.upgrade import memory_from_0_5_0
@@ -31,7 +32,7 @@ def upgrade(state: Plain) -> None:
 def drop_working_state(state: Plain) -> None:
     """Of format 3, or of one that has been brought that far."""
     state["partition"] = {name: state["partition"][name] for name in ("observed", "dismissals")}
-    state["arbiter"] = {name: state["arbiter"][name] for name in ("targets", "cases")}
+    state["arbiter"] = {name: state["arbiter"].get(name, {}) for name in ("targets", "cases", "bad_deploys")}
     for case in state["arbiter"]["cases"].values():
         for name in "level", "slot", "awaits", "wake_at":
             case.pop(name, None)
@@ -47,6 +48,7 @@ def _from_0_5_0(state: Plain) -> None:
     state["world"] = world_from_0_5_0(state["world"])
     partition, world = state["partition"], World.unpack(state["world"])
     partition["observed"] = observed_from_0_5_0(partition["observed"], world)
+    partition["observed"]["notices"] = notices_from_0_5_0(partition["observed"]["notices"], world)
     state["memory"] = memory_from_0_5_0(state["memory"])
 
 

@@ -8,9 +8,7 @@ numbers.
 
 from typing import NamedTuple
 
-from galewatch.evidence.observations import Observations
-from galewatch.evidence.premises import readings
-from galewatch.policy.world import Need
+from galewatch.evidence.premises import Premises
 
 LEAD_S = 4.0
 """A head start of this long hides nearly every call."""
@@ -23,21 +21,20 @@ class Forecast(NamedTuple):
     """Where the episode will have begun, if it goes on like this."""
 
 
-def forecast(need: Need, seen: Observations, time: float) -> Forecast | None:
+def forecast(found: Premises) -> Forecast | None:
     """None if it is too early to reason."""
-    brief, due_s, began = seen.world.brief(need), 0.0, 0
-    if brief is None:
-        return None
-    for premise, series, enough in brief.premises:
-        samples, coming = seen.world.policy.conditions[premise.condition].samples, []
-        for _, reading in readings(need, premise, series, seen, time):
-            if reading.state == premise.state:
-                coming.append((0.0, reading.since, reading.began))
-            elif reading.toward == premise.state:
-                left = samples - reading.run
-                # A slow series still gives enough warning at its last sample but one.
-                if left * reading.interval_s <= LEAD_S or left == 1:
-                    coming.append((left * reading.interval_s, _NOT_YET, reading.run_began))
+    seen, due_s, began = found.seen, 0.0, 0
+    for census in found.censuses:
+        premise, enough = census.premise, census.enough
+        samples = seen.world.policy.conditions[premise.condition].samples
+        coming = [(0.0, one.since, one.began) for one in found.witnesses(census)]
+        for series in census.instances:
+            for reading in seen.pods(series, premise.condition):
+                if reading.toward == premise.state and census.is_on_version(series, reading):
+                    left = samples - reading.run
+                    # A slow series still gives enough warning at its last sample but one.
+                    if left * reading.interval_s <= LEAD_S or left == 1:
+                        coming.append((left * reading.interval_s, _NOT_YET, reading.run_began))
         if len(coming) < enough:
             return None
         first = sorted(coming)[:enough]

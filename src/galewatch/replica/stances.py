@@ -214,15 +214,16 @@ class Stances:
         plan = premises.plan(need.kind, action, standing, premises.notices_for(need, seen), time)
         if plan is None or plan.look_alike or premises.explaining_fact(need, seen)[0] is not None:
             return None
-        if symptoms := premises.symptoms(need, seen, time):
+        found = premises.Premises(need, seen, time)
+        if symptoms := found.symptoms():
             if not plan.is_shown_by(symptoms):
                 self._is_time(need, LOOK_AGAIN_S)
                 return None
             due_s, began = 0.0, symptoms.began
-        elif premises.awaits_proof(need, seen, time):
+        elif found.awaits_proof():
             self._is_time(need, LOOK_AGAIN_S)
             return None
-        elif expected := forecast(need, seen, time):
+        elif expected := forecast(found):
             due_s, began = expected
         else:
             return None
@@ -234,7 +235,7 @@ class Stances:
         self, stance: Stance, plan: Plan, standing: Standing, began: int, outlook: turns.Outlook
     ) -> bool:
         """The forecast moves with each series that turns, so a call runs on until it is surely void."""
-        if (plan, standing.settled_at) != (stance.plan, stance.after):
+        if not plan.is_same_as(stance.plan) or standing.settled_at != stance.after:
             return True
         if stance.proposal:
             return stance.proposal.reasoned_at < began

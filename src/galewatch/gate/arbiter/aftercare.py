@@ -46,7 +46,8 @@ class Aftercare:
         time, causes = self._clock.time, list(self._silences(target, in_force))
         wake_at = time + min((left_s for left_s in lefts_s if left_s >= 0), default=NEVER)
         for kind, (finished, until) in self._remedies(target, state, in_force).items():
-            if self._cases[Need(kind, target)].level.symptoms is None:
+            level = self._cases[Need(kind, target)].level
+            if not (level.persists if level.notices else level.symptoms):
                 continue
             is_due = time >= finished + SHOULD_HELP_IN_S
             wake_at = min(wake_at, until if is_due else finished + SHOULD_HELP_IN_S)
@@ -60,20 +61,24 @@ class Aftercare:
         self, target: str, state: TargetState, in_force: dict[str, Force]
     ) -> dict[str, tuple[float, float]]:
         """Each action that should have ended its symptom: when it finished, and until when it is watched."""
-        found = {}
-        for past in state.past if state.rollbacks else ():
-            # A notice of the restored version resets the errors, which looks like a recovery for a while.
-            action, (rollback, pretended) = self._world.policy.actions.get(past.kind), state.rollbacks[-1]
-            notices = self._cases[Need(past.kind, target)].level.notices
+        found = {
+            kind: (force.finished, NEVER)
+            for kind, force in in_force.items()
+            if not (force.shadow or force.half_done or kind in self._world.undos)
+        }
+        for kind in dict.fromkeys([*found, *(past.kind for past in state.past)]) if state.rollbacks else ():
+            action, (rollback, pretended) = self._world.policy.actions.get(kind), state.rollbacks[-1]
+            notices = self._cases[Need(kind, target)].level.notices
             if action and action.reverts_deploy_within_s and notices and not pretended:
-                release = current_release(
-                    notices, [one for one, _ in state.rollbacks], action.reverts_deploy_within_s
-                )
-                if release.position == rollback.position and self._clock.time < rollback.time + WATCHED_S:
-                    found[past.kind] = rollback.time, rollback.time + WATCHED_S
-        for kind, force in in_force.items():
-            if not (force.shadow or force.half_done or kind in self._world.undos):
-                found[kind] = force.finished, NEVER
+                rollbacks = [one for one, _ in state.rollbacks]
+                if (
+                    current_release(notices, rollbacks, action.reverts_deploy_within_s).position
+                    != rollback.position
+                ):
+                    found.pop(kind, None)  # The errors are the next deploy's.
+                elif self._clock.time < rollback.time + WATCHED_S:
+                    # A notice of the restored version resets the errors, and so may hide them a while.
+                    found.setdefault(kind, (rollback.time, rollback.time + WATCHED_S))
         return found
 
     def _silences(self, target: str, in_force: dict[str, Force]) -> Iterator[Cause]:

@@ -14,6 +14,7 @@ from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.sequence import DecisionSequence
 from galewatch.gate.arbiter.slots import Slots
 from galewatch.gate.arbiter.targets import Targets, TargetState
+from galewatch.gate.arbiter.unremedied import BadDeploy, Unremedied
 from galewatch.gate.arbiter.vetoes import Vetoes
 from galewatch.gate.levels import Batch, Level, Silence, needs_touched
 from galewatch.gate.memory import Memory
@@ -32,6 +33,7 @@ class ArbiterState(msgspec.Struct):
     cases: dict[Need, Case] = {}
     silent_hosts: dict[str, None] = {}
     silent_series: int = 0
+    bad_deploys: dict[Need, BadDeploy] = {}
 
 
 class Arbiter:
@@ -48,7 +50,10 @@ class Arbiter:
         self._lifecycle = lifecycle = Lifecycle(world, memory, targets, cases, rules, vetoes, sequence, pages)
         self._expiry = Expiry(world, clock, targets)
         self._aftercare = Aftercare(world, clock, targets, cases)
-        self.slots = Slots(world, clock, memory.roster, cases, targets, rules, lifecycle, sequence, pages)
+        unremedied = Unremedied(world, clock, targets, rules, state.bad_deploys)
+        self.slots = Slots(
+            world, clock, memory.roster, cases, targets, rules, lifecycle, sequence, pages, unremedied
+        )
         self.orders = Orders(world, memory, targets, cases, lifecycle, pages)
         self.requests = Requests(world, clock, targets, cases, rules, vetoes, lifecycle, sequence)
         self._due: set[str] = set()
@@ -103,9 +108,20 @@ class Arbiter:
                     f"{silent} of {heard} series of {signal} have stopped reporting, and support no action"
                 )
                 causes[f"silence {signal}"] = Cause(f"blind {signal}", summary, {"signal": signal})
-        for signal, subject in silence.while_firing:
-            summary = f"A series of {signal} on {subject} stopped reporting while it was firing"
-            causes[f"silence {signal}\n{subject}"] = Cause(f"lost {signal}", summary, {"target": subject})
+        for loss in silence.while_firing:
+            signal, subject = loss.signal, loss.subject
+            rollbacks = self.targets[target_key("service", subject)].rollbacks
+            if not any(rollback.time >= loss.fired_ts for rollback, pretended in rollbacks if not pretended):
+                summary = f"A series of {signal} on {subject} stopped reporting while it was firing"
+                causes[f"silence {signal}\n{subject}"] = Cause(f"lost {signal}", summary, {"target": subject})
+        for signal, subject in silence.crowded:
+            summary = (
+                f"Bad samples of {signal} on {subject} can make no run, so they lead to no action: a label "
+                "differs on every sample, or it has too many series. Drop that label"
+            )
+            causes[f"silence crowded {signal}\n{subject}"] = Cause(
+                f"crowded {signal}", summary, {"target": subject}
+            )
         for source in dict.fromkeys([*self.pages.sources("silence "), *causes]):
             self.pages.give(source, [causes[source]] if source in causes else [])
 
@@ -133,6 +149,9 @@ class Arbiter:
                 if name not in self._world.targets[of]:
                     targets.leave(key, self._clock.now)
         cases.due.update(needs_touched(self._world, touched, cases.by_need))
+        for need in needs_touched(self._world, touched, self.state.bad_deploys):
+            if not self._world.knows(need):
+                del self.state.bad_deploys[need]
 
     def needs_in_play(self, policy: Policy) -> list[Need]:
         """Those whose levels it must have under a policy: its cases, and all on targets that have a past."""
@@ -140,6 +159,7 @@ class Arbiter:
         actions = policy.actions.items()
         return [
             *self.state.cases,
+            *self.vetoes.needs(),
             *(Need(k, name) for of, name in targets for k, a in actions if a.target == of),
         ]
 
@@ -147,6 +167,18 @@ class Arbiter:
         """After a new policy."""
         self.targets.changed.update(self.state.targets)
         self.cases.due.update(self.state.cases)
+        for need in [need for need in self.state.bad_deploys if not self._world.knows(need)]:
+            del self.state.bad_deploys[need]
+
+    def drop_leftovers(self) -> None:
+        """After a change of rules, once it has heard every level. What ended meanwhile went unsaid."""
+        for need in self.vetoes.needs():
+            if self.cases[need].level.has_gone:
+                self.vetoes.lift(need, until="recovery")
+        for source in self.pages.sources("need "):
+            if Need(*source.removeprefix("need ").split("\n", 1)) not in self.state.cases:
+                self.pages.give(source, [])
+        self._due.update(source.removeprefix("target ") for source in self.pages.sources("target "))
 
     def settle(self) -> None:
         """Decides all that can be decided at this position."""

@@ -63,7 +63,10 @@ class Cases:
         return self.by_need.get(need, NO_CASE)
 
     def hear(self, need: Need, level: Level) -> None:
-        self.by_need[need] = msgspec.structs.replace(self[need], level=level)
+        case = self[need]
+        if case.rests not in (None, "blocked") and level.is_of_another_version(case.level):
+            case = Case()  # What was decided was about the last deploy.
+        self.by_need[need] = msgspec.structs.replace(case, level=level)
         self.due.add(need)
 
     def put(self, need: Need, case: Case | None) -> None:

@@ -71,6 +71,7 @@ class Lifecycle:
             position=clock.position,
             reverts=planned.deploy if declared.reverts_deploy_within_s else None,
             known_bad=planned.known_bad,
+            templates=self._templates(need) if declared.reverts_deploy_within_s else {},
             waiting_since=clock.time,
         )
         state = self._targets[act.key]
@@ -85,6 +86,9 @@ class Lifecycle:
         else:
             self._targets.put_act(self._with_approval(act))
         return Ordered(act.id, act.kind, act.target, act.params)
+
+    def _templates(self, need: Need) -> dict[str, str]:
+        return dict(self._world.topology.templates.get(self._world.targets["service"][need.target], {}))
 
     def end(self, act: Act, ending: State, effect: Effect, note: str = "") -> None:
         clock, state, is_shadow = self._clock, self._targets[act.key], ending == "shadow"

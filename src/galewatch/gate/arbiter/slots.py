@@ -19,6 +19,7 @@ from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.rules import Block, Rules
 from galewatch.gate.arbiter.sequence import DecisionSequence
 from galewatch.gate.arbiter.targets import Targets
+from galewatch.gate.arbiter.unremedied import Unremedied
 from galewatch.gate.clock import Clock
 from galewatch.gate.decisions import Ordered, Outcome, Voter
 from galewatch.gate.levels import Level
@@ -57,10 +58,11 @@ class Slots:
         lifecycle: Lifecycle,
         sequence: DecisionSequence,
         pages: Pages,
+        unremedied: Unremedied,
     ) -> None:
         self._world, self._clock, self._roster, self._cases = world, clock, roster, cases
         self._targets, self._rules, self._lifecycle = targets, rules, lifecycle
-        self._sequence, self._pages = sequence, pages
+        self._sequence, self._pages, self._unremedied = sequence, pages, unremedied
 
     def consider(self, need: Need) -> None:
         case, grounds = self._cases[need], self._grounds(need)
@@ -80,6 +82,11 @@ class Slots:
             if case.escalations:
                 summary = f"Decide whether {need.target} needs {need.kind}"
                 causes = [Cause(f"escalated {need.kind}", summary, {"target": need.target})]
+        if case.level.notices:
+            more, wake_at = self._unremedied.review(need, case, is_paged=bool(causes))
+            causes += more
+            if wake_at < case.wake_at:
+                case = replace(case, wake_at=soonest(self._clock.time, wake_at))
         self._pages.give(f"need {need.kind}\n{need.target}", causes)
         self._cases.put(need, case if self._is_worth_keeping(need, case.level) else None)
 

@@ -48,9 +48,15 @@ class Vetoes:
             ):
                 self.lift(need)
 
-    def lift(self, need: Need) -> None:
+    def needs(self) -> list[Need]:
+        """Those that are under a veto."""
+        holds = (hold for hold in self._controls.holds.values() if hold.until != "release")
+        return [need for hold in holds if self._world.knows(need := Need(hold.kind or "", hold.target))]
+
+    def lift(self, need: Need, until: str | None = None) -> None:
+        """With `until`, only a veto that waits for that."""
         hold = self._controls.hold_on(self._world.policy.actions[need.kind].target, need.target, need.kind)
-        if hold and hold.until != "release":
+        if hold and hold.until != "release" and until in (None, hold.until):
             self._set(Hold(hold.of, hold.target, False, hold.kind))
 
     def _set(self, hold: Hold) -> None:

@@ -12,8 +12,8 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from galewatch.evidence import premises
 from galewatch.evidence.observations import Observations
+from galewatch.evidence.premises import Premises
 from galewatch.gate.levels import QUIET, Level
 from galewatch.gate.partition.polls import Dismissal, Electorate, Poll
 from galewatch.gate.partition.watches import Watch
@@ -50,12 +50,17 @@ class Partition:
 
     # Inputs
 
-    def moved(self, need: Need, position: int) -> None:
-        """An event has changed the need's evidence. The symptom may go and come back before the next step."""
+    def moved(self, need: Need, position: int, fires: bool) -> None:
+        """An event has changed one of the need's series, which now `fires` or not.
+
+        The symptom may go and come back before the next step, so whether it has gone is asked at once.
+        """
         self.due.add(need)
         watch, shard = self.watches.get(need), self._shard
         told = watch.told if watch else self._usual_level(need)
-        if not told.has_gone and premises.has_recovered(need, shard.seen, shard.time):
+        if told.has_gone or (watch and watch.went_at != told.went_at) or (fires and self.awaits_firing(need)):
+            return
+        if Premises(need, shard.seen, shard.time).has_recovered():
             self._watch(need).went_at = position
 
     def patched(self, need: Need, position: int) -> None:
@@ -104,17 +109,18 @@ class Partition:
             return QUIET
         watch = self._watch(need)
         told, poll = watch.told, watch.poll
-        level = watch.read(need, shard.seen, position, shard.time) if reads else told
-        if level.has_gone or level.went_at != told.went_at:
-            shard.dismissals.pop(need, None)
+        found = Premises(need, shard.seen, shard.time) if reads else None
+        level = watch.read(found, position) if found else told
+        if need in shard.dismissals and (
+            level.has_gone or level.went_at != told.went_at or level.is_of_another_version(told)
+        ):
+            del shard.dismissals[need]
         tally, counts_at = self._count(need, poll, level)
         if tally is not level.tally:
             level = replace(level, tally=tally)
         watch.told = QUIET if level.is_quiet else level
-        reads_at = self._next_reading(need, watch) if reads else NEVER
-        is_usual = level.has_gone == self._usual_level(need).has_gone and (
-            level.symptoms is None or self._is_undo(need)
-        )
+        reads_at = self._next_reading(found, watch) if found else NEVER
+        is_usual = level.is_quiet if self._usual_level(need) is QUIET else not level.has_gone
         if (
             is_usual
             and min(counts_at, reads_at, watch.absent_since) == NEVER
@@ -141,19 +147,14 @@ class Partition:
             shard.asked.add(need)
         return tally if level.symptoms else None, min(lapses_at, now.review_at) if now else lapses_at
 
-    def _next_reading(self, need: Need, watch: Watch) -> float:
+    def _next_reading(self, found: Premises, watch: Watch) -> float:
         """When the level could change with no word from the evidence."""
-        seen, time, level = self._shard.seen, self._shard.time, watch.told
+        level = watch.told
         if level.repeats or watch.absent_since < NEVER:
-            return time + RUN_EVERY_S
-        if level.is_quiet:
-            return NEVER
-        silent_at = (
-            premises.next_silence(need, seen, time) if watch.poll.votes or not self._is_undo(need) else NEVER
-        )
-        if not (level.symptoms or level.is_blind) and premises.awaits_proof(need, seen, time):
-            return min(silent_at, time + PROOF_EVERY_S)
-        return silent_at
+            return found.time + RUN_EVERY_S
+        if not (level.has_gone or level.symptoms or level.is_blind) and found.awaits_proof():
+            return found.time + PROOF_EVERY_S
+        return NEVER
 
     def _wake(self, need: Need, watch: Watch, time: float) -> None:
         """A timer that is still to come is early enough. Moving it each time would only fill the heap."""
@@ -170,6 +171,10 @@ class Partition:
     def _forget(self, need: Need) -> None:
         if self.watches.pop(need).poll.round:
             self._shard.asked.add(need)
+
+    def awaits_firing(self, need: Need) -> bool:
+        """Whether all its premises are that conditions fire, as most actions' are."""
+        return all(one.state == "firing" for one in self._shard.seen.world.policy.actions[need.kind].when)
 
     def _is_undo(self, need: Need) -> bool:
         return self._shard.seen.world.policy.actions[need.kind].undoes is not None

@@ -4,13 +4,13 @@ It hands each event, vote and patch to the partitions that it concerns, and gath
 the clock and the roster, which follow from the log alone, and changes neither.
 """
 
-import zlib
 from collections.abc import Collection, Iterable
 
 import msgspec
 
 from galewatch.cluster.config import ZONES
 from galewatch.evidence import redeploys
+from galewatch.evidence.losses import losses, subject_of
 from galewatch.evidence.observations import Observations, Observed
 from galewatch.gate.clock import Clock
 from galewatch.gate.levels import Batch, Silence, needs_touched
@@ -117,21 +117,28 @@ class Shard:
         return self._number(action.target, need.target) if action else 0
 
     def _number(self, of: Target, target: str) -> int:
-        return zlib.crc32(f"{of}:{target}".encode()) % self._layout.partitions
+        """A name that the inventory has never had belongs to the first partition."""
+        try:
+            return self.seen.world.topology.partition(of, target) % self._layout.partitions
+        except KeyError:
+            return 0
 
     # Evidence
 
     def moved(self, series: int, position: int) -> None:
-        if self.seen.changed_at(series) != position:
-            return  # A run has begun or broken, which matters only to the replicas.
-        self.examine(redeploys.needs_doubted(series, self.seen))
-        if self._is_patching:  # Only an event is a recovery. And a target that joins has nothing to undo.
-            undos = self.seen.world.undos.values()
-            self.examine(need for need in self.seen.world.needs_reading(series) if need.kind not in undos)
-            return
-        for need in self.seen.world.needs_reading(series):
-            if partition := self._partition_of(need):
-                partition.moved(need, position)
+        seen = self.seen
+        is_deploy, fires = seen.world.is_deploy.item(series), bool(seen.firing([series]))
+        if is_deploy:
+            self.examine(redeploys.needs_doubted(series, seen))
+        for need in seen.world.needs_reading(series):
+            if (partition := self._partition_of(need)) is None:
+                continue
+            if not (fires or is_deploy or need in partition.watches) and partition.awaits_firing(need):
+                continue  # A healthy pod has come or gone, say.
+            if not self._is_patching:
+                partition.moved(need, position, fires)
+            elif not seen.world.policy.actions[need.kind].undoes:  # A target that joins has nothing to undo.
+                partition.due.add(need)  # Only an event is a recovery.
 
     def examine(self, needs: Iterable[Need]) -> None:
         """Reads their evidence again at the next step."""
@@ -146,6 +153,13 @@ class Shard:
             partition.due.update(partition.watches)
         for series in self.seen.notable():
             self.examine(self.seen.world.needs_reading(series))
+        self._examine_rollouts(slot for slot, one in self.seen.world.topology.rollouts.items() if one.stalled)
+
+    def _examine_rollouts(self, services: Iterable[int]) -> None:
+        world = self.seen.world
+        self.examine(
+            need for slot in services for need in world.needs_on("service", world.catalog.services[slot])
+        )
 
     # Votes
 
@@ -207,6 +221,7 @@ class Shard:
         for partition in self._partitions.values():
             for need in needs_touched(world, touched, partition.watches):
                 partition.patched(need, position)
+        self._examine_rollouts(touched.rollouts)
         # An undo may wait for its target's instances, of which some have come or gone.
         policy = world.policy
         for kind in world.undos.values():
@@ -221,6 +236,7 @@ class Shard:
     def step(self) -> list[Batch]:
         """A batch for each partition that has news."""
         before, self.time, position = self.time, self._clock.time, self._clock.position
+        self.seen.expire(self.time, position)
         if (sessions := self._roster.sessions(self._clock)) != self._sessions:
             self._sessions = sessions
             for partition in self._partitions.values():
@@ -245,9 +261,6 @@ class Shard:
         return {host: host in self._silent_hosts for host in sorted(before ^ self._silent_hosts)}
 
     def _silence(self) -> Silence:
-        seen, lost = self.seen, []
-        for series in sorted(seen.lost_firing(self.time)):
-            signal = seen.world.signal_of(series) or ""
-            of = seen.world.policy.signals[signal].of
-            lost.append((signal, seen.world.subject_name(series, "service" if of == "instance" else of)))
-        return Silence(seen.silence(self.time), lost)
+        seen, time = self.seen, self.time
+        crowded = [subject_of(series, seen) for series in seen.crowded(time)]
+        return Silence(seen.silence(time), list(losses(seen, time)), crowded)

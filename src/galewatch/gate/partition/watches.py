@@ -8,12 +8,12 @@ A veto or a dismissal lasts until the symptom has *gone*, and only an event can 
 
 import msgspec
 
-from galewatch.evidence import premises, redeploys
-from galewatch.evidence.observations import Observations
+from galewatch.evidence import redeploys
+from galewatch.evidence.premises import Premises, explaining_fact
+from galewatch.evidence.releases import without_proofs
 from galewatch.gate.levels import Level
 from galewatch.gate.partition.polls import Poll
 from galewatch.gate.timers import NEVER
-from galewatch.policy.world import Need
 
 
 class Watch(msgspec.Struct, omit_defaults=True, gc=False):
@@ -28,19 +28,28 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
     """The last patch while the premises did not hold. If it made them hold, no earlier prefix shows that."""
     wake_at: float = NEVER
 
-    def read(self, need: Need, seen: Observations, position: int, time: float) -> Level:
+    def read(self, found: Premises, position: int) -> Level:
         """The level, less the votes."""
-        notices = premises.notices_for(need, seen)
-        if symptoms := premises.symptoms(need, seen, time):
+        symptoms = found.symptoms()
+        has_gone = symptoms is None and found.has_gone()
+        if not has_gone:
             self.absent_since = NEVER
-            because, stated_at = premises.explaining_fact(need, seen)
-            changed_at, repeats = max(stated_at, self.patched_at), tuple(redeploys.repeats(need, seen, time))
-            return Level(symptoms, False, self.went_at, False, because, changed_at, notices, repeats)
-        if not premises.has_gone(need, seen, time):
-            self.absent_since = NEVER
-            return Level(None, False, self.went_at, premises.is_blind(need, seen, time), notices=notices)
-        if not self.told.has_gone and self.went_at == self.told.went_at:
-            self.absent_since = time
-        elif self.absent_since < NEVER and premises.has_gone(need, seen, time, self.absent_since):
+        elif not self.told.has_gone and self.went_at == self.told.went_at:
+            self.absent_since = found.time
+        elif self.absent_since < NEVER and found.has_gone(self.absent_since):
             self.absent_since, self.went_at = NEVER, position
-        return Level(went_at=self.went_at, notices=notices)
+        because, stated_at = explaining_fact(found.need, found.seen) if symptoms else (None, 0)
+        is_rollback = bool(found.notices)
+        return Level(
+            symptoms=symptoms,
+            has_gone=has_gone,
+            went_at=self.went_at,
+            is_blind=not (symptoms or has_gone) and found.is_blind(),
+            look_alike=because,
+            changed_at=max(stated_at, self.patched_at) if symptoms else 0,
+            notices=without_proofs(found.notices),
+            repeats=tuple(redeploys.repeats(found)) if symptoms else (),
+            persists=is_rollback and found.hold_on_all_versions(),
+            failing_since=found.failing_since() if is_rollback and not has_gone else NEVER,
+            is_stalled=is_rollback and found.is_stalled(),
+        )

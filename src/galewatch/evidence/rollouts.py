@@ -1,0 +1,164 @@
+"""What a patch of the inventory says of versions. It costs what it touches, however wide a service.
+
+It runs once the series of those that joined are set up, and before those that left are forgotten.
+"""
+
+from __future__ import annotations
+
+import math
+from collections import defaultdict
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from galewatch.evidence.census import listing
+from galewatch.evidence.conditions import State
+from galewatch.evidence.releases import History, Notice, bounded, failures, resets, version_at
+from galewatch.evidence.serving import is_mostly_ready
+from galewatch.policy.topology import Move, Touched
+
+if TYPE_CHECKING:
+    from galewatch.evidence.observations import Observations
+
+VERSIONS_LEFT_MAX = 8
+
+
+class Rollouts:
+    """Follows one patch."""
+
+    def __init__(self, seen: Observations, touched: Touched, position: int, time: float) -> None:
+        self._seen, self._touched, self._position, self._time = seen, touched, position, time
+        self._world, self._topology, self._deploys = seen.world, seen.world.topology, seen.deploys
+        self._joined_services, self._rollouts = set(touched.joined["service"]), set(touched.rollouts)
+
+    def follow(self) -> None:
+        touched, names, signal = self._touched, self._world.catalog.services, self._world.deploy_signal
+        moves = {move.service: move for move in touched.moves}
+        reversioned = defaultdict[str, list[int]](list)
+        for slot in touched.reversioned:
+            reversioned[names[self._world.catalog.instance_services[slot]]].append(slot)
+        listing_anew = filter(self._topology.lists_instances, touched.joined["service"])
+        others = map(names.__getitem__, [*touched.old_census, *touched.rollouts, *listing_anew])
+        for service in dict.fromkeys([*moves, *touched.old_versions, *reversioned, *others]):
+            if service in self._topology:
+                move = moves.get(service) or Move(service, [], [])
+                if signal:
+                    self._follow_history(move, reversioned[service])
+                self._reset(move, reversioned[service])
+                self._pass_on_failures(move)
+
+    def _series(self, signal: str, slots: list[int]) -> list[int]:
+        """Of some instances. None if the signal is of something else."""
+        if self._world.policy.signals[signal].of != "instance":
+            return []
+        series = self._world.series[signal]
+        return [series.item(slot) for slot in slots]
+
+    # The service's notices
+
+    def _follow_history(self, move: Move, reversioned: list[int]) -> None:
+        service, histories = move.service, self._seen.histories
+        slot, series = self._world.targets["service"][service], histories.series_of(service) or 0
+        was = self._touched.old_versions.get(service, self._topology.versions[slot])
+        is_new = slot in self._joined_services
+        joined_with = (Notice(bounded(was), -math.inf, 0),)
+        old = history = histories.by_series.get(series) or joined_with
+        if is_new and self._deploys.serving.is_unready(service, history[0].version):
+            history = (replace(history[0], never_ready=True),)
+        if move.left or reversioned:
+            history = self._with_farewells(history, slot, move.left, reversioned)
+        if self._is_a_deploy(service, slot, history):
+            histories.by_series[series] = history
+            version = bounded(self._topology.versions[slot])
+            self._deploys.notice(series, Notice(version, self._time, self._position), self._position)
+            old = history = histories.by_series[series]
+        if (history := self._with_progress(history, slot)) != old:
+            self._deploys.store(series, history, self._position)
+
+    def _is_a_deploy(self, service: str, slot: int, history: History) -> bool:
+        """Another `version` is a deploy with no date. But a dated notice outranks a mere label."""
+        if (
+            service not in self._touched.old_versions
+            or bounded(self._topology.versions[slot]) == history[-1].version
+        ):
+            return False
+        return slot not in self._topology.version_by_label or all(one.sent_ts is None for one in history)
+
+    def _with_farewells(
+        self, history: History, service: int, left: list[int], reversioned: list[int]
+    ) -> History:
+        """Keeps what the next notice could have learnt from instances that leave, or leave their version."""
+        deploys, conditions = self._deploys, self._world.policy.conditions
+        if history[-1].never_heard:
+            series = (
+                one for signal in deploys.serving.signals for one in self._series(signal, left + reversioned)
+            )
+            history = deploys.serving.with_heard(history, series, math.inf, self._touched.reversioned)
+        census, last_of = self._topology.census(service), defaultdict[str, list[int]](list)
+        for slot in *left, *reversioned:
+            version = self._touched.reversioned.get(slot, self._topology.instance_version(slot))
+            if version is not None and version not in census:
+                last_of[bounded(version)].append(slot)
+        for version, slots in last_of.items():
+            by_condition = {name: self._series(conditions[name].signal, slots) for name in deploys.shares}
+            proofs, headcounts = deploys.survey(by_condition, (self._time, self._position), version)
+            others = (one for one in history[-1].left_failing if one.version != version)
+            left_failing = (*others, *failures(proofs, headcounts, deploys.shares))[-VERSIONS_LEFT_MAX:]
+            history = (*history[:-1], replace(history[-1], left_failing=left_failing))
+        return history
+
+    def _with_progress(self, history: History, service: int) -> History:
+        topology, current = self._topology, history[-1]
+        if any(notice.never_ready for notice in history):
+            census, lists = topology.census(service), topology.lists_instances(service)
+            history = tuple(
+                replace(one, never_ready=False)
+                if one.never_ready
+                and (is_mostly_ready(census, one.version, one.version == current.version) or not lists)
+                else one
+                for one in history
+            )
+        rollout = topology.rollouts.get(service) if service in self._rollouts else None
+        is_of_current = len(history) > 1 and bounded(topology.versions[service]) == current.version
+        if rollout and is_of_current and (progress := min(rollout.progress, self._time)) > current.progress:
+            history = (*history[:-1], replace(history[-1], progress=progress))
+        return history
+
+    # Its instances' series
+
+    def _reset(self, move: Move, reversioned: list[int]) -> None:
+        """Samples from before a deploy say nothing of it, also on an instance that joins afterwards."""
+        history, position = self._seen.notices(move.service), self._position
+
+        def version(listed: str | None) -> str:
+            return history[-1].version if listed is None else bounded(listed)
+
+        was, now = self._touched.reversioned, self._topology.instance_version
+        passing = [slot for slot in reversioned if version(was[slot]) != version(now(slot))]
+        for signal in self._deploys.serving.signals:
+            for moment in resets(history)[-1:] if move.joined else ():
+                self._deploys.reset(self._series(signal, move.joined), moment, position)
+            if series := self._series(signal, passing):
+                self._seen.reset(series, (self._time, position), position)
+
+    def _pass_on_failures(self, move: Move) -> None:
+        """An instance that leaves while firing counts as failing in the place of one that joins on the same
+        version, until that has had enough samples for a run. Otherwise a service that keeps replacing its
+        instances would never fail."""
+        for signal, condition in (
+            self._deploys.serving.condition_of.items() if move.left and move.joined else ()
+        ):
+            if failing := self._seen.firing(self._series(signal, move.left)):
+                history, successors = self._seen.notices(move.service), defaultdict[str, list[int]](list)
+                for joined in reversed(self._series(signal, move.joined)):
+                    successors[listing(joined, self._world)[0] or history[-1].version].append(joined)
+                for left in failing:
+                    if waiting := successors.get(self._failing_version(left, condition, history)):
+                        self._seen.inherit(left, waiting.pop(), self._position, self._time)
+
+    def _failing_version(self, series: int, condition: str, history: History) -> str:
+        """If its pods fail on several, the oldest of them."""
+        listed, is_named = listing(series, self._world)
+        pods = self._seen.pods(series, condition)
+        fired = [pod.fired_ts for pod in pods if pod.state is State.FIRING and (is_named or pod.pod)]
+        return listed or version_at(history, min(fired, default=math.inf))

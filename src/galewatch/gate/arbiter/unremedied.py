@@ -1,0 +1,102 @@
+"""A bad deploy that leads to no action pages a person once, and says why.
+
+A deploy is *bad* once most of its instances have fired for a minute, or its rollout has passed its progress
+deadline.
+
+    no row ──bad, and nothing is being done──▶ paging ──no longer bad──▶ over ──the next deploy──▶ no row
+       └─────bad, and it has had an action or another page────────────────┘
+"""
+
+import math
+
+import msgspec
+
+from galewatch.evidence.releases import Release, current_release
+from galewatch.gate.arbiter.cases import Case
+from galewatch.gate.arbiter.rules import Rules
+from galewatch.gate.arbiter.targets import Targets
+from galewatch.gate.clock import Clock
+from galewatch.gate.pages import Cause
+from galewatch.gate.timers import NEVER
+from galewatch.policy.world import Need, World
+
+FAILING_S = 60.0
+
+
+class BadDeploy(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    position: int
+    page_key: str = ""
+    """Empty once its page is over."""
+    summary: str = ""
+
+
+class Unremedied:
+    def __init__(
+        self, world: World, clock: Clock, targets: Targets, rules: Rules, rows: dict[Need, BadDeploy]
+    ) -> None:
+        self._world, self._clock, self._targets, self._rules, self._rows = world, clock, targets, rules, rows
+
+    def review(self, need: Need, case: Case, is_paged: bool) -> tuple[list[Cause], float]:
+        """Returns what a person should hear, and when to look again. `is_paged` is for some other cause."""
+        level, time, row = case.level, self._clock.time, self._rows.get(need)
+        if not (row or level.is_stalled or is_paged or time >= level.failing_since + FAILING_S):
+            return [], level.failing_since + FAILING_S
+        action = self._world.policy.actions.get(need.kind)
+        if not (action and action.reverts_deploy_within_s and self._world.knows(need)):
+            self._rows.pop(need, None)
+            return [], NEVER
+        key, within_s = self._world.key_of(need), action.reverts_deploy_within_s
+        release = current_release(level.notices, self._targets.standing(key).rollbacks, within_s)
+        if row and row.position == release.position:
+            if (
+                row.page_key
+                and (level.is_stalled or level.failing_since < NEVER)
+                and release.version == level.notices[-1].version
+            ):
+                return [Cause(row.page_key, row.summary, {"target": need.target})], NEVER
+            if row.page_key:
+                self._rows[need] = BadDeploy(row.position)
+            return [], NEVER
+        self._rows.pop(need, None)
+        past = self._targets[key].past
+        if is_paged or any(one.kind == need.kind and one.committed.time >= release.ts for one in past):
+            self._rows[need] = BadDeploy(release.position)
+            return [], NEVER
+        if time < (bad_at := _bad_at(case, release, within_s)):
+            return [], bad_at
+        # A slot ends within seconds, a block has a page of its own, and a person who holds it back knows.
+        if case.slot or case.rests == "blocked" or self._rules.objection(need, by_person=False):
+            return [], NEVER
+        cause, reason = self._why_not(need, case, release)
+        what = "has passed its progress deadline" if level.is_stalled else "is failing"
+        summary = f"The deploy of {release.version} to {need.target} {what}, and is not rolled back: {reason}"
+        self._rows[need] = row = BadDeploy(release.position, f"deploy {cause}", summary)
+        return [Cause(row.page_key, summary, {"target": need.target})], NEVER
+
+    def _why_not(self, need: Need, case: Case, release: Release) -> tuple[str, str]:
+        """The cause, by which pages are grouped, and its words."""
+        action, level = self._world.policy.actions[need.kind], case.level
+        no_better = (
+            one.because for one in action.unless if one.failing_before_deploy in release.failing_before
+        )
+        if release.last_good is None:
+            return "no good version", "there is no earlier good version to go back to"
+        if because := level.look_alike or next(no_better, None):
+            return "look-alike", because
+        if case.rests == "dismissed":
+            return "dismissed", "the replicas do not blame it"
+        if level.failing_since == NEVER:
+            return "no errors", "too few of its instances show errors"
+        if self._clock.time > release.fresh_from + (action.reverts_deploy_within_s or 0):
+            return "too old", "the time for a rollback has passed"
+        return "too few", "too few instances have failed on it to tell"
+
+
+def _bad_at(case: Case, release: Release, within_s: float) -> float:
+    """Errors that begin long after a deploy are not the deploy's."""
+    if release.version != case.level.notices[-1].version:  # It has been rolled back.
+        return NEVER
+    if case.level.is_stalled:
+        return -math.inf
+    since = max(case.level.failing_since, release.ts)
+    return since + FAILING_S if since <= release.fresh_from + within_s else NEVER
