@@ -125,14 +125,13 @@ def test_10_a_host_that_goes_silent_and_comes_back_unwell_is_one_incident():
     assert [(d.kind, d.outcome) for d in fleet.decisions] == [("drain_host", "act"), ("undrain_host", "act")]
 
 
-def test_11_an_alarm_on_three_hosts_in_four_stays_within_the_cap_and_has_one_page_for_each_budget():
+def test_11_an_alarm_on_three_hosts_in_four_stays_within_the_cap_and_pages_once():
     fleet = Fleet(hosts=200)
     fleet.hosts_report({f"h{n}": BAD if n % 4 else GOOD for n in range(200)}, 600)
     assert len(fleet.taken) == 30
     assert len({d.slot.split("/")[0] for d in fleet.decisions if d.action}) > 1
     assert len({host for host, _ in fleet.blocked} - {host for _, host, _ in fleet.taken}) == 120
-    # Each is raised when its budget first blocks a drain, and once more with the count of the rest.
-    assert [page.key for page in fleet.pages] == ["fleet_budget the fleet"] * 2 + ["rack_budget racks"] * 2
+    assert [page.key for page in fleet.pages] == ["fleet_budget the fleet"]
 
 
 @pytest.mark.parametrize("target", ["", " ", "*", "h*", ".*", "all", "h1,h2"])

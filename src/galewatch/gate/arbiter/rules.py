@@ -29,6 +29,8 @@ class Block(msgspec.Struct, frozen=True, gc=False):
     page_after_s: float = math.inf
     is_brief: bool = False
     """It will soon pass, so the replicas should have their votes ready."""
+    is_fleet_wide: bool = False
+    """It blocks every need of its kind, so one page covers them all."""
 
 
 class Rules:
@@ -39,10 +41,14 @@ class Rules:
         self._controls, self._clock = controls, clock
         rules = world.rules.items()
         self._of_target = [(name, rule) for name, rule in rules if isinstance(rule, HoldDown | Rate)]
+        # The fleet's budget goes first, so that an alarm which fills every rack's too is one cause.
+        in_order = sorted(
+            rules, key=lambda named: not (isinstance(named[1], Budget) and named[1].per == "fleet")
+        )
         self._of_others = {
             kind: [
                 (name, rule)
-                for name, rule in rules
+                for name, rule in in_order
                 if isinstance(rule, Exclusive | Budget | Keep) and bears_on(rule, kind)
             ]
             for kind in world.policy.actions
@@ -164,7 +170,8 @@ class Rules:
         reason = f"{scope} has {taken}, and allows {limit}"
         page_after_s = 0 if rule.page else PAGE_AFTER_S
         page_key = f"{name} {'racks' if rule.per == 'rack' else scope}"  # One alarm can fill every rack's.
-        return Block(name, reason, budget_queue(name, scope), math.inf, page_key, page_after_s)
+        queue = budget_queue(name, scope)
+        return Block(name, reason, queue, math.inf, page_key, page_after_s, is_fleet_wide=rule.per == "fleet")
 
     def _keep(self, name: str, rule: Keep, need: Need, is_shadow: bool) -> Block | None:
         service = self._holdings.service_short_of_hosts(need.target, rule.hosts, is_shadow)

@@ -136,10 +136,8 @@ class Slots:
         page_at, causes = since + block.page_after_s, []
         if time >= page_at:
             summary = f"{need.kind} of {need.target} is blocked: {block.reason}"
-            page_at, causes = (
-                NEVER,
-                [Cause(block.page_key, summary, {"rule": block.rule, "target": need.target})],
-            )
+            details = {"rule": block.rule, "target": need.target}
+            page_at, causes = NEVER, [Cause(block.page_key, summary, details, block.is_fleet_wide)]
         blocked = Case(
             case.level,
             rests="blocked",
