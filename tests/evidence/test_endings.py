@@ -28,6 +28,9 @@ def test_a_series_that_ends_while_firing_is_unknown_at_once_and_lost_only_at_the
     stage = Stage()
     scrape(stage, {OLD: 50, OTHER: 0}, times=3)
     assert scrape(stage, {OLD | ENDED: None, OTHER: 0}) == "unknown"
+    assert [
+        stage.seen.reading(stage.series(), "host_faulty", stage.time + s).may_resume for s in (119, 121)
+    ] == [True, False]
     assert (scrape(stage, {OTHER: 0}, times=11, gap_s=10), stage.seen.lost_firing(stage.time)) == (
         "unknown",
         [],

@@ -23,7 +23,7 @@ class Model:
         self.woke_ts = -math.inf
 
     def sample(self, sent, value, time, position, met):
-        ts, last_few = min(sent, time), self.samples[-4:]
+        ts, last_few = min(sent, time), [] if self.is_silent(time) else self.samples[-4:]
         if ts < time - 120:
             met["stale"] += 1
             self.heard = ts if self.heard is None and value is not None else self.heard

@@ -61,11 +61,14 @@ class Reading(msgspec.Struct, frozen=True, gc=False):
     """The least `ts` that came with a value since the series' newest deploy."""
     resolved_ts: float = -math.inf
     """When the last of its alerts that stand resolved was heard."""
+    may_resume: bool = False
+    """It is unknown only for a stale marker or missed scrapes, and the silence limit has not passed."""
 
 
 def reading_of(raw: RawReading) -> Reading:
     fields = list(raw)
     fields[0], fields[3], fields[8], fields[9] = STATES[raw[0]], _TOWARD[raw[3]], raw[8] != 0, raw[9] != 0
+    fields[-1] = raw[-1] != 0
     fields[14:16] = [raw[14:16]]
     return Reading(*fields)
 

@@ -97,6 +97,7 @@ static struct row *open_row(struct table *t, int64_t slot, const struct sample *
     bool is_watched = !t->first[slot] && !series->heard;  // A series starts clear.
     FOR_ROWS(other, t, slot) {
         count++, is_watched |= silent_after(t, other) >= s->time && !(other->flags & ENDED);
+        if (other->pod && !s->pod) *news |= CHANGED;  // It may be the first that names no pod.
         if (!row && takes_its_place(t, other, s)) row = other;
     }
     int state = is_watched ? CLEAR : UNKNOWN;

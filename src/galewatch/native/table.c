@@ -13,6 +13,7 @@ struct reading {
     double fired_ts, dated, heard, born;
     int64_t proof_first, proof_last;
     double resumed, resolved_ts;
+    int64_t may_resume;
 };
 
 enum { ALL_THAT_COUNT = -1 };
@@ -48,10 +49,11 @@ static struct reading combine(const struct table *t, const struct question *q, i
     };
     struct reading rising = {.run = 0}, falling = {.run = INT64_MAX};
     double firing_dated = -INFINITY, clear_dated = INFINITY;
-    int live = 0, firing = 0, unclear = 0, clearing = 0;
+    int live = 0, firing = 0, unclear = 0, clearing = 0, paused = 0, lost_for_good = 0;
     FOR_ROWS(row, t, q->slot) {
+        const bool is_counted = is_counted_pod(t, row, q), is_silent = silent_after(t, row) < q->time;
+        if (pod <= 0 || row->pod == pod) paused += !is_silent && (row->flags & ENDED || (row->pod && !is_counted));
         if (pod != ALL_THAT_COUNT && row->pod != pod) continue;
-        const bool is_counted = is_counted_pod(t, row, q);
         out.heard = larger(out.heard, row->heard), out.resumed = smaller(out.resumed, row->resumed), out.counts |= is_counted;
         if (pod == ALL_THAT_COUNT && (row->pod ? !is_counted : q->has_pods)) continue;
         out.born = out.born > -INFINITY ? smaller(out.born, row->born) : row->born;
@@ -59,7 +61,7 @@ static struct reading combine(const struct table *t, const struct question *q, i
         const struct machine m = replay(t, row, q->before);
         const bool is_past = q->before.position, fires = is_past ? fired_before(row, &m, q->time) : row->flags & FIRES;
         const int state = is_past ? fires : row->state;
-        const bool is_live = silent_after(t, row) >= q->time && (is_past || !(row->flags & ENDED));
+        const bool is_live = !is_silent && (is_past || !(row->flags & ENDED));
         if (fires) out.fired_ts = smaller(out.fired_ts, ORIGIN(row->variant) == ALERT ? row->born : m.fired_ts);
         if (is_live && state == FIRING) {
             if (!firing++ || row->since < out.since) take_state(&out, row, &m);
@@ -67,7 +69,7 @@ static struct reading combine(const struct table *t, const struct question *q, i
         } else if (!firing && row->since > out.since) {
             take_state(&out, row, &m);
         }
-        out.lost |= fires && !is_live;
+        out.lost |= fires && !is_live, lost_for_good += fires && is_silent;
         if (!is_live) continue;
         live++, unclear += state != CLEAR, clearing += row->toward == CLEAR;
         if (is_resolved(row)) out.resolved_ts = larger(out.resolved_ts, row->heard);
@@ -76,8 +78,10 @@ static struct reading combine(const struct table *t, const struct question *q, i
         if (row->toward == CLEAR && row->run < falling.run) take_run(&falling, t, row, &m);
     }
     const bool is_new = !t->first[q->slot] && !series->heard;
-    const bool is_clear = live && !unclear && !out.lost && (pod > 0 || overflows_until(t, q->slot) < q->time);
+    const bool fits = pod > 0 || overflows_until(t, q->slot) < q->time;
+    const bool is_clear = live && !unclear && !out.lost && fits;
     out.state = firing ? FIRING : is_clear || is_new ? CLEAR : UNKNOWN;
+    out.may_resume = out.state == UNKNOWN && paused && !unclear && !lost_for_good && fits;
     out.dated = firing ? firing_dated : is_clear ? clear_dated : -INFINITY;
     // The run that would change the state: the first to fire, or the last to clear.
     const struct reading *run = !firing && rising.run ? &rising : unclear && clearing == unclear ? &falling : NULL;

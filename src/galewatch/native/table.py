@@ -56,7 +56,7 @@ class _Table(ctypes.Structure):
 if _sizes != [row_type(0).fields["ts"][1], SERIES.itemsize, ctypes.sizeof(_Table)]:  # type: ignore[index]
     raise ImportError(f"the layouts of native/table.h, of {_sizes} bytes, are not those of native/layouts.py")
 
-_READING = struct.Struct("<6qd3q4d2q2d")
+_READING = struct.Struct("<6qd3q4d2q2dq")
 RawReading = tuple[Any, ...]
 """The fields of `struct reading`."""
 
