@@ -27,7 +27,6 @@ from galewatch.evidence.samples import Resolver, Samples
 from galewatch.evidence.tables import StoredTable, Tables
 from galewatch.evidence.variants import EARLY, UNLABELLED
 from galewatch.native.fold import CHANGED, REVISED, STATEMENT, Fold
-from galewatch.native.layouts import CLEAR
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import STRAY, Key, needed_names
 from galewatch.policy.schema import Subject
@@ -150,9 +149,7 @@ class Observations:
         """The series on which some condition is firing, unknown other than by silence, or turning."""
         found = set[int]()
         for signal, _, table in self.tables:
-            rows = table.rows[: table.native.used]
-            slots = rows["slot"][(rows["state"] != CLEAR) | (rows["run"] > 0)]
-            found.update(self.world.series[signal][slots].tolist())
+            found.update(self.world.series[signal][table.unwell()].tolist())
         return sorted(found)
 
     # Silence

@@ -12,13 +12,17 @@ from collections import deque
 from collections.abc import Iterable, Iterator
 from itertools import takewhile
 
+import numpy as np
+
+from galewatch.evidence.census import Census
 from galewatch.evidence.facts import Fact
 from galewatch.evidence.observations import Observations, Observed, Reading, State
 from galewatch.evidence.releases import Notice, changes
 from galewatch.evidence.samples import Samples
-from galewatch.policy.schema import Premise
+from galewatch.native.layouts import FIRING
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Edit, Need, World
+from galewatch.replica.foresight import SERIES_EXAMINED_MAX, Foresight
 from galewatch.replica.lineage import Belief, Weigher
 
 
@@ -27,6 +31,7 @@ class Beliefs:
         self.world, self.weigher = world, Weigher(zone)
         # A cycle would keep replaced beliefs, and their world, until a full collection.
         self.seen = Observations(world, weakref.proxy(self), gives_hints=True)
+        self.foresight = Foresight(self.seen)
         self.stirred: set[Need] = set()
         """Needs whose beliefs have changed, until the stances have been rechecked."""
         self.revised: set[int] = set()
@@ -35,9 +40,8 @@ class Beliefs:
     # Questions
 
     def about(self, need: Need) -> list[Belief]:
-        brief = self.world.brief(need)
-        premises = brief.premises if brief else []
-        return self.lasting(need) + [self._premise(need, premise, series) for premise, series, _ in premises]
+        censuses = self.seen.censuses.of(need) if self.world.knows(need) else []
+        return self.lasting(need) + [self._premise(need, census) for census in censuses]
 
     def lasting(self, need: Need) -> list[Belief]:
         found = []
@@ -84,23 +88,30 @@ class Beliefs:
         signal, claim = self.world.deploy_signal or "", f"{deploys[-1].version} was deployed"
         return self.weigher.observed("deploy", signal, 0, claim, signal, series, [deploys[-1].position])
 
-    def _premise(self, need: Need, premise: Premise, series: list[int]) -> Belief:
-        name, signal = premise.condition, self.world.policy.conditions[premise.condition].signal
-        readings = {one: self.seen.reading(one, name) for one in series}
+    def _premise(self, need: Need, census: Census) -> Belief:
+        name, series = census.premise.condition, list(census.instances)
+        signal = self.world.policy.conditions[name].signal
+        readings = {one: self.seen.reading(one, name) for one in self._most_telling(series, name)}
         notable = {one: its for one, its in readings.items() if its.state is not State.CLEAR or its.toward}
         symptoms = [self._symptom(one, name, its) for one, its in notable.items()]
         if not symptoms:
             claim = f"{name} is clear on {need.target}"
             since = max((its.since for its in readings.values()), default=0)
             return self.weigher.observed("condition", name, 0, claim, signal, min(series, default=0), [since])
-        if len(series) == 1:
+        if census.total == 1:
             return symptoms[0]
-        firing = sum(its.state is State.FIRING for its in notable.values())
-        turning = sum(its.toward is not None for its in notable.values())
-        claim = (
-            f"{name} is firing on {firing} of {need.target}'s {len(series)} instances, turning on {turning}"
-        )
+        share = f"{census.agreeing} of {need.target}'s {census.total} instances"
+        claim = f"{name} is {census.premise.state} on {share}"
+        if len(readings) == len(series):
+            claim += f", turning on {sum(its.toward is not None for its in notable.values())}"
         return self.weigher.derived("condition", name, claim, signal, symptoms)
+
+    def _most_telling(self, series: list[int], condition: str) -> list[int]:
+        """Of a wide target, a belief rests on a few series: first those that fire, or are about to."""
+        if len(series) <= SERIES_EXAMINED_MAX:
+            return series
+        near = self.seen.tables.by_condition[condition].near(self.seen.tables.slots_of(series), FIRING, 1)
+        return [series[at] for at in np.argsort(near == 0, kind="stable")[:SERIES_EXAMINED_MAX]]
 
     def _symptom(self, series: int, name: str, reading: Reading) -> Belief:
         signal = self.world.policy.conditions[name].signal
@@ -137,26 +148,27 @@ class Beliefs:
     def catch_up(self, time: float, position: int) -> None:
         """Stirs the needs that silence has changed, or that runs in progress may soon."""
         self.seen.expire(time, position)
-        for signal, _, table in self.seen.tables:
-            for series in self.world.series[signal][table.take_hints()].tolist():
-                self.stirred.update(self.world.needs_reading(series))
+        self.stirred.update(self.foresight.stirred())
 
     def _edit(self, edit: Edit) -> Iterator[World | Touched]:
         """The gate has accepted it, so it cannot be refused here."""
         if edit.policy:
             old, self.world = self.world, self.world.with_policy(edit.policy)
             self.seen.follow_policy(self.world, edit.position)
-            self._stir_all()
+            self._start_afresh()
             yield old
         if edit.patch:
             touched = self.world.apply(edit.patch, edit.time)
             self.seen.follow(touched, edit.position, edit.time)
+            if touched.grew:
+                self.foresight = Foresight(self.seen, self.foresight)
             yield touched
 
     def restore(self, saved: Observed) -> None:
         self.seen.restore(saved)
-        self._stir_all()
+        self._start_afresh()
 
-    def _stir_all(self) -> None:
+    def _start_afresh(self) -> None:
+        self.foresight = Foresight(self.seen, self.foresight)
         for series in self.seen.notable():
             self.stirred.update(self.world.needs_reading(series))

@@ -90,9 +90,12 @@ class Dealer:
 
     def follow(self, touched: Touched) -> bool:
         """Takes a patch of its world. False if a new dealer is needed instead."""
-        if touched.grew or touched.groups_changed or touched.regrouped:
+        if touched.grew or touched.dropped_groups or touched.regrouped:
             return False
         world = self._world
+        for at, (some, by_group, table) in enumerate(self._tables if touched.new_groups else ()):
+            more = 0, len(world.groups) - len(by_group)  # Any share may come to run a new group.
+            self._tables[at] = some, np.pad(by_group, more, constant_values=_everyone(some)), table
         for some, by_group, table in self._tables:
             for signal, declared in self._signals.items():
                 for slot in touched.left[declared.of]:

@@ -23,7 +23,6 @@ from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World, split_key, target_key
 from galewatch.replica import turns
 from galewatch.replica.beliefs import Beliefs
-from galewatch.replica.foresight import forecast
 from galewatch.replica.load import LoadMeter
 from galewatch.replica.reasoner import Conclusion, Question, Seat
 
@@ -223,7 +222,7 @@ class Stances:
         elif found.awaits_proof():
             self._is_time(need, LOOK_AGAIN_S)
             return None
-        elif expected := forecast(found):
+        elif expected := self.beliefs.foresight.forecast(found):
             due_s, began = expected
         else:
             return None
