@@ -29,6 +29,8 @@ LEAD_S = 4.0
 """A head start of this long hides nearly every call."""
 FALSE_STARTS_MAX = 1e-3
 """The share of samples on which noise alone may start a need's reasoning."""
+BLIPS_ALLOWED = 10
+"""So many broken runs are not taken for noise, however small the fleet."""
 LEARN_EVERY_S, REMEMBERED_S = 0.5, 30.0
 SERIES_EXAMINED_MAX = 32
 """Of a wide target, a forecast looks at a sample. It decides only when calls start, and never what counts."""
@@ -56,8 +58,7 @@ class Spikes:
     def learn(self, elapsed_s: float) -> None:
         before, self._counted = self._counted, np.array(self.table.native.runs)
         self._recent = self._recent * np.exp(-elapsed_s / REMEMBERED_S) + (self._counted - before)
-        # The added samples keep a small fleet's few blips from passing for noise.
-        rates = self._recent[1:] / (self._recent[0] + 10 / FALSE_STARTS_MAX)
+        rates = np.maximum(self._recent[1:] - BLIPS_ALLOWED, 0) / max(self._recent[0], 1)
         together = 3 * rates**2  # A typical service has three instances, and so three pairs of them.
         self.shortest = 1 + int(sum(rates > FALSE_STARTS_MAX)), 1 + int(sum(together > FALSE_STARTS_MAX))
 
