@@ -45,6 +45,8 @@ class Instance(NamedTuple):
     """As it was when the series was read. Samples that change no state advance it, unannounced."""
     keeps_version: bool
     """It is a named pod with no listed version."""
+    is_dark: bool
+    """It is unknown, and not merely because of a stale marker or missed scrapes within the silence limit."""
 
 
 class Census:
@@ -59,7 +61,7 @@ class Census:
         """The one that a rollback would be from. For other actions, every instance is on the empty one."""
         self.instances: dict[int, list[Instance]] = {}
         """By series."""
-        self.total = self.on_version = self.agreeing = self.unknown = 0
+        self.total = self.on_version = self.agreeing = self.unknown = self.dark = 0
         """`agreeing` are in the premise's state. Like `unknown`, they may be on any version."""
         self.witnesses: list[Instance] = []
         """Those on the version that are in the premise's state, the longest-standing first."""
@@ -114,7 +116,16 @@ class Census:
             if it.counts:
                 version, keeps = self._version_of(series, it) if self.notices else ("", False)
                 instance = Instance(
-                    it.since, it.began, series, it.pod, it.state, version, it.fired_ts, it.dated, keeps
+                    it.since,
+                    it.began,
+                    series,
+                    it.pod,
+                    it.state,
+                    version,
+                    it.fired_ts,
+                    it.dated,
+                    keeps,
+                    it.state is State.UNKNOWN and not it.may_resume,
                 )
                 instances.append(instance)
                 if self._count(instance, 1):
@@ -127,6 +138,7 @@ class Census:
         self.on_version += change * is_on_version
         self.agreeing += change * agrees
         self.unknown += change * (instance.state is State.UNKNOWN)
+        self.dark += change * instance.is_dark
         return agrees and is_on_version
 
     def _version_of(self, series: int, reading: Reading) -> tuple[str, bool]:

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 import msgspec
 
 from galewatch.evidence.census import Census, Instance
-from galewatch.evidence.observations import Observations, State
+from galewatch.evidence.observations import Observations
 from galewatch.evidence.releases import Notice, Rollback, changes, current_release, latest_coming
 from galewatch.policy.schema import Action, Params, share_of
 from galewatch.policy.world import Need
@@ -108,13 +108,13 @@ class Premises:
 
     def _is_all_unknown(self, census: Census) -> bool:
         if not self.is_recovery(census):
-            return census.unknown == census.total
+            return census.dark == census.total
         policy = self.seen.world.policy
         patience_s = policy.resolved_for_s + min(policy.unknown_after_s, PROOF_PATIENCE_MAX_S)
         return all(
             not self.time < self.seen.newest(series) + patience_s
             if self.is_unproven(series)
-            else all(one.state is State.UNKNOWN for one in instances)
+            else all(one.is_dark for one in instances)
             for series, instances in census.instances.items()
         )
 
