@@ -155,6 +155,8 @@ class Aliases(msgspec.Struct, frozen=True):
     hosts: dict[str, tuple[str, ...] | None]
     services: dict[str, dict[str, str] | None]
     instances: dict[str, dict[str, str] | None]
+    renamed: list[tuple[str, str, str | None, str | None]]
+    """Of other services, so that one pod's change costs the same however many its service has."""
 
 
 class Names(msgspec.Struct, frozen=True):

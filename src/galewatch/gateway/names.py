@@ -107,7 +107,8 @@ class Names:
             if generation == self.generation:
                 for numbering in names.numberings:
                     index.follow_changes(numbering.version, numbering.named, numbering.joined, numbering.left)
-                directory.update(names.aliases.hosts, names.aliases.services, names.aliases.instances)
+                told = names.aliases
+                directory.update(told.hosts, told.services, told.instances, told.renamed)
                 self.index, self.directory, self.cursor = index, directory, names.cursor
                 self.settings = news.settings or self.settings
         finally:

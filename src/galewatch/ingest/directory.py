@@ -31,9 +31,9 @@ class Directory:
     def __init__(self) -> None:
         self.hosts: dict[str, Sequence[str]] = {}
         self.host_called: dict[str, str] = {}
-        self.services: dict[str, Mapping[str, str]] = {}
+        self.services: dict[str, dict[str, str]] = {}
         """For each, the names of its instances, with their hosts."""
-        self.instance_ids: dict[str, Mapping[str, str]] = {}
+        self.instance_ids: dict[str, dict[str, str]] = {}
         """For each service that lists instances, their ids and aliases, with the id."""
         self.owners: dict[str, str | set[str]] = {}
         """For each name of an instance, its service. An id, unlike an alias, may be in several."""
@@ -47,11 +47,16 @@ class Directory:
         hosts: Mapping[str, Sequence[str] | None],
         services: Mapping[str, Mapping[str, str] | None],
         instances: Mapping[str, Mapping[str, str] | None] = {},
+        renamed: Iterable[tuple[str, str, str | None, str | None]] = (),
     ) -> None:
-        """None stands for one that has left. A host's alias belongs to whichever was last given with it."""
+        """None stands for one that has left. A host's alias belongs to whichever was last given with it.
+
+        `renamed` changes single names of a service's instances: a service, a name, its host and its id.
+        """
         changed = [name for host, aliases in hosts.items() for name in self._update_host(host, aliases)]
         for service, placed in services.items():
             changed += self._update_service(service, placed, instances.get(service) or _NONE)
+        changed += [name for one in renamed for name in self._rename(*one)]
         # In this order, a reader on another thread never keeps an old answer under the new version.
         self.changed_at[list(buckets_of(changed))] = self.version + 1
         self.version += 1
@@ -110,14 +115,30 @@ class Directory:
                 if len(self._left_at) > LEAVING_MAX:
                     self._left_at.popitem(last=False)
         if ids:
-            self.instance_ids[service] = ids
+            self.instance_ids[service] = dict(ids)
         else:
             self.instance_ids.pop(service, None)
         if placed is None:
             self.services.pop(service, None)
         else:
-            self.services[service] = placed
+            self.services[service] = dict(placed)
         return changed
+
+    def _rename(self, service: str, name: str, host: str | None, id_: str | None) -> Iterable[str]:
+        placed, ids = self.services[service], self.instance_ids.get(service, {})
+        had_ids = bool(ids)
+        if (name in placed) != (host is not None):
+            (self._disown if host is None else self._own)(name, service)
+        for table, value in (placed, host), (ids, id_):
+            if value is None:
+                table.pop(name, None)
+            else:
+                table[name] = value
+        if ids:
+            self.instance_ids[service] = ids
+        else:
+            self.instance_ids.pop(service, None)
+        return [name] if had_ids == bool(ids) else [name, service]
 
     def _own(self, name: str, service: str) -> None:
         owners = self.owners.setdefault(name, service)

@@ -276,10 +276,12 @@ class Patcher:
                     self._touch("tenant", one)
 
     def _set_aliases(self, owner: str | int, aliases: dict[str, str]) -> None:
-        catalog = self._catalog
-        for one in self._topology.aliases.of_services.give(owner, aliases):
-            service = one if isinstance(one, str) else catalog.services[catalog.instance_services[one]]
-            self._touched.realiased["service", service] = None
+        owners, catalog = self._topology.aliases.of_services, self._catalog
+        before = [(alias, owners.owner_of.get(alias)) for alias in (*owners.held.get(owner, ()), *aliases)]
+        for alias, old in before if owners.give(owner, aliases) else ():
+            for one in owner, owner if old is None else old:
+                service = one if isinstance(one, str) else catalog.services[catalog.instance_services[one]]
+                self._touched.renamed[service, alias] = None
 
     # Instances
 
@@ -372,7 +374,7 @@ class Patcher:
                 self._touch_instance(slot)
                 if catalog.instance_ids[slot]:
                     self._count(slot, change)
-                    touched.realiased["service", move.service] = None
+                    touched.renamed[move.service, catalog.instance_ids[slot]] = None
         touched.left["instance"] += move.left
         touched.joined["instance"] += move.joined
         if topology.lists_instances(service):

@@ -83,7 +83,9 @@ class Touched(msgspec.Struct):
     """The services whose `rollout` changed."""
     host_readiness: list[str] = []
     realiased: dict[tuple[Target, str], None] = {}
-    """Those whose aliases changed, or whose listed instances did. The patch need not name them."""
+    """The hosts whose aliases changed. The patch need not name them."""
+    renamed: dict[tuple[str, str], None] = {}
+    """Pairs of a service and an id or alias of one of its instances, which may now mean something else."""
     targets: dict[tuple[Target, str], None] = {}
     """Those that joined, left, or changed in a way that can bear on an action."""
     racks: dict[str, None] = {}
@@ -361,6 +363,15 @@ class Topology(Mapping[str, Service]):
             return None
         held, listed = self.aliases.of_services.held, self.listed.get(self.targets["service"][service], {})
         return {alias: id_ for id_, slot in listed.items() for alias in (id_, *held.get(slot, ()))}
+
+    def instance_called(self, service: str, name: str) -> tuple[str | None, str | None]:
+        """What the two above say of one name: its host and its id."""
+        owners, listed = self.aliases.of_services, self.listed.get(self.targets["service"][service], {})
+        slot, owner = listed.get(name), owners.owner_of.get(name)
+        if slot is None and isinstance(owner, int) and listed.get(self.catalog.instance_ids[owner]) == owner:
+            slot = owner
+        host, id_ = (None, None) if slot is None else (self._host_of(slot), self.catalog.instance_ids[slot])
+        return owners.held.get(service, {}).get(name, host), id_
 
     # The inventory, as it was given
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import random
 import shutil
 
 import msgspec
@@ -67,6 +68,32 @@ def test_a_copy_that_follows_the_news_stays_equal_through_growth_and_epochs(rig,
             assert copy.index.are_absent(keys) == [False, True]
     assert rig.gate.world.catalog.epoch_start
     assert all(told.whole for told in gates.told) == (asks_every == 20)
+
+
+def test_a_pods_change_is_told_without_the_rest_of_its_service(rig, monkeypatch):
+    rng, gates = random.Random(1), OneGate(rig, monkeypatch)
+
+    def pod(number):
+        aliases = [f"10.0.0.{rng.randrange(30)}:80"] * rng.randrange(2)
+        return {"id": f"pod{number}", "host": f"h{rng.randrange(5)}", "aliases": aliases}
+
+    wide = [{"id": f"steady{number}", "host": "h9"} for number in range(200)]
+    both = {"a": wide, "b": []}
+    listing = {"group": "g0", "tenant": "t0", "version": "v1"}
+    assert not rig.patch(services=[{"id": n, "instances": pods, **listing} for n, pods in both.items()]).error
+    copy = Names(gates)
+    asyncio.run(copy.reach(gates.head()))
+    for _ in range(150):
+        for _ in range(rng.randint(1, 3)):
+            coming, going = rng.sample(range(6), 2)
+            update = {"service": rng.choice("ab"), "instances": [pod(coming)] * rng.randrange(2)}
+            assert not rig.patch(updates=[update | {"remove": [f"pod{going}"]}]).error
+        afresh = Names(gates)
+        for one in afresh, copy:
+            asyncio.run(one.reach(gates.head()))
+        assert not gates.told[-1].aliases.services and len(gates.told[-1].aliases.renamed) < 20
+        for table in "services", "instance_ids", "owners":
+            assert getattr(copy.directory, table) == getattr(afresh.directory, table)
 
 
 def test_aliases_are_told_before_marks_confirm_them_and_numbers_only_after(rig, monkeypatch):

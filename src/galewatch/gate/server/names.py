@@ -27,13 +27,14 @@ class _Revision(NamedTuple):
     numbering: api.Renumbering | None
     """None if only a whole catalog can tell it: that has grown, begun an epoch, or met a new policy."""
     subjects: list[tuple[Target, str]]
-    """Those that joined or left, or have other aliases."""
+    """Those that the patch gave whole or removed, and hosts that have other aliases."""
+    renamed: list[tuple[str, str]]
 
     @property
     def weight(self) -> int:
         numbering = self.numbering
         slots = sum(map(len, (*numbering.joined.values(), *numbering.left.values()))) if numbering else 0
-        return 1 + len(self.subjects) + slots
+        return 1 + len(self.subjects) + len(self.renamed) + slots
 
 
 class RecentNames:
@@ -48,7 +49,7 @@ class RecentNames:
 
     def publish(self, output: Output) -> None:
         for (index, version, touched), edit in zip(output.revisions, _edits_of(output), strict=True):
-            numbering, subjects = None, []
+            numbering, subjects, renamed = None, [], list(touched.renamed if touched else ())
             if touched and not (touched.grew or touched.closed):
                 numbering = api.Renumbering(version, touched.named, touched.joined, touched.left)
             if touched and edit.patch:
@@ -57,7 +58,7 @@ class RecentNames:
                     subjects += [(of, name) for name in names]
                 for of, items in edit.patch.items().items():
                     subjects += [(of, item.id) for item in items]
-            self._revisions.append(revision := _Revision(index, edit.time, numbering, subjects))
+            self._revisions.append(revision := _Revision(index, edit.time, numbering, subjects, renamed))
             self.changed_index, self._weight = index, self._weight + revision.weight
         while self._weight > CHANGES_KEPT:
             dropped = self._revisions.popleft()
@@ -95,11 +96,13 @@ class RecentNames:
             subjects = dict.fromkeys(subject for revision in revisions for subject in revision.subjects)
             hosts = [name for of, name in subjects if of == "host"]
             services = [name for of, name in subjects if of == "service"]
+        told_whole, renamed = set(services), dict.fromkeys(one for r in revisions or () for one in r.renamed)
         return api.Aliases(
             revisions is None,
             {host: topology.host_aliases(host) for host in hosts},
             {service: topology.service_aliases(service) for service in services},
             {service: topology.instance_aliases(service) for service in services},
+            [(*one, *topology.instance_called(*one)) for one in renamed if one[0] not in told_whole],
         )
 
 
