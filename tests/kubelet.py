@@ -2,6 +2,7 @@
 
 import itertools
 import threading
+import time
 from collections import Counter
 from contextlib import contextmanager
 
@@ -59,7 +60,8 @@ def running_pods(plane, namespace, nodes, every_s=0.2):
                 load[node := min(nodes, key=load.__getitem__)] += 1
                 plane.call("POST", f"{path}/binding", {"metadata": {"name": name}, "target": {"name": node}})
             elif pod["status"]["phase"] == "Pending" and "missing" not in images_of(pod):
-                ready = [{"type": "Ready", "status": "True"}]
+                now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+                ready = [{"type": "Ready", "status": "True", "lastTransitionTime": now}]
                 ip = "192.0.{}.{}".format(*divmod(next(_addresses) + 512, 256))
                 status = {"phase": "Running", "conditions": ready, "podIP": ip}
                 plane.call("PATCH", f"{path}/status", {"status": status})
