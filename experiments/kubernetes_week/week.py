@@ -244,7 +244,7 @@ def selfheal(s):
         s.apply("bad")
         time.sleep(1)
     s.runs("bad")
-    return ROLLBACK, True
+    return ROLLBACK * 2, True  # The actuator declines the second, which casts a veto.
 
 
 def single(s):
