@@ -233,5 +233,5 @@ class Scene:
         pages = [self.page(start, page_entries) for start in range(1, self.head + 1, page_entries)]
         return Record(self.run, self.seen, pages)
 
-    def judge(self):
-        return judge(self.record())
+    def judge(self, page_entries=7):
+        return judge(self.record(page_entries))

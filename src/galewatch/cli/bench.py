@@ -30,7 +30,7 @@ from galewatch.lab.check.record import Record
 from galewatch.lab.check.report import render
 from galewatch.lab.check.verdict import Verdict
 from galewatch.lab.fleet.inventory import Fleet
-from galewatch.lab.fleet.workload import SPIKES, SPIKES_MAX
+from galewatch.lab.fleet.workload import ROLLOUTS, SPIKES, SPIKES_MAX
 
 Seed = Annotated[int, Option(min=0, help="Chooses the fleet, its incidents and the reasoner's draws.")]
 Scale = Annotated[float, Option(help="The fleet's size. 1 is 40,000 services and 60,000 events/s.")]
@@ -40,6 +40,15 @@ Churn = Annotated[
 ]
 Spikes = Annotated[
     float, Option(min=0, max=SPIKES_MAX, help="The share of healthy samples past their firing threshold.")
+]
+Rollouts = Annotated[
+    float | None,
+    Option(
+        min=0, max=1, help="The share of services that roll out named instances. Default: 0.25 with churn."
+    ),
+]
+Named = Annotated[
+    bool, Option("--instances/--hosts-only", help="Releases before 0.6.0 take only the instances' hosts.")
 ]
 Program = Annotated[
     Path | None,
@@ -62,6 +71,8 @@ def bench(
     ] = None,
     storms: Annotated[int | None, Option(min=0, help="How many storms. Default: the scenario's.")] = None,
     spikes: Spikes = SPIKES,
+    rollouts: Rollouts = None,
+    named: Named = True,
     churn: Churn = None,
     churn_batch: Annotated[int, Option(min=1, max=10_000, help="Changes in each PATCH.")] = 1,
     processes: Annotated[int | None, Option(min=1, max=64, help="Load processes. Default: by rate.")] = None,
@@ -122,6 +133,8 @@ def bench(
         changes_per_patch=churn_batch,
         columns=columns,
         spikes=spikes,
+        rollouts=rollouts,
+        named=named,
     )
     processes = processes or min(CORES, plan.load_processes(share.count))
     mode = TargetMode(*parse_address(target or "127.0.0.1:0"), settle, accept_early)
@@ -164,9 +177,12 @@ def bench_report(
         raise typer.Exit(1)
 
 
-def bench_inventory(seed: Seed = 1, scale: Scale = 1.0) -> None:
+def bench_inventory(
+    seed: Seed = 1, scale: Scale = 1.0, rollouts: Rollouts = None, named: Named = True
+) -> None:
     """Print the simulated fleet's inventory, for `galewatch init`."""
-    typer.echo(msgspec.json.encode(Fleet(scale, seed).inventory()))
+    fleet = Fleet(scale, seed, ROLLOUTS if rollouts is None else rollouts, named)
+    typer.echo(msgspec.json.encode(fleet.inventory()))
 
 
 def check_run(record: Path) -> tuple[Verdict, figures.Figures]:

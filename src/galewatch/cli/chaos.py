@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 from typer import Argument, Option
 
-from galewatch.cli.bench import Churn, Scale, Spikes, parse_address, run_until_signalled
+from galewatch.cli.bench import Churn, Rollouts, Scale, Spikes, parse_address, run_until_signalled
 from galewatch.cli.check import WORKERS, AsJson, conclude
 from galewatch.errors import InvalidInput
 from galewatch.lab.chaos import nemesis
@@ -18,7 +18,7 @@ from galewatch.lab.chaos.repairs import REPAIRS
 from galewatch.lab.chaos.run import NoRecovery, Plan, run_local, run_remote
 from galewatch.lab.check.judge import judge
 from galewatch.lab.check.record import Fault, Record
-from galewatch.lab.fleet.workload import CHANGES_PER_S, SPIKES
+from galewatch.lab.fleet.workload import CHANGES_PER_S, ROLLOUTS, SPIKES
 
 KINDS = [*nemesis.KINDS, *DISASTERS]
 
@@ -41,6 +41,7 @@ def chaos(
     ] = False,
     churn: Churn = None,
     spikes: Spikes = SPIKES,
+    rollouts: Rollouts = None,
     client: Annotated[
         Path | None, Option(help="The client.json of a new cluster to record, while you inject the faults.")
     ] = None,
@@ -52,7 +53,9 @@ def chaos(
     """Run five machines under load while they fail, and judge the record."""
     if churn is None:  # Orders replace the whole inventory, which only a still fleet allows.
         churn = 0 if orders else CHANGES_PER_S * scale
-    plan = Plan(record, seed, scale, duration, overload, settle, orders, churn, spikes)
+    if rollouts is None:
+        rollouts = ROLLOUTS if churn else 0
+    plan = Plan(record, seed, scale, duration, overload, settle, orders, churn, spikes, rollouts)
     if fault and (changes or repairs):
         raise InvalidInput("give --changes or --repairs for all their kinds, or name some with --fault")
     if client or target:

@@ -4,7 +4,7 @@ Rates and times cover the run proper, not the tail of traffic after it. Promises
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from itertools import pairwise
 
@@ -14,7 +14,7 @@ import numpy as np
 from galewatch.lab.bench.producer import TICK_S, Flooder
 from galewatch.lab.bench.run import Timing
 from galewatch.lab.bench.scenarios import Plan
-from galewatch.lab.check.api import Status
+from galewatch.lab.check.api import Action, Status
 from galewatch.lab.check.record import Answer, Batch, DecisionsRead, Patched, Record, StatusRead
 from galewatch.lab.check.verdict import Need, Verdict
 from galewatch.lab.fleet.churn import Churn
@@ -57,7 +57,8 @@ class Decided(msgspec.Struct, frozen=True):
     wrong: int
     wrong_share: float | None
     unscripted: int
-    """Actions on subjects to which the fleet did nothing that calls for one. The checker plays no part."""
+    """Actions that the fleet's script does not call for. The checker plays no part."""
+    unscripted_by_story: dict[str, int]
     scripted: int
     """Incidents that by the fleet's script call for an action."""
     scripted_and_right: int
@@ -166,11 +167,25 @@ def _decided(timing: Timing, record: Record, verdict: Verdict) -> Decided:
     struck = {names[incident.subject] for incident in script.incidents if incident.answer != "nothing"}
     newcomers = Churn(script).failing_hosts
     acted_on = {
-        decision.number: decision.action.target
+        decision.number: decision.action
         for read in record.all(DecisionsRead)
         for decision in read.decisions
         if decision.outcome == "act" and decision.action is not None
     }
+    rolling = {names[service]: service for service in script.rollouts}
+    stories = {names[incident.subject]: incident.story for incident in script.incidents}
+
+    def is_unscripted(action: Action) -> bool:
+        if action.target in rolling:
+            return script.rollouts[rolling[action.target]].right != (
+                action.params["from"],
+                action.params["to"],
+            )
+        return action.target not in struck and action.target not in newcomers
+
+    unscripted = Counter(
+        stories.get(each.target, "none") for each in acted_on.values() if is_unscripted(each)
+    )
     right = {(need.kind, need.target) for need in verdict.needs}
     scripted = [
         (script.action(incident.subject), names[incident.subject])
@@ -198,7 +213,8 @@ def _decided(timing: Timing, record: Record, verdict: Verdict) -> Decided:
         look_alikes=verdict.look_alikes,
         wrong=len(verdict.wrong),
         wrong_share=_share(len(verdict.wrong), verdict.look_alikes),
-        unscripted=sum(target not in struck and target not in newcomers for target in acted_on.values()),
+        unscripted=unscripted.total(),
+        unscripted_by_story=dict(unscripted),
         scripted=len(scripted),
         scripted_and_right=sum(action in right for action in scripted),
         prefix_age=spread(verdict.prefix_ages),

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import sys
+import time
 from asyncio.subprocess import PIPE, Process
 from pathlib import Path
 from typing import Self
@@ -10,10 +11,12 @@ from typing import Self
 import msgspec
 
 from galewatch.errors import Unavailable
-from galewatch.lab.bench.sender import Job, Share
+from galewatch.lab.bench.sender import Job, Rollback, Share
 from galewatch.lab.fleet.workload import Workload
 
 WHOLE = Share()
+REPLACED_AFTER_S = 1.0
+"""From the start of a rollback, which takes two."""
 
 
 class Load:
@@ -64,12 +67,11 @@ class Load:
                     start_new_session=True,
                 )
                 self._processes.append(process)
-                assert process.stdin is not None
-                process.stdin.write(msgspec.json.encode(job) + b"\n")
+                _tell(process, job)
             for process in self._processes:
                 assert process.stdout is not None
                 if not await process.stdout.readline():
-                    await _finish(process, b"")
+                    await _finish(process)
         except BaseException:
             await self.__aexit__()
             raise
@@ -83,12 +85,26 @@ class Load:
 
     async def run(self, start: float) -> None:
         """Send from that Unix time until the workload's end, and return when the record is written."""
-        await asyncio.gather(*(_finish(process, f"{start}\n".encode()) for process in self._processes))
+        for process in self._processes:
+            _tell(process, start)
+        await asyncio.gather(*map(_finish, self._processes))
+
+    def roll_back(self, service: str, version: str) -> None:
+        """For `MockTarget.on_rollback`, while it runs."""
+        rollback = Rollback(service, version, time.time() + REPLACED_AFTER_S)
+        for process in self._processes:
+            _tell(process, rollback)
 
 
-async def _finish(process: Process, last_input: bytes) -> None:
-    _, errors = await process.communicate(last_input)
-    if process.returncode:
+def _tell(process: Process, message: Job | float | Rollback) -> None:
+    if process.stdin and not process.stdin.is_closing():
+        process.stdin.write(msgspec.json.encode(message) + b"\n")
+
+
+async def _finish(process: Process) -> None:
+    assert process.stderr is not None
+    errors = await process.stderr.read()
+    if await process.wait():
         raise Unavailable(
             f"a load process failed with status {process.returncode}: {errors.decode().strip()}"
         )

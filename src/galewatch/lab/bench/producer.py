@@ -8,6 +8,7 @@ batch, and its delay is counted from the oldest tick in it.
 import asyncio
 import secrets
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
@@ -18,6 +19,7 @@ from galewatch.lab.bench.courier import ColumnCourier, Courier
 from galewatch.lab.check.api import batch_digest
 from galewatch.lab.check.record import Batch
 from galewatch.lab.fleet.feed import Feed
+from galewatch.lab.fleet.script import FIRST_SAMPLE_AFTER_S
 from galewatch.lab.fleet.workload import Floats, Ints, Pace, Workload
 
 TICK_S = 0.05
@@ -48,6 +50,13 @@ class Producer:
         self.feed = make_feed()
         self._start = 0.0
         self._cuts: list[tuple[Cut, Batch | None]] = []
+        self._rollbacks: dict[int, list[tuple[int, float, float]]] = defaultdict(list)
+        """By the number of cuts that had been made."""
+
+    def roll_back(self, service: int, time_s: float) -> None:
+        end_beat, start_beat = self._pace.beats([time_s, time_s + FIRST_SAMPLE_AFTER_S])
+        self._rollbacks[len(self._cuts)].append((service, end_beat, start_beat))
+        self.feed.roll_back(service, end_beat, start_beat)
 
     async def run(self, courier: Courier | ColumnCourier, start: float) -> None:
         self._start = start
@@ -65,7 +74,9 @@ class Producer:
     def batches(self) -> Iterator[Batch]:
         """Digests cost more than rendering, so they are taken after the run, from a second rendering."""
         feed = self._make_feed()
-        for cut, batch in self._cuts:
+        for number, (cut, batch) in enumerate(self._cuts):
+            for rollback in self._rollbacks.get(number, ()):
+                feed.roll_back(*rollback)
             body = feed.render(*self._take(feed, cut))
             if batch is not None:
                 yield msgspec.structs.replace(batch, count=body.count(b"\n"), digest=batch_digest(body))

@@ -26,8 +26,9 @@ def table(figures: Figures) -> Table:
         (
             "Fleet's own script",
             f"{decided.scripted_and_right:,} of {decided.scripted:,} actions found right, "
-            f"{decided.unscripted:,} taken for no cause",
+            f"{decided.unscripted:,} taken against it",
         ),
+        *((f"  {story}", f"{count:,}") for story, count in decided.unscripted_by_story.items()),
         ("Reasoner calls", f"{_number(figures.reasoner_calls_per_required, '.1f')} for each required action"),
         ("Age of prefix", _spread(decided.prefix_age, "ms")),
         ("Acknowledged", f"{ingested.events_per_s:,.0f} events/s"),

@@ -68,7 +68,7 @@ async def run_local(
 ) -> None:
     """Start a cluster in `folder`, of this build or of `program`, and write `folder/record`."""
     record, workload = folder / "record", plan.workload
-    inventory = Fleet(workload.scale, workload.seed).inventory()
+    inventory = Fleet.of(workload).inventory()
     cluster = LocalCluster(folder / "cluster", program)
     start_record(record, Run(1, inventory, "settles" if mode.settles else "cannot_settle", cluster.names))
     gauge_s = gauge()
@@ -88,7 +88,7 @@ async def run_local(
             Observer(cluster.client, record) as observer,
         ):
             say(f"Running {plan.scenario} for {workload.end_s:g} s.")
-            start = time.time() + LEAD_IN_S
+            start, target.on_rollback = time.time() + LEAD_IN_S, load.roll_back
             _, _, usage = await asyncio.gather(
                 load.run(start),
                 inject_faults(plan, cluster, record, start),
@@ -114,7 +114,7 @@ async def run_remote(
 ) -> None:
     """Send one shard of the load to a running cluster. The first shard also watches it, and is its target."""
     record, workload = folder / "record", plan.workload
-    inventory = Fleet(workload.scale, workload.seed).inventory()
+    inventory = Fleet.of(workload).inventory()
     names = list(Access.load(client).urls)
     avoided = tuple(names[:ZONES]) if avoid_members else ()
     if not (followed := names[len(avoided) :][:FOLLOWED_MAX]):
@@ -145,7 +145,9 @@ async def run_remote(
             _shard_receipt(record, shard.index).touch()
             return
         if mode is not None:
-            await stack.enter_async_context(MockTarget(record, **msgspec.structs.asdict(mode)))
+            target = await stack.enter_async_context(MockTarget(record, **msgspec.structs.asdict(mode)))
+            if shard.count == 1:  # The other shards could not be told.
+                target.on_rollback = load.roll_back
         observer = await stack.enter_async_context(
             Observer(client, record, unfollowed={*names} - {*followed})
         )

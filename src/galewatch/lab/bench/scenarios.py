@@ -12,7 +12,7 @@ from galewatch.cluster.config import ReasonerSettings
 from galewatch.errors import InvalidInput
 from galewatch.lab.bench.local import LocalCluster
 from galewatch.lab.check.record import Fault, write_seen
-from galewatch.lab.fleet.workload import CHANGES_PER_S, SPIKES, Burst, Workload
+from galewatch.lab.fleet.workload import CHANGES_PER_S, ROLLOUTS, SPIKES, Burst, Workload
 
 REASONER = ReasonerSettings(error=0.05)
 """The one behind every reported figure."""
@@ -69,15 +69,19 @@ def make_plan(
     changes_per_s: float | None = None,
     changes_per_patch: int = 1,
     spikes: float = SPIKES,
+    rollouts: float | None = None,
+    named: bool = True,
 ) -> Plan:
     flooding = scenario is Scenario.THROUGHPUT
     if changes_per_s is None:
         changes_per_s = 0.0 if flooding else CHANGES_PER_S * scale
     if columns and not flooding:
         raise InvalidInput("--columns is for the throughput scenario")
-    if changes_per_s and flooding:
+    if rollouts is None:
+        rollouts = ROLLOUTS if changes_per_s else 0.0
+    if (changes_per_s or rollouts) and flooding:
         raise InvalidInput(
-            "--churn needs traffic that keeps to a schedule, which the throughput scenario's does not"
+            "--churn and --rollouts need traffic that keeps to a schedule, and throughput's does not"
         )
     duration_s = duration_s or (20.0 if flooding else 120.0)
     storms = int(scenario.has_storm) if storms is None else storms
@@ -91,6 +95,8 @@ def make_plan(
         changes_per_s=changes_per_s,
         changes_per_patch=changes_per_patch,
         spikes=spikes,
+        rollouts=rollouts,
+        named=named,
     )
     flood_per_s = max(0, (events_per_s or FLOOD_PER_S) - workload.event_rate) if flooding else 0
     return Plan(scenario, workload, reasoner, flood_per_s, columns)

@@ -1,4 +1,7 @@
-"""One load process. It reads its `Job`, says that it is ready, reads the start time, and sends."""
+"""One load process. It reads its `Job`, says that it is ready, reads the start time, and sends.
+
+Each further line of its input is a `Rollback`.
+"""
 
 import asyncio
 import contextlib
@@ -22,7 +25,7 @@ from galewatch.lab.bench.courier import ColumnCourier, Courier, PatchCourier
 from galewatch.lab.bench.producer import Flooder, Producer
 from galewatch.lab.check.client import listings
 from galewatch.lab.check.record import write_seen
-from galewatch.lab.fleet.churn import Churn
+from galewatch.lab.fleet.churn import Change, Churn
 from galewatch.lab.fleet.feed import Feed
 from galewatch.lab.fleet.script import Script
 from galewatch.lab.fleet.workload import Workload
@@ -56,12 +59,17 @@ class Job(msgspec.Struct, frozen=True):
     avoided: tuple[str, ...] = ()
 
 
-def producers(job: Job) -> Iterator[Producer | Changer]:
+class Rollback(msgspec.Struct, frozen=True):
+    service: str
+    version: str
+    time: float
+    """When its instances are replaced."""
+
+
+def producers(job: Job, script: Script, churn: Churn) -> Iterator[Producer | Changer]:
     """This process's producers. A subject belongs to one producer, whatever the shards and processes."""
-    script = Script(job.workload)
-    churn = Churn(script)
     for lane in job.process.of(job.shard.of(list(range(len(churn.lanes))))):
-        yield Changer(lane, churn.lanes[lane])
+        yield Changer(lane, churn.lanes[lane], job.workload.end_s)
     paced = max(PRODUCERS_MIN, round(PRODUCERS * job.workload.scale))
     flooders = FLOODERS * job.shard.count if job.flood_per_s else 0
     # Dealt out like cards, busiest first. The flood gets the subjects to which nothing happens.
@@ -84,10 +92,30 @@ def producers(job: Job) -> Iterator[Producer | Changer]:
             yield Flooder(number, job.workload, make_feed, offset, job.flood_per_s / flooders)
 
 
-async def send(job: Job, mine: list[Producer | Changer], start: float) -> None:
+async def _follow_rollbacks(
+    script: Script, churn: Churn, mine: list[Producer | Changer], start: float
+) -> None:
+    """A service is rolled back once, and only one that has a rollout takes any notice."""
+    rolling = {script.fleet.names[service]: service for service in script.rollouts}
+    lines = asyncio.StreamReader()
+    await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(lines), sys.stdin)
+    async for line in lines:
+        rollback = msgspec.json.decode(line, type=Rollback)
+        if (service := rolling.pop(rollback.service, None)) is None:
+            continue
+        lane, patch = churn.rollback(service, rollback.version)
+        for producer in mine:
+            if isinstance(producer, Producer):
+                producer.roll_back(service, rollback.time - start)
+            elif producer.number == lane:
+                producer.overrule(Change(rollback.time - start, patch))
+
+
+async def send(job: Job, script: Script, churn: Churn, mine: list[Producer | Changer], start: float) -> None:
     access = Access.load(Path(job.client))
     couriers: list[tuple[int, Courier]] = []
     following = asyncio.create_task(_follow_machines(job, access.urls, couriers))
+    reacting = asyncio.create_task(_follow_rollbacks(script, churn, mine, start))
     with contextlib.suppress(TimeoutError):  # What is still unanswered then stays so in the record.
         async with (
             access.session(REQUEST_TIMEOUT_S) as session,
@@ -103,6 +131,7 @@ async def send(job: Job, mine: list[Producer | Changer], start: float) -> None:
                     couriers.append((producer.number, courier))
                     tasks.create_task(producer.run(courier, start))
     following.cancel()
+    reacting.cancel()
 
 
 async def _follow_machines(job: Job, known: dict[str, str], couriers: list[tuple[int, Courier]]) -> None:
@@ -129,11 +158,13 @@ def _preference(job: Job, urls: dict[str, str], number: int) -> dict[str, str]:
 
 def main() -> None:
     job = msgspec.json.decode(input(), type=Job)
-    mine = list(producers(job))
+    script = Script(job.workload)
+    churn = Churn(script)
+    mine = list(producers(job, script, churn))
     gc.freeze()
     print("ready", flush=True)
     try:
-        uvloop.run(send(job, mine, float(input())))
+        uvloop.run(send(job, script, churn, mine, float(input())))
     except* InvalidInput as errors:
         sys.exit(str(errors.exceptions[0]))
     for producer in mine:

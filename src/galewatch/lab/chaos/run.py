@@ -54,6 +54,7 @@ class Plan:
     churn: float = 0.0
     """Changes to the inventory, a second."""
     spikes: float = SPIKES
+    rollouts: float = 0.0
 
     @property
     def workload(self) -> Workload:
@@ -66,6 +67,7 @@ class Plan:
             bursts=bursts,
             changes_per_s=self.churn,
             spikes=self.spikes,
+            rollouts=self.rollouts,
         )
 
     def target(self, host: str = "127.0.0.1", port: int = 0) -> MockTarget:
@@ -82,7 +84,7 @@ class Plan:
         )
 
     def begin(self, machines: list[str], pager: bool) -> Inventory:
-        inventory = Fleet(self.scale, self.seed).inventory()
+        inventory = Fleet.of(self.workload).inventory()
         start_record(
             self.record,
             Run(1, inventory, "settles" if self.settles else "cannot_settle", machines, pager=pager),
@@ -105,6 +107,7 @@ async def run_local(plan: Plan, kinds: Sequence[str], announce: Callable[[Fault]
             cluster, network, plan.record, announce, own_disks=not FILLS_DISKS.keys().isdisjoint(kinds)
         )
         spare.executes = calls = target.executes
+        spare.on_rollback = lambda service, version: target.on_rollback(service, version)
 
         async def hurt(observer: Observer, start: float) -> None:
             nemesis = Nemesis(stage, observer, [kind for kind in kinds if kind not in DISASTERS], plan.seed)
@@ -176,11 +179,13 @@ async def _record(
         Load(plan.workload, client, plan.record, processes=2) as load,
         Observer(client, plan.record, PROBE_EVERY_S) as observer,
     ):
-        start = time.time() + 1
+        start, target.on_rollback = time.time() + 1, load.roll_back
         operator = Operator(observer, inventory, plan.seed)
         work = [load.run(start), operator.run(start + plan.duration_s), hurt(observer, start)]
         if plan.orders:
-            on_call = OnCall(observer, operator, pager, target, plan.seed, None if plan.churn else edited)
+            on_call = OnCall(
+                observer, operator, pager, target, plan.seed, None if plan.churn or plan.rollouts else edited
+            )
             work.append(on_call.run(start + plan.duration_s))
         tasks = [asyncio.ensure_future(each) for each in work]
         try:

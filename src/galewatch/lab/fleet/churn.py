@@ -2,7 +2,8 @@
 
 Nine changes in ten move an instance to another host. The rest add a service, a host or a tenant, or remove
 one that was added, whose name is then used again. Half of the bad deploys have their instances moved one by
-one while they fail, and some hosts fail as soon as they join.
+one while they fail, and some hosts fail as soon as they join. The steps of the script's rollouts
+come on top of these.
 
 Each subject belongs to one *lane*. A lane's changes must be made in order, and no two lanes depend on each
 other. The draws are apart from the script's, so a seed has the same incidents with any churn or none.
@@ -15,11 +16,11 @@ from collections.abc import Iterator
 from random import Random
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
-from galewatch.lab.check.api import Host, Patch, Service, Tenant
+from galewatch.lab.check.api import Host, Instance, Patch, Service, Tenant
+from galewatch.lab.check.fleet import instances_of
 from galewatch.lab.check.policy import Target
-from galewatch.lab.fleet.script import Script
+from galewatch.lab.fleet.rollouts import Pod
+from galewatch.lab.fleet.script import FIRST_SAMPLE_AFTER_S, Script
 from galewatch.lab.fleet.series import QUIET_PERIOD_S, Signal
 
 CHANGES_PER_LANE_S = 4
@@ -30,7 +31,8 @@ JOINING: dict[Target, float] = {"service": 0.6, "host": 0.3, "tenant": 0.1}
 STAYS_S = (30.0, 60.0)
 FAILING_HOSTS_PER_INCIDENT = 0.02
 """Of those that join. Tied to the incidents, so that more churn does not mean more to decide."""
-FIRST_SAMPLE_AFTER_S = 0.2
+ROLLOUT_LANES = 25
+"""For each unit of scale: enough for a storm's."""
 HOST_PERIOD_S = 1.0
 
 
@@ -52,6 +54,7 @@ class Stint(NamedTuple):
     start_s: float
     end_s: float
     bad: list[range]
+    instance: str = ""
 
 
 class Churn:
@@ -62,13 +65,56 @@ class Churn:
         """When each of the script's own series first leaves its place."""
         self.failing_hosts: set[str] = set()
         self._script, workload = script, script.workload
-        if not workload.changes_per_s:
+        self._lane_of: dict[int, int] = {}
+        """Of each service that has a rollout."""
+        if not (workload.changes_per_s or script.rollouts):
             return
         self._random = Random(f"churn {workload.seed}")
         self._inventory = script.fleet.inventory()
         self._services = dict(zip(script.fleet.services, self._inventory.services, strict=True))
+        self._rolling = {subject: self._services.pop(subject) for subject in script.rollouts}
         self._latest: dict[int, int] = {}
         """For each series that has moved, its place among the stints."""
+        if workload.changes_per_s and self._services:
+            self._add_changes()
+        self._add_rollouts()
+
+    def rollback(self, service: int, version: str) -> tuple[int, Patch]:
+        """The lane and the patch that put a service which has a rollout back on that version."""
+        restored = self._script.rollouts[service].rolled_back(self._rolling[service], version)
+        return self._lane_of[service], Patch(services=[restored])
+
+    def _add_rollouts(self) -> None:
+        script, first = self._script, len(self.lanes)
+        count = min(len(script.rollouts), math.ceil(ROLLOUT_LANES * script.workload.scale))
+        self.lanes += [[] for _ in range(count)]
+        for number, (service, rollout) in enumerate(script.rollouts.items()):
+            lane = self._lane_of[service] = first + number % count
+            self.lanes[lane] += [
+                Change(time_s, Patch(services=[step]))
+                for time_s, step in rollout.steps(self._rolling[service])
+                if time_s < script.workload.end_s
+            ]
+            for signal in Signal.ERROR_RATE, Signal.LATENCY_MS:
+                numbers = script.series.of(service, signal)
+                self.moved_at.update(zip(numbers, (pod.end_s for pod in rollout.pods), strict=False))
+                new = [pod for pod in rollout.pods[rollout.width :] + rollout.restored if pod.ready]
+                self.stints += [self._stint_of(service, pod, signal, numbers[pod.place]) for pod in new]
+        for changes in self.lanes[first:]:
+            changes.sort(key=lambda change: change.time_s)
+
+    def _stint_of(self, service: int, pod: Pod, signal: Signal, like: int) -> Stint:
+        series, names = self._script.series, self._script.fleet.names
+        fails_s = pod.fails_s if signal is Signal.ERROR_RATE else None
+        bad = [range(*(series.sample_after(like, time_s) for time_s in fails_s))] if fails_s else []
+        rhythm, span = (
+            (series.period[like], series.phase[like]),
+            (pod.start_s + FIRST_SAMPLE_AFTER_S, pod.end_s),
+        )
+        return Stint(service, signal, names[service], names[pod.host], *rhythm, *span, bad, pod.id)
+
+    def _add_changes(self) -> None:
+        script, workload = self._script, self._script.workload
         count = math.ceil(workload.changes_per_s / workload.changes_per_patch / CHANGES_PER_LANE_S)
         count = min(count, len(self._services))
         rollouts: dict[int, list[tuple[float, int, int]]] = defaultdict(list)
@@ -84,6 +130,8 @@ class Churn:
     def _lane(self, lane: int, count: int, rollouts: list[tuple[float, int, int]]) -> Iterator[Change]:
         workload, random = self._script.workload, self._random
         services = [service for service in self._services if service % count == lane]
+        if not services:
+            return
         leaving: list[tuple[float, Target, str]] = []
         unused: dict[Target, list[str]] = defaultdict(list)
         time_s = 0.0
@@ -118,8 +166,10 @@ class Churn:
         series, service = self._script.series, self._services[subject]
         if (host := self._random.choice(self._inventory.hosts).id) in service.hosts:
             return
-        hosts = [host if place == instance else old for place, old in enumerate(service.hosts)]
-        self._services[subject] = replace(service, hosts=hosts)
+        id_ = self._script.fleet.instance_id(subject, f"moved-{len(self.stints)}")
+        instances = list(instances_of(service).values())
+        instances[instance] = Instance(id_, host, service.version)
+        self._services[subject] = self._script.fleet.running(service, service.version, instances)
         for signal in Signal.ERROR_RATE, Signal.LATENCY_MS:
             number = series.of(subject, signal)[instance]
             if (latest := self._latest.get(number)) is None:
@@ -129,7 +179,7 @@ class Churn:
             self._latest[number] = len(self.stints)
             rhythm, bad = (series.period[number], series.phase[number]), self._script.bad.get(number, [])
             start_s = time_s + FIRST_SAMPLE_AFTER_S
-            self.stints.append(Stint(subject, signal, service.id, host, *rhythm, start_s, math.inf, bad))
+            self.stints.append(Stint(subject, signal, service.id, host, *rhythm, start_s, math.inf, bad, id_))
 
     def _join(self, patch: Patch, of: Target, name: str, time_s: float, until_s: float) -> None:
         """A newcomer refers only to subjects that stay, and nothing refers to it."""
@@ -147,7 +197,8 @@ class Churn:
             patch.tenants.append(Tenant(name))
             places = [(Signal.QUOTA_USED, "")]
         else:
-            model, hosts = self._services[like], [host.id for host in random.sample(self._inventory.hosts, 2)]
+            model = self._inventory.services[like - self._script.fleet.services.start]
+            hosts = [host.id for host in random.sample(self._inventory.hosts, 2)]
             patch.services.append(Service(name, model.group, model.tenant, hosts, "v1"))
             places = [(signal, host) for signal in (Signal.ERROR_RATE, Signal.LATENCY_MS) for host in hosts]
             period = QUIET_PERIOD_S

@@ -41,8 +41,8 @@ _PALETTE_START = _PALETTE_SIZE.cumsum() - _PALETTE_SIZE
 _FORMS = {
     Signal.HW_ERRORS: ',"host":"{}","signal":"hw_errors","value":',
     Signal.QUOTA_USED: ',"tenant":"{}","signal":"quota_used","value":',
-    Signal.ERROR_RATE: ',"service":"{}","host":"{}","signal":"error_rate","value":',
-    Signal.LATENCY_MS: ',"service":"{}","host":"{}","signal":"latency_ms","value":',
+    Signal.ERROR_RATE: ',"service":"{}","host":"{}",{}"signal":"error_rate","value":',
+    Signal.LATENCY_MS: ',"service":"{}","host":"{}",{}"signal":"latency_ms","value":',
 }
 _MILLISECONDS = np.array([f".{milliseconds:03}" for milliseconds in range(1000)], "S4")
 _ONCE = 1e12
@@ -87,12 +87,19 @@ class Feed:
         ends_s = [moved_at.get(number, math.inf) for number in mine.tolist()]
         ends_s += [stint.end_s for stint in stints] + [math.inf] * len(marks)
         self._sent = self._samples_before(pace.beats(starts_s), slice(None)).clip(0)
+        self._is_dormant = np.isinf(starts_s)
+        """The rows of the instances that a rollback would bring."""
         self._end_beat = np.where(np.isinf(ends_s), math.inf, pace.beats(ends_s))
-        self._next_beat = self._phase + self._sent * self._period
+        self._next_beat = np.where(self._is_dormant, math.inf, self._phase + self._sent * self._period)
+        self._taken_beat = 0.0
+        owners = [stint.owner if stint.subject == script.fleet.names[stint.owner] else -1 for stint in stints]
+        self._subject = np.array(
+            [*series.subject[mine], *owners, *(mark.subject for mark in marks)], np.int64
+        )
 
         texts = np.array(
             _series_texts(script, mine)
-            + [_FORMS[stint.signal].format(stint.subject, stint.host) for stint in stints]
+            + [_opening(stint.signal, stint.subject, stint.host, stint.instance) for stint in stints]
             + [_mark_text(script, mark) for mark in marks],
             "S",
         )
@@ -116,9 +123,17 @@ class Feed:
     def _samples_before(self, beats: Floats, rows: Ints | slice) -> Ints:
         return np.asarray(np.ceil((beats - self._phase[rows]) / self._period[rows]), np.int64)
 
+    def roll_back(self, service: int, end_beat: float, start_beat: float) -> None:
+        """Its series and deploys end at the one beat, and its restored instances start at the other."""
+        rows = np.flatnonzero(self._subject == service)
+        old, new = rows[~self._is_dormant[rows]], rows[self._is_dormant[rows]]
+        self._end_beat[old] = self._end_beat[old].clip(max=end_beat)
+        self._sent[new] = self._samples_before(np.full(len(new), max(start_beat, self._taken_beat)), new)
+        self._next_beat[new] = self._phase[new] + self._sent[new] * self._period[new]
+
     def take(self, until_beat: float) -> tuple[Ints, Ints, Floats]:
         """The events before that beat which were not yet taken: the row, ending and beat of each."""
-        due = np.flatnonzero(self._next_beat < until_beat)
+        due, self._taken_beat = np.flatnonzero(self._next_beat < until_beat), until_beat
         period, phase = self._period[due], self._phase[due]
         end = self._end_beat[due]
         sent = np.maximum(self._samples_before(np.minimum(until_beat, end), due), self._sent[due])
@@ -177,12 +192,18 @@ class Feed:
         return msgspec.json.Decoder(dict[str, str]).decode_lines(b"\n".join(texts))
 
 
+def _opening(signal: Signal, subject: str, host: str, instance: str) -> str:
+    return _FORMS[signal].format(subject, host, f'"instance":"{instance}",' if instance else "")
+
+
 def _series_texts(script: Script, numbers: Ints) -> list[str]:
-    series, names = script.series, script.fleet.names
-    columns = (column[numbers].tolist() for column in (series.signal, series.subject, series.host))
+    series, fleet = script.series, script.fleet
+    columns = (
+        column[numbers].tolist() for column in (series.signal, series.subject, series.host, series.place)
+    )
     return [
-        _FORMS[signal].format(names[subject], names[host])
-        for signal, subject, host in zip(*columns, strict=True)
+        _opening(signal, fleet.names[subject], fleet.names[host], fleet.instance_id(subject, place))
+        for signal, subject, host, place in zip(*columns, strict=True)
     ]
 
 

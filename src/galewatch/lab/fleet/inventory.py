@@ -4,10 +4,11 @@ Hosts, tenants and services are *subjects*, numbered together in that order.
 """
 
 import numpy as np
+from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
-from galewatch.lab.check.api import Host, Inventory, Service, Tenant
-from galewatch.lab.fleet.workload import Floats, Ints
+from galewatch.lab.check.api import Host, Instance, Inventory, Service, Tenant
+from galewatch.lab.fleet.workload import Floats, Ints, Workload
 
 SCALE_MIN, SCALE_MAX = 0.001, 100.0
 
@@ -15,7 +16,8 @@ SCALE_MIN, SCALE_MAX = 0.001, 100.0
 class Fleet:
     """At scale 1: 40,000 services in 1,200 groups, on 10,000 hosts, for 2,000 tenants."""
 
-    def __init__(self, scale: float, seed: int) -> None:
+    def __init__(self, scale: float, seed: int, rollouts: float = 0.0, named: bool = True) -> None:
+        """`rollouts` and `named` are as in `Workload`."""
         if not SCALE_MIN <= scale <= SCALE_MAX:
             raise InvalidInput(f"scale {scale:g} is outside {SCALE_MIN:g} to {SCALE_MAX:g}")
         random = np.random.default_rng([seed, 0])
@@ -47,6 +49,24 @@ class Fleet:
         self.instance_service: Ints = placed // hosts + self.services.start
         self.instance_host: Ints = placed % hosts
         self._first_instance = np.searchsorted(placed // hosts, np.arange(services + 1))
+        self._rolls_out = random.random(services) < rollouts
+        self._named = named
+
+    @classmethod
+    def of(cls, workload: Workload) -> "Fleet":
+        return cls(workload.scale, workload.seed, workload.rollouts, workload.named)
+
+    def rolls_out(self, subject: int) -> bool:
+        return subject in self.services and bool(self._rolls_out[subject - self.services.start])
+
+    def instance_id(self, service: int, suffix: int | str) -> str:
+        """Empty if the service's instances have no names."""
+        return f"{self.names[service]}-{suffix}" if self._named and self.rolls_out(service) else ""
+
+    def running(self, service: Service, version: str, instances: list[Instance]) -> Service:
+        """That service with this version and these instances, or just their hosts if they have no names."""
+        listed = replace(service.listing(instances), version=version)
+        return listed if instances[0].id else replace(listed, instances=None)
 
     def instances(self, service: int) -> range:
         row = service - self.services.start
@@ -56,7 +76,7 @@ class Fleet:
         names = self.names
         hosts = [names[host] for host in self.instance_host.tolist()]
         first = self._first_instance.tolist()
-        return Inventory(
+        inventory = Inventory(
             hosts=[Host(names[host], f"r-{self.rack_of[host] + 1:03}") for host in self.hosts],
             tenants=[Tenant(names[tenant]) for tenant in self.tenants],
             services=[
@@ -70,6 +90,14 @@ class Fleet:
                 for row, service in enumerate(self.services)
             ],
         )
+        for row in np.flatnonzero(self._rolls_out).tolist():
+            subject, service = self.services[row], inventory.services[row]
+            instances = [
+                Instance(self.instance_id(subject, place), host, service.version)
+                for place, host in enumerate(service.hosts)
+            ]
+            inventory.services[row] = self.running(service, service.version, instances)
+        return inventory
 
 
 def _share_out(random: np.random.Generator, items: int, bins: int, spread: float) -> Ints:

@@ -1,7 +1,8 @@
 """What goes wrong in a run, and what the agent should do about it.
 
 A script is written whole before the run, from the seed alone. The fleet does not react to the agent, so
-a slow agent and a fast one are offered the same events. A subject is in one story at a time.
+a slow agent and a fast one are offered the same events, except that a rollback ends a rollout. A subject is
+in one story at a time.
 """
 
 import math
@@ -14,6 +15,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 
 from galewatch.lab.fleet.inventory import Fleet
+from galewatch.lab.fleet.rollouts import Pod, Rollout
 from galewatch.lab.fleet.series import Series, Signal
 from galewatch.lab.fleet.workload import Burst, Workload
 
@@ -24,6 +26,8 @@ REST_S = 45.0
 """Between two stories of a subject: enough for the first one's reversal and hold-down."""
 BLIPS_PER_INCIDENT = 1.5
 DRAWS_MAX = 30
+FIRST_SAMPLE_AFTER_S = 0.2
+"""After the patch that adds its subject."""
 
 Answer = Literal["act", "hold", "hold_then_act", "either", "nothing"]
 """`hold`: admissible but wrong. `either`: it depends on how long a flap lasts. `nothing`: not admissible."""
@@ -55,11 +59,12 @@ class Script:
 
     def __init__(self, workload: Workload) -> None:
         self.workload = workload
-        self.fleet = fleet = Fleet(workload.scale, workload.seed)
+        self.fleet = fleet = Fleet.of(workload)
         self.series = Series(fleet, workload)
         self.incidents: list[Incident] = []
         self.marks: list[Mark] = []
         self.bad: dict[int, list[range]] = defaultdict(list)
+        self.rollouts: dict[int, Rollout] = {}
         self._random = random.Random(workload.seed)
         self._free_at: dict[int, float] = {}
         self._deploys: dict[int, list[float]] = defaultdict(list)
@@ -83,8 +88,20 @@ class Script:
             (0.04, self._errors_without_deploy, fleet.services),
             (0.04, self._slowness, fleet.services),
         ]
+        as_rollouts: dict[Story, list[Story]] = {
+            self._bad_deploy: [*[self._bad_rollout] * 3, self._stuck_then_bad, self._paused_then_bad],
+            self._healthy_deploy: [*[self._good_rollout] * 3, self._hotfix, self._undone],
+            self._failing_before_deploy: [self._failing_before_rollout],
+            self._failing_minority: [self._failing_canary],
+        }
+
+        def tell(story: Story, subject: int, start_s: float) -> None:
+            if fleet.rolls_out(subject) and story in as_rollouts:
+                story = self._random.choice(as_rollouts[story])
+            story(subject, start_s)
+
         agenda: list[tuple[float, Story, Callable[[], int]]] = [
-            (start_s, story, partial(self._draw, subjects))
+            (start_s, partial(tell, story), partial(self._draw, subjects))
             for weight, story, subjects in stories
             for start_s in self._arrivals(weight)
         ]
@@ -134,7 +151,10 @@ class Script:
             return int(self._random.choices([host, tenant, service], [0.4, 0.23, 0.37])[0])
 
         def strike(subject: int, start_s: float) -> None:
-            (self._bad_deploy if subject in fleet.services else self._fault)(subject, start_s)
+            if fleet.rolls_out(subject):
+                self._bad_rollout(subject, start_s)
+            else:
+                (self._bad_deploy if subject in fleet.services else self._fault)(subject, start_s)
 
         return [
             (burst.start_s + self._random.uniform(0, 0.6 * burst.length_s), strike, partial(draw, services))
@@ -230,7 +250,88 @@ class Script:
     def _slowness(self, service: int, start_s: float) -> None:
         self._harmless("slowness", service, self.series.of(service, Signal.LATENCY_MS), start_s, "nothing")
 
+    # The stories of services that roll out.
+
+    def _good_rollout(self, service: int, start_s: float) -> None:
+        self._rollout(service).roll(self._announce(service, start_s))
+
+    def _bad_rollout(self, service: int, start_s: float, story: str = "bad rollout") -> None:
+        rollout = self._rollout(service)
+        self._fail_rollout(story, service, start_s, rollout.roll(self._announce(service, start_s)))
+
+    def _stuck_then_bad(self, service: int, start_s: float) -> None:
+        """Its first instances never come up. The next deploy is bad, and must go back past it."""
+        rollout = self._rollout(service)
+        rollout.add(self._announce(service, start_s), list(range(min(2, rollout.width))), ready=False)
+        self._bad_rollout(service, start_s + self._random.uniform(10, 20), "stuck rollout, then a bad one")
+
+    def _paused_then_bad(self, service: int, start_s: float) -> None:
+        rollout = self._rollout(service)
+        pods = rollout.add(self._announce(service, start_s), [0])
+        pods += rollout.roll(start_s + self._random.uniform(15, 30))
+        self._fail_rollout("paused rollout, then bad", service, start_s, pods)
+
+    def _failing_canary(self, service: int, start_s: float) -> None:
+        """It is paused for good at one instance, which is too few unless the service has no other."""
+        if (rollout := self._rollout(service)).width == 1:
+            self._bad_rollout(service, start_s)
+            return
+        (canary,) = rollout.add(self._announce(service, start_s), [0])
+        canary.fails_s = canary.start_s, canary.start_s + self._random.uniform(30, 120)
+        self.incidents.append(Incident("failing canary", service, start_s, start_s, "nothing"))
+
+    def _hotfix(self, service: int, start_s: float, undo: bool = False) -> None:
+        """A person replaces a version just as it begins to fail. Its instances fail until they go."""
+        rollout = self._rollout(service)
+        pods = rollout.roll(self._announce(service, start_s), steps=1 if undo else None)
+        noticed_s = pods[-1].start_s + self._random.uniform(12, 20)
+        first_s = self._announce(service, noticed_s, rollout.first_version if undo else None)
+        for pod in pods:
+            pod.fails_s = noticed_s, self.workload.end_s
+        rollout.add(first_s, [0])
+        rollout.roll(first_s + self._random.uniform(35, 50))
+        self.incidents.append(
+            Incident("undone rollout" if undo else "hotfix", service, start_s, start_s, "nothing")
+        )
+
+    def _undone(self, service: int, start_s: float) -> None:
+        self._hotfix(service, start_s, undo=True)
+
+    def _failing_before_rollout(self, service: int, start_s: float) -> None:
+        rollout, old = self._rollout(service), self.series.of(service)
+        deploy_s = self._fires_at(old, start_s, needed=len(old)) + self._random.uniform(0.5, 5)
+        pods = rollout.roll(self._announce(service, deploy_s))
+        due_s, end_s = self._fail(service, pods)
+        self._spoil(service, old, start_s, end_s)
+        self._free_at[service] = math.inf
+        self.incidents.append(Incident("errors, then a rollout", service, start_s, due_s, "hold"))
+
     # Their parts.
+
+    def _rollout(self, service: int) -> Rollout:
+        if service not in self.rollouts:
+            self.rollouts[service] = Rollout(self.fleet, service, self._random)
+            self._free_at[service] = math.inf
+        return self.rollouts[service]
+
+    def _announce(self, service: int, time_s: float, version: int | None = None) -> float:
+        first_step_s = (rollout := self.rollouts[service]).deploy(time_s, version)
+        self.marks.append(Mark(service, time_s, "deploy", rollout.deploys[-1][1]))
+        return first_step_s
+
+    def _fail(self, service: int, pods: list[Pod]) -> tuple[float, float]:
+        """These fail from their start. Returns when they all fire at the latest, and when they stop."""
+        series = self.series.of(service)
+        due_s = max(self._fires_at([series[pod.place]], pod.start_s + FIRST_SAMPLE_AFTER_S) for pod in pods)
+        end_s = due_s + self._lasts()
+        for pod in pods:
+            pod.fails_s = pod.start_s, end_s
+        return due_s, end_s
+
+    def _fail_rollout(self, story: str, service: int, start_s: float, pods: list[Pod]) -> None:
+        rollout = self.rollouts[service]
+        rollout.right = f"v{pods[0].version}", f"v{rollout.first_version}"
+        self.incidents.append(Incident(story, service, start_s, self._fail(service, pods)[0], "act"))
 
     def _harmless(self, story: str, service: int, failing: range, start_s: float, answer: Answer) -> None:
         if failing:

@@ -30,6 +30,9 @@ class Series:
         self.signal: Ints = np.repeat(list(Signal), [len(fleet.hosts), len(fleet.tenants), *[instances] * 2])
         self.subject: Ints = np.concatenate([np.arange(singles), *[fleet.instance_service] * 2])
         self.host: Ints = np.concatenate([np.full(singles, -1), *[fleet.instance_host] * 2])
+        places = np.arange(instances) - fleet.instance_service.searchsorted(fleet.instance_service)
+        self.place: Ints = np.concatenate([np.full(singles, -1), places, places])
+        """Among its service's instances."""
 
         single_rates = 1 / random.lognormal(math.log(1.5), 0.9, singles).clip(0.02, QUIET_PERIOD_S)
         floor = single_rates.sum() + 2 * instances / QUIET_PERIOD_S

@@ -7,7 +7,7 @@ import asyncio
 import enum
 import random
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 
@@ -61,6 +61,8 @@ class MockTarget:
         action_s: float = ACTION_S,
     ) -> None:
         self.executes: list[Execute] = []
+        self.on_rollback: Callable[[str, str], None] = lambda service, version: None
+        """Called as each rollback starts, so that the fleet can replace the service's instances."""
         self._record = record
         self._host, self._port = host, port
         self._settles = settles
@@ -103,6 +105,8 @@ class MockTarget:
         seen = Execute(now, **msgspec.structs.asdict(order), status=status, runs_until=runs_until)
         self.executes.append(seen)
         write_seen(self._record, "target", [seen])
+        if runs_until is not None and "to" in order.params:
+            self.on_rollback(order.target, str(order.params["to"]))
         if runs_until is not None and status == 200:
             await asyncio.sleep(runs_until - now)
         if status == 0 and request.transport is not None:

@@ -12,6 +12,7 @@ Ints = NDArray[np.int64]
 EVENTS_PER_S = 60_000
 INCIDENTS_PER_S = 10
 CHANGES_PER_S = 100
+ROLLOUTS = 0.25
 SPIKES, SPIKES_MAX = 0.01, 0.35
 """Drawn independently, and never three in a row, no more than 38% of samples can spike."""
 TAIL_S = 17.0
@@ -47,6 +48,10 @@ class Workload(msgspec.Struct, frozen=True):
     changes_per_patch: int = 1
     spikes: float = SPIKES
     """The share of healthy samples that are past their firing threshold. `noise.py` has the rest."""
+    rollouts: float = 0.0
+    """The share of services that list instances, and deploy by replacing them. `Churn` has their patches."""
+    named: bool = True
+    """If not, they give only their instances' hosts, which is all that a release before 0.6.0 takes."""
 
     def __post_init__(self) -> None:
         if not 0 <= self.spikes <= SPIKES_MAX:
