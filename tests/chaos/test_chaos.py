@@ -9,7 +9,7 @@ from pathlib import Path
 import galewatch
 from galewatch.lab.chaos.disasters import DISASTERS
 from galewatch.lab.chaos.repairs import REPAIRS
-from galewatch.lab.check.record import LogRead, Record, load_faults
+from galewatch.lab.check.record import LogRead, Record, load_faults, read_page
 from tests.chaos.planted_bugs import BUGS, PACKAGE
 
 
@@ -21,6 +21,10 @@ def galewatch_command(*arguments):
         text=True,
         timeout=400,
     )
+
+
+def log_lines(record):
+    return (line for page in Record.load(record).log for line in read_page(page).splitlines())
 
 
 def test_promises_hold_through_faults_and_a_damaged_record_is_caught(tmp_path):
@@ -55,6 +59,16 @@ def test_promises_hold_while_a_member_is_replaced_and_its_successor_is_watched(t
     assert (verdict["violations"], run.returncode) == ([], 0), run.stderr
     assert verdict["faults"].keys() >= {"replace member", "die"}
     assert any(read.machine == "n6" and read.count for read in Record.load(tmp_path).all(LogRead))
+
+
+def test_promises_hold_across_a_clean_restart_and_while_a_gate_hangs_and_names_change(tmp_path):
+    faults = [word for kind in ("restart all", "stale names") for word in ("--fault", kind)]
+    run = galewatch_command("chaos", tmp_path, "--scale", 0.02, "--duration", 45, "--json", *faults)
+    assert run.stdout, run.stderr
+    verdict = json.loads(run.stdout)
+    assert (verdict["violations"], run.returncode) == ([], 0), run.stderr
+    assert verdict["faults"].keys() == {"restart all", "stale names"}
+    assert any(b"probe-" in line and b'"hw_errors"' in line for line in log_lines(tmp_path))
 
 
 def test_an_unknown_fault_is_refused_before_anything_starts(tmp_path):

@@ -1469,6 +1469,21 @@ def approval_paged_too_late(scene):
     scene.paged(f"approve {drain.action.id}")
 
 
+@breaks(Check.DEPLOY_PAGES)
+def failing_deploy_with_no_better_version_not_paged(scene):
+    scene.errors("h0", "h1")
+    bad_deploy(scene)
+    scene.wait(76)
+    unpaged(scene)
+
+
+@breaks(Check.RETURN_PAGES)
+def return_of_a_drained_host_not_paged(scene):
+    scene.patch(remove=Removed(hosts=["h19"]))
+    scene.patch(hosts=[Host("h19", "r3")])
+    unpaged(scene)
+
+
 @breaks(Check.OUTCOME_PAGES, "failed")
 def failure_not_paged(scene):
     scene.act("throttle_tenant", "t", state="refused", operator=True)

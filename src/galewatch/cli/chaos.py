@@ -14,6 +14,7 @@ from galewatch.lab.chaos import nemesis
 from galewatch.lab.chaos.changes import CHANGES
 from galewatch.lab.chaos.disasters import DISASTERS
 from galewatch.lab.chaos.faults import INJECTORS
+from galewatch.lab.chaos.names import NAMES
 from galewatch.lab.chaos.repairs import REPAIRS
 from galewatch.lab.chaos.run import NoRecovery, Plan, run_local, run_remote
 from galewatch.lab.check.judge import judge
@@ -66,7 +67,8 @@ def chaos(
         return
     if unknown := [kind for kind in fault or [] if kind not in KINDS]:
         raise InvalidInput(f"no fault is called {unknown[0]!r}: there are {', '.join(KINDS)}")
-    kinds = fault or [*INJECTORS, *list(CHANGES) * changes, *[*REPAIRS, *DISASTERS] * repairs]
+    names = [] if orders and not churn else list(NAMES)  # A new inventory would drop the hosts that it adds.
+    kinds = fault or [*INJECTORS, *names, *list(CHANGES) * changes, *[*REPAIRS, *DISASTERS] * repairs]
     try:
         run_until_signalled(run_local(plan, kinds, _announce))
     except NoRecovery as error:

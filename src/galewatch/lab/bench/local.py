@@ -21,6 +21,7 @@ from galewatch.lab.bench.ports import free_ports
 from galewatch.lab.check.api import Inventory, Status
 
 READY_WITHIN_S = 180.0
+STOPS_WITHIN_S = 60.0
 _GALEWATCH = (sys.executable, "-m", "galewatch")
 _USUAL_REASONER = ReasonerSettings(error=0.05)
 
@@ -110,6 +111,15 @@ class LocalCluster:
     def kill(self, name: str) -> None:
         self._signal(name, signal.SIGKILL)
         self._running.pop(name).wait()
+
+    async def stop(self, name: str, within_s: float = STOPS_WITHIN_S) -> None:
+        """Cleanly, as a service manager would."""
+        self._running[name].terminate()
+        try:
+            await asyncio.to_thread(self._running[name].wait, within_s)
+        except subprocess.TimeoutExpired:
+            raise Unavailable(f"{name} was still running {within_s:g} s after SIGTERM") from None
+        del self._running[name]
 
     def freeze(self, name: str) -> None:
         self._signal(name, signal.SIGSTOP)

@@ -256,6 +256,16 @@ async def kill_all(blow: Blow) -> None:
             stage.start(name)
 
 
+async def restart_all(blow: Blow) -> None:
+    """Stops every machine cleanly, and starts them all again."""
+    stage = blow.stage
+    with blow.recorded(stage.machines):
+        await asyncio.gather(*map(stage.cluster.stop, stage.machines))
+        await asyncio.sleep(blow.hold_s / 4)
+        for name in stage.machines:
+            stage.start(name)
+
+
 async def forget(blow: Blow) -> None:
     """One of the three machines that hold some entries loses them, and meets the two that never had them.
 
@@ -299,6 +309,7 @@ MANY_MACHINES: dict[str, Injector] = {
     "split": split,
     "kill majority": kill_majority,
     "kill all": kill_all,
+    "restart all": restart_all,
     "forget": forget,
 }
 LOSES_DATA = {*ONE_DISK, "forget", "wipe in turn"}

@@ -15,6 +15,7 @@ from random import Random
 
 from galewatch.lab.chaos.changes import CHANGES
 from galewatch.lab.chaos.faults import INJECTORS, LOSES_DATA, MANY_MACHINES, Blow
+from galewatch.lab.chaos.names import NAMES
 from galewatch.lab.chaos.repairs import REPAIRS
 from galewatch.lab.chaos.stage import Stage
 from galewatch.lab.check.live import REJOIN_S
@@ -26,7 +27,7 @@ STAGGER_S = 2.0
 CALM_S = 1.0
 ROUND_S = 10.0
 """A round is not started this close to an overload or to the end."""
-KINDS = INJECTORS | CHANGES | REPAIRS
+KINDS = INJECTORS | NAMES | CHANGES | REPAIRS
 _ALONE = {*MANY_MACHINES, *CHANGES, *REPAIRS}
 
 

@@ -20,6 +20,7 @@ class Host(_Item, frozen=True):
     rack: str
     ready: bool = True
     protected: bool = False
+    aliases: list[str] = []
 
 
 class Tenant(_Item, frozen=True):

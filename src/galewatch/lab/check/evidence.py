@@ -223,6 +223,16 @@ class Evidence:
                 return f"{premise.condition} rests on samples from before the deploy or the last such action"
         return None
 
+    def is_mostly_failing(self, kind: Kind, service: Subject) -> bool:
+        """Whether a rollback's premises surely hold on most instances of the current version, however few."""
+        for premise in kind.when:
+            witnesses = self.deploys.witnesses(service.id, self.epoch.policy.conditions[premise.condition])
+            own = [each for each in witnesses if any(each.on_version)]
+            backers, _ = backing(premise, own, surely=True)
+            if len(backers) <= share_of(max(0.5, premise.on_more_than), len(own)):
+                return False
+        return True
+
     def onsets(self, kind: Kind, subject: Subject) -> list[int | None]:
         """For each premise that may hold, where the oldest of the runs that back it began."""
         found = (self._backing(kind, premise, subject, surely=False) for premise in kind.when)

@@ -12,10 +12,11 @@ from galewatch.lab.check.policy import Budget, Exclusive, HoldDown, Rate
 from galewatch.lab.check.promises import Check
 from galewatch.lab.check.rules import Conflict, Protection
 from galewatch.lab.check.verdict import Need
+from galewatch.lab.check.versions import Release
 from galewatch.lab.check.world import World
 
 REQUIRED_AFTER_S = 15.0
-BLOCKED_PAGES_AFTER_S = 60.0
+BLOCKED_PAGES_AFTER_S = FAILING_PAGES_AFTER_S = 60.0
 
 Cause = Literal["event", "hold_down", "unblocked"]
 
@@ -53,6 +54,10 @@ class _Case:
     """The rules that have blocked it since then."""
     limited_since: float | None = None
     """From when only rules that page have blocked it."""
+    failing: tuple[Release, int] | None = None
+    """For a rollback: the fresh deploy whose instances mostly fire, and from which position."""
+    answered: str | None = None
+    """The last version whose rollback was taken, blocked or escalated. Those have pages of their own."""
 
 
 class Needs:
@@ -76,6 +81,8 @@ class Needs:
         """A decision of the agent's."""
         if (case := self._cases.get((decision.kind or "", subject))) is None:
             return
+        if decision.outcome != "no_action" and subject.type == "service":
+            case.answered = self._world.evidence.versions(subject.id).latest.version
         if case.declined_in_shadow is not None:
             case.declined_in_shadow = decision.outcome in ("no_action", "escalated")
         if case.right and decision.outcome == "escalated":
@@ -134,6 +141,8 @@ class Needs:
                 self._close(case.met, time)
                 case.met = None
             self._follow_block(case, [] if look_alike or shadowed else conflicts, time)
+            if kind.reverts_deploy_within_s:
+                self._follow_deploy(name, subject, case, position)
 
     def follows(self, subject: Subject) -> bool:
         return any((kind, subject) in self._cases for kind in self._world.policy.kinds_on(subject.type))
@@ -146,6 +155,7 @@ class Needs:
                 self._close(case.right, time)
                 self._close(case.met, time)
                 self._follow_block(case, [], time)
+                self._end_failing(*key, case, position)
 
     def _conflicts(self, name: str, subject: Subject, time: float) -> Iterator[Conflict]:
         for params in self._world.params(self._world.policy.actions[name], subject, time):
@@ -181,6 +191,30 @@ class Needs:
         case.limited_since = (case.limited_since or time) if limited else None
         case.blocked_since = (case.blocked_since or time) if blocked else None
         case.blockers = case.blockers | {_cause(conflict) for conflict in conflicts} if blocked else set()
+
+    def _follow_deploy(self, name: str, service: Subject, case: _Case, position: int) -> None:
+        world, time = self._world, self._log.time_at(position)
+        kind, versions = world.policy.actions[name], world.evidence.versions(service.id)
+        latest = versions.latest
+        is_new = latest.by == "notice" and versions.origin(latest) == latest
+        is_failing = is_new and world.evidence.is_mostly_failing(kind, service)
+        if case.failing and not (is_failing and case.failing[0] == latest):
+            self._end_failing(name, service, case, position)
+        if is_failing and not case.failing and time - latest.date < (kind.reverts_deploy_within_s or 0):
+            case.failing = latest, position
+
+    def _end_failing(self, name: str, service: Subject, case: _Case, position: int) -> None:
+        if case.failing is None:
+            return
+        (release, since), case.failing = case.failing, None
+        due = self._log.time_at(since) + FAILING_PAGES_AFTER_S
+        if (
+            self._log.time_at(position) - due >= REQUIRED_AFTER_S
+            and case.answered != release.version
+            and name not in self._world.ledger.of[service].vetoed
+            and not any(each.forbids(name, service) for each in self._log.orders.during(since, position))
+        ):
+            self.owed.append(OwedPage(Check.DEPLOY_PAGES, due, [{"deploy"}]))
 
     def _close(self, need: Need | None, time: float) -> None:
         if need:

@@ -63,6 +63,8 @@ class Check(enum.Enum):
     LIMIT_PAGES = "P5", "An action that a rate limit or a paging budget blocks pages a person"
     BLOCKED_PAGES = "P5", "A needed action that a rule has blocked for 60 s pages a person"
     ROLLBACK_PAGES = "P5", "A rollback whose errors are still there after 60 s pages a person"
+    DEPLOY_PAGES = "P5", "A deploy that has failed for 60 s and leads to no action pages a person"
+    RETURN_PAGES = "P5", "The return of a subject that left with an action in force pages a person"
     APPROVAL_PAGES = "P5", "An action that waits for approval pages a person"
     OUTCOME_PAGES = "P5", "An action that failed, or whose outcome is unknown, pages a person"
 

@@ -215,6 +215,11 @@ class Replay:
                     self._log.first_at(self._time + DEPARTED_COUNTS_S), _Step.REVIEW, self._review_around
                 )
                 self.needs.close(self._position, subject)
+            else:
+                for taken in world.ledger.left_in_force.pop(subject, ()):
+                    self.needs.owed.append(
+                        OwedPage(Check.RETURN_PAGES, self._time, [{"returned", taken.action.kind}])
+                    )
         for notice in world.evidence.follow(touched, self._position):
             self._notice(notice)
         # A change of a silent host's instances can put it back in service, or take it out.

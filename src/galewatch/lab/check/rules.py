@@ -73,6 +73,8 @@ class Ledger:
 
         self.departed: dict[Taken, float] = {}
         """The actions whose hosts left while out of service by them, each with the end of its place."""
+        self.left_in_force: dict[Subject, list[Taken]] = defaultdict(list)
+        """For each subject that has left, the actions that nothing has undone or resolved."""
 
     def forget(self, subject: Subject, time: float) -> None:
         """One that leaves takes its past with it, but for what is unfinished or a person's wish."""
@@ -83,6 +85,8 @@ class Ledger:
                 self.commits[taken.action.kind].remove(taken)
                 if self.holding[taken.action.kind].get(subject.id) is taken:
                     self.maybe_over.discard(self.holding[taken.action.kind].pop(subject.id))
+                    if self.epoch.policy.undo_of(taken.action.kind) and taken not in standing.unfinished:
+                        self.left_in_force[subject].append(taken)
                     if taken.action.kind in self._taking_out():
                         self.departed[taken] = time + DEPARTED_COUNTS_S
 
@@ -155,10 +159,10 @@ class Ledger:
         users = self._users(rule, time, surely)
         used = len(users) if rack is None else sum(host in users for host in pool)
         if rack is None and not rule.within_s:
-            kinds = self._sharing_budget(rule)
-            used += len(
-                {t.subject for t, end in self.departed.items() if t.action.kind in kinds and time < end}
-            )
+            # A name has one place, however often its host has left and come back.
+            kinds, departed = self._sharing_budget(rule), self.departed.items()
+            left = {each.subject.id for each, end in departed if each.action.kind in kinds and time < end}
+            used += sum(host not in users and host != candidate for host in left)
         again = candidate in users and (rule.within_s or candidate in self.holding[rule.action])
         return used - bool(again) < limit
 

@@ -89,6 +89,8 @@ class World:
 
         That is also how they free the place of a host that has left.
         """
+        for left in self.ledger.left_in_force.values():
+            left[:] = [taken for taken in left if taken.action.id != action]
         for taken in self.ledger.departed:
             if taken.action.id == action and taken not in self.ledger.of[taken.subject].unfinished:
                 del self.ledger.departed[taken]
