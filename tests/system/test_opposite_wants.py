@@ -1,34 +1,48 @@
-"""Two groups want opposite things for one host, on real processes."""
+"""Two groups want opposite things for one host at the same time, on real processes.
 
+One group's service is slow there, which calls for a drain. The other's is fine, which calls for an undrain.
+"""
+
+import asyncio
 import time
 from itertools import pairwise
 
 from ruamel.yaml import YAML
 
+from galewatch.cluster.config import Site
+from galewatch.gate.client import GateClient
+from galewatch.gate.records import Join, Proposal, Report
+from galewatch.log.client import LogClient
 from galewatch.policy.parse import default_policy_text
+from galewatch.policy.world import Need
 from tests.cluster import running_cluster, samples, small_inventory, webhook
 from tests.programs import eventually
 
 HOLD_DOWN_S = 3
+WANTS = {"drain_host": "g0", "undrain_host": "g1"}
+OWNER = "g0"
+"""Of the host, by a hash of its name. The other group seconds it."""
 
 
-def service(name, group, *hosts):
-    return {"id": name, "group": group, "tenant": "t0", "hosts": list(hosts), "version": "v1"}
-
-
-def start(tmp_path, target, *services, **premises):
-    """Only these services run on the host `shared`. `premises` replace those of some kinds of action."""
-    policy = YAML(typ="safe").load(
-        default_policy_text().replace(b"seconds: 30", b"seconds: %d" % HOLD_DOWN_S)
-    )
-    for kind, premise in premises.items():
-        policy["actions"][kind]["when"] = [premise]
+def start(tmp_path, target):
+    policy = YAML(typ="safe").load(default_policy_text())
+    policy["rules"]["hold_down"]["seconds"] = HOLD_DOWN_S
+    for kind, state in {"drain_host": "firing", "undrain_host": "clear"}.items():
+        policy["actions"][kind]["when"] = [{"condition": "service_slow", "is": state, "on_more_than": 0}]
     YAML().dump(policy, tmp_path / "policy.yaml")
     inventory = small_inventory()
     inventory["hosts"].append({"id": "shared", "rack": "r0"})
-    inventory["services"] += services
+    inventory["services"] = [
+        {"id": name, "group": group, "tenant": "t0", "hosts": ["shared", "h0"], "version": "v1"}
+        for name, group in {"slow": "g0", "fine": "g1"}.items()
+    ]
     extra = ["--policy", tmp_path / "policy.yaml"]
     return running_cluster(tmp_path, inventory=inventory, actuator=target.url, extra=extra)
+
+
+def disagree(cluster):
+    for name, value in {"slow": 900, "fine": 50}.items():
+        cluster.send(samples("latency_ms", value, service=name, host="shared"))
 
 
 def taken_in_turn(cluster, target, count):
@@ -45,40 +59,54 @@ def taken_in_turn(cluster, target, count):
     return acts
 
 
+async def lobby(cluster, target):
+    """In the place of two workers: each group's replicas vote for its own action alone, again and again."""
+    site, seq = Site.load(cluster.folder, "n1"), 0
+    gates = GateClient(site, LogClient(site))
+    for worker in "n1", "n2":
+        await gates.append(Join(worker, "held"))
+    while len(target.executed) < 3:
+        await asyncio.to_thread(disagree, cluster)
+        actions = [cluster.json("GET", f"/v1/actions/{call['id']}") for call in target.executed]
+        after = max((action.get("finished_position") or 0 for action in actions), default=0)
+        head, seq = cluster.status()["head"], seq + 1
+        votes = [
+            Proposal(
+                Need(kind, "shared"),
+                f"{seq} {kind}",
+                act=True,
+                params={},
+                reasoned_at=head,
+                round=0,
+                summary="",
+                trace=[],
+                began=time.time(),
+                after=after,
+                second="" if group == OWNER else group,
+            )
+            for kind, group in WANTS.items()
+        ]
+        for worker in "n1", "n2":
+            await gates.append(Report(worker, "held", seq, head, proposals=votes))
+        await asyncio.sleep(0.3)
+
+
 def test_a_drain_and_an_undrain_from_two_groups_take_turns(tmp_path):
-    """The whole fleet passes to the other group after each action, within its hold-down."""
+    with webhook() as target, start(tmp_path, target) as cluster:
+        with cluster.paused("replicas", *cluster.names):
+            asyncio.run(asyncio.wait_for(lobby(cluster, target), 120))
+        for act in taken_in_turn(cluster, target, 3):
+            assert {vote["replica"].split("/")[0] for vote in act["supporters"]} == {WANTS[act["kind"]]}
+
+
+def test_a_disagreement_that_never_ends_is_cut_short_and_a_person_is_paged(tmp_path):
     with webhook() as target, start(tmp_path, target) as cluster:
 
-        def flap_until_three_actions():
-            for value in 50, 0:
-                group = ["day", "night"][len(target.executed) % 2]
-                services = [each | {"group": group} for each in small_inventory()["services"]]
-                cluster.json("PATCH", "/v1/inventory", {"services": services})
-                cluster.send(samples("hw_errors", value, host="shared"))
-                time.sleep(0.3)
-            return len(target.executed) >= 3
-
-        eventually(flap_until_three_actions, "a drain, an undrain and a drain")
-        for act, group in zip(taken_in_turn(cluster, target, 3), ["day", "night", "day"], strict=True):
-            assert act["slot"].split("/")[0] == group
-            assert {vote["replica"].split("/")[0] for vote in act["supporters"]} == {group}
-
-
-def test_two_groups_that_never_stop_disagreeing_take_turns_until_a_person_is_paged(tmp_path):
-    """One group's service is slow there, and wants a drain. The other's is fine, and wants the host back."""
-    services = service("slow", "g0", "shared", "h0"), service("fine", "g1", "shared", "h1")
-    premises = {
-        "drain_host": {"condition": "service_slow", "is": "firing", "on_more_than": 0},
-        "undrain_host": {"condition": "service_slow", "is": "clear", "on_more_than": 0},
-    }
-    with webhook() as target, start(tmp_path, target, *services, **premises) as cluster:
-
-        def disagree_until_stopped():
-            for name, value in {"slow": 900, "fine": 50}.items():
-                cluster.send(samples("latency_ms", value, service=name, host="shared"))
+        def disagree_until_paged():
+            disagree(cluster)
             time.sleep(0.3)
-            return b"attempts drain_host shared" in cluster.ask("GET", "/v1/pages")[1]
+            return b"attempts drain_host shared" in cluster.ask("GET", "/v1/overview")[1]
 
-        eventually(disagree_until_stopped, "a page about the limit of three attempts")
+        eventually(disagree_until_paged, "a page about the limit of three attempts")
         taken_in_turn(cluster, target, 6)
         assert len(target.executed) == 6

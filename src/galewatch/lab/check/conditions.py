@@ -51,6 +51,13 @@ class Happened(NamedTuple):
     reset: Reset = Reset.NEVER
 
 
+class Fired(NamedTuple):
+    """When a series last began to fire. If it has been in doubt since, that may have been later."""
+
+    date: float
+    is_sure: bool
+
+
 class _Reading(NamedTuple):
     """A condition after some part of the history."""
 
@@ -181,13 +188,16 @@ class Fold:
         return self._readings[-1].onset
 
     @property
-    def fired(self) -> float:
-        return self._readings[-1].fired
+    def fired(self) -> Fired:
+        return self._fired(self._readings[-1])
 
-    def before(self, date: float, position: int) -> tuple[int, float]:
+    def _fired(self, reading: _Reading) -> Fired:
+        return Fired(reading.fired, is_sure=not self._doubted_at or self._doubted_at < reading.onset)
+
+    def before(self, date: float, position: int) -> tuple[int, Fired]:
         """`possible` and `fired` just before a deploy with this date, whose notice is at this position."""
         reading = self._readings[bisect_left(self._happened, (date, position))]
-        return reading.state | self._doubts_at.get(position, _NO_DOUBT), reading.fired
+        return reading.state | self._doubts_at.get(position, _NO_DOUBT), self._fired(reading)
 
     def note_deploy(self, deploy: Happened, late: bool, surely_resets: bool) -> None:
         """`late` is for a notice that is older than the last few samples."""
@@ -224,7 +234,10 @@ class Fold:
         """A new series counts as firing in that one's place, until it has as many samples as a run."""
         self._predecessor = predecessor
         self._readings[0] = _Reading(
-            State.FIRING, onset=predecessor.onset, borrowed=self.condition.samples, fired=predecessor.fired
+            State.FIRING,
+            onset=predecessor.onset,
+            borrowed=self.condition.samples,
+            fired=predecessor.fired.date,
         )
 
     def replace(self, earlier: Iterable["Fold"], position: int) -> None:

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from galewatch.lab.check.conditions import Fold, Happened, Reset, SeriesHistory, State
+from galewatch.lab.check.conditions import Fired, Fold, Happened, Reset, SeriesHistory, State
 from galewatch.lab.check.fleet import Epoch, InstanceName, Subject
 from galewatch.lab.check.instances import EITHER, LONG_AGO, NEVER, Answers, Member, Moment, Roster, answers
 from galewatch.lab.check.log import Log
@@ -113,20 +113,20 @@ class Deploys:
             for member, fold in zip(members, folds, strict=True)
         ]
 
-    def _runs(self, service: str, release: Release, member: Member, possible: int, fired: float) -> Answers:
-        """Whether it runs that release's version. `fired` is the date of the sample that made it fire."""
+    def _runs(self, service: str, release: Release, member: Member, possible: int, fired: Fired) -> Answers:
+        """Whether it runs that release's version."""
         if member.version is not None:
             return frozenset({member.version == release.version})
         versions = self.versions(service)
-        if not (member.is_named and possible & State.FIRING) or fired >= versions.origin(release).date:
+        if not (member.is_named and possible & State.FIRING) or fired.date >= versions.origin(release).date:
             return frozenset({True})
         # If that version has been left and come back to since, it is open whether this pod speaks of it.
-        is_old = possible == State.FIRING and versions.at(fired) != release.version
+        is_old = possible == State.FIRING and fired.is_sure and versions.at(fired.date) != release.version
         return frozenset({False}) if is_old else EITHER
 
     def version_of(self, service: str, member: Member, fold: Fold) -> str:
         if member.version is None and member.is_named and fold.state is State.FIRING:
-            return self.versions(service).at(fold.fired)
+            return self.versions(service).at(fold.fired.date)
         return member.version or self.versions(service).latest.version
 
     # The last good version
@@ -231,7 +231,11 @@ class Deploys:
             if member.version not in (None, deploy.version):
                 continue
             is_unversioned_pod = member.is_named and member.version is None
-            may_be_old = is_unversioned_pod and self.history(service, signal, member).may_fire_before(*first)
+            may_be_old = is_unversioned_pod and any(
+                self.history(service, each, member).may_fire_before(*first)
+                for each in self._signals()
+                if member in self._members(service, each, [member])
+            )
             for sample in self._kept(service, signal, member):
                 if first < sample[:2] and (member.version or sample[:2] < last):
                     maybe = True

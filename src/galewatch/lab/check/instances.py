@@ -93,11 +93,13 @@ class Roster:
         """Whether its rollout ever had more than half of the instances ready on it.
 
         It is left open if that was only under another deploy of the same version, or only after the next one.
-        So is what came before the first inventory.
+        So is a deploy from before the service was listed.
         """
-        during = self._during(deployed, replaced)
+        during = [*self._during(deployed, replaced)] or self._censuses[:1]
         surely = any(2 * (each.ready[version] + each.ready[None]) > each.total for each in during)
-        maybe = deployed == LONG_AGO or any(2 * each.ready[version] > each.total for each in self._censuses)
+        maybe = deployed <= self._censuses[0].since or any(
+            2 * each.ready[version] > each.total for each in self._censuses
+        )
         return answers(surely, maybe)
 
     def _during(self, first: Moment, last: Moment) -> Iterator[_Census]:
