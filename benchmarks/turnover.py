@@ -3,7 +3,7 @@
     python benchmarks/turnover.py [--rounds 20] [--edits 100] [--scale 1] [--listed]
 
 Each round moves every instance to a host that it was not on, and sends one sample for each of its series.
-With --listed, services list their instances, and each round gives them new names and a new version.
+With --listed, services list their instances, and each round gives them new names.
 """
 
 import argparse
@@ -33,12 +33,10 @@ async def replace_instances(client, services, hosts, turn, listed):
             moved = [hosts[(place[host] + 487 * turn) % len(hosts)] for host in one.hosts]
             ids = [f"{one.id}-{turn:03}-{number}" if listed else None for number in range(len(moved))]
             pods = [
-                {"id": id_, "host": on, "version": f"v{turn:03}"} for id_, on in zip(ids, moved, strict=True)
+                {"id": id_, "host": on, "version": one.version} for id_, on in zip(ids, moved, strict=True)
             ]
             item = {"id": one.id, "group": one.group, "tenant": one.tenant, "version": one.version}
-            some.append(
-                item | ({"instances": pods, "version": f"v{turn:03}"} if listed else {"hosts": moved})
-            )
+            some.append(item | ({"instances": pods} if listed else {"hosts": moved}))
             subjects += [{"service": one.id, "host": pod["host"], "instance": pod["id"]} for pod in pods]
         await client.patch_inventory({"services": some})
         events = [
