@@ -69,6 +69,7 @@ def test_hosts_that_are_not_ready_widen_no_budget():
     assert [drain(rig, "h0"), drain(rig, "h4")] == ["act", "fleet_budget"]
     rig.patch(hosts=new[:4])
     assert rig.vote("drain_host", "h4", "..")[-1] == "act"
+    rig.patch(hosts=[{"id": f"far{number}", "rack": "r9"} for number in range(10)])
     assert drain(rig, "h7") == "rack_budget"
 
 
