@@ -222,7 +222,7 @@ class Patcher:
         """Sets all that a service which leaves must also give up."""
         topology = self._topology
         topology.versions[slot] = sys.intern(service.version)
-        _set(topology.depends_on, slot, service.depends_on)
+        topology.set_depends_on(slot, service.depends_on)
         _set(topology.gone, slot, service.gone)
         _set(topology.templates, slot, service.templates)
         _set(topology.version_by_label, slot, service.version_by_label)

@@ -89,6 +89,8 @@ class Action(Declared, frozen=True):
     timeout_s: Seconds = 600.0
     stays_in_service: bool = False
     """For a host: it goes on serving under this action, so `keep` rules still count on it."""
+    notes: Annotated[str, Meta(max_length=4000)] = ""
+    """From the runbook, for a model that reasons about this action."""
 
     def is_alike(self, ours: Params, theirs: Params) -> bool:
         """Whether two sets of parameters mean the same action."""

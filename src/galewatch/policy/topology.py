@@ -6,6 +6,7 @@ Invariant: the same patches give the same slots, whether or not it was stored an
 import sys
 from collections import Counter
 from collections.abc import Iterator, Mapping
+from functools import cached_property
 from typing import NamedTuple, get_args
 
 import msgspec
@@ -268,6 +269,27 @@ class Topology(Mapping[str, Service]):
         return (
             (columns["group"],) * 2 if of == "service" else (columns[f"{of} owner"], columns[f"{of} second"])
         )
+
+    @cached_property
+    def dependants(self) -> dict[str, set[int]]:
+        """By the id of a service that others depend on. Only replicas ask, so the gate never builds it."""
+        found: dict[str, set[int]] = {}
+        for service, names in self.depends_on.items():
+            for name in names:
+                found.setdefault(name, set()).add(service)
+        return found
+
+    def set_depends_on(self, service: int, names: tuple[str, ...]) -> None:
+        old = self.depends_on.pop(service, ())
+        if names:
+            self.depends_on[service] = names
+        if old != names and "dependants" in self.__dict__:
+            for name in set(old):
+                self.dependants[name].remove(service)
+                if not self.dependants[name]:
+                    del self.dependants[name]
+            for name in names:
+                self.dependants.setdefault(name, set()).add(service)
 
     def services_of(self, of: Target, target: str) -> Numbers:
         """The slots of the services that an action on a target touches, each once."""
