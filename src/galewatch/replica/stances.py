@@ -24,6 +24,7 @@ from galewatch.policy.world import Need, World, split_key, target_key
 from galewatch.replica import turns
 from galewatch.replica.beliefs import Beliefs
 from galewatch.replica.load import LoadMeter
+from galewatch.replica.options import Options
 from galewatch.replica.reasoner import Conclusion, Question, Seat
 
 REPORT_BUSY_S = 0.1
@@ -36,7 +37,7 @@ ALARM_GRAIN_S = 0.25
 LOOK_AGAIN_S = 0.5
 """For a need that waits only for more samples of the same, of which the fold says nothing."""
 
-_UNTOUCHED = Standing()
+_UNTOUCHED, _DEFAULTS = Standing(), Options()
 
 
 @dataclass
@@ -51,7 +52,8 @@ class Stance:
 
 
 class Stances:
-    def __init__(self, zone: int) -> None:
+    def __init__(self, zone: int, options: Options = _DEFAULTS) -> None:
+        self.options = options
         self._zone, self.groups, self.beliefs = zone, set[str](), Beliefs(World.empty(), zone)
         self.on_edit: Callable[[World, Touched | None], None] = lambda world, touched: None
         """Called with the world after each patch, and with no `Touched` whenever it has been replaced."""
@@ -242,7 +244,8 @@ class Stances:
 
     def _asks_in(self, stance: Stance, outlook: turns.Outlook) -> float | None:
         need, second = stance.seat
-        wait_s, asked = turns.starts_in(need, self._zone, bool(second), outlook), outlook.asked
+        schedule = turns.SCHEDULES[self.options.calls]
+        wait_s, asked = turns.starts_in(schedule, need, self._zone, bool(second), outlook), outlook.asked
         if stance.proposal is None:
             return wait_s
         if asked.mood == "dismissed" or asked.parked:
@@ -250,7 +253,7 @@ class Stances:
         if stance.proposal.round < asked.round and asked.mood != "settled":
             return 0.0
         return max(
-            stance.proposal.began + RENEW_AFTER_S - self._time, outlook.held_s - turns.HOLD_DOWN_LEADS_S[0]
+            stance.proposal.began + RENEW_AFTER_S - self._time, outlook.held_s - turns.HOLD_DOWN_LEAD_S
         )
 
     def _is_time(self, need: Need, wait_s: float | None) -> bool:

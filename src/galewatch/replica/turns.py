@@ -2,10 +2,11 @@
 
 Two votes are usually enough, and every call costs money. So a group's replicas take turns. The first line
 starts as soon as there is cause, and the reserves join if the votes split or time is short. If the symptom
-fires before the votes are in, a second group joins too. `journal/honest-votes.md` has the numbers.
+fires before the votes are in, a second group joins too. A `Schedule` trades calls for speed.
+`journal/honest-votes.md` and `journal/spikes.md` have the numbers.
 
-Invariant: unless the votes are settled, every replica is called on once a need is due. So no slot depends on
-its first line.
+Invariant: unless the votes are settled, every replica is called on once a slot has been open for a few
+seconds. So no slot depends on its first line.
 """
 
 import math
@@ -17,12 +18,39 @@ from galewatch.cluster.config import ZONES
 from galewatch.gate.api import Question
 from galewatch.policy.world import Need
 
-HOLD_DOWN_LEADS_S = 16.0, 16.0, 11.0, 6.0, 3.0
-"""By turn: how long before the end of a hold-down a replica starts."""
-SYMPTOM_LEADS_S = math.inf, math.inf, math.inf, 3.0, 1.0
-"""By turn: a replica starts ahead only of a symptom that is due this soon."""
+HOLD_DOWN_LEAD_S = 16.0
+"""How long before the end of a hold-down the first line starts."""
 CONFIRMED_WITHIN_S = 0.25
 """If a slot is still open so long after its votes were settled, they may be a dead machine's."""
+
+
+class Turn(NamedTuple):
+    """When one replica starts. With a `patience_s`, that is only once the slot has been open for so long."""
+
+    symptom_lead_s: float = 0.0
+    """Ahead of a symptom that is due this soon. With 0, once the premises hold."""
+    hold_down_lead_s: float = 0.0
+    patience_s: float = 0.0
+
+
+class Schedule(NamedTuple):
+    owners: tuple[Turn, ...]
+    second_group: Turn
+
+
+_AT_ONCE = Turn(math.inf, HOLD_DOWN_LEAD_S)
+_WHEN_IT_HOLDS = Turn(0.0, HOLD_DOWN_LEAD_S)
+
+SCHEDULES = {
+    "eager": Schedule((_AT_ONCE, _AT_ONCE, Turn(math.inf, 11.0), Turn(3.0, 6.0), Turn(1.0, 3.0)), Turn()),
+    "moderate": Schedule(
+        (_AT_ONCE, _AT_ONCE, Turn(math.inf, 6.0), Turn(), Turn(patience_s=1.0)), Turn(patience_s=2.0)
+    ),
+    "thrifty": Schedule(
+        (_WHEN_IT_HOLDS, _WHEN_IT_HOLDS, *(Turn(patience_s=wait_s) for wait_s in (2.5, 3.5, 4.5))),
+        Turn(patience_s=6.0),
+    ),
+}
 
 
 class Outlook(NamedTuple):
@@ -39,18 +67,21 @@ class Outlook(NamedTuple):
     """Since the gate last said anything new of it."""
 
 
-def starts_in(need: Need, zone: int, is_second: bool, outlook: Outlook) -> float | None:
+def starts_in(schedule: Schedule, need: Need, zone: int, is_second: bool, outlook: Outlook) -> float | None:
     """Seconds until this replica's turn comes, or None if only news can bring it."""
     asked = outlook.asked
     if asked.mood == "dismissed":
         return None
     if asked.mood == "settled":
         return CONFIRMED_WITHIN_S - outlook.asked_s if asked.open else None
-    if is_second:
-        # Never before the premises hold, so the second group spends nothing on symptoms that fade.
-        return outlook.held_s if outlook.holds and not asked.parked else None
-    turn = (xxhash.xxh32_intdigest(" ".join(need).encode()) + zone) % ZONES
-    if asked.mood == "split":
-        return outlook.held_s - HOLD_DOWN_LEADS_S[0]
-    due_s = math.inf if asked.parked else outlook.due_s
-    return outlook.held_s - HOLD_DOWN_LEADS_S[turn] if due_s <= SYMPTOM_LEADS_S[turn] else None
+    if asked.mood == "split" and not is_second:
+        return outlook.held_s - HOLD_DOWN_LEAD_S
+    place = (xxhash.xxh32_intdigest(" ".join(need).encode()) + zone) % ZONES
+    turn = schedule.second_group if is_second else schedule.owners[place]
+    if turn.patience_s:
+        return turn.patience_s - outlook.asked_s if asked.open else None
+    if asked.parked:
+        is_due = turn.symptom_lead_s == math.inf or turn == _WHEN_IT_HOLDS
+    else:
+        is_due = outlook.holds or (turn.symptom_lead_s > 0 and outlook.due_s <= turn.symptom_lead_s)
+    return outlook.held_s - turn.hold_down_lead_s if is_due else None

@@ -27,6 +27,7 @@ from galewatch.replica import api
 from galewatch.replica.deltas import Outcome
 from galewatch.replica.divergence import Comparison, View
 from galewatch.replica.feeder import Feeder
+from galewatch.replica.options import options_of
 from galewatch.replica.peers import Peers
 from galewatch.replica.reasoner import Question, Reasoner, Seat, open_reasoner
 from galewatch.replica.stances import REPORT_IDLE_S, Stances
@@ -105,6 +106,7 @@ class Worker:
         assignment = await self._gates.ask(gate_api.ASSIGNMENT, session)
         self._peers.meet(assignment.machines)
         self._reasoner = self._open_reasoner(assignment.reasoner)
+        stances.options = options_of(assignment.reasoner)
         self._report_gap_s = REPORT_GAP_S * len(assignment.machines)
         subscriber = None
         if session.remote and assignment.groups:
