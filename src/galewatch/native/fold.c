@@ -13,7 +13,7 @@ enum { IGNORED = -1, STATED = -2 };
 enum { MARK_SHIFT = 61, MARK_ENDED = 1, MARK_GAP = 2, MARK_EARLY = 3, UNLABELLED = 1 << 2, EARLY = 2 << 2 };
 
 // A big table misses the cache at nearly every sample, so each of three look-ups starts this many early.
-enum { PREFETCH = 8, USUAL_ROW_BYTES = sizeof(struct row) + 2 * DEPTH * sizeof(double) };
+enum { PREFETCH = 16, USUAL_ROW_BYTES = sizeof(struct row) + 2 * DEPTH * sizeof(double) };
 
 #define GAP_STAMP UINT32_MAX
 #define JOINED_WITHIN_S 0.001  // Of one delta's end and the next one's start.
@@ -331,11 +331,12 @@ static inline bool take_routine(struct table *t, struct row *row, const struct s
     const bool is_idle = !(row->flags & ~(FIRES | GUESSED)) && !row->base.resets_owed && !row->base.stands_in;
     if (!is_idle || (leads != row->state && leads != NEITHER) || isnan(s->value)) return false;
     if (row->variant != s->variant || is_alert(s->variant) || row->pod != s->pod) return false;
-    if (ts[0] == -INFINITY || s->sent_ts > s->time || s->ts <= ts[DEPTH - 1] + JOINED_WITHIN_S) return false;
+    if (ts[0] == -INFINITY || s->sent_ts > s->time || s->ts < ts[DEPTH - 1]) return false;
+    if (row->stamp[DEPTH - 1] == GAP_STAMP || fingerprint(s) == row->anchor) return false;
     if (row->heard + t->rule.unknown_after_s < s->time || is_repeat(row, s)) return false;
     if (row->pod && (row->flags & GUESSED || row->until < t->time)) return false;
     if (has_company(t, row) && t->firing[row->slot] > (row->flags & FIRES)) return false;
-    row->anchor = fingerprint(s);
+    if (s->ts > ts[DEPTH - 1]) row->anchor = fingerprint(s);
     file(t, row, s, s->value);
     set_run(t, row, NEITHER, 0);
     if (row->pod) extend_pod(t, row, s);
