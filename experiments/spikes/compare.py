@@ -2,8 +2,8 @@
 
     PYTHONPATH=. python experiments/spikes/compare.py [VARIANT ...]
 
-The real gate and replicas run with a log that commits at once, in steps of 0.1 s, on a quarter of Northgale. An
-action's time runs from when its slot opened. `journal/spikes.md` has the results.
+The real gate and replicas run with a log that commits at once, in steps of 0.1 s, on a quarter of Northgale.
+An action's time runs from when its slot opened. `journal/spikes.md` has the results.
 """
 
 import math
