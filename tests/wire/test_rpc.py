@@ -13,6 +13,7 @@ from galewatch.cluster.config import Cluster, Machine, Port, Site
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.wire import connection, frames
 from galewatch.wire import link as link_module
+from galewatch.wire import server as server_module
 from galewatch.wire.rpc import Link, Method, NotSent, Server, Topic
 from tests.programs import free_port
 
@@ -160,6 +161,21 @@ def test_a_bad_certificate_is_not_tried_again_at_once(tmp_path, monkeypatch):
 
     asyncio.run(scene())
     assert [site.folder.name for site in handshakes].count("old") == 1
+
+
+def test_a_peer_that_is_slow_to_greet_is_still_reached(tmp_path, monkeypatch):
+    def greet_late(accepted, hello):
+        asyncio.get_running_loop().call_later(link_module._DIAL_TIMEOUT_S + 0.1, greet, accepted, hello)
+
+    greet = server_module._Accepted._greet
+
+    async def scene():
+        async with Service(make_site(tmp_path)) as service:
+            monkeypatch.setattr(server_module._Accepted, "_greet", greet_late)
+            with contextlib.closing(Link(service.site, service.site.machine, Port.HTTP)) as link:
+                assert await link.call(ECHO, b"x", PATIENCE_S) == b"x"
+
+    asyncio.run(scene())
 
 
 HELLO = frames.encode(frames.Hello(frames.VERSION, "test", "secret"))

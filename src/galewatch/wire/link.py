@@ -17,6 +17,9 @@ from galewatch.wire.methods import Method, Rep, Req, Topic
 
 _DIAL_TIMEOUT_S = 1.5
 """A fresh attempt finds a healed network sooner than the kernel's backed-off retransmissions do."""
+_GREETING_TIMEOUT_S = 10.0
+"""A peer that has accepted is only busy, or is dialling back. Giving up early would make both sides repeat
+the handshakes, which keeps a host that is short of CPU from ever starting."""
 _REDIAL_GAP_S = 0.05
 _DISTRUST_S = 1.0
 """A bad certificate, or a twin, is the same a moment later, and each handshake costs the other side."""
@@ -149,8 +152,9 @@ class Link:
                     ssl=tls.dialling(self._site),
                     local_addr=(self._site.machine.host, 0),
                 )
-                who = cluster.generation, site.machine, site.instance
-                connection.send(Hello(frames.VERSION, cluster.id, cluster.secret, *who))
+            who = cluster.generation, site.machine, site.instance
+            connection.send(Hello(frames.VERSION, cluster.id, cluster.secret, *who))
+            async with asyncio.timeout(_GREETING_TIMEOUT_S):
                 welcome = await connection.greeting
             if welcome is None:
                 return "it closed the connection"
