@@ -50,6 +50,7 @@ class Service(_Item, frozen=True):
     instances: list[Instance] | None = None
     protected: bool = False
     rollout: Rollout | None = None
+    depends_on: list[str] = []
 
     def listing(self, instances: list[Instance]) -> "Service":
         """The same service, with these instances."""

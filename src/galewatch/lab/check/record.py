@@ -180,6 +180,16 @@ class Fault(msgspec.Struct, frozen=True, tag="fault", omit_defaults=True):
     """For the kind `clock`: the most members whose clocks were wrong within any 5 s."""
 
 
+class Excuse(msgspec.Struct, frozen=True, tag="excuse"):
+    """An outage, as whoever staged it knows it. No policy declares it, so the log alone cannot tell."""
+
+    start: float
+    end: float
+    """When its cause had been seen healthy."""
+    services: list[str]
+    """Those that share it. Their rollback is required only once they have fired afresh after its end."""
+
+
 Observation = (
     Batch
     | Patched
@@ -195,6 +205,7 @@ Observation = (
     | Execute
     | Settle
     | Fault
+    | Excuse
 )
 Kind = TypeVar("Kind", bound=Observation)
 Loaded = TypeVar("Loaded")

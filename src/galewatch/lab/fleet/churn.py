@@ -55,6 +55,8 @@ class Stint(NamedTuple):
     end_s: float
     bad: list[range]
     instance: str = ""
+    like: int = -1
+    """The script's series whose place it takes, and so its part in outages."""
 
 
 class Churn:
@@ -73,6 +75,11 @@ class Churn:
         self._inventory = script.fleet.inventory()
         self._services = dict(zip(script.fleet.services, self._inventory.services, strict=True))
         self._rolling = {subject: self._services.pop(subject) for subject in script.rollouts}
+        for outage in script.outages.all:
+            for service in outage.exposed if outage.kind in ("hosts", "rack") else ():
+                self._services.pop(
+                    service, None
+                )  # An instance that moved would take its place's errors along.
         self._latest: dict[int, int] = {}
         """For each series that has moved, its place among the stints."""
         if workload.changes_per_s and self._services:
@@ -111,7 +118,7 @@ class Churn:
             (series.period[like], series.phase[like]),
             (pod.start_s + FIRST_SAMPLE_AFTER_S, pod.end_s),
         )
-        return Stint(service, signal, names[service], names[pod.host], *rhythm, *span, bad, pod.id)
+        return Stint(service, signal, names[service], names[pod.host], *rhythm, *span, bad, pod.id, like)
 
     def _add_changes(self) -> None:
         script, workload = self._script, self._script.workload
@@ -119,7 +126,11 @@ class Churn:
         count = min(count, len(self._services))
         rollouts: dict[int, list[tuple[float, int, int]]] = defaultdict(list)
         for incident in script.incidents:
-            if incident.story == "bad deploy" and self._random.random() < 0.5:
+            if (
+                incident.story == "bad deploy"
+                and self._random.random() < 0.5
+                and incident.subject in self._services
+            ):
                 instances = range(len(self._services[incident.subject].hosts))
                 rollouts[incident.subject % count] += [
                     (incident.start_s + self._random.uniform(0, 20), incident.subject, each)
@@ -179,7 +190,9 @@ class Churn:
             self._latest[number] = len(self.stints)
             rhythm, bad = (series.period[number], series.phase[number]), self._script.bad.get(number, [])
             start_s = time_s + FIRST_SAMPLE_AFTER_S
-            self.stints.append(Stint(subject, signal, service.id, host, *rhythm, start_s, math.inf, bad, id_))
+            self.stints.append(
+                Stint(subject, signal, service.id, host, *rhythm, start_s, math.inf, bad, id_, number)
+            )
 
     def _join(self, patch: Patch, of: Target, name: str, time_s: float, until_s: float) -> None:
         """A newcomer refers only to subjects that stay, and nothing refers to it."""

@@ -49,6 +49,22 @@ _ONCE = 1e12
 """The period of a mark, which is rendered as a series that sends one sample."""
 
 
+class _Spans:
+    """Spans of samples for each row, which may overlap. A sample is known as `row << 32 | number`."""
+
+    def __init__(self, by_row: list[list[range]]) -> None:
+        edges = [
+            (row << 32 | each.start, row << 32 | each.stop) for row, own in enumerate(by_row) for each in own
+        ]
+        self._starts, self._stops = np.sort(np.array(edges, np.int64).reshape(-1, 2), axis=0).T.copy()
+        self.rows = self._starts >> 32
+
+    def hold(self, samples: Ints) -> NDArray[np.bool_]:
+        return np.asarray(
+            self._starts.searchsorted(samples, "right") > self._stops.searchsorted(samples, "right")
+        )
+
+
 class Feed:
     """The events of some subjects, in the order in which they happen. The same calls give the same bytes."""
 
@@ -108,17 +124,12 @@ class Feed:
         )
         self._lines["text"] = texts
 
-        # A sample is bad if an odd number of these edges are at or before it.
-        bad = [script.bad.get(number, []) for number in mine.tolist()] + [stint.bad for stint in stints]
-        edges = [
-            row << 32 | edge
-            for row, spans in enumerate(bad)
-            for span in spans
-            for edge in (span.start, span.stop)
-        ]
-        self._edges = np.sort(np.array(edges, np.int64))
+        likes, outages = mine.tolist() + [stint.like for stint in stints], script.outages
+        own = [script.bad.get(number, []) for number in mine.tolist()] + [stint.bad for stint in stints]
+        bad = [spans + outages.bad.get(like, []) for spans, like in zip(own, likes, strict=True)]
+        self._bad, self._weak = _Spans(bad), _Spans([outages.weak.get(like, []) for like in likes])
         self._scripted = np.zeros(len(texts), np.bool_)
-        self._scripted[self._edges >> 32] = True
+        self._scripted[self._bad.rows] = self._scripted[self._weak.rows] = True
 
     def _samples_before(self, beats: Floats, rows: Ints | slice) -> Ints:
         return np.asarray(np.ceil((beats - self._phase[rows]) / self._period[rows]), np.int64)
@@ -153,9 +164,11 @@ class Feed:
         levels = self._noise.levels(self._keys[rows], samples) * is_sample
         scripted = np.flatnonzero(self._scripted[rows])
         at = rows[scripted] << 32 | samples[scripted]
-        before, bad, after = (self._edges.searchsorted(at + step, "right") % 2 == 1 for step in (-1, 0, 1))
+        before, bad, after = (self._bad.hold(at + step) for step in (-1, 0, 1))
         # A spike next to a scripted run would lengthen it, and so change the story.
         levels[scripted[(before | after) & (levels[scripted] == Level.BAD)]] = Level.HEALTHY
+        weak = scripted[self._weak.hold(at)]
+        levels[weak] = levels[weak].clip(Level.BETWEEN)
         levels[scripted[bad]] = Level.BAD
 
         palette = self._palette[rows] + levels

@@ -16,8 +16,10 @@ SCALE_MIN, SCALE_MAX = 0.001, 100.0
 class Fleet:
     """At scale 1: 40,000 services in 1,200 groups, on 10,000 hosts, for 2,000 tenants."""
 
-    def __init__(self, scale: float, seed: int, rollouts: float = 0.0, named: bool = True) -> None:
-        """`rollouts` and `named` are as in `Workload`."""
+    def __init__(
+        self, scale: float, seed: int, rollouts: float = 0.0, named: bool = True, dependencies: bool = False
+    ) -> None:
+        """The arguments are as in `Workload`."""
         if not SCALE_MIN <= scale <= SCALE_MAX:
             raise InvalidInput(f"scale {scale:g} is outside {SCALE_MIN:g} to {SCALE_MAX:g}")
         random = np.random.default_rng([seed, 0])
@@ -44,7 +46,14 @@ class Fleet:
         wanted = random.lognormal(0.9, 0.45, services) * np.sqrt(np.maximum(1, 200 * scale * self.popularity))
         wanted = np.where(random.random(services) < 0.01, 1, np.maximum(2, wanted.round()))
         owner = np.repeat(np.arange(services), wanted.astype(np.int64))
-        placed = np.sort(owner * hosts + _share_out(random, len(owner), hosts, spread=0.5))
+        host_of = _share_out(random, len(owner), hosts, spread=0.5)
+        self.depends_on: dict[int, list[int]] = {}
+        self.dependants: dict[int, list[int]] = {}
+        if dependencies:
+            apart = np.random.default_rng([seed, 3])
+            self._draw_dependencies(apart)
+            host_of = self._keep_to_racks(apart, owner, host_of)
+        placed = np.sort(owner * hosts + host_of)
         placed = placed[np.diff(placed, prepend=-1) > 0]  # A tenth of the time that `np.unique` takes.
         self.instance_service: Ints = placed // hosts + self.services.start
         self.instance_host: Ints = placed % hosts
@@ -54,7 +63,28 @@ class Fleet:
 
     @classmethod
     def of(cls, workload: Workload) -> "Fleet":
-        return cls(workload.scale, workload.seed, workload.rollouts, workload.named)
+        return cls(workload.scale, workload.seed, workload.rollouts, workload.named, workload.dependencies)
+
+    def _draw_dependencies(self, random: np.random.Generator) -> None:
+        """Three on average, always on earlier ones in some order. A few have hundreds of dependants."""
+        order = random.permutation(self.services)
+        user = np.repeat(np.arange(len(order)), random.poisson(3, len(order)))
+        used = (user * random.random(len(user)) ** 3).astype(np.int64)
+        for one, other in dict.fromkeys(zip(order[user].tolist(), order[used].tolist(), strict=True)):
+            if one != other:
+                self.depends_on.setdefault(one, []).append(other)
+                self.dependants.setdefault(other, []).append(one)
+
+    def _keep_to_racks(self, random: np.random.Generator, owner: Ints, host_of: Ints) -> Ints:
+        """One small service in ten has all its instances in the rack of its first."""
+        first = owner.searchsorted(owner)
+        is_local = (random.random(len(self.services)) < 0.1)[owner] & (np.bincount(owner)[owner] <= 4)
+        rack, by_rack, sizes = self.rack_of[host_of[first]], self.rack_of.argsort(), np.bincount(self.rack_of)
+        within = (random.random(len(owner)) * sizes[rack]).astype(np.int64)
+        return np.where(is_local, by_rack[(sizes.cumsum() - sizes)[rack] + within], host_of)
+
+    def rack_name(self, host: int) -> str:
+        return f"r-{self.rack_of[host] + 1:03}"
 
     def rolls_out(self, subject: int) -> bool:
         return subject in self.services and bool(self._rolls_out[subject - self.services.start])
@@ -77,7 +107,7 @@ class Fleet:
         hosts = [names[host] for host in self.instance_host.tolist()]
         first = self._first_instance.tolist()
         inventory = Inventory(
-            hosts=[Host(names[host], f"r-{self.rack_of[host] + 1:03}") for host in self.hosts],
+            hosts=[Host(names[host], self.rack_name(host)) for host in self.hosts],
             tenants=[Tenant(names[tenant]) for tenant in self.tenants],
             services=[
                 Service(
@@ -86,6 +116,7 @@ class Fleet:
                     tenant=names[self.tenant_of[row]],
                     hosts=hosts[first[row] : first[row + 1]],
                     version=f"v{self.version_of[row]}",
+                    depends_on=[names[each] for each in self.depends_on.get(service, ())],
                 )
                 for row, service in enumerate(self.services)
             ],

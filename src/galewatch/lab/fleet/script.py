@@ -15,12 +15,11 @@ from typing import Literal, NamedTuple
 import numpy as np
 
 from galewatch.lab.fleet.inventory import Fleet
+from galewatch.lab.fleet.outages import WARM_UP_S, Outages
 from galewatch.lab.fleet.rollouts import Pod, Rollout
-from galewatch.lab.fleet.series import Series, Signal
+from galewatch.lab.fleet.series import RUN, Series, Signal
 from galewatch.lab.fleet.workload import Burst, Workload
 
-RUN = 3
-"""Samples in a row that fire or clear a condition."""
 DEPLOY_FRESH_S = 15 * 60 + 60.0
 REST_S = 45.0
 """Between two stories of a subject: enough for the first one's reversal and hold-down."""
@@ -69,7 +68,14 @@ class Script:
         self._free_at: dict[int, float] = {}
         self._deploys: dict[int, list[float]] = defaultdict(list)
         self._traffic = np.concatenate([[0], self.series.subject_rate.cumsum()])
+        self.lasts_s: dict[int, float] = {}
+        """For each service with a bad deploy, how long that goes on once it has fired."""
 
+        self.outages = Outages(self.series, self._random, self._deploy, workload.rare_shapes)
+        kinds = self._random.choices(["dependency", "hosts", "rack"], [3, 1, 1], k=workload.outages)
+        for kind in kinds + ["fleet"] * workload.fleet_outage:
+            self.outages.plan(kind, self._random.uniform(WARM_UP_S, max(WARM_UP_S, workload.duration_s - 35)))
+        self._free_at |= dict.fromkeys(self.outages.reserved, math.inf)
         if workload.showcase:
             self._showcase()
 
@@ -178,7 +184,7 @@ class Script:
 
     def _fault(self, subject: int, start_s: float, lasts_s: float | None = None) -> None:
         series = self.series.of(subject)
-        due_s = self._fires_at(series, start_s)
+        due_s = self.fires_at(series, start_s)
         self._spoil(subject, series, start_s, due_s + (lasts_s or self._lasts()))
         story = "host fault" if subject in self.fleet.hosts else "tenant surge"
         self.incidents.append(Incident(story, subject, start_s, due_s, "act"))
@@ -190,7 +196,7 @@ class Script:
             Mark(subject, self._random.uniform(self._free_at.get(subject, 0), start_s), signal, 1)
         )
         series = self.series.of(subject)
-        due_s = self._fires_at(series, start_s)
+        due_s = self.fires_at(series, start_s)
         outlasted = self._random.random() < 1 / 3
         over_s = due_s + self._lasts()
         clear_s = self._spoil(subject, series, start_s, over_s + (self._lasts() if outlasted else 0))
@@ -214,17 +220,18 @@ class Script:
             instances, self._random.randint(len(instances) // 2 + 1, len(instances))
         )
         onset_s = start_s + self._random.uniform(0.01, 1)
-        due_s = self._fires_at(failing, onset_s, needed=len(instances) // 2 + 1)
-        self._spoil(service, failing, onset_s, due_s + self._lasts())
+        due_s = self.fires_at(failing, onset_s, needed=len(instances) // 2 + 1)
+        self.lasts_s[service] = self._lasts()
+        self._spoil(service, failing, onset_s, due_s + self.lasts_s[service])
         self.incidents.append(Incident("bad deploy", service, start_s, due_s, "act"))
 
     def _failing_before_deploy(self, service: int, start_s: float) -> None:
         instances = self.series.of(service)
-        deploy_s = self._fires_at(instances, start_s) + self._random.uniform(0.5, 5)
+        deploy_s = self.fires_at(instances, start_s) + self._random.uniform(0.5, 5)
         # After an earlier fresh deploy the errors are that deploy's, and a rollback is right.
         answer: Answer = "either" if self._has_fresh_deploy(service, start_s) else "hold"
         self._deploy(service, deploy_s)
-        due_s = self._fires_at(instances, deploy_s)
+        due_s = self.fires_at(instances, deploy_s)
         self._spoil(service, instances, start_s, due_s + self._lasts())
         self.incidents.append(Incident("errors, then a deploy", service, start_s, due_s, answer))
 
@@ -299,7 +306,7 @@ class Script:
 
     def _failing_before_rollout(self, service: int, start_s: float) -> None:
         rollout, old = self._rollout(service), self.series.of(service)
-        deploy_s = self._fires_at(old, start_s, needed=len(old)) + self._random.uniform(0.5, 5)
+        deploy_s = self.fires_at(old, start_s, needed=len(old)) + self._random.uniform(0.5, 5)
         pods = rollout.roll(self._announce(service, deploy_s))
         due_s, end_s = self._fail(service, pods)
         self._spoil(service, old, start_s, end_s)
@@ -322,8 +329,9 @@ class Script:
     def _fail(self, service: int, pods: list[Pod]) -> tuple[float, float]:
         """These fail from their start. Returns when they all fire at the latest, and when they stop."""
         series = self.series.of(service)
-        due_s = max(self._fires_at([series[pod.place]], pod.start_s + FIRST_SAMPLE_AFTER_S) for pod in pods)
-        end_s = due_s + self._lasts()
+        due_s = max(self.fires_at([series[pod.place]], pod.start_s + FIRST_SAMPLE_AFTER_S) for pod in pods)
+        self.lasts_s[service] = self._lasts()
+        end_s = due_s + self.lasts_s[service]
         for pod in pods:
             pod.fails_s = pod.start_s, end_s
         return due_s, end_s
@@ -335,7 +343,7 @@ class Script:
 
     def _harmless(self, story: str, service: int, failing: range, start_s: float, answer: Answer) -> None:
         if failing:
-            due_s = self._fires_at(failing, start_s)
+            due_s = self.fires_at(failing, start_s)
             self._spoil(service, failing, start_s, due_s + self._lasts())
             self.incidents.append(Incident(story, service, start_s, due_s, answer))
 
@@ -343,7 +351,7 @@ class Script:
         """How long a symptom goes on once it has fired. One in ten is too brief to require an action."""
         return self._random.uniform(2, 12) if self._random.random() < 0.1 else self._random.uniform(18, 50)
 
-    def _fires_at(self, failing: Sequence[int], start_s: float, needed: int | None = None) -> float:
+    def fires_at(self, failing: Sequence[int], start_s: float, needed: int | None = None) -> float:
         """When `needed` of these series, or else a majority, have sent a run of samples."""
         times = sorted(
             self.series.time_of(s, self.series.sample_after(s, start_s) + RUN - 1) for s in failing

@@ -10,6 +10,8 @@ from galewatch.lab.fleet.inventory import Fleet
 from galewatch.lab.fleet.workload import Floats, Ints, Pace, Workload
 
 QUIET_PERIOD_S = 10.0
+RUN = 3
+"""Samples in a row that fire or clear a condition."""
 
 
 class Signal(enum.IntEnum):

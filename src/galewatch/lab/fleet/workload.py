@@ -52,10 +52,18 @@ class Workload(msgspec.Struct, frozen=True):
     """The share of services that list instances, and deploy by replacing them. `Churn` has their patches."""
     named: bool = True
     """If not, they give only their instances' hosts, which is all that a release before 0.6.0 takes."""
+    dependencies: bool = False
+    """Services then list what they depend on, and some keep to one rack. Outages need both."""
+    outages: int = 0
+    """Of a dependency, some hosts or a rack. `outages.py` has their shapes."""
+    fleet_outage: bool = False
+    rare_shapes: bool = False
 
     def __post_init__(self) -> None:
         if not 0 <= self.spikes <= SPIKES_MAX:
             raise InvalidInput(f"a share of {self.spikes:g} spikes is outside 0 to {SPIKES_MAX:g}")
+        if (self.outages or self.fleet_outage) and not self.dependencies:
+            raise InvalidInput("outages need a fleet with dependencies")
         free_from = 0.0
         for burst in self.bursts:
             if burst.start_s < free_from or burst.end_s > self.duration_s:

@@ -1,0 +1,87 @@
+"""How well rollbacks told guilty deploys from innocent ones, by the fleet's script."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable
+
+import msgspec
+
+from galewatch.lab.fleet.blame import Blame
+from galewatch.lab.fleet.script import Script
+
+LATE_S = 15.0
+
+
+class Score(msgspec.Struct):
+    """Counts, so that the scores of several runs add up."""
+
+    innocent: Counter[str] = msgspec.field(default_factory=Counter)
+    """Deploys that failed only because of an outage, by its shape. So is the next."""
+    wronged: Counter[str] = msgspec.field(default_factory=Counter)
+    guilty: Counter[str] = msgspec.field(default_factory=Counter)
+    """Bad deploys whose rollback was required, by their story. So is the next."""
+    missed: Counter[str] = msgspec.field(default_factory=Counter)
+    rollbacks: int = 0
+    wrong_rollbacks: int = 0
+    """Of any deploy that was to blame for nothing."""
+    times_s: list[float] = []
+    """By the main job's clock, for bad deploys outside outages. A miss is infinite."""
+    knowable_times_s: list[float] = []
+    """The same, from when guilt was knowable if that was later."""
+    pages: list[int] = []
+    """For each outage in which a deploy failed, how many pages named its cause."""
+    other_pages: Counter[str] = msgspec.field(default_factory=Counter)
+    """By the first word of their key."""
+    calls: int = 0
+    actions: int = 0
+    examples: list[str] = []
+
+    def add(self, other: "Score") -> None:
+        for name in self.__struct_fields__:
+            setattr(self, name, getattr(self, name) + getattr(other, name))
+
+
+def score(
+    script: Script, rollbacks: dict[str, float], pages: Iterable[tuple[float, str]], until_s: float
+) -> Score:
+    """`rollbacks` has when each service was first rolled back, and `pages` the time and key of each."""
+    blame, names, result = Blame(script), script.fleet.names, Score(rollbacks=len(rollbacks))
+    result.wrong_rollbacks = len(rollbacks.keys() - {names[each] for each in blame.to_blame if each})
+    for service, shape in blame.innocent.items():
+        result.innocent[shape] += 1
+        if (time_s := rollbacks.get(names[service])) is not None:
+            result.wronged[shape] += 1
+            result.examples.append(f"innocent {names[service]} ({shape}) rolled back at {time_s:.1f} s")
+    repeated = {
+        service for service, count in Counter(each.subject for each in script.incidents).items() if count > 1
+    }
+    for service, due_s, knowable_s, story in blame.guilty:
+        is_brief = script.lasts_s.get(service, math.inf) < max(0, knowable_s - due_s) + LATE_S
+        if due_s + LATE_S > until_s or is_brief or service in repeated:
+            continue
+        result.guilty[story] += 1
+        time_s = rollbacks.get(names[service], math.inf)
+        if math.isinf(time_s):
+            result.missed[story] += 1
+            result.examples.append(
+                f"guilty {names[service]} ({story}), due at {due_s:.1f} s, not rolled back"
+            )
+        if story in ("bad deploy", "culprit"):
+            result.times_s.append(time_s - due_s)
+            result.knowable_times_s.append(time_s - max(due_s, knowable_s))
+    unclaimed = list(pages)
+    for outage in script.outages.all:
+        own = [
+            (time_s, key)
+            for time_s, key in unclaimed
+            if outage.start_s - 3 <= time_s and _names(key, outage.names)
+        ]
+        unclaimed = [page for page in unclaimed if page not in own]
+        if outage.failing & blame.innocent.keys():
+            result.pages.append(len(own))
+    result.other_pages.update(key.partition(" ")[0] for _, key in unclaimed)
+    return result
+
+
+def _names(key: str, names: list[str]) -> bool:
+    return "budget" not in key and not set(key.split()).isdisjoint(names)
