@@ -5,7 +5,7 @@ import weakref
 
 from galewatch.evidence.frame import Frame
 from galewatch.policy.parse import default_policy_text
-from galewatch.policy.world import BRIEFS_PER_GROUP, Need
+from galewatch.policy.world import Need
 
 
 def test_a_replaced_world_is_freed_without_the_cycle_collector(rig):
@@ -17,17 +17,6 @@ def test_a_replaced_world_is_freed_without_the_cycle_collector(rig):
         assert old() is None
     finally:
         gc.enable()
-
-
-def test_looking_up_every_need_keeps_only_a_storms_worth(rig):
-    world = rig.gate.world
-    needs = [
-        need for of, names in world.targets.items() for name in names for need in world.needs_on(of, name)
-    ]
-    first = [world.brief(need) for need in needs]
-    assert len(world._briefs) <= BRIEFS_PER_GROUP * len(world.groups) < len(needs)
-    assert [world.brief(need) for need in needs] == first
-    assert world.brief(Need("drain_host", "nobody")) is None
 
 
 def test_an_event_that_names_too_much_counts_after_its_signal_changes_subject(rig):

@@ -57,7 +57,7 @@ class Gate:
         arbiter_state = saved.arbiter if saved else ArbiterState()
         self._lasting = checkpoints.watch(self.memory, arbiter_state)
         self._answers = Answers(self.memory)
-        self.shard = self.partition = Shard(
+        self.shard = Shard(
             self.world, self.clock, self.memory.roster, saved.partition if saved else None, layout
         )
         self.shard.dismissals = self._lasting.table("partition.dismissals", self.shard.dismissals)

@@ -83,7 +83,10 @@ class Arbiter:
         self.review_targets()
 
     def _hear_level(self, need: Need, level: Level) -> None:
-        self.cases.hear(need, self._after_redeploys(level))
+        old, level = self.cases[need].level, self._after_redeploys(level)
+        self.cases.hear(need, level)
+        if level.tally != old.tally and msgspec.structs.replace(old, tally=level.tally) == level:
+            return  # Votes bear on its slot alone.
         self.vetoes.hear(need, level)
         if (
             need.kind in self._world.policy.actions
@@ -206,13 +209,18 @@ class Arbiter:
             for key in changed:
                 self.cases.due.update(self._world.needs_on(*split_key(key)))
             for key in sorted(changed | due):
-                self._review(key)
+                self._review(key, key in changed)
 
-    def _review(self, key: str) -> None:
-        act, time = self.targets[key].unfinished, self._clock.time
-        causes, act_wakes_at = self._lifecycle.review(act) if act else ([], NEVER)
+    def _review(self, key: str, has_changed: bool) -> None:
+        """Unless the target `has_changed`, only its levels, its action's progress or the time have."""
+        targets = self.targets
+        causes, act_wakes_at = (
+            self._lifecycle.review(act) if (act := targets[key].unfinished) else ([], NEVER)
+        )
         later_causes, wakes_at = self._aftercare.review(key)
+        unexpired = targets[key]
         returns, expires_at = self._expiry.review(key)
         self.pages.give(f"target {key}", causes + later_causes + returns)
-        self.cases.wake(self.holdings.update(key))
-        self.targets.wake(key, soonest(time, act_wakes_at, wakes_at, expires_at))
+        if has_changed or targets[key] is not unexpired:
+            self.cases.wake(self.holdings.update(key))
+        targets.wake(key, soonest(self._clock.time, act_wakes_at, wakes_at, expires_at))

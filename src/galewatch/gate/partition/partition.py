@@ -8,6 +8,7 @@ the arbiter knows if there is anything to undo. So an undo's level is told whene
 that of the action which it undoes, and is then forgotten here. The arbiter keeps those that matter.
 """
 
+from functools import partial
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -35,9 +36,11 @@ class Surroundings(Protocol):
     seen: Observations
     dismissals: dict[Need, Dismissal]
     asked: set[Need]
+    awaited: dict[str, str | None]
     time: float
+    sessions: dict[str, str]
 
-    def electorate(self, deciders: list[str]) -> Electorate: ...
+    def electorate(self, need: Need) -> Electorate: ...
 
 
 class Partition:
@@ -50,17 +53,16 @@ class Partition:
 
     # Inputs
 
-    def moved(self, need: Need, position: int, fires: bool) -> None:
-        """An event has changed one of the need's series, which now `fires` or not.
+    def moved(self, need: Need, position: int, may_have_gone: bool) -> None:
+        """An event has changed one of the need's series.
 
         The symptom may go and come back before the next step, so whether it has gone is asked at once.
         """
         self.due.add(need)
         watch, shard = self.watches.get(need), self._shard
         told = watch.told if watch else self._usual_level(need)
-        if told.has_gone or (watch and watch.went_at != told.went_at) or (fires and self.awaits_firing(need)):
-            return
-        if Premises(need, shard.seen, shard.time).has_recovered():
+        is_news = not told.has_gone and (watch is None or watch.went_at == told.went_at)
+        if may_have_gone and is_news and Premises(need, shard.seen, shard.time).has_recovered():
             self._watch(need).went_at = position
 
     def patched(self, need: Need, position: int) -> None:
@@ -115,7 +117,7 @@ class Partition:
             level.has_gone or level.went_at != told.went_at or level.is_of_another_version(told)
         ):
             del shard.dismissals[need]
-        tally, counts_at = self._count(need, poll, level)
+        tally, counts_at = self._count(need, poll, level, reads)
         if tally is not level.tally:
             level = replace(level, tally=tally)
         watch.told = QUIET if level.is_quiet else level
@@ -132,20 +134,21 @@ class Partition:
         # The arbiter may have dropped an undo's level, when there was nothing to undo.
         return level if level != told or (reads and not level.is_quiet and self._is_undo(need)) else None
 
-    def _count(self, need: Need, poll: Poll, level: Level) -> tuple[Tally | None, float]:
+    def _count(self, need: Need, poll: Poll, level: Level, reads: bool) -> tuple[Tally | None, float]:
         """The tally for the level, and when time alone could change it."""
         shard, dismissal = self._shard, self._shard.dismissals.get(need)
         if not (poll.votes or dismissal or poll.mood != "waiting"):
             return None, NEVER
-        deciders, before = shard.seen.world.deciders(need), (poll.round, poll.mood)
-        lapses_at = poll.drop_lapsed(deciders, shard.time)
+        before = poll.round, poll.mood
+        if reads:  # So it is after a timer and after a patch, which alone can make a vote lapse.
+            poll.drop_lapsed(shard.seen.world.deciders(need), shard.time)
         began = level.symptoms.began if level.symptoms else None
-        tally, now = poll.count(dismissal, began, shard.electorate(deciders), shard.time)
+        tally, now = poll.count(dismissal, began, shard.sessions, partial(shard.electorate, need), shard.time)
         if now and now is not dismissal:
             shard.dismissals[need] = now
         if (poll.round, poll.mood) != before:
             shard.asked.add(need)
-        return tally if level.symptoms else None, min(lapses_at, now.review_at) if now else lapses_at
+        return tally if level.symptoms else None, min(poll.lapses_at, now.review_at if now else NEVER)
 
     def _next_reading(self, found: Premises, watch: Watch) -> float:
         """When the level could change with no word from the evidence."""
@@ -172,14 +175,9 @@ class Partition:
         if self.watches.pop(need).poll.round:
             self._shard.asked.add(need)
 
-    def awaits_firing(self, need: Need) -> bool:
-        """Whether all its premises are that conditions fire, as most actions' are."""
-        return all(one.state == "firing" for one in self._shard.seen.world.policy.actions[need.kind].when)
-
     def _is_undo(self, need: Need) -> bool:
         return self._shard.seen.world.policy.actions[need.kind].undoes is not None
 
     def _usual_level(self, need: Need) -> Level:
         """Of a need with no watch. What an undo waits for, that conditions are clear, is usually so."""
-        action = self._shard.seen.world.policy.actions[need.kind]
-        return _PRESENT if action.undoes and all(one.state == "clear" for one in action.when) else QUIET
+        return _PRESENT if self._shard.awaited[need.kind] == "clear" and self._is_undo(need) else QUIET

@@ -11,6 +11,7 @@
 Invariant: each replica has one vote, whatever the number of rounds.
 """
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
@@ -44,8 +45,6 @@ class Electorate(NamedTuple):
     seats: int
     alive: int
     owners_alive: int
-    sessions: dict[str, str]
-    """Of the workers that are voting."""
 
 
 class Poll(msgspec.Struct, omit_defaults=True, gc=False):
@@ -55,40 +54,49 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
     """A replica whose answer is from an earlier round reasons again."""
     mood: Mood = "waiting"
 
-    def drop_lapsed(self, deciders: list[str], time: float) -> float:
-        """Drops the votes that are too old, or whose group has lost its seat. Returns the next lapse."""
+    @property
+    def lapses_at(self) -> float:
+        return min([vote.began for vote in self.votes.values()], default=NEVER) + VOTE_LASTS_S
+
+    def drop_lapsed(self, deciders: list[str], time: float) -> None:
+        """Drops the votes that are too old, or whose group has lost its seat."""
         self.votes = {
             replica: vote
             for replica, vote in self.votes.items()
             if time - vote.began < VOTE_LASTS_S and group_of(replica) in deciders
         }
-        return min((vote.began for vote in self.votes.values()), default=NEVER) + VOTE_LASTS_S
 
     def count(
-        self, dismissal: Dismissal | None, began: int | None, electorate: Electorate, time: float
+        self,
+        dismissal: Dismissal | None,
+        began: int | None,
+        sessions: dict[str, str],
+        electorate: Callable[[], Electorate],
+        time: float,
     ) -> tuple[Tally | None, Dismissal | None]:
         """Moves to the mood and round that the votes call for. Returns their tally, unless they are merely
         too few, and the dismissal as it now stands.
 
         `began` is where the episode did. Before there is one, the votes only steer the replicas' calls.
+        `sessions` are of the workers that are voting. Votes that agree need no more of the electorate.
         """
         if dismissal and dismissal.review_at < NEVER and (time >= dismissal.review_at or began is None):
             self.round, dismissal = self.round + 1, Dismissal(dismissal.count)
-        ayes, noes = self._sides(began or 0, electorate, time)
-        needed = ayes_to_overturn(electorate.seats, electorate.alive) if dismissal else 2
+        ayes, noes = self._sides(began or 0, sessions, time)
+        needed = ayes_to_overturn(*electorate()[:2]) if dismissal else 2
         tally = Tally(ayes, noes, needed, is_dismissed=False)
         if tally.carries(ayes):
             self.mood = "settled"
             return tally, dismissal
-        if began is not None and not (dismissal and dismissal.review_at < NEVER):
-            dismissal = self._close_round(tally, dismissal, electorate, time)
+        if began is not None and (dismissal.review_at == NEVER if dismissal else len(ayes) + len(noes) > 1):
+            dismissal = self._close_round(tally, dismissal, electorate(), time)
         if dismissal and dismissal.review_at < NEVER:
             self.mood = "dismissed"
             return Tally(ayes, noes, needed, is_dismissed=True), dismissal
         self.mood = "split" if noes or dismissal else "waiting"
         return tally if self.mood == "split" else None, dismissal
 
-    def _sides(self, began: int, electorate: Electorate, time: float) -> tuple[tuple[Vote, ...], ...]:
+    def _sides(self, began: int, sessions: dict[str, str], time: float) -> tuple[tuple[Vote, ...], ...]:
         """A replica that has not heard of the target's last action is answering an older question."""
         after, ayes, noes = -1, list[Vote](), list[Vote]()
         for vote in self.votes.values():
@@ -97,7 +105,7 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
             if vote.after == after and vote.reasoned_at >= began and time - vote.began < VOTE_LASTS_S:
                 if not vote.act:
                     noes.append(vote)
-                elif electorate.sessions.get(vote.worker) == vote.session:
+                elif sessions.get(vote.worker) == vote.session:
                     ayes.append(vote)
         return tuple(ayes), tuple(noes)
 

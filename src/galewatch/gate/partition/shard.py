@@ -50,6 +50,12 @@ class ShardState(msgspec.Struct):
     edited_at: dict[str, int] = {}
 
 
+def _awaited_states(world: World) -> dict[str, str | None]:
+    """For each kind of action: the state that all its premises ask for. None if they differ."""
+    states = {kind: {one.state for one in action.when} for kind, action in world.policy.actions.items()}
+    return {kind: its.pop() if len(its) == 1 else None for kind, its in states.items()}
+
+
 class Shard:
     def __init__(
         self, world: World, clock: Clock, roster: Roster, saved: ShardState | None, layout: Layout
@@ -58,7 +64,8 @@ class Shard:
         self.dismissals = saved.dismissals if saved else {}
         """Of all its partitions. The dictionary is never replaced, and its values are never changed."""
         self._silent_hosts = set(saved.silent_hosts if saved else ())
-        self._sessions = saved.sessions if saved else {}
+        self.sessions = saved.sessions if saved else {}
+        """Of the workers that are voting."""
         self.time = saved.time if saved else 0.0
         """Of the last step. The clock may be further on than the events that are being folded."""
         self._edited_at = saved.edited_at if saved else {}
@@ -66,6 +73,7 @@ class Shard:
         self.asked: set[Need] = set()
         """Needs whose round or mood the replicas have yet to hear of."""
         self._is_patching = False
+        self.awaited = _awaited_states(world)
         self.seen = Observations(world, self)
         if saved:
             self.seen.restore(saved.observed)
@@ -84,7 +92,7 @@ class Shard:
             self.watches,
             due,
             sorted(self._silent_hosts),
-            self._sessions,
+            self.sessions,
             self.time,
             self._edited_at,
         )
@@ -103,10 +111,11 @@ class Shard:
     def wakes_at(self) -> float:
         return min(partition.timers.next_at for partition in self._partitions.values())
 
-    def electorate(self, deciders: list[str]) -> Electorate:
-        workers = [self._roster.workers[name] for name in self._sessions]
+    def electorate(self, need: Need) -> Electorate:
+        deciders = self.seen.world.deciders(need)
+        workers = [self._roster.workers[name] for name in self.sessions]
         alive = [sum(group in worker.groups for worker in workers) for group in deciders]
-        return Electorate(ZONES * len(deciders), sum(alive), alive[0], self._sessions)
+        return Electorate(ZONES * len(deciders), sum(alive), alive[0])
 
     def _partition_of(self, need: Need) -> Partition | None:
         """None if another shard has it."""
@@ -126,18 +135,20 @@ class Shard:
     # Evidence
 
     def moved(self, series: int, position: int) -> None:
-        seen = self.seen
-        is_deploy, fires = seen.world.is_deploy.item(series), bool(seen.firing([series]))
-        if is_deploy:
+        seen, world = self.seen, self.seen.world
+        role = world.policy.signals[world.signal_of(series) or ""].role
+        state = "firing" if role == "sample" and seen.fires(series) else "clear"
+        if role == "deploy":
             self.examine(redeploys.needs_doubted(series, seen))
-        for need in seen.world.needs_reading(series):
-            if (partition := self._partition_of(need)) is None:
+        for need in world.needs_reading(series):
+            partition, awaited = self._partition_of(need), self.awaited[need.kind]
+            if partition is None:
                 continue
-            if not (fires or is_deploy or need in partition.watches) and partition.awaits_firing(need):
+            if awaited == "firing" != state and role != "deploy" and need not in partition.watches:
                 continue  # A healthy pod has come or gone, say.
             if not self._is_patching:
-                partition.moved(need, position, fires)
-            elif not seen.world.policy.actions[need.kind].undoes:  # A target that joins has nothing to undo.
+                partition.moved(need, position, may_have_gone=state != awaited)
+            elif not world.policy.actions[need.kind].undoes:  # A target that joins has nothing to undo.
                 partition.due.add(need)  # Only an event is a recovery.
 
     def examine(self, needs: Iterable[Need]) -> None:
@@ -202,6 +213,7 @@ class Shard:
     def follow_policy(self, world: World) -> None:
         """Votes on the kinds of action that it changes are void, even those still on their way."""
         changed, position = world.changed_kinds(self.seen.world), self._clock.position
+        self.awaited = _awaited_states(world)
         self.seen.follow_policy(world, position)
         self._edited_at = {
             k: position if k in changed else self._edited_at.get(k, 0) for k in world.policy.actions
@@ -237,8 +249,8 @@ class Shard:
         """A batch for each partition that has news."""
         before, self.time, position = self.time, self._clock.time, self._clock.position
         self.seen.expire(self.time, position)
-        if (sessions := self._roster.sessions(self._clock)) != self._sessions:
-            self._sessions = sessions
+        if (sessions := self._roster.sessions(self._clock)) != self.sessions:
+            self.sessions = sessions
             for partition in self._partitions.values():
                 partition.count_again()
         batches = {
