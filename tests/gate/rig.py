@@ -130,11 +130,13 @@ class Rig:
         self.send("deploy", None, service=service, text=version)
         self.errors(service)
 
-    def report(self, worker, proposals=(), prefix=None):
+    def report(self, worker, proposals=(), prefix=None, recoveries=()):
         seq, prefix = self.gate.memory.roster.workers[worker].seq + 1, prefix or self.head
-        self.record(records.Report(worker, "s", seq, prefix, [], list(proposals)))
+        self.record(
+            records.Report(worker, "s", seq, prefix, [], list(proposals), recoveries=list(recoveries))
+        )
 
-    def vote(self, kind, target, votes="yy", *, params=None, prefix=None, second="", began_s=0.0):
+    def vote(self, kind, target, votes="yy", *, params=None, prefix=None, second="", began_s=0.0, **more):
         """One letter for each worker in turn: y, n, . for a report with no new vote, or a space for none."""
         need = Need(kind, target)
         for worker, letter in zip(WORKERS, votes, strict=False):
@@ -152,6 +154,7 @@ class Rig:
                 summary="",
                 trace=[],
                 second=second,
+                **more,
             )
             if letter != " ":
                 self.report(worker, [proposal] * (letter != "."), prefix)

@@ -95,7 +95,10 @@ class Model:
             services = {service.id for service in self.services.values() if service.tenant == tenant}
             assert set(world.named("service", topology.services_of("tenant", tenant))) == services
         for service in self.services.values():
-            ((_, series, _),) = world.brief(need := Need("rollback_deploy", service.id)).premises
+            need, series = (
+                Need("rollback_deploy", service.id),
+                world.series_about("error_rate", "service", service.id),
+            )
             assert {world.subject_name(one, "host") for one in series} == set(service.hosts)
             assert world.owner(need) == service.group
         assert world.series_read_by(world.groups).tolist() == world.present.tolist()

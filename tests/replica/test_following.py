@@ -114,10 +114,10 @@ def test_local_and_remote_workers_know_what_the_gate_does(seed, monkeypatch):
         local.groups == set(world.groups)
         and local.beliefs.world.topology.inventory() == world.topology.inventory()
     )
-    assert known(local.beliefs.seen, None) == known(rig.gate.partition.seen, None)
+    assert known(local.beliefs.seen, None) == known(rig.gate.seen, None)
     its = world.series_read_by([group for group in world.groups if group not in others])
-    assert known(remote.beliefs.seen, its) == known(rig.gate.partition.seen, its)
-    assert known(remote.beliefs.seen, ~its) != known(rig.gate.partition.seen, ~its)
+    assert known(remote.beliefs.seen, its) == known(rig.gate.seen, its)
+    assert known(remote.beliefs.seen, ~its) != known(rig.gate.seen, ~its)
 
 
 @pytest.fixture

@@ -145,6 +145,11 @@ class Observations:
         found: list[int] = chosen[fires].tolist()
         return found
 
+    def fires(self, series: int) -> bool:
+        """As `firing`, for one."""
+        slot = self.tables.slots.item(series)
+        return any(table.firing.item(slot) for table in self.tables.of_series(series).values())
+
     def notable(self) -> list[int]:
         """The series on which some condition is firing, unknown other than by silence, or turning."""
         found = set[int]()

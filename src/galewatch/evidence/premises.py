@@ -10,9 +10,10 @@ from collections.abc import Sequence
 
 import msgspec
 
+from galewatch.evidence.causes import Excuse
 from galewatch.evidence.census import Census, Instance
 from galewatch.evidence.observations import Observations
-from galewatch.evidence.releases import Notice, Rollback, changes, current_release, latest_coming
+from galewatch.evidence.releases import Notice, Release, Rollback, changes, current_release, latest_coming
 from galewatch.policy.schema import Action, Params, share_of
 from galewatch.policy.world import Need
 
@@ -170,6 +171,7 @@ class Standing(msgspec.Struct, frozen=True, omit_defaults=True):
     finished: dict[str, float] = {}
     """The log time at which each kind last finished."""
     rollbacks: tuple[Rollback, ...] = ()
+    excuse: Excuse | None = None
 
 
 class Plan(msgspec.Struct, frozen=True, gc=False):
@@ -206,14 +208,25 @@ def plan(
     if (within_s := action.reverts_deploy_within_s) is None:
         return Plan(params, finished)
     release = current_release(notices, standing.rollbacks, within_s)
-    if release.last_good is None or time > release.fresh_from + within_s:
+    counts_from, expires = window(release, standing.excuse, within_s)
+    if release.last_good is None or counts_from == math.inf or time > expires:
         return None
     no_better = (c.because for c in action.unless if c.failing_before_deploy in release.failing_before)
     params |= {"from": release.version, "to": release.last_good}
-    dated_from, expires = max(finished, release.ts), release.fresh_from + within_s
+    dated_from = max(finished, counts_from)
     return Plan(
         params, dated_from, release.position, expires, next(no_better, None), release.skipped, release.ts
     )
+
+
+def window(release: Release, excuse: Excuse | None, within_s: float) -> tuple[float, float]:
+    """The `ts` from which samples count against a release, and when its time for a rollback ends.
+
+    None counts while an excuse stands, and that time is added at the end.
+    """
+    if excuse is None or excuse.deploy != release.position:
+        return release.ts, release.fresh_from + within_s
+    return max(release.ts, excuse.until), release.fresh_from + within_s + excuse.paused_s
 
 
 def declared_params(action: Action) -> Params:

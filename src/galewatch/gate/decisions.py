@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from galewatch.evidence.causes import Culprit
 from galewatch.policy.schema import Params
 
 Outcome = Literal["act", "no_action", "merged", "blocked", "escalated"]
@@ -16,7 +17,7 @@ class Ordered(msgspec.Struct, frozen=True):
     params: Params
 
 
-class Voter(msgspec.Struct, frozen=True):
+class Voter(msgspec.Struct, frozen=True, omit_defaults=True):
     replica: str
     position: int
     """Of the report that holds its latest proposal, trace included."""
@@ -24,9 +25,11 @@ class Voter(msgspec.Struct, frozen=True):
     prefix: int
     reasoned_at: int
     summary: str
+    cause: Culprit | None = None
+    """What it blamed instead of the deploy."""
 
 
-class Decision(msgspec.Struct, frozen=True, kw_only=True):
+class Decision(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """As `GET /v1/decisions` shows it."""
 
     number: int
@@ -48,3 +51,5 @@ class Decision(msgspec.Struct, frozen=True, kw_only=True):
     supporters: list[Voter]
     others: list[Voter]
     """Replicas that had voted and were not counted in favour: dissenters, and those that lagged."""
+    cause: Culprit | None = None
+    """Under the rule `cause`: what the errors were put down to."""

@@ -181,6 +181,8 @@ class Gate:
         match record:
             case records.Report():
                 arbiter.slots.confirm(record.worker, record.prefix)
+                if record.recoveries and self.memory.roster.in_session(record.worker, record.session):
+                    arbiter.outages.hear(record.worker, record.prefix, record.recoveries)
             case records.Claim() | records.Result():
                 arbiter.hear_executor(record)
             case records.Steps():
@@ -232,6 +234,7 @@ class Gate:
         if before // PLACE_EVERY_S != now // PLACE_EVERY_S:
             self.memory.roster.place(self.world.groups, self.clock)
         if before // PAGES_EVERY_S != now // PAGES_EVERY_S:
+            self.arbiter.outages.review()
             self.arbiter.pages.review()
         self.world.topology.former.expire(self.clock.time)
 

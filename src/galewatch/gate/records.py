@@ -8,6 +8,7 @@ import msgspec
 
 from galewatch.cluster.config import Machine
 from galewatch.errors import Malformed
+from galewatch.evidence.causes import Culprit
 from galewatch.evidence.frame import zstd
 from galewatch.evidence.retraction import Retraction
 from galewatch.log.entries import Entry
@@ -73,11 +74,22 @@ class Proposal(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     lineage: list[Reason] = []
     second: str = ""
     """The replica's group, if it is not the need's owner."""
+    cause: Culprit | None = None
+    """With a no to a rollback: what it blames instead of the deploy."""
+    shared: bool = False
+    """The call was about another need with that cause, and may have begun before this episode."""
 
 
 class Withdrawal(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     need: Need
     second: str = ""
+
+
+class Recovery(msgspec.Struct, frozen=True, gc=False):
+    """Something that deploys are excused by has been healthy on all samples from `ts` on."""
+
+    culprit: Culprit
+    ts: float
 
 
 class Report(Tagged, frozen=True):
@@ -91,6 +103,7 @@ class Report(Tagged, frozen=True):
     proposals: list[Proposal] = []
     loads: dict[str, int] = {}
     """Now and then, the events a second of each group."""
+    recoveries: list[Recovery] = []
 
 
 # From executors

@@ -5,16 +5,22 @@ lasts a minute from when its call began.
 """
 
 import math
+from collections import Counter
 from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
 
+from galewatch.evidence.causes import Culprit
 from galewatch.policy.schema import Params
 
 VOTE_LASTS_S = 60.0
 NOES_TO_DISMISS = 4
 """More than to act: a dismissal waits a minute for its review, so a wrong one costs a missed action."""
+NOES_TO_BLAME = 3
+"""Noes that name another cause. Fewer than to dismiss, since the need is taken up as soon as that is well."""
+AYES_AGAINST_A_CAUSE = 3
+"""Once a replica has named one, two that err are not enough."""
 
 Mood = Literal["waiting", "split", "settled", "dismissed"]
 """What replicas are told of the votes so far. While more are needed, they never hear which way those lean."""
@@ -36,6 +42,9 @@ class Vote(msgspec.Struct, frozen=True, array_like=True, gc=False):
     after: int
     round: int
     summary: str
+    cause: Culprit | None = None
+    shared: bool = False
+    """It holds the need back on a finding about another, so it may be older than the episode."""
 
 
 class Tally(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -45,6 +54,8 @@ class Tally(msgspec.Struct, frozen=True, array_like=True, gc=False):
     noes: tuple[Vote, ...]
     ayes_needed: int
     is_dismissed: bool
+    culprit: Culprit | None = None
+    """What the noes put the errors down to, if they are enough for that."""
 
     def carries(self, backers: Sequence[Vote]) -> bool:
         """Only some ayes may be fresh enough to count. Every no does, even from a replica that has died."""
@@ -54,6 +65,15 @@ class Tally(msgspec.Struct, frozen=True, array_like=True, gc=False):
 def is_seconded(votes: Sequence[Vote]) -> bool:
     """Two groups' replicas on one worker share their perception, and so cannot second each other."""
     return len({vote.worker for vote in votes}) >= 2
+
+
+def culprit_among(ayes: Sequence[Vote], noes: Sequence[Vote], alive: int) -> Culprit | None:
+    """The cause that is named most, if the votes clear the deploy. They need not agree on it."""
+    named = [vote for vote in noes if vote.cause]
+    are_enough = len(named) >= min(NOES_TO_BLAME, alive) or len(noes) >= NOES_TO_DISMISS
+    if not (are_enough and len(noes) > len(ayes) and is_seconded(named)):
+        return None
+    return Counter(sorted(vote.cause for vote in named if vote.cause)).most_common(1)[0][0]
 
 
 def ayes_to_overturn(seats: int, alive: int) -> int:

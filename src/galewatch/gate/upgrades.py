@@ -32,7 +32,9 @@ def upgrade(state: Plain) -> None:
 def drop_working_state(state: Plain) -> None:
     """Of format 3, or of one that has been brought that far."""
     state["partition"] = {name: state["partition"][name] for name in ("observed", "dismissals")}
-    state["arbiter"] = {name: state["arbiter"].get(name, {}) for name in ("targets", "cases", "bad_deploys")}
+    state["arbiter"] = {
+        name: state["arbiter"].get(name, {}) for name in ("targets", "cases", "bad_deploys", "outages")
+    }
     for case in state["arbiter"]["cases"].values():
         for name in "level", "slot", "awaits", "wake_at":
             case.pop(name, None)

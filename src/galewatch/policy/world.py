@@ -16,13 +16,11 @@ from galewatch.policy.caps import rules_in_force
 from galewatch.policy.catalog import STRAY, SUBJECTS, Catalog, Names, Numbers
 from galewatch.policy.inventory import Inventory, Patch
 from galewatch.policy.patching import Patcher, close_epoch, slots_wanted
-from galewatch.policy.schema import HoldDown, Policy, Premise, Target, share_of
+from galewatch.policy.schema import HoldDown, Policy, Target
 from galewatch.policy.slots import Numbering
 from galewatch.policy.topology import StoredTopology, Topology, Touched
 
 SERIES_MAX = 30_000_000
-BRIEFS_PER_GROUP = 4
-"""How many are kept for reuse: enough for a storm."""
 _SERIES_TABLES = (
     "_signal_names",
     "series_signal",
@@ -39,16 +37,6 @@ class Need(NamedTuple):
 
     kind: str
     target: str
-
-
-class Brief(msgspec.Struct, frozen=True, gc=False):
-    """What the world says about one need. An incident asks for it dozens of times."""
-
-    key: str
-    """Of its target."""
-    deciders: list[str]
-    premises: list[tuple[Premise, list[int], int]]
-    """Each premise, the series that it is about, and how many of them must agree with it."""
 
 
 def target_key(of: Target, target: str) -> str:
@@ -96,7 +84,6 @@ class World:
         self._signals_about = {
             of: [name for name, s in policy.signals.items() if s.of == of] for of in SUBJECTS
         }
-        self._briefs: dict[Need, Brief] = {}
         if old and list(old.policy.signals.items()) == list(policy.signals.items()):
             self.__dict__.update({name: old.__dict__[name] for name in _SERIES_TABLES})
         else:
@@ -186,8 +173,6 @@ class World:
             for slots, is_present in (touched.left[of], False), (touched.joined[of], True):
                 for signal in self._signals_about[of] if slots else ():
                     self.present[self.series[signal].take(slots)] = is_present
-        for need in self.needs_on_all(touched.targets) if self._briefs else ():
-            self._briefs.pop(need, None)
         return touched
 
     def changed_kinds(self, old: "World") -> set[str]:
@@ -299,23 +284,6 @@ class World:
         if action.reverts_deploy_within_s and self.deploy_signal:
             signals.append(self.deploy_signal)
         return signals
-
-    def brief(self, need: Need) -> Brief | None:
-        """None if the policy has no such action, or the inventory no such target."""
-        if brief := self._briefs.get(need):
-            return brief
-        kind, target = need
-        action = self.policy.actions.get(kind)
-        if action is None or target not in self.targets[action.target]:
-            return None
-        premises = []
-        for premise in action.when:
-            about = self.series_about(self.policy.conditions[premise.condition].signal, action.target, target)
-            premises.append((premise, about, share_of(premise.on_more_than, len(about)) + 1))
-        if len(self._briefs) >= BRIEFS_PER_GROUP * len(self.groups):
-            self._briefs.clear()
-        brief = self._briefs[need] = Brief(target_key(action.target, target), self.deciders(need), premises)
-        return brief
 
     def key_of(self, need: Need) -> str:
         return target_key(self.policy.actions[need.kind].target, need.target)

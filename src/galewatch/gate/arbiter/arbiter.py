@@ -9,6 +9,7 @@ from galewatch.gate.arbiter.expiry import Expiry
 from galewatch.gate.arbiter.holdings import Holdings
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.orders import Orders
+from galewatch.gate.arbiter.outages import Outage, Outages
 from galewatch.gate.arbiter.requests import Requests
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.sequence import DecisionSequence
@@ -34,6 +35,7 @@ class ArbiterState(msgspec.Struct):
     silent_hosts: dict[str, None] = {}
     silent_series: int = 0
     bad_deploys: dict[Need, BadDeploy] = {}
+    outages: dict[str, Outage] = {}
 
 
 class Arbiter:
@@ -50,9 +52,20 @@ class Arbiter:
         self._lifecycle = lifecycle = Lifecycle(world, memory, targets, cases, rules, vetoes, sequence, pages)
         self._expiry = Expiry(world, clock, targets)
         self._aftercare = Aftercare(world, clock, targets, cases)
-        unremedied = Unremedied(world, clock, targets, rules, state.bad_deploys)
+        self.outages = outages = Outages(world, clock, targets, cases, pages, state.outages)
+        unremedied = Unremedied(world, clock, targets, rules, outages, state.bad_deploys)
         self.slots = Slots(
-            world, clock, memory.roster, cases, targets, rules, lifecycle, sequence, pages, unremedied
+            world,
+            clock,
+            memory.roster,
+            cases,
+            targets,
+            rules,
+            lifecycle,
+            sequence,
+            pages,
+            unremedied,
+            outages,
         )
         self.orders = Orders(world, memory, targets, cases, lifecycle, pages)
         self.requests = Requests(world, clock, targets, cases, rules, vetoes, lifecycle, sequence)
@@ -218,9 +231,10 @@ class Arbiter:
             self._lifecycle.review(act) if (act := targets[key].unfinished) else ([], NEVER)
         )
         later_causes, wakes_at = self._aftercare.review(key)
+        excused_until = self.outages.review_target(key)
         unexpired = targets[key]
         returns, expires_at = self._expiry.review(key)
         self.pages.give(f"target {key}", causes + later_causes + returns)
         if has_changed or targets[key] is not unexpired:
             self.cases.wake(self.holdings.update(key))
-        targets.wake(key, soonest(self._clock.time, act_wakes_at, wakes_at, expires_at))
+        targets.wake(key, soonest(self._clock.time, act_wakes_at, wakes_at, excused_until, expires_at))

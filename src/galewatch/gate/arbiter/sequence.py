@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import msgspec
 import xxhash
 
+from galewatch.evidence.causes import Culprit
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.clock import Clock
 from galewatch.gate.decisions import Decision, Ordered, Outcome, Voter
@@ -63,6 +64,7 @@ class DecisionSequence:
         rules_passed: Sequence[str] = (),
         supporters: Sequence[Voter] = (),
         others: Sequence[Voter] = (),
+        cause: Culprit | None = None,
     ) -> Decision:
         clock = self._clock
         if prefix is None:
@@ -88,6 +90,7 @@ class DecisionSequence:
             rules_passed=list(rules_passed),
             supporters=list(supporters),
             others=list(others),
+            cause=cause,
         )
         line = msgspec.json.encode(decision)
         self._totals.decisions += 1

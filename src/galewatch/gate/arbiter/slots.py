@@ -1,6 +1,6 @@
 """Slots: from an admissible action and the replicas' votes to one decision.
 
-    idle ──admissible──▶ open ──▶ act | no_action (rests) | escalated (rests)
+    idle ──admissible──▶ open ──▶ act | no_action (rests, or is excused) | escalated (rests)
                            └────▶ blocked (waits for its blocker)
 
 A slot closes in one step at one position, so it cannot be half committed. An action commits only if, *at that
@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from galewatch.evidence.premises import AGENT, Plan, Symptoms, plan
 from galewatch.gate.arbiter.cases import Case, Cases
 from galewatch.gate.arbiter.lifecycle import Lifecycle
+from galewatch.gate.arbiter.outages import Outages
 from galewatch.gate.arbiter.rules import Block, Rules
 from galewatch.gate.arbiter.sequence import DecisionSequence
 from galewatch.gate.arbiter.targets import Targets
@@ -29,6 +30,8 @@ from galewatch.gate.support import Tally, Vote
 from galewatch.gate.timers import NEVER, soonest
 from galewatch.policy.world import Need, World
 
+CAUSE = "cause"
+"""The rule of a decision that puts a deploy's errors down to something else."""
 ESCALATE_AFTER_S = 13.0
 """Leaves time for a failover within the 15 s that are promised."""
 REVIEW_FIRST_S, REVIEW_LAST_S = 10.0, 3600.0
@@ -59,10 +62,12 @@ class Slots:
         sequence: DecisionSequence,
         pages: Pages,
         unremedied: Unremedied,
+        outages: Outages,
     ) -> None:
         self._world, self._clock, self._roster, self._cases = world, clock, roster, cases
         self._targets, self._rules, self._lifecycle = targets, rules, lifecycle
         self._sequence, self._pages, self._unremedied = sequence, pages, unremedied
+        self._outages = outages
 
     def consider(self, need: Need) -> None:
         case, grounds = self._cases[need], self._grounds(need)
@@ -161,6 +166,14 @@ class Slots:
             reason = f"the replicas are for it, {len(backers)} to {len(tally.noes)}"
             self._close(need, case, "act", reason, grounds, backers, action)
             return Case(case.level)
+        if tally and tally.culprit and tally.noes[0].after == grounds.settled_at:
+            reason = f"the replicas blame {tally.culprit}, {len(tally.noes)} to {len(tally.ayes)}"
+            self._close(
+                need, case, "no_action", reason, grounds, self._current(tally.noes, case, grounds), rule=CAUSE
+            )
+            since = max(case.level.failing_since, grounds.plan.deployed)
+            self._outages.excuse(need, tally.culprit, grounds.plan.deploy, since)
+            return Case(case.level)
         if tally and tally.is_dismissed:
             if case.rests != "dismissed":
                 reason = f"the replicas are against it, {len(tally.noes)} to {len(tally.ayes)}"
@@ -227,6 +240,7 @@ class Slots:
             rules_passed=list(self._world.rules) if action else (),
             supporters=self._voters(supporters),
             others=self._voters(others),
+            cause=tally.culprit if tally and rule == CAUSE else None,
         )
 
     def _voters(self, votes: Sequence[Vote]) -> list[Voter]:
@@ -235,7 +249,9 @@ class Slots:
             worker = self._roster.in_session(vote.worker, vote.session)
             prefix = worker.prefix if worker else vote.reasoned_at
             voters.append(
-                Voter(vote.replica, vote.position, vote.call, prefix, vote.reasoned_at, vote.summary)
+                Voter(
+                    vote.replica, vote.position, vote.call, prefix, vote.reasoned_at, vote.summary, vote.cause
+                )
             )
         return voters
 

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from galewatch.evidence.causes import Excuse
 from galewatch.evidence.premises import AGENT, Standing
 from galewatch.evidence.releases import Rollback
 from galewatch.gate.actions import Act
@@ -73,10 +74,13 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     windows: tuple[Window, ...] = ()
     departures: tuple[Departure, ...] = ()
     """Of earlier subjects of its name, too."""
+    excuse: Excuse | None = None
 
     @property
     def is_blank(self) -> bool:
-        return not (self.unfinished or self.past or self.in_force or self.rollbacks or self.departures)
+        return not (
+            self.unfinished or self.past or self.in_force or self.rollbacks or self.departures or self.excuse
+        )
 
 
 UNTOUCHED = TargetState()
@@ -152,4 +156,5 @@ class Targets:
             max(finished.values()) + self._world.hold_down_s if finished else 0,
             finished,
             tuple(rollback for rollback, _ in state.rollbacks),
+            state.excuse,
         )

@@ -11,8 +11,10 @@ import math
 
 import msgspec
 
+from galewatch.evidence.premises import window
 from galewatch.evidence.releases import Release, current_release
 from galewatch.gate.arbiter.cases import Case
+from galewatch.gate.arbiter.outages import Outages
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.clock import Clock
@@ -32,9 +34,16 @@ class BadDeploy(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
 class Unremedied:
     def __init__(
-        self, world: World, clock: Clock, targets: Targets, rules: Rules, rows: dict[Need, BadDeploy]
+        self,
+        world: World,
+        clock: Clock,
+        targets: Targets,
+        rules: Rules,
+        outages: Outages,
+        rows: dict[Need, BadDeploy],
     ) -> None:
         self._world, self._clock, self._targets, self._rules, self._rows = world, clock, targets, rules, rows
+        self._outages = outages
 
     def review(self, need: Need, case: Case, is_paged: bool) -> tuple[list[Cause], float]:
         """Returns what a person should hear, and when to look again. `is_paged` is for some other cause."""
@@ -62,18 +71,21 @@ class Unremedied:
         if is_paged or any(one.kind == need.kind and one.committed.time >= release.ts for one in past):
             self._rows[need] = BadDeploy(release.position)
             return [], NEVER
-        if time < (bad_at := _bad_at(case, release, within_s)):
+        counts_from, expires = window(release, self._targets[key].excuse, within_s)
+        if time < (bad_at := _bad_at(case, release, counts_from, expires)):
             return [], bad_at
         # A slot ends within seconds, a block has a page of its own, and a person who holds it back knows.
         if case.slot or case.rests == "blocked" or self._rules.objection(need, by_person=False):
             return [], NEVER
-        cause, reason = self._why_not(need, case, release)
+        if not level.is_stalled and self._outages.touch(need.target):
+            return [], time + FAILING_S  # Its page covers this, until it is over.
+        cause, reason = self._why_not(need, case, release, expires)
         what = "has passed its progress deadline" if level.is_stalled else "is failing"
         summary = f"The deploy of {release.version} to {need.target} {what}, and is not rolled back: {reason}"
         self._rows[need] = row = BadDeploy(release.position, f"deploy {cause}", summary)
         return [Cause(row.page_key, summary, {"target": need.target})], NEVER
 
-    def _why_not(self, need: Need, case: Case, release: Release) -> tuple[str, str]:
+    def _why_not(self, need: Need, case: Case, release: Release, expires: float) -> tuple[str, str]:
         """The cause, by which pages are grouped, and its words."""
         action, level = self._world.policy.actions[need.kind], case.level
         no_better = (
@@ -87,16 +99,18 @@ class Unremedied:
             return "dismissed", "the replicas do not blame it"
         if level.failing_since == NEVER:
             return "no errors", "too few of its instances show errors"
-        if self._clock.time > release.fresh_from + (action.reverts_deploy_within_s or 0):
+        if self._clock.time > expires:
             return "too old", "the time for a rollback has passed"
         return "too few", "too few instances have failed on it to tell"
 
 
-def _bad_at(case: Case, release: Release, within_s: float) -> float:
+def _bad_at(case: Case, release: Release, counts_from: float, expires: float) -> float:
     """Errors that begin long after a deploy are not the deploy's."""
-    if release.version != case.level.notices[-1].version:  # It has been rolled back.
+    if release.version != case.level.notices[-1].version or counts_from == NEVER:  # Rolled back, or excused.
         return NEVER
     if case.level.is_stalled:
         return -math.inf
-    since = max(case.level.failing_since, release.ts)
-    return since + FAILING_S if since <= release.fresh_from + within_s else NEVER
+    if case.level.symptoms and release.ts < counts_from > case.level.symptoms.dated:
+        return NEVER  # It has had no whole run since its excuse ended.
+    since = max(case.level.failing_since, counts_from)
+    return since + FAILING_S if since <= expires else NEVER

@@ -144,7 +144,9 @@ class Partition:
             poll.drop_lapsed(shard.seen.world.deciders(need), shard.time)
         began = level.symptoms.began if level.symptoms else None
         tally, now = poll.count(dismissal, began, shard.sessions, partial(shard.electorate, need), shard.time)
-        if now and now is not dismissal:
+        if now is None and dismissal:
+            del shard.dismissals[need]
+        elif now and now is not dismissal:
             shard.dismissals[need] = now
         if (poll.round, poll.mood) != before:
             shard.asked.add(need)

@@ -2,10 +2,11 @@
 
 | the votes                                 | mood      | what follows                                |
 |-------------------------------------------|-----------|---------------------------------------------|
-| are all for it, and too few               | waiting   |                                             |
+| agree, and are too few                    | waiting   |                                             |
 | disagree, or too few overturn a dismissal | split     | the reserves join                           |
 | are all in, and neither carry nor dismiss | split     | the next round: everyone reasons again      |
 | carry                                     | settled   | the arbiter may act                         |
+| blame something else                      | settled   | the arbiter excuses the deploy              |
 | dismiss                                   | dismissed | later a new round, which takes four fifths  |
 
 Invariant: each replica has one vote, whatever the number of rounds.
@@ -18,12 +19,14 @@ import msgspec
 
 from galewatch.gate.roster import group_of
 from galewatch.gate.support import (
+    AYES_AGAINST_A_CAUSE,
     NOES_TO_DISMISS,
     VOTE_LASTS_S,
     Mood,
     Tally,
     Vote,
     ayes_to_overturn,
+    culprit_among,
     is_seconded,
 )
 from galewatch.gate.timers import NEVER
@@ -83,17 +86,25 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
         if dismissal and dismissal.review_at < NEVER and (time >= dismissal.review_at or began is None):
             self.round, dismissal = self.round + 1, Dismissal(dismissal.count)
         ayes, noes = self._sides(began or 0, sessions, time)
-        needed = ayes_to_overturn(*electorate()[:2]) if dismissal else 2
+        named = sum(vote.cause is not None for vote in noes)
+        if dismissal:
+            needed = ayes_to_overturn(*electorate()[:2])
+        else:
+            needed = min(AYES_AGAINST_A_CAUSE, electorate().alive) if named else 2
         tally = Tally(ayes, noes, needed, is_dismissed=False)
         if tally.carries(ayes):
             self.mood = "settled"
             return tally, dismissal
+        if named and (culprit := culprit_among(ayes, noes, electorate().alive)):
+            self.mood = "settled"
+            return Tally(ayes, noes, needed, False, culprit), None
         if began is not None and (dismissal.review_at == NEVER if dismissal else len(ayes) + len(noes) > 1):
             dismissal = self._close_round(tally, dismissal, electorate(), time)
         if dismissal and dismissal.review_at < NEVER:
             self.mood = "dismissed"
             return Tally(ayes, noes, needed, is_dismissed=True), dismissal
-        self.mood = "split" if noes or dismissal else "waiting"
+        agree = not noes or (named == len(noes) and not ayes)
+        self.mood = "waiting" if agree and not dismissal else "split"
         return tally if self.mood == "split" else None, dismissal
 
     def _sides(self, began: int, sessions: dict[str, str], time: float) -> tuple[tuple[Vote, ...], ...]:
@@ -102,7 +113,11 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
         for vote in self.votes.values():
             if vote.after > after:
                 after, ayes, noes = vote.after, [], []
-            if vote.after == after and vote.reasoned_at >= began and time - vote.began < VOTE_LASTS_S:
+            if (
+                vote.after == after
+                and (vote.shared or vote.reasoned_at >= began)
+                and time - vote.began < VOTE_LASTS_S
+            ):
                 if not vote.act:
                     noes.append(vote)
                 elif sessions.get(vote.worker) == vote.session:

@@ -10,6 +10,7 @@ import msgspec
 
 from galewatch.cluster.config import ZONES
 from galewatch.evidence import redeploys
+from galewatch.evidence.causes import Culprit
 from galewatch.evidence.losses import losses, subject_of
 from galewatch.evidence.observations import Observations, Observed
 from galewatch.gate.clock import Clock
@@ -182,6 +183,9 @@ class Shard:
             partition = self._partition_of(said.need)
             is_current = said.reasoned_at >= self._edited_at.get(said.need.kind, 0)
             if partition and is_current and (replica := self._replica(said, worker)):
+                cause = self._cause_of(said)
+                if said.shared and cause is None:
+                    continue  # A finding about another need can only ever hold this one back.
                 vote = Vote(
                     replica,
                     report.worker,
@@ -195,8 +199,17 @@ class Shard:
                     said.after,
                     said.round,
                     said.summary[:SUMMARY_CHARACTERS_MAX],
+                    cause,
+                    said.shared,
                 )
                 partition.vote(said.need, vote, said.dated_from)
+
+    def _cause_of(self, said: Proposal) -> Culprit | None:
+        """Only a no to a rollback can name one."""
+        world = self.seen.world
+        if said.cause is None or said.act or not world.policy.actions[said.need.kind].reverts_deploy_within_s:
+            return None
+        return said.cause if said.cause.could_explain(said.need.target, world) else None
 
     def _replica(self, said: Proposal | Withdrawal, worker: Worker) -> str | None:
         """None unless this worker runs a replica that has a seat on the need."""

@@ -1,0 +1,66 @@
+"""What else than its deploy a service's errors may be put down to. Only replicas can tell."""
+
+import math
+from typing import Literal
+
+import msgspec
+
+from galewatch.policy.world import World
+
+DEPENDENCY_DEPTH_MAX = 3
+
+
+class Culprit(msgspec.Struct, frozen=True, order=True, gc=False):
+    kind: Literal["dependency", "host", "rack", "fleet"]
+    name: str = ""
+    """Empty for the fleet."""
+
+    def __str__(self) -> str:
+        return "the whole fleet" if self.kind == "fleet" else f"the {self.kind} {self.name}"
+
+    def could_explain(self, service: str, world: World) -> bool:
+        """Whether the inventory has it, and it is not the service itself. A reasoner may say anything."""
+        match self.kind:
+            case "dependency":
+                return self.name != service and self.name in world.targets["service"]
+            case "host":
+                return self.name in world.targets["host"]
+            case "rack":
+                return world.topology.ready_in_rack.get(self.name, 0) > 0
+        return not self.name
+
+    def touches(self, service: str, world: World) -> bool:
+        """Whether the service is it, depends on it, or runs there."""
+        topology = world.topology
+        if self.kind == "fleet":
+            return True
+        if self.kind != "dependency":
+            hosts = topology[service].hosts
+            return self.name in (hosts if self.kind == "host" else map(topology.rack_of, hosts))
+        reached = {service}
+        for _ in range(DEPENDENCY_DEPTH_MAX):
+            slots = (topology.targets["service"].get(name, -1) for name in reached)
+            reached = reached.union(*[topology.depends_on.get(slot, ()) for slot in slots])
+        return self.name in reached
+
+
+class Excuse(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """The replicas have put a deploy's errors down to something else. Its window stands still."""
+
+    culprit: Culprit
+    kind: str
+    """Of the action that it holds back."""
+    deploy: int
+    """The position of the notice."""
+    since: float
+    """When the errors began."""
+    until: float = math.inf
+    """Once it has ended: the `ts` from which samples count against the deploy again."""
+    paused_s: float = 0.0
+    """Under all the excuses of this deploy that have ended, this one included."""
+    well_since: float = math.inf
+    """The log time since which the service has had no errors."""
+
+    @property
+    def stands(self) -> bool:
+        return self.until == math.inf

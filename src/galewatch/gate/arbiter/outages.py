@@ -1,0 +1,210 @@
+"""Deploys that the replicas have found innocent, and the outages that they blame instead.
+
+An *excuse* holds one service's rollback back. An *outage* is all excuses with one culprit, and has a page.
+
+    excuse:  stands ──two workers see the culprit well; the service stays well; a deploy; an hour──▶ ended
+    outage:  open ──its last excuse ends──▶ idle ──a minute passes──▶ forgotten, and its page resolved
+               ▲────────a new excuse─────────┘
+
+Both ends of an excuse void the service's votes, so what follows is a new episode. An excuse can only delay an
+action, and its end only lets the replicas vote again. So no rule's safety rests on either.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+import msgspec
+from msgspec.structs import replace
+
+from galewatch.evidence.causes import Culprit, Excuse
+from galewatch.evidence.releases import current_release
+from galewatch.gate.arbiter.cases import Cases
+from galewatch.gate.arbiter.targets import Targets
+from galewatch.gate.clock import Clock
+from galewatch.gate.pages import Cause, Pages
+from galewatch.gate.records import Recovery
+from galewatch.gate.timers import NEVER
+from galewatch.policy.world import Need, World, split_key, target_key
+
+WITNESSES_MIN = 2
+WITNESS_LASTS_S = 10.0
+"""A worker repeats what it has seen for as long as that is so."""
+WELL_S = 60.0
+"""A service that flaps in an outage keeps its excuse, or each flap would be one more chance to err."""
+EXCUSE_S_MAX = 3600.0
+"""A culprit that has gone silent is never seen healthy, so the replicas are asked again."""
+IDLE_S = 60.0
+ONE_OUTAGE_S = 60.0
+"""One outage shows first under several names. Those that come within this long share a page."""
+REMEDY_HELPS_IN_S = 60.0
+
+_FLEET = Culprit("fleet")
+
+
+class Sighting(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    healthy_from: float
+    heard: float
+
+
+class Outage(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    culprit: Culprit
+    position: int
+    """Where it was last opened. A worker that has not read so far speaks of an earlier one."""
+    sightings: dict[str, Sighting] = {}
+    """By worker: that it has seen the culprit healthy."""
+    idle_since: float = NEVER
+    page_key: str = ""
+    """Empty until it pages."""
+    paged_at: float = 0.0
+    """When the first outage under that key did."""
+
+
+class Outages:
+    def __init__(
+        self,
+        world: World,
+        clock: Clock,
+        targets: Targets,
+        cases: Cases,
+        pages: Pages,
+        rows: dict[str, Outage],
+    ) -> None:
+        self._world, self._clock, self._targets, self._cases = world, clock, targets, cases
+        self._pages, self._rows = pages, rows
+        self._excused = defaultdict[Culprit, set[str]](set)
+        """The targets under each culprit, and some that no longer are."""
+        for key, state in targets.states.items():
+            if state.excuse and state.excuse.stands:
+                self._excused[state.excuse.culprit].add(key)
+
+    # Excuses
+
+    def excuse(self, need: Need, culprit: Culprit, deploy: int, since: float) -> None:
+        key = self._world.key_of(need)
+        earlier = old if (old := self._targets[key].excuse) and old.deploy == deploy else None
+        since, paused_s = (max(since, earlier.until), earlier.paused_s) if earlier else (since, 0.0)
+        self._put(key, Excuse(culprit, need.kind, deploy, min(since, self._clock.time), paused_s=paused_s))
+        self._excused[culprit].add(key)
+        outage = self._rows.get(name := _name(culprit)) or Outage(culprit, 0, idle_since=0.0)
+        if outage.idle_since < NEVER:
+            self._rows[name] = replace(outage, position=self._clock.position, sightings={}, idle_since=NEVER)
+            self._page(self._rows[name])
+
+    def hear(self, worker: str, prefix: int, recoveries: Iterable[Recovery]) -> None:
+        time = self._clock.time
+        for recovery in recoveries:
+            outage = self._rows.get(name := _name(recovery.culprit))
+            if outage is None or outage.idle_since < NEVER or prefix < outage.position:
+                continue
+            sightings = {w: one for w, one in outage.sightings.items() if time - one.heard < WITNESS_LASTS_S}
+            sightings[worker] = Sighting(recovery.ts if recovery.ts < time else time, time)
+            if len(sightings) < WITNESSES_MIN:
+                self._rows[name] = replace(outage, sightings=sightings)
+                continue
+            healthy_from = max(one.healthy_from for one in sightings.values())
+            for key in sorted(self._excused.pop(outage.culprit, ())):
+                if excuse := self._standing(key, outage.culprit):
+                    self._end(key, excuse, healthy_from)
+            self._rows[name] = replace(outage, sightings={}, idle_since=time)
+
+    def review_target(self, key: str) -> float:
+        """Ends or drops its excuse if need be. Returns when to look again."""
+        state, time = self._targets[key], self._clock.time
+        if (excuse := state.excuse) is None:
+            return NEVER
+        action = self._world.policy.actions.get(excuse.kind)
+        within_s = (action and action.reverts_deploy_within_s) or 0
+        if not excuse.stands:
+            if time > (kept_until := excuse.until + max(within_s, EXCUSE_S_MAX)):
+                self._targets.put(key, replace(state, excuse=None))
+            return kept_until
+        level = self._cases[Need(excuse.kind, split_key(key)[1])].level
+        rollbacks = [rollback for rollback, _ in state.rollbacks]
+        is_outdated = (
+            level.notices and current_release(level.notices, rollbacks, within_s).position != excuse.deploy
+        )
+        well_since = min(excuse.well_since, time) if level.has_gone else NEVER
+        ends_at = min(well_since + WELL_S, excuse.since + EXCUSE_S_MAX)
+        if time >= ends_at or is_outdated or not within_s:
+            self._end(key, excuse, min(well_since, time))
+        elif well_since != excuse.well_since:
+            self._targets.put(key, replace(state, excuse=replace(excuse, well_since=well_since)))
+        return ends_at
+
+    def _end(self, key: str, excuse: Excuse, until: float) -> None:
+        until = max(until, excuse.since)
+        self._put(key, replace(excuse, until=until, paused_s=excuse.paused_s + until - excuse.since))
+
+    def _put(self, key: str, excuse: Excuse) -> None:
+        self._targets.put(key, replace(self._targets[key], excuse=excuse, settled_at=self._clock.position))
+
+    def _standing(self, key: str, culprit: Culprit) -> Excuse | None:
+        excuse = self._targets[key].excuse
+        return excuse if excuse and excuse.stands and excuse.culprit == culprit else None
+
+    # Pages
+
+    def touch(self, service: str) -> bool:
+        """Whether some outage's page covers the service."""
+        return any(outage.culprit.touches(service, self._world) for outage in self._rows.values())
+
+    def review(self) -> None:
+        """Call it about once a second."""
+        time = self._clock.time
+        for name, outage in list(self._rows.items()):
+            if time >= outage.idle_since + IDLE_S:
+                del self._rows[name]
+                self._pages.give(_source(outage.culprit), [])
+            elif outage.idle_since == NEVER and not self._has_excuses(outage.culprit):
+                self._rows[name] = replace(outage, sightings={}, idle_since=time)
+            elif outage.idle_since == NEVER:
+                self._page(outage)
+
+    def _has_excuses(self, culprit: Culprit) -> bool:
+        keys = self._excused[culprit]
+        while keys and not self._standing(key := next(iter(keys)), culprit):
+            keys.remove(key)
+        if not keys:
+            del self._excused[culprit]
+        return bool(keys)
+
+    def _page(self, outage: Outage) -> None:
+        culprit, time = outage.culprit, self._clock.time
+        if outage.page_key or self._is_being_remedied(culprit) or self._is_named_already(culprit):
+            return
+        recent = (one for one in self._rows.values() if one.page_key and time - one.paged_at < ONE_OUTAGE_S)
+        first = next(recent, None)
+        key, paged_at = (first.page_key, first.paged_at) if first else (f"outage {_name(culprit)}", time)
+        self._rows[_name(culprit)] = replace(outage, page_key=key, paged_at=paged_at)
+        summary = f"The replicas blame {culprit} for services' errors, so those deploys are not rolled back"
+        self._pages.give(
+            _source(culprit), [Cause(key, summary, {"cause": culprit.kind, "target": culprit.name})]
+        )
+
+    def _is_named_already(self, culprit: Culprit) -> bool:
+        """By the page of a wider outage."""
+        wider = [_FLEET]
+        if culprit.kind == "host" and culprit.name in self._world.targets["host"]:
+            wider.append(Culprit("rack", self._world.topology.rack_of(culprit.name)))
+        return any(one != culprit and (row := self._rows.get(_name(one))) and row.page_key for one in wider)
+
+    def _is_being_remedied(self, culprit: Culprit) -> bool:
+        """Whether an action on the culprit itself is being decided, is under way, or has only just ended."""
+        if culprit.kind not in ("dependency", "host"):
+            return False
+        key, time = (
+            target_key("host" if culprit.kind == "host" else "service", culprit.name),
+            self._clock.time,
+        )
+        real = (past for past in self._targets[key].past if not past.shadow)
+        return any(need in self._cases.open for need in self._world.needs_on(*split_key(key))) or any(
+            time - (past.finished or past.committed).time < REMEDY_HELPS_IN_S for past in real
+        )
+
+
+def _name(culprit: Culprit) -> str:
+    return f"{culprit.kind} {culprit.name}".strip()
+
+
+def _source(culprit: Culprit) -> str:
+    return f"outage {culprit.kind}\n{culprit.name or culprit}"
