@@ -1,7 +1,9 @@
 """Whatever is sent after an answer is read under that answer, at any machine of a real cluster."""
 
+import asyncio
 import gzip
 import json
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -10,7 +12,7 @@ import pytest
 import yaml
 
 from galewatch.log.basis import NAMES_AGE_S_MAX
-from tests.cluster import running_cluster, samples
+from tests.cluster import QUICK, Cluster, running_cluster, samples, small_inventory
 from tests.gateway.test_changes import adding, entry_at, hosts, patch, removing
 from tests.ingest.test_protocols import write_request
 from tests.programs import eventually
@@ -157,3 +159,22 @@ def test_many_large_requests_for_numbers_do_not_add_up_in_memory(cluster):
     with ThreadPoolExecutor(30) as pool:
         assert set(pool.map(ask, range(30))) <= {200, 503}
     assert peak_mb() - after_one < 100  # Each holds 10 MB while it is decoded.
+
+
+def test_before_the_cluster_is_founded_only_a_stop_is_taken(tmp_path):
+    fresh = Cluster(tmp_path / "cluster")
+    asyncio.run(fresh.init(small_inventory(), None, QUICK, []))
+    inventory = fresh.folder / "inventory.json"
+    inventory.unlink()
+    os.mkfifo(inventory)  # The founders wait here, while the log and the gates run.
+    try:
+        for name in fresh.names:
+            fresh.start(name)
+        assert fresh.ask("POST", "/v1/stop", {})[0] == 200
+        assert fresh.http("POST", "/v1/mode", {"kind": "drain_host", "mode": "shadow"})[0] == 503
+        assert fresh.http("POST", "/v1/hold", {"target": "h1", "of": "host"})[0] == 503
+        assert fresh.http("PATCH", "/v1/inventory", adding("early"))[0] == 503
+        assert fresh.http("GET", "/v1/inventory")[0] == 503
+    finally:
+        for name in fresh.running:
+            fresh.kill(name)

@@ -64,18 +64,21 @@ class Backend:
 
     @property
     def settings(self) -> api.Settings:
-        if self.names.settings is None or not self.configured:
+        self.check_configured()
+        assert self.names.settings
+        return self.names.settings
+
+    def check_configured(self) -> None:
+        """Before the cluster is founded, the gate would refuse a sound order, or apply a patch to nothing."""
+        if not self.configured:
             raise Unavailable(
                 f"{self.site.machine.name} has not read the policy and inventory from the log yet"
             )
-        return self.names.settings
 
     @property
     def basis(self) -> Basis:
         """Of events that are authorised and numbered now."""
         tokens, names = self.tokens.basis, self.names
-        if not self.configured:
-            raise Outdated(f"{self.site.machine.name} has not read the policy and inventory from the log yet")
         if tokens.generation != names.generation:
             raise Outdated("the log has begun a new generation")
         return Basis(tokens.generation, tokens.tokens_index, names.cursor.numbers, names.cursor.numbers_time)

@@ -35,7 +35,8 @@ _CHECK_FOR_THEMSELVES = frozenset(
     {"POST /v1/events", "PATCH /v1/inventory", "GET /v1/status", "GET /metrics"}
 )
 """The first two come too often for a barrier each, and the others need no quorum."""
-_HEAD = "head"
+_NEED_ONLY_THE_LOG = frozenset({"/v1/stop", "/v1/tokens", "/v1/tokens/revoke", "/v1/status"})
+_HEAD = web.RequestKey[Head | Unavailable]("head")
 
 log = logging.getLogger(__name__)
 
@@ -67,7 +68,7 @@ async def check_tokens_if_able(request: web.Request) -> None:
 
 def head_of(request: web.Request) -> Head:
     """A head of the log from after the request came. It saves a route its own barrier."""
-    head: Head | Unavailable = request[_HEAD]
+    head = request[_HEAD]
     if isinstance(head, Unavailable):
         raise head
     return head
@@ -94,6 +95,8 @@ def authorize(request: web.Request, role: Role) -> str:
         raise web.HTTPUnauthorized(text="the token is wrong, or has been revoked")
     if role not in grant.roles and not (role == "read" and "operate" in grant.roles):
         raise web.HTTPForbidden(text=f"the token {grant.name!r} does not have the role {role}")
+    if request.path not in _NEED_ONLY_THE_LOG:
+        request.app[BACKEND].check_configured()
     return grant.name
 
 
