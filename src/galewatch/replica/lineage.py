@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterable, Sequence
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 import xxhash
@@ -11,7 +11,7 @@ from galewatch.gate.records import Reason
 
 CITED_SERIES_MAX = 4
 
-About = Literal["condition", "fact", "doubt", "deploy"]
+About = Literal["condition", "fact", "doubt", "deploy", "suspect", "outcome"]
 """A doubt is about a fact whose value a retraction has left unknown."""
 
 
@@ -27,6 +27,16 @@ class Belief(msgspec.Struct, frozen=True, array_like=True, gc=False):
     signal: str
     series: int = 0
     rests_on: tuple["Belief", ...] = ()
+
+
+class Recent(NamedTuple):
+    """A series' last few values, oldest first, for a reasoner that reads them."""
+
+    subject: str
+    signal: str
+    values: tuple[float, ...]
+    usual: float | None
+    """What this replica has learned to expect of it."""
 
 
 class Weigher:
