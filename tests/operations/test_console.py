@@ -187,6 +187,8 @@ def test_a_stop_stays_in_view_without_a_quorum(console, cluster):
         with cluster.paused("log", "n3", "n4", "n5"):
             console.shows("#banners", "This page is out of date")
             assert "stopped all actions: a drill" in console.all("#banners")[0].text
+            console.browser.refresh()
+            console.shows("#banners", "stopped all actions: a drill")
     finally:
         cluster.wait_ready()
         ok(cluster, "resume")

@@ -22,14 +22,15 @@ from opentelemetry.proto.common.v1.common_pb2 import KeyValue
 from opentelemetry.proto.logs.v1.logs_pb2 import LogsData
 from opentelemetry.sdk.logs import LoggerProvider
 from opentelemetry.sdk.logs.export import SimpleLogRecordProcessor
-from opentelemetry.sdk.metrics import MeterProvider
-from opentelemetry.sdk.metrics.export import PeriodicExportingMetricReader
+from opentelemetry.sdk.metrics import Counter, MeterProvider
+from opentelemetry.sdk.metrics.export import AggregationTemporality, PeriodicExportingMetricReader
 from opentelemetry.sdk.resources import Resource
 
 from galewatch.ingest.limits import ALERTS_BYTES_MAX, OTLP_BYTES_MAX, REMOTE_WRITE_BYTES_MAX
 from galewatch.ingest.remote_write import WriteRequest
 from galewatch.policy.parse import default_policy_text
 from tests.cluster import running_cluster, samples, small_inventory
+from tests.ingest.decoding import write_request
 from tests.monitoring import prometheus
 from tests.programs import eventually
 
@@ -170,6 +171,40 @@ def test_a_central_exporter_is_not_blamed_and_a_rule_that_keeps_its_targets_labe
             )
 
     assert not {"h70", "h90"} & {decision["subject"] for decision in cluster.decisions()}
+
+
+def test_the_sdks_delta_counter_fires_only_on_intervals_that_follow_one_another(cluster):
+    headers = {"Authorization": f"Bearer {cluster.access['token']}"}
+    delta = {Counter: AggregationTemporality.DELTA}
+    exporter = OTLPMetricExporter(
+        f"{cluster.access['urls']['n2']}/v1/metrics", headers=headers, timeout=60, preferred_temporality=delta
+    )
+    provider = MeterProvider([PeriodicExportingMetricReader(exporter, float("inf"))], Resource({}))
+    errors = provider.get_meter("disks").create_counter("hw_errors")
+    for interval in range(9):
+        for host in ["h10"] * (interval in (0, 2, 4)) + ["h30"] * (interval > 5):
+            errors.add(11, {"host": host})
+        provider.force_flush(60_000)
+        time.sleep(0.2)
+    provider.shutdown()
+
+    cluster.decided("drain_host", "h30")
+    assert "h10" not in [decision["subject"] for decision in cluster.decisions()]
+
+
+def test_pods_that_prometheus_names_are_the_listed_instances(cluster):
+    pods = [{"id": f"shop/web-{n}", "host": "h95", "aliases": [f"10.8.0.{n}:80"]} for n in range(3)]
+    service = cluster.json("GET", "/v1/inventory")["services"][0]
+    web = {"id": "shop/web", "group": service["group"], "tenant": service["tenant"], "version": "v1"}
+    cluster.json("PATCH", "/v1/inventory", {"services": [web | {"instances": pods}]})
+    named = {"namespace": "shop", "pod": "web-0"}, {"instance": "10.8.0.1:80"}
+    body = write_request(*(("error_rate", labels, [0]) for labels in named), start=time.time())
+    assert cluster.ask("POST", "/api/v1/write", body, headers=PROTOBUF | SNAPPY)[0] == 204
+
+    events = [entry["event"] for entry in stored(cluster, service="shop/web")]
+    assert [(event["host"], event["instance"]) for event in events] == [
+        ("h95", pod["id"]) for pod in pods[:2]
+    ]
 
 
 def test_the_opentelemetry_sdk_reports_a_deploy_and_the_errors_that_roll_it_back(cluster):
