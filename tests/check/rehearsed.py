@@ -107,7 +107,9 @@ class Recorded(Rehearsal):
 
     def _follow(self, patch):
         self.fleet.apply(patch)
-        self._series = SeriesIndex(self._gate.world.catalog, self._gate.world.policy.signals)
+        world = self._gate.world
+        self._series = SeriesIndex(world.catalog, world.policy.signals)
+        self._series.follow(world.catalog.version, [], world.present)
 
     def record(self):
         call = "n1", self.time + 1, self.time + 1, 200

@@ -50,6 +50,10 @@ Rollouts = Annotated[
 Named = Annotated[
     bool, Option("--instances/--hosts-only", help="Releases before 0.6.0 take only the instances' hosts.")
 ]
+Outages = Annotated[
+    int | None,
+    Option(min=0, max=1000, help="Give services dependencies, and have so many of those or of places fail."),
+]
 Program = Annotated[
     Path | None,
     Option(exists=True, dir_okay=False, help="Another build's galewatch, whose cluster is run instead."),
@@ -73,6 +77,11 @@ def bench(
     spikes: Spikes = SPIKES,
     rollouts: Rollouts = None,
     named: Named = True,
+    outages: Outages = None,
+    fleet_outage: Annotated[bool, Option("--fleet-outage", help="Everything fails for a while.")] = False,
+    rare_shapes: Annotated[
+        bool, Option("--rare-shapes", help="Outages take more unusual shapes too.")
+    ] = False,
     churn: Churn = None,
     churn_batch: Annotated[int, Option(min=1, max=10_000, help="Changes in each PATCH.")] = 1,
     processes: Annotated[int | None, Option(min=1, max=64, help="Load processes. Default: by rate.")] = None,
@@ -135,6 +144,9 @@ def bench(
         spikes=spikes,
         rollouts=rollouts,
         named=named,
+        outages=outages,
+        fleet_outage=fleet_outage,
+        rare_shapes=rare_shapes,
     )
     processes = processes or min(CORES, plan.load_processes(share.count))
     mode = TargetMode(*parse_address(target or "127.0.0.1:0"), settle, accept_early)
@@ -178,10 +190,16 @@ def bench_report(
 
 
 def bench_inventory(
-    seed: Seed = 1, scale: Scale = 1.0, rollouts: Rollouts = None, named: Named = True
+    seed: Seed = 1,
+    scale: Scale = 1.0,
+    rollouts: Rollouts = None,
+    named: Named = True,
+    outages: Outages = None,
 ) -> None:
     """Print the simulated fleet's inventory, for `galewatch init`."""
-    fleet = Fleet(scale, seed, ROLLOUTS if rollouts is None else rollouts, named)
+    fleet = Fleet(
+        scale, seed, ROLLOUTS if rollouts is None else rollouts, named, dependencies=outages is not None
+    )
     typer.echo(msgspec.json.encode(fleet.inventory()))
 
 

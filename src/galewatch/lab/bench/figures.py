@@ -11,14 +11,17 @@ from itertools import pairwise
 import msgspec
 import numpy as np
 
+from galewatch.lab.bench.causes import Score, score
 from galewatch.lab.bench.producer import TICK_S, Flooder
 from galewatch.lab.bench.run import Timing
 from galewatch.lab.bench.scenarios import Plan
 from galewatch.lab.check.api import Action, Status
-from galewatch.lab.check.record import Answer, Batch, DecisionsRead, Patched, Record, StatusRead
+from galewatch.lab.check.record import Answer, Batch, DecisionsRead, PagerCall, Patched, Record, StatusRead
 from galewatch.lab.check.verdict import Need, Verdict
+from galewatch.lab.fleet.blame import Blame
 from galewatch.lab.fleet.churn import Churn
 from galewatch.lab.fleet.script import Script
+from galewatch.lab.fleet.series import QUIET_PERIOD_S
 
 LATE_S = 15.0
 MISSES_NAMED = 5
@@ -50,6 +53,8 @@ class Decided(msgspec.Struct, frozen=True):
     late_share: float | None
     time: Spread | None
     time_at_peak: Spread | None
+    time_from_knowable: Spread | None
+    """In a fleet with dependencies: for a rollback, from when guilt was knowable if that is later."""
     time_on_fast_series: Spread | None
     time_on_new_hosts: Spread | None
     time_by_kind: dict[str, Spread | None]
@@ -100,6 +105,8 @@ class Figures(msgspec.Struct, frozen=True):
     cost: Cost | None
     change_ack: Spread | None = None
     """From each change's scheduled send to its acknowledgement. One that got none is infinite."""
+    causes: Score | None = None
+    """In a fleet with dependencies."""
 
     @property
     def passed(self) -> bool:
@@ -109,7 +116,8 @@ class Figures(msgspec.Struct, frozen=True):
 
 def compute(timing: Timing, record: Record, verdict: Verdict) -> Figures:
     start, end = timing.start, timing.start + timing.plan.workload.duration_s
-    decided = _decided(timing, record, verdict)
+    script = Script(timing.plan.workload)
+    decided = _decided(timing, script, record, verdict)
     ingested = _ingested(record.all(Batch), start, end)
     views: dict[str, list[Status]] = defaultdict(list)
     for read in sorted(record.all(StatusRead), key=lambda read: read.returned):
@@ -144,12 +152,24 @@ def compute(timing: Timing, record: Record, verdict: Verdict) -> Figures:
         change_ack=spread(
             _acked(sent.answers) - sent.scheduled for sent in record.all(Patched) if sent.scheduled <= end
         ),
+        causes=_causes(timing, script, record) if script.workload.dependencies else None,
     )
 
 
-def _decided(timing: Timing, record: Record, verdict: Verdict) -> Decided:
+def _causes(timing: Timing, script: Script, record: Record) -> Score:
+    reads = sorted(record.all(DecisionsRead), key=lambda read: -read.returned)
+    rollbacks = {
+        decision.action.target: read.returned - timing.start
+        for read in reads
+        for decision in read.decisions
+        if decision.outcome == "act" and decision.action and decision.action.kind == "rollback_deploy"
+    }
+    pages = [(call.time - timing.start, call.key) for call in record.all(PagerCall) if call.taken]
+    return score(script, rollbacks, pages, script.workload.end_s)
+
+
+def _decided(timing: Timing, script: Script, record: Record, verdict: Verdict) -> Decided:
     workload = timing.plan.workload
-    script = Script(workload)
     names, series = script.fleet.names, script.series
     required = [need for need in verdict.required if need.since <= timing.start + workload.duration_s]
     fast = {
@@ -164,6 +184,13 @@ def _decided(timing: Timing, record: Record, verdict: Verdict) -> Decided:
     def times(needs: Iterable[Need]) -> Spread | None:
         return spread(need.time_to_decision for need in needs)
 
+    guilty = Blame(script).guilty if workload.dependencies else []
+    knowable = {names[each.service]: timing.start + each.knowable_s for each in guilty}
+
+    def from_knowable(need: Need) -> float:
+        wait_s = knowable.get(need.target, 0) - need.since
+        return need.time_to_decision - (wait_s if 0 < wait_s <= QUIET_PERIOD_S else 0)
+
     struck = {names[incident.subject] for incident in script.incidents if incident.answer != "nothing"}
     newcomers = Churn(script).failing_hosts
     acted_on = {
@@ -175,7 +202,13 @@ def _decided(timing: Timing, record: Record, verdict: Verdict) -> Decided:
     rolling = {names[service]: service for service in script.rollouts}
     stories = {names[incident.subject]: incident.story for incident in script.incidents}
 
+    exposed = {
+        names[each] for outage in script.outages.all for each in (*outage.exposed, outage.culprit) if each
+    }
+
     def is_unscripted(action: Action) -> bool:
+        if action.target in exposed:  # `causes` counts the mistakes there.
+            return False
         if action.target in rolling:
             return script.rollouts[rolling[action.target]].right != (
                 action.params["from"],
@@ -204,6 +237,7 @@ def _decided(timing: Timing, record: Record, verdict: Verdict) -> Decided:
         late_share=_share(sum(need.time_to_decision > LATE_S for need in required), len(required)),
         time=times(required),
         time_at_peak=times(filter(at_peak, required)),
+        time_from_knowable=spread(map(from_knowable, required)) if workload.dependencies else None,
         time_on_fast_series=times(need for need in required if need.cause == "event" and need.target in fast),
         time_on_new_hosts=times(need for need in required if need.target in newcomers),
         time_by_kind={

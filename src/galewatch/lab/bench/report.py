@@ -10,6 +10,7 @@ def table(figures: Figures) -> Table:
     rows = [
         ("Time to decision", _spread(decided.time)),
         *([("  at peak", _spread(decided.time_at_peak))] if figures.plan.workload.bursts else []),
+        *([("  from knowable", _spread(decided.time_from_knowable))] if figures.causes else []),
         ("  on fast series", _spread(decided.time_on_fast_series)),
         *([("  on new hosts", _spread(decided.time_on_new_hosts))] if figures.change_ack else []),
         *((f"  {kind}", _spread(times)) for kind, times in decided.time_by_kind.items()),
@@ -39,6 +40,17 @@ def table(figures: Figures) -> Table:
         ("Leader changes", str(figures.leader_changes)),
         ("Ready", f"{_number(figures.ready_share, '.1%')} of status answers"),
     ]
+    if (causes := figures.causes) is not None:
+        unnamed, noisy = causes.pages.count(0), sum(count > 3 for count in causes.pages)
+        rows += [
+            ("Innocent deploys", f"{causes.wronged.total():,} of {causes.innocent.total():,} rolled back"),
+            ("Guilty deploys", f"{causes.missed.total():,} of {causes.guilty.total():,} missed"),
+            (
+                "Rollbacks",
+                f"{causes.rollbacks:,}: {causes.wrong_rollbacks:,} of a deploy that was not to blame",
+            ),
+            ("Outages", f"{len(causes.pages)}: {unnamed} named by no page, {noisy} by over three"),
+        ]
     if cost is not None:
         by_process = sorted(cost.cpu_s_by_process.items(), key=lambda item: -item[1])
         rows += [
@@ -90,6 +102,11 @@ def summary_line(figures: Figures) -> str:
         "busiest_thread": _number(cost.busiest_thread_share if cost else None, ".2f"),
         "gauge_ms": _number(cost.gauge_s * 1000 if cost and cost.gauge_s else None, ".0f"),
     }
+    if (causes := figures.causes) is not None:
+        knowable = decided.time_from_knowable
+        pairs["knowable_p99_s"] = _number(knowable.p99 if knowable else None, ".3f")
+        pairs["innocents_rolled_back"] = f"{causes.wronged.total()}/{causes.innocent.total()}"
+        pairs["guilty_missed"] = f"{causes.missed.total()}/{causes.guilty.total()}"
     return " ".join(f"{name}={value}" for name, value in pairs.items())
 
 

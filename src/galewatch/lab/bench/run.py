@@ -18,8 +18,11 @@ from galewatch.lab.bench.scenarios import REASONER, Plan, inject_faults
 from galewatch.lab.bench.sender import Share
 from galewatch.lab.bench.usage import Usage, disk_bytes, gauge, measure
 from galewatch.lab.check.observe import Observer
-from galewatch.lab.check.record import Run, start_record
+from galewatch.lab.check.record import Run, start_record, write_seen
+from galewatch.lab.fleet.blame import Blame
 from galewatch.lab.fleet.inventory import Fleet
+from galewatch.lab.fleet.pager import MockPager
+from galewatch.lab.fleet.script import Script
 from galewatch.lab.fleet.target import MockTarget
 
 LEAD_IN_S = 1.0
@@ -42,6 +45,8 @@ class Timing(msgspec.Struct, frozen=True):
     shards: int = 1
 
     def save(self, record: Path) -> None:
+        if self.plan.workload.dependencies:
+            write_seen(record, "outages", Blame(Script(self.plan.workload)).excuses(self.start))
         (record / "bench.json").write_bytes(msgspec.json.encode(self))
 
     @classmethod
@@ -70,11 +75,18 @@ async def run_local(
     record, workload = folder / "record", plan.workload
     inventory = Fleet.of(workload).inventory()
     cluster = LocalCluster(folder / "cluster", program)
-    start_record(record, Run(1, inventory, "settles" if mode.settles else "cannot_settle", cluster.names))
+    kind: Literal["settles", "cannot_settle"] = "settles" if mode.settles else "cannot_settle"
+    start_record(record, Run(1, inventory, kind, cluster.names, pager=workload.dependencies))
     gauge_s = gauge()
-    async with MockTarget(record, **msgspec.structs.asdict(mode)) as target, cluster:
+    async with (
+        MockTarget(record, **msgspec.structs.asdict(mode)) as target,
+        MockPager(record, workload.seed) as pager,
+        cluster,
+    ):
         say(f"Starting {ZONES} machines for {len(inventory.services):,} services.")
-        await cluster.init(inventory, target.url, plan.reasoner or REASONER)
+        await cluster.init(
+            inventory, target.url, plan.reasoner or REASONER, ["--pager", pager.url] * workload.dependencies
+        )
         await cluster.start_all()
         async with (
             Load(

@@ -71,6 +71,9 @@ def make_plan(
     spikes: float = SPIKES,
     rollouts: float | None = None,
     named: bool = True,
+    outages: int | None = None,
+    fleet_outage: bool = False,
+    rare_shapes: bool = False,
 ) -> Plan:
     flooding = scenario is Scenario.THROUGHPUT
     if changes_per_s is None:
@@ -97,6 +100,10 @@ def make_plan(
         spikes=spikes,
         rollouts=rollouts,
         named=named,
+        dependencies=outages is not None or fleet_outage,
+        outages=outages or 0,
+        fleet_outage=fleet_outage,
+        rare_shapes=rare_shapes,
     )
     flood_per_s = max(0, (events_per_s or FLOOD_PER_S) - workload.event_rate) if flooding else 0
     return Plan(scenario, workload, reasoner, flood_per_s, columns)

@@ -14,11 +14,11 @@ from msgspec.structs import replace
 from ruamel.yaml import YAML
 
 from galewatch.lab.chaos.operator import Operator
-from galewatch.lab.chaos.pager import MockPager
 from galewatch.lab.check.api import Approve, Hold, Host, Inventory, Mode, Order, Resolve, SetMode, Stop
 from galewatch.lab.check.observe import Observer
 from galewatch.lab.check.policy import REFERENCE, Policy
 from galewatch.lab.check.record import Call, Reconfigured
+from galewatch.lab.fleet.pager import MockPager
 from galewatch.lab.fleet.target import SLOW_ACTION_S, MockTarget
 
 FULL_PACE_FROM_S = 150.0

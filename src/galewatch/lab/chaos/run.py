@@ -20,13 +20,13 @@ from galewatch.lab.chaos.nemesis import Nemesis
 from galewatch.lab.chaos.network import Network
 from galewatch.lab.chaos.operator import Operator
 from galewatch.lab.chaos.orders import OnCall
-from galewatch.lab.chaos.pager import MockPager
 from galewatch.lab.chaos.repairs import FILLS_DISKS
 from galewatch.lab.chaos.stage import Stage
 from galewatch.lab.check.api import Inventory
 from galewatch.lab.check.observe import Observer
 from galewatch.lab.check.record import Fault, Run, start_record
 from galewatch.lab.fleet.inventory import Fleet
+from galewatch.lab.fleet.pager import MockPager
 from galewatch.lab.fleet.target import MockTarget, Quirk
 from galewatch.lab.fleet.workload import SPIKES, Burst, Workload
 

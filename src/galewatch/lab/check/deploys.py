@@ -53,6 +53,12 @@ class Deploys:
         self._policy_at: dict[tuple[str, int], Policy] = {}
         """By service and position, the policy under which each release was learnt of."""
         self._served: dict[str, set[tuple[Release, Release]]] = defaultdict(set)
+        self._paused: dict[str, Release] = {}
+
+    def pause_window(self, service: str) -> Release:
+        """Its errors were put down to another cause. How long its time then stood still is left open."""
+        self._paused[service] = latest = self.versions(service).latest
+        return latest
 
     def versions(self, service: str) -> Versions:
         if service not in self.known:
@@ -65,7 +71,7 @@ class Deploys:
         return self.rosters[service]
 
     def forget(self, service: str) -> None:
-        for table in (self.known, self.rosters, self._served):
+        for table in (self.known, self.rosters, self._served, self._paused):
             table.pop(service, None)
 
     def note(self, service: str, release: Release) -> None:
@@ -144,7 +150,9 @@ class Deploys:
             replaced = running.replaced_last_good
             if not (replaced and running.last_good) or time - running.deployed > within_s:
                 yield None, {False}
-                continue
+                paused = self._paused.get(service.id)
+                if not (replaced and running.last_good and paused and paused.version == running.version):
+                    continue
             verdicts = {False}
             for unless in kind.unless:
                 if unless.failing_before_deploy:

@@ -12,7 +12,7 @@ from galewatch.lab.check.one_history import check_one_history
 from galewatch.lab.check.outages import Outages
 from galewatch.lab.check.paged import check_paged
 from galewatch.lab.check.promises import Findings
-from galewatch.lab.check.record import Record, uncollected
+from galewatch.lab.check.record import Excuse, Record, uncollected
 from galewatch.lab.check.replay import Replay
 from galewatch.lab.check.saved import check_saved
 from galewatch.lab.check.stamps import read_stamps
@@ -28,7 +28,7 @@ def judge(record: Record, workers: int = 1) -> Verdict:
     history = History(record, log, findings)
     stamps = read_stamps(record, log, history)
     outages = Outages(record, stamps)
-    replay = Replay(log, history, record.run.target == "shadow", findings)
+    replay = Replay(log, history, record.all(Excuse), record.run.target == "shadow", findings)
     check_saved(record, log, history, findings)
     check_once(record, log, history, replay.taken, findings)
     check_fresh(log, history, stamps, outages, findings)

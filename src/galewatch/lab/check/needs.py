@@ -1,5 +1,6 @@
 """Finds the stretches of the log in which an action was right, and when a blocked one owed a page."""
 
+from collections import defaultdict
 from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
@@ -8,8 +9,9 @@ from galewatch.lab.check.api import Decision
 from galewatch.lab.check.controls import Controls
 from galewatch.lab.check.fleet import Subject
 from galewatch.lab.check.log import Log
-from galewatch.lab.check.policy import Budget, Exclusive, HoldDown, Rate
+from galewatch.lab.check.policy import Budget, Exclusive, HoldDown, Kind, Rate
 from galewatch.lab.check.promises import Check
+from galewatch.lab.check.record import Excuse
 from galewatch.lab.check.rules import Conflict, Protection
 from galewatch.lab.check.verdict import Need
 from galewatch.lab.check.versions import Release
@@ -58,10 +60,12 @@ class _Case:
     """For a rollback: the fresh deploy whose instances mostly fire, and from which position."""
     answered: str | None = None
     """The last version whose rollback was taken, blocked or escalated. Those have pages of their own."""
+    blamed_elsewhere: Release | None = None
+    """The deploy whose errors the replicas put down to another cause, for as long as those last."""
 
 
 class Needs:
-    def __init__(self, log: Log, world: World) -> None:
+    def __init__(self, log: Log, world: World, excuses: list[Excuse]) -> None:
         self.all: list[Need] = []
         self.owed: list[OwedPage] = []
         self.look_alikes: set[tuple[str, Subject, int]] = set()
@@ -71,6 +75,10 @@ class Needs:
         self.rehearsed: set[Subject] = set()
         """Those that have had an action in shadow mode, which the gate may take to be in force."""
         self._log, self._world = log, world
+        self._excuses: dict[str, list[Excuse]] = defaultdict(list)
+        for excuse in excuses:
+            for service in excuse.services:
+                self._excuses[service].append(excuse)
         self._cases: dict[tuple[str, Subject], _Case] = {}
 
     def episode(self, kind: str, subject: Subject) -> Episode | None:
@@ -87,7 +95,12 @@ class Needs:
             case.declined_in_shadow = decision.outcome in ("no_action", "escalated")
         if case.right and decision.outcome == "escalated":
             case.right.escalated = True
-        if case.episode and decision.outcome == "no_action" and decision.supporters:
+        if decision.rule == "cause":
+            # That is no dismissal: the question is put afresh once the cause is over.
+            case.blamed_elsewhere = self._world.evidence.deploys.pause_window(subject.id)
+            case.answered = case.blamed_elsewhere.version
+            case.episode = case.episode and case.episode._replace(settled=decision.position)
+        elif case.episode and decision.outcome == "no_action" and decision.supporters:
             case.episode = case.episode._replace(dismissed=True)
 
     def met(self, kind: str, subject: Subject, decision: Decision, seen: float) -> None:
@@ -120,6 +133,13 @@ class Needs:
             if admissible:
                 self.admissible.add(subject)
             allowed = admissible and not controls.forbids(name, subject)
+            if kind.reverts_deploy_within_s:
+                allowed = allowed and not self._is_excused(kind, subject, time)
+                if case.blamed_elsewhere and (
+                    case.blamed_elsewhere != world.evidence.versions(subject.id).latest
+                    or world.evidence.is_gone(kind, subject, surely=True)
+                ):
+                    case.blamed_elsewhere = None
             conflicts = list(self._conflicts(name, subject, time)) if allowed else []
             right, declined = allowed and not conflicts, bool(case.declined_in_shadow)
             case.declined_in_shadow = None
@@ -134,7 +154,7 @@ class Needs:
                 self._close(case.right, time)
                 case.right = None
             elif case.right is None:
-                declined |= bool(case.episode and case.episode.dismissed)
+                declined |= bool((case.episode and case.episode.dismissed) or case.blamed_elsewhere)
                 case.right = Need(name, subject.id, position, cause, since, declined=declined)
                 self.all.append(case.right)
             if case.met and (look_alike or world.evidence.lacking(kind, subject, surely=True)):
@@ -143,6 +163,18 @@ class Needs:
             self._follow_block(case, [] if look_alike or shadowed else conflicts, time)
             if kind.reverts_deploy_within_s:
                 self._follow_deploy(name, subject, case, position)
+
+    def _is_excused(self, kind: Kind, service: Subject, time: float) -> bool:
+        """Whether it shares an outage, or has not fired afresh since one ended."""
+        end = max(
+            (each.end for each in self._excuses.get(service.id, ()) if each.start <= time), default=None
+        )
+        if end is None or time < end:
+            return end is not None
+        if self._world.evidence.lacking(kind, service, surely=True, since=end):
+            self.awaiting_samples.add(service)
+            return True
+        return False
 
     def follows(self, subject: Subject) -> bool:
         return any((kind, subject) in self._cases for kind in self._world.policy.kinds_on(subject.type))
@@ -211,10 +243,16 @@ class Needs:
         if (
             self._log.time_at(position) - due >= REQUIRED_AFTER_S
             and case.answered != release.version
+            and service.id not in self._excuses
             and name not in self._world.ledger.of[service].vetoed
             and not any(each.forbids(name, service) for each in self._log.orders.during(since, position))
         ):
-            self.owed.append(OwedPage(Check.DEPLOY_PAGES, due, [{"deploy"}]))
+            rollbacks = (
+                each for each, kind in self._world.policy.actions.items() if kind.reverts_deploy_within_s
+            )
+            self.owed.append(
+                OwedPage(Check.DEPLOY_PAGES, due, [{w} for w in ("deploy", "outage", *rollbacks)])
+            )
 
     def _close(self, need: Need | None, time: float) -> None:
         if need:

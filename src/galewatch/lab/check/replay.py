@@ -27,6 +27,7 @@ from galewatch.lab.check.log import ROUNDING_S, Log
 from galewatch.lab.check.needs import Cause, Needs, OwedPage
 from galewatch.lab.check.policy import Budget, Kind, Policy, Rate
 from galewatch.lab.check.promises import Check, Findings
+from galewatch.lab.check.record import Excuse
 from galewatch.lab.check.rules import DEPARTED_COUNTS_S, Taken, rivals
 from galewatch.lab.check.scan import Notice
 from galewatch.lab.check.world import World
@@ -53,12 +54,14 @@ def _of_any_version(rollback: Kind) -> Kind:
 
 
 class Replay:
-    def __init__(self, log: Log, history: History, shadow: bool, findings: Findings) -> None:
+    def __init__(
+        self, log: Log, history: History, excuses: list[Excuse], shadow: bool, findings: Findings
+    ) -> None:
         self.taken: list[Taken] = []
         self._log, self._history, self._shadow = log, history, shadow
         self._position = 0
         self._world = World(log, lambda: self._position)
-        self.needs = Needs(log, self._world)
+        self.needs = Needs(log, self._world, excuses)
         self.checks = ActionChecks(
             log, history, self._world, self.needs, shadow, findings, lambda: self._position
         )
@@ -70,6 +73,8 @@ class Replay:
         self._room: list[bool] = []
         """Whether each of the fleet's budgets had room when last looked at."""
         self._plan()
+        for edge in (time for excuse in excuses for time in (excuse.start, excuse.end)):
+            self._at(log.first_at(edge), _Step.REVIEW, lambda: self._review_soon(self.needs.admissible))
         self._run(min(history.horizon, log.head))
 
     def _plan(self) -> None:
