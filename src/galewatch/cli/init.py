@@ -12,6 +12,7 @@ from typer import Option
 from galewatch.cli.machines import Folder
 from galewatch.cluster.config import (
     PORTS_PER_MACHINE,
+    Calls,
     Cluster,
     ReasonerSettings,
 )
@@ -23,6 +24,7 @@ from galewatch.gateway import settings
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.schema import Policy
+from galewatch.replica.models import setting
 
 _USUAL = ReasonerSettings()
 
@@ -49,7 +51,17 @@ def init(
     node: Annotated[
         list[str] | None, Option(metavar="NAME=HOST:PORT", help="The first five hold the log.")
     ] = None,
-    reasoner_median: Annotated[float, Option(help="Seconds.")] = _USUAL.median_s,
+    reasoner: Annotated[
+        list[str] | None,
+        Option(metavar="URL", help="An OpenAI-compatible API, or python:NAME. Repeat it for each zone's."),
+    ] = None,
+    reasoner_model: Annotated[
+        list[str] | None, Option(metavar="NAME", help="Its model. Repeat it for each zone's.")
+    ] = None,
+    reasoner_calls: Annotated[
+        Calls | None, Option(help="Fewer calls, or more speed. By default, thrifty for a model.")
+    ] = None,
+    reasoner_median: Annotated[float, Option(help="Seconds that the stand-in takes.")] = _USUAL.median_s,
     reasoner_p99: Annotated[float | None, Option(help="Seconds. By default, four times the median.")] = None,
     reasoner_error: Annotated[float, Option(min=0, max=1, help="How often it errs on purpose.")] = 0,
     reasoner_correlation: Annotated[float, Option(min=0, max=1, help="Share of errors in common.")] = 0,
@@ -75,6 +87,8 @@ def init(
     check_machines(machines)
     inventory_text = inventory.read_bytes() if inventory else _first_inventory(source or "", parsed)
     check_tenants(actuator, source, any(one.by_label for one in parse_inventory(inventory_text).tenants))
+    stand_in = ReasonerSettings(reasoner_median, p99_s, reasoner_error, reasoner_correlation, seed)
+    reasons = setting.from_options(reasoner or [], reasoner_model or [], reasoner_calls, stand_in)
     cluster = Cluster(
         format=1,
         id=secrets.token_hex(8),
@@ -82,7 +96,7 @@ def init(
         token=secrets.token_urlsafe(32),
         secret=secrets.token_urlsafe(32),
         tls=not all(machine.on_loopback for machine in machines),
-        reasoner=ReasonerSettings(reasoner_median, p99_s, reasoner_error, reasoner_correlation, seed),
+        reasoner=setting.parse(settings.prepare(folder, "reasoner", setting.as_text(reasons), parsed)),
         actuator=settings.prepare(folder, "actuator", actuator, parsed),
         pager=settings.prepare(folder, "pager", pager, parsed),
         archive=settings.prepare(folder, "archive", archive, parsed),

@@ -5,12 +5,14 @@ import sys
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
-from typer import Argument
+from typer import Argument, Option
 
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption
 from galewatch.cli.orders import Reason, ask
 from galewatch.cli.output import say, say_json, say_table
+from galewatch.errors import InvalidInput
 
 Name = enum.StrEnum("Name", ["actuator", "pager", "reasoner", "archive", "inventory"])
 Value = Annotated[
@@ -36,12 +38,24 @@ def show(cluster: ClusterOption = HERE, token: TokenOption = None, json: JsonOpt
 
 @app.command("set")
 def set_(
-    name: Name, value: Value, reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None
+    name: Name,
+    value: Value,
+    model: Annotated[
+        list[str] | None,
+        Option("--model", "--reasoner-model", help="The reasoner's model. Repeat it for each zone's."),
+    ] = None,
+    reason: Reason = "",
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
 ) -> None:
     """Change a setting on every machine. A URL's password and query go to a file on each, and not the log."""
     value = sys.stdin.read().strip() if value == "-" else value
     if name in ("archive", "inventory") and value and "://" not in value:
         value = str(Path(value).absolute())
+    if model:
+        if name != "reasoner":
+            raise InvalidInput("--model goes only with the reasoner")
+        value = msgspec.json.encode({"models": [{"url": value, "name": one} for one in model]}).decode()
     order = {"name": name, "value": value, "reason": reason}
     say(f"The {name} is now {ask(cluster, token, 'POST', '/v1/settings', order)['value']}")
     if name == "actuator":
@@ -54,7 +68,7 @@ def unset(name: Name, reason: Reason = "", cluster: ClusterOption = HERE, token:
     """Do without it. With no actuator, every kind of action is in shadow mode."""
     ask(cluster, token, "POST", "/v1/settings", {"name": name, "value": None, "reason": reason})
     said = {
-        "reasoner": "The reasoner has its defaults again.",
+        "reasoner": "The stand-in reasons again, with its defaults.",
         "inventory": "The inventory stays as it is now.",
     }
     say(said.get(name, f"The cluster has no {name} now."))

@@ -6,7 +6,7 @@ import ipaddress
 import os
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -47,6 +47,21 @@ class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             return self.host == "localhost"
 
 
+Calls = Literal["eager", "moderate", "thrifty"]
+
+
+class ModelSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    url: str
+    """The base of an OpenAI-compatible API, or `python:NAME` for an entry point."""
+    name: Annotated[str, msgspec.Meta(max_length=200)] = ""
+    """It may be left out if the server has only one."""
+    timeout_s: Annotated[float, msgspec.Meta(gt=0, le=45)] = 20.0
+    calls_at_once: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 16
+    tokens_per_hour: Annotated[int, msgspec.Meta(ge=1, le=10**12)] = 2_000_000
+    """This and `calls_at_once` are for each machine."""
+    output_tokens_max: Annotated[int, msgspec.Meta(ge=16, le=100_000)] = 1000
+
+
 class ReasonerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     median_s: float = 2.0
     p99_s: float = 8.0
@@ -54,6 +69,10 @@ class ReasonerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """How often it errs on purpose. Only benchmarks and the demo want that."""
     correlation: float = 0.0
     seed: int = 0
+    calls: Calls = "eager"
+    """Trades reasoner calls for speed."""
+    models: tuple[ModelSettings, ...] = ()
+    """For the zones in turn. With none, the stand-in reasons, and the first five fields describe it."""
 
 
 class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

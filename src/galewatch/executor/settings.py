@@ -11,6 +11,7 @@ from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate.records import SettingName
 from galewatch.gate.work import Work
 from galewatch.log.client import LogClient
+from galewatch.replica.models.setting import secret_names
 from galewatch.wire.fanout import Fanout
 from galewatch.wire.machine import MachineClient
 
@@ -48,7 +49,10 @@ class Settings:
         told: bool | None = None
         while True:
             urls = self.actuator, self.pager, self._values.get("inventory", "")
-            for name in filter(None, map(credentials.name_in, urls)):
+            for name in (
+                *filter(None, map(credentials.name_in, urls)),
+                *secret_names(self._values.get("reasoner")),
+            ):
                 await self._fetch(name, executors)
             with contextlib.suppress(OSError):  # The disk may be full. It is tried again.
                 if (pager := self.pager) != self._saved_pager:

@@ -8,6 +8,7 @@ import contextlib
 import functools
 import time
 from collections.abc import Iterator
+from typing import get_args
 
 import msgspec
 from aiohttp import web
@@ -22,6 +23,7 @@ from galewatch.gateway.backend import Backend
 from galewatch.gateway.http import BACKEND, INTAKE, authorize, check_tokens_if_able
 from galewatch.gateway.overview import Counts
 from galewatch.gateway.status import Status, read_status
+from galewatch.replica.models.bounds import Outcome
 
 DECISIONS_PER_SCRAPE_MAX = 50_000
 """Any more wait for the next scrape."""
@@ -110,6 +112,13 @@ def _counter(name: str, meaning: str, value: float) -> Metric:
     return CounterMetricFamily(f"galewatch_{name}", meaning, value)
 
 
+def _counters(name: str, meaning: str, label: str, values: dict[str, int]) -> Metric:
+    family = CounterMetricFamily(f"galewatch_{name}", meaning, labels=[label])
+    for key, value in values.items():
+        family.add_metric([key], value)
+    return family
+
+
 def _labelled(name: str, meaning: str, label: str, values: dict[str, float]) -> Metric:
     family = GaugeMetricFamily(f"galewatch_{name}", meaning, labels=[label])
     for key, value in values.items():
@@ -144,6 +153,18 @@ def _of_machine(status: Status, events_stored: int) -> Iterator[Metric]:
         yield _gauge("replicas", "Replicas on this machine.", replicas.groups)
         yield _gauge("replica_lag_positions", "How far they are behind the head.", behind)
         yield _counter("reasoner_calls", "Calls that they have started.", replicas.reasoner_calls)
+        yield _counters(
+            "model_calls",
+            "Calls to a model, by how they ended.",
+            "outcome",
+            dict.fromkeys(get_args(Outcome), 0) | replicas.model_calls,
+        )
+        yield _counters(
+            "model_tokens",
+            "Tokens, estimated where no answer gave them.",
+            "type",
+            {"input": 0, "output": 0} | replicas.model_tokens,
+        )
         yield _gauge("divergence", "Series on which their beliefs differ from a peer's.", replicas.divergence)
         yield _gauge("divergence_max", "The bound on that.", replicas.divergence_max)
         yield _counter("grafts", "Beliefs taken over from a peer.", replicas.grafts)

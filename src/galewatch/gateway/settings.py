@@ -6,8 +6,6 @@ They live in the log. `cluster.json` holds only those that a new cluster is foun
 import secrets
 from pathlib import Path
 
-import msgspec
-
 from galewatch.actuators import credentials
 from galewatch.actuators.api import Credentials
 from galewatch.actuators.open import check_kubeconfig, kinds_of, kubeconfig_in
@@ -18,10 +16,10 @@ from galewatch.gate.controls import Controls, check_tenants
 from galewatch.gate.records import SettingName
 from galewatch.log.archive import check_address
 from galewatch.policy.schema import Policy
+from galewatch.replica.models import setting as reasoner
 from galewatch.trouble import Trouble
 
 VALUE_MAX = 4096
-REASONER_S_MAX = 3600
 _ONCE_THE_DEFAULT = ReasonerSettings(error=0.05)
 """Up to 0.5.0, `cluster.json` had this where nobody had chosen a reasoner."""
 
@@ -31,7 +29,7 @@ def check(name: SettingName, value: str, policy: Policy, tag: str) -> tuple[str,
     if not 0 < len(value) <= VALUE_MAX or not value.isprintable():
         raise InvalidInput(f"the {name} must be 1 to {VALUE_MAX} printable characters")
     if name == "reasoner":
-        return _reasoner(value), None
+        return reasoner.check(value, f"{name}-{tag}")
     if name == "archive":
         check_address(value)
         return value, None
@@ -76,10 +74,13 @@ def founding(site: Site) -> dict[SettingName, str]:
     settings = _in_file(site.cluster)
     check_tenants(settings.get("actuator"), settings.get("inventory"))
     for name, value in settings.items():
-        if name in ("actuator", "pager", "inventory") and _is_http(value):
-            settings[name], taken = credentials.split(value, name, f"{name}-{secrets.token_hex(4)}")
-            if taken:
-                credentials.keep(site.folder, taken)
+        secret_name, taken = f"{name}-{secrets.token_hex(4)}", None
+        if name == "reasoner":
+            settings[name], taken = reasoner.check(value, secret_name)
+        elif name in ("actuator", "pager", "inventory") and _is_http(value):
+            settings[name], taken = credentials.split(value, name, secret_name)
+        if taken:
+            credentials.keep(site.folder, taken)
     return settings
 
 
@@ -98,7 +99,9 @@ def differences(cluster: Cluster, controls: Controls) -> list[Trouble]:
     for name, written in _in_file(cluster).items():
         if name == "reasoner" and cluster.reasoner == _ONCE_THE_DEFAULT:
             continue
-        logged = controls.setting(name) or (_as_text(ReasonerSettings()) if name == "reasoner" else "")
+        logged = controls.setting(name) or (
+            reasoner.as_text(ReasonerSettings()) if name == "reasoner" else ""
+        )
         here, there, at_first = (
             _shown(name, v) for v in (written, logged, controls.founded_with.get(name, ""))
         )
@@ -116,7 +119,7 @@ def _in_file(cluster: Cluster) -> dict[SettingName, str]:
     written: dict[SettingName, str | None] = {
         "actuator": cluster.actuator,
         "pager": cluster.pager,
-        "reasoner": None if cluster.reasoner == ReasonerSettings() else _as_text(cluster.reasoner),
+        "reasoner": None if cluster.reasoner == ReasonerSettings() else reasoner.as_text(cluster.reasoner),
         "archive": cluster.archive,
         "inventory": cluster.inventory,
     }
@@ -125,6 +128,8 @@ def _in_file(cluster: Cluster) -> dict[SettingName, str]:
 
 def _shown(name: SettingName, value: str) -> str:
     try:
+        if name == "reasoner":
+            return reasoner.shown(value)
         return credentials.address_of(credentials.split(value, name, "x")[0] if _is_http(value) else value)
     except InvalidInput:
         return "not a valid URL"
@@ -134,25 +139,5 @@ def _is_http(value: str) -> bool:
     return value.lower().startswith(("http://", "https://"))
 
 
-def _reasoner(text: str) -> str:
-    try:
-        reasoner = msgspec.json.decode(text, type=ReasonerSettings)
-    except (msgspec.DecodeError, RecursionError) as error:
-        raise InvalidInput(
-            f"the reasoner must be JSON like {_as_text(ReasonerSettings())}: {error}"
-        ) from None
-    if not 0 < reasoner.median_s <= reasoner.p99_s <= REASONER_S_MAX:
-        raise InvalidInput(f"the reasoner needs 0 < median_s <= p99_s <= {REASONER_S_MAX}")
-    if not (0 <= reasoner.error <= 1 and 0 <= reasoner.correlation <= 1 and abs(reasoner.seed) < 2**63):
-        raise InvalidInput(
-            "the reasoner's error and correlation must be from 0 to 1, and its seed fit 64 bits"
-        )
-    return _as_text(reasoner)
-
-
 def _error_in(setting: str | None) -> float:
-    return msgspec.json.decode(setting or "{}", type=ReasonerSettings).error
-
-
-def _as_text(reasoner: ReasonerSettings) -> str:
-    return msgspec.json.encode(reasoner).decode()
+    return reasoner.parse(setting).error

@@ -18,6 +18,9 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     grafts: int
     deltas_rejected: int
     troubles: list[Trouble] = []
+    model_calls: dict[str, int] = {}
+    """By how each ended. The stand-in's are not among them."""
+    model_tokens: dict[str, int] = {}
 
 
 STATUS: Method[int, WorkerStatus] = Method("status", int, WorkerStatus)

@@ -71,10 +71,6 @@ class Reasoner(Protocol):
         """May be cancelled, when the beliefs behind the question change or its slot closes."""
 
 
-def open_reasoner(setting: str | None) -> Reasoner:
-    return SeededReasoner(msgspec.json.decode(setting or "{}", type=ReasonerSettings))
-
-
 class SeededReasoner:
     """Takes a lognormal time, and sometimes concludes the opposite of what the beliefs support.
 

@@ -9,7 +9,6 @@ import asyncio
 import itertools
 import logging
 import secrets
-from collections.abc import Callable
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -27,9 +26,11 @@ from galewatch.replica import api
 from galewatch.replica.deltas import Outcome
 from galewatch.replica.divergence import Comparison, View
 from galewatch.replica.feeder import Feeder
+from galewatch.replica.models.bounds import Abstention
+from galewatch.replica.models.choice import Reasoners
 from galewatch.replica.options import options_of
 from galewatch.replica.peers import Peers
-from galewatch.replica.reasoner import Question, Reasoner, Seat, open_reasoner
+from galewatch.replica.reasoner import Question, Seat
 from galewatch.replica.stances import REPORT_IDLE_S, Stances
 from galewatch.replica.subscriber import Subscriber
 from galewatch.trouble import Trouble
@@ -47,13 +48,13 @@ REPORT_GAP_S = 0.002
 
 
 async def serve(site: Site) -> None:
-    await Worker(site, open_reasoner).run()
+    await Worker(site, Reasoners(site)).run()
 
 
 class Worker:
-    def __init__(self, site: Site, open_reasoner: Callable[[str | None], Reasoner]) -> None:
+    def __init__(self, site: Site, reasoners: Reasoners) -> None:
         self._site, self._name = site, site.machine.name
-        self._open_reasoner, self._reasoner = open_reasoner, open_reasoner(None)
+        self._reasoners, self._reasoner = reasoners, reasoners.open(None)
         self._reasoner_failure: str | None = None
         self._log = LogClient(site)
         self._gates = GateClient(site, self._log)
@@ -105,7 +106,7 @@ class Worker:
         self._waiting_for, stances = "its replicas to load their beliefs", self._stances
         assignment = await self._gates.ask(gate_api.ASSIGNMENT, session)
         self._peers.meet(assignment.machines)
-        self._reasoner = self._open_reasoner(assignment.reasoner)
+        self._reasoner = self._reasoners.open(assignment.reasoner)
         stances.options = options_of(assignment.reasoner)
         self._report_gap_s = REPORT_GAP_S * len(assignment.machines)
         subscriber = None
@@ -148,6 +149,8 @@ class Worker:
             async with asyncio.timeout(VOTE_LASTS_S):
                 conclusion = (await self._reasoner.reason(question)).bounded()
             self._reasoner_failure = None
+        except Abstention:  # A model's bounds count it, and say when it is a trouble.
+            await asyncio.sleep(AFTER_FAILURE_S)
         except Exception as error:
             if self._reasoner_failure is None:
                 log.exception("the reasoner failed")
@@ -205,5 +208,9 @@ class Worker:
             self._site.cluster.divergence_max,
             outcomes[Outcome.GRAFTED],
             outcomes[Outcome.REJECTED],
-            [Trouble("reasoner_failing", f"its reasoner is failing: {failure}")] if failure else [],
+            [Trouble("reasoner_failing", f"its reasoner is failing: {failure}")]
+            if failure
+            else self._reasoners.troubles,
+            dict(self._reasoners.meter.outcomes),
+            dict(self._reasoners.meter.tokens),
         )

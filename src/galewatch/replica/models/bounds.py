@@ -1,0 +1,199 @@
+"""Keeps a model within its bounds: calls at once, time, spend, and patience with a provider that is down."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from typing import Literal, Protocol
+
+from galewatch.cluster.config import ModelSettings
+from galewatch.errors import InvalidInput, Unavailable
+from galewatch.replica.reasoner import Conclusion, Question
+from galewatch.trouble import Trouble
+
+log = logging.getLogger(__name__)
+
+Outcome = Literal["answered", "late", "malformed", "refused", "rate_limited", "failed", "over_budget"]
+
+FAILURES_TO_PAGE = 3
+"""In a row, where one that is late counts twice. After so many, calls also pause between tries."""
+PAUSE_S = 1.0
+PAUSE_S_MAX = 8.0
+PROBE_AFTER_S = 2.0
+PROBE_AFTER_S_MAX = 30.0
+_MINUTE_S, _MINUTES = 60, 60
+
+
+class Abstention(Unavailable):
+    """A call gave no vote. Its message is safe to show to anybody."""
+
+    def __init__(self, outcome: Outcome, message: str, retry_after_s: float = 0.0) -> None:
+        super().__init__(message)
+        self.outcome: Outcome = outcome
+        self.retry_after_s = retry_after_s
+
+
+class Meter:
+    """One machine's calls and tokens. It outlasts sessions and settings, so neither renews the budget."""
+
+    def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:
+        self.outcomes = Counter[str]()
+        self.tokens = Counter[str]()
+        self._clock = clock
+        self._by_minute = Counter[int]()
+
+    @property
+    def spent_in_the_last_hour(self) -> int:
+        oldest = self._minute() - _MINUTES
+        for minute in [minute for minute in self._by_minute if minute < oldest]:
+            del self._by_minute[minute]
+        return self._by_minute.total()
+
+    def spend(self, tokens: int, minute: int | None = None) -> int:
+        """Returns the minute that they were put down to, for a later correction."""
+        minute = self._minute() if minute is None else minute
+        self._by_minute[minute] += tokens
+        return minute
+
+    def _minute(self) -> int:
+        return int(self._clock() // _MINUTE_S)
+
+
+class Charge:
+    """What one call costs. One that is cancelled or late keeps its estimate: the provider may bill it."""
+
+    def __init__(self, meter: Meter, tokens_per_hour: int) -> None:
+        self._meter, self._limit = meter, tokens_per_hour
+        self._minute: int | None = None
+        self.input = self.output = 0
+
+    def reserve(self, input_tokens: int, output_tokens: int) -> None:
+        if self._meter.spent_in_the_last_hour + input_tokens + output_tokens > self._limit:
+            raise Abstention(
+                "over_budget", f"it has spent its {self._limit:,} tokens an hour on this machine"
+            )
+        self.settle(input_tokens, output_tokens)
+
+    def settle(self, input_tokens: int, output_tokens: int) -> None:
+        more = input_tokens + output_tokens - self.input - self.output
+        self._minute = self._meter.spend(more, self._minute)
+        self.input, self.output = input_tokens, output_tokens
+
+
+class Model(Protocol):
+    async def answer(self, question: Question, charge: Charge) -> Conclusion: ...
+
+    async def close(self) -> None: ...
+
+
+class BoundedReasoner:
+    """Raises `Abstention`, and nothing else, for a call that gives no vote."""
+
+    reads_text = True
+
+    def __init__(
+        self, settings: ModelSettings, open_model: Callable[[], Awaitable[Model]], meter: Meter
+    ) -> None:
+        self._settings, self._open_model, self._meter = settings, open_model, meter
+        self._model: Model | None = None
+        self._opening = asyncio.Lock()
+        self._turns = asyncio.Semaphore(settings.calls_at_once)
+        self._paused_until = self._answered_at = 0.0
+        self._failures = 0
+        """Since the last answer."""
+        self._failure: Abstention | None = None
+        self._answerable: Question | None = None
+        self._probing: asyncio.Task[None] | None = None
+        self._is_closing = False
+
+    @property
+    def troubles(self) -> list[Trouble]:
+        if self._failure is None or self._failures < FAILURES_TO_PAGE:
+            return []
+        model = self._settings.name or self._settings.url.partition("#")[0]
+        key = "reasoner_budget" if self._failure.outcome == "over_budget" else "reasoner_failing"
+        return [
+            Trouble(
+                key, f"Its replicas abstain, because their reasoner {model} gives no vote: {self._failure}"
+            )
+        ]
+
+    async def reason(self, question: Question) -> Conclusion:
+        """Its time includes the wait for a turn."""
+        charge, began = Charge(self._meter, self._settings.tokens_per_hour), time.monotonic()
+        try:
+            async with asyncio.timeout(self._settings.timeout_s), self._turns:
+                while (pause_s := self._paused_until - time.monotonic()) > 0:
+                    await asyncio.sleep(pause_s)
+                conclusion = (await (await self._opened()).answer(question, charge)).bounded()
+        except asyncio.CancelledError:
+            # A provider that hangs would otherwise never be seen to fail, since replicas give up first.
+            if self._answered_at < began < time.monotonic() - self._settings.timeout_s / 2:
+                self._start_probing(question)
+            raise
+        except Exception as error:
+            raise self._note_failure(question, error) from None
+        finally:
+            self._meter.tokens.update(input=charge.input, output=charge.output)
+        self._meter.outcomes["answered"] += 1
+        self._failures, self._failure, self._answerable = 0, None, question
+        self._answered_at = time.monotonic()
+        return conclusion
+
+    async def close(self) -> None:
+        """Lets the calls that are in flight end first."""
+        self._is_closing = True
+        if self._probing:
+            self._probing.cancel()
+        await asyncio.sleep(self._settings.timeout_s)
+        if self._model:
+            await self._model.close()
+
+    async def _opened(self) -> Model:
+        """It is tried at each call until it works: a key's file may reach this machine after the setting."""
+        async with self._opening:
+            self._model = self._model or await self._open_model()
+        return self._model
+
+    def _note_failure(self, question: Question, error: Exception) -> Abstention:
+        if isinstance(error, Abstention):
+            failure = error
+        elif isinstance(error, TimeoutError):
+            failure = Abstention("late", f"it takes over {self._settings.timeout_s:g} s, with its queue")
+        elif isinstance(error, InvalidInput):
+            failure = Abstention("failed", str(error))
+        else:
+            failure = Abstention("failed", f"it raised {type(error).__name__}")
+        if self._failure is None:
+            log.warning("the reasoner gave no vote: %s", failure)
+        self._meter.outcomes[failure.outcome] += 1
+        self._failures, self._failure = self._failures + (2 if failure.outcome == "late" else 1), failure
+        pause_s, beyond = failure.retry_after_s, self._failures - FAILURES_TO_PAGE
+        # A bad answer may be one question's fault, which must not hold up the others.
+        if failure.outcome == "rate_limited" or (
+            beyond >= 0 and failure.outcome in ("failed", "over_budget")
+        ):
+            pause_s = max(
+                pause_s, min(PAUSE_S_MAX, PAUSE_S * (1 + max(0, beyond) / self._settings.calls_at_once))
+            )
+        self._paused_until = max(self._paused_until, time.monotonic() + pause_s)
+        self._start_probing(question)
+        return failure
+
+    def _start_probing(self, question: Question) -> None:
+        if self._probing is None and not self._is_closing:
+            self._probing = asyncio.create_task(self._probe(question))
+
+    async def _probe(self, failed: Question) -> None:
+        """Asks until it is answered, and drops the answer. So an outage pages, and its page ends, even when
+        no replica has anything more to ask."""
+        wait_s, since = PROBE_AFTER_S, time.monotonic()
+        while self._failure or self._answered_at < since:
+            await asyncio.sleep(wait_s)
+            wait_s = min(2 * wait_s, PROBE_AFTER_S_MAX)
+            with contextlib.suppress(Abstention):
+                if self._failure or self._answered_at < since:
+                    await self.reason(self._answerable or failed)
+        self._probing = None

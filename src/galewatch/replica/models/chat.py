@@ -1,0 +1,139 @@
+"""A model behind the OpenAI-compatible chat API, through the official client. Importing it takes a second."""
+
+import logging
+
+import msgspec
+import openai
+from yarl import URL
+
+from galewatch.cluster.config import ModelSettings
+from galewatch.replica.models.bounds import Abstention, Charge
+from galewatch.replica.models.prompt import Unusable, prompt_for, read_answer
+from galewatch.replica.reasoner import Conclusion, Question
+
+ANSWER_BYTES_MAX = 1 << 20
+BYTES_PER_TOKEN = 2
+"""For the estimate that a call is charged until its answer says better. JSON with figures is near three."""
+RETRY_AFTER_S_MAX = 60.0
+
+for _library in "openai", "httpx", "httpx2":
+    logging.getLogger(_library).setLevel(logging.WARNING)  # They log each URL, whose query may hold a key.
+
+
+class _Message(msgspec.Struct):
+    content: str | None = None
+    refusal: str | None = None
+
+
+class _Choice(msgspec.Struct):
+    message: _Message
+    finish_reason: str | None = None
+
+
+class _Usage(msgspec.Struct):
+    prompt_tokens: int = 0
+    completion_tokens: int = 0
+
+
+class _Completion(msgspec.Struct):
+    choices: list[_Choice]
+    usage: _Usage | None = None
+
+
+class ChatModel:
+    def __init__(self, settings: ModelSettings, url: URL) -> None:
+        """`url` has the key as its password, or else as its user."""
+        self._settings, self._name = settings, settings.name
+        self._secrets = [text for text in (url.password or url.user, *url.query.values()) if text]
+        self._client = openai.AsyncOpenAI(
+            base_url=str(url.with_user(None).with_query(None)),
+            api_key=url.password or url.user or "none",
+            default_query=dict(url.query),
+            max_retries=0,  # The replica asks again, with what it knows by then.
+            timeout=settings.timeout_s + 1,
+            http_client=openai.DefaultAsyncHttpxClient(follow_redirects=False),
+        )
+
+    async def close(self) -> None:
+        await self._client.close()
+
+    async def answer(self, question: Question, charge: Charge) -> Conclusion:
+        """No word of the provider's goes into an error, since some quote the key."""
+        try:
+            completion = await self._complete(question, charge)
+        except openai.RateLimitError as error:
+            charge.settle(0, 0)
+            raise Abstention("rate_limited", "it answers 429", _retry_after_s(error)) from None
+        except openai.APIStatusError as error:
+            charge.settle(0, 0)
+            hint = _HINTS.get(error.status_code, "")
+            raise Abstention(
+                "failed", f"it answers {error.status_code}{hint}", _retry_after_s(error)
+            ) from None
+        except openai.APIError as error:
+            if type(error.__cause__).__name__ == "ConnectError":
+                charge.settle(0, 0)
+            raise Abstention("failed", f"it cannot be reached: {type(error.__cause__).__name__}") from None
+        if (usage := completion.usage) and usage.prompt_tokens > 0:
+            charge.settle(usage.prompt_tokens, max(0, usage.completion_tokens))
+        return self._read(question, completion)
+
+    async def _complete(self, question: Question, charge: Charge) -> _Completion:
+        prompt, settings = prompt_for(question), self._settings
+        self._name = self._name or await self._only_model()
+        charge.reserve(len(prompt.instructions + prompt.data) // BYTES_PER_TOKEN, settings.output_tokens_max)
+        async with self._client.chat.completions.with_streaming_response.create(
+            model=self._name,
+            messages=[
+                {"role": "system", "content": prompt.instructions},
+                {"role": "user", "content": prompt.data},
+            ],
+            response_format={
+                "type": "json_schema",
+                "json_schema": {"name": "vote", "strict": True, "schema": prompt.schema},
+            },
+            max_completion_tokens=settings.output_tokens_max,
+        ) as response:
+            body = bytearray()
+            async for chunk in response.iter_bytes():
+                if len(body := body + chunk) > ANSWER_BYTES_MAX:
+                    raise Abstention("malformed", f"its answer is over {ANSWER_BYTES_MAX:,} bytes")
+        try:
+            return msgspec.json.decode(body, type=_Completion)
+        except (msgspec.DecodeError, RecursionError, UnicodeError):
+            raise Abstention("malformed", "its answer is no chat completion") from None
+
+    async def _only_model(self) -> str:
+        listed = (await self._client.models.list()).data
+        if len(listed) != 1:
+            raise Abstention("failed", f"it serves {len(listed)} models, and the setting names none")
+        return listed[0].id
+
+    def _read(self, question: Question, completion: _Completion) -> Conclusion:
+        if not completion.choices:
+            raise Abstention("malformed", "its answer has no choice")
+        choice = completion.choices[0]
+        if choice.message.refusal or choice.finish_reason == "content_filter":
+            raise Abstention("refused", "it refuses to answer")
+        if choice.finish_reason == "length":
+            raise Abstention("malformed", "its answer was cut short: raise output_tokens_max")
+        content = choice.message.content or ""
+        if any(secret in content for secret in self._secrets if len(secret) >= 12):
+            raise Abstention("malformed", "its answer quotes its key")
+        try:
+            return read_answer(question, content, self._name)
+        except Unusable as error:
+            raise Abstention("malformed", str(error)) from None
+
+
+_HINTS = {
+    400: ": check that the model has structured output, and room for the question",
+    401: ": check its key",
+    403: ": check its key",
+    404: ": check the URL, which usually ends in /v1, and the model's name",
+}
+
+
+def _retry_after_s(error: openai.APIStatusError) -> float:
+    text = error.response.headers.get("Retry-After", "")
+    return min(float(text), RETRY_AFTER_S_MAX) if text.isascii() and text.isdigit() else 0.0

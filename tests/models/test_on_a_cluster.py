@@ -1,0 +1,83 @@
+"""A cluster whose replicas ask a provider."""
+
+import json
+import os
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.cluster import running_cluster, samples
+from tests.executor import planted
+from tests.executor.receiver import running_receiver
+from tests.models.provider import running_provider, vote
+from tests.models.scene import KEY
+from tests.operations.stage import ok
+from tests.programs import eventually
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("models")
+    shutil.copy(planted.__file__, folder / "sitecustomize.py")  # Troubles page sooner.
+    with pytest.MonkeyPatch.context() as patch, running_receiver() as pager, running_provider() as provider:
+        patch.setenv("PYTHONPATH", str(folder), prepend=os.pathsep)
+        options = ["--pager", pager.url, "--reasoner", provider.url.replace("//", f"//:{KEY}@")]
+        options += [word for zone in range(5) for word in ("--reasoner-model", f"model-{zone}")]
+        with running_cluster(folder, extra=options) as running:
+            running.pager, running.provider = pager, provider
+            yield running
+
+
+def test_models_decide_and_their_key_is_nowhere_but_in_its_file(cluster):
+    cluster.send(samples("hw_errors", 50, host="h1"))
+    why = cluster.json("GET", f"/v1/decisions/{cluster.decided('drain_host', 'h1')['number']}/why")
+    for one in why["votes"]:
+        assert one["summary"].startswith("model-") and "Yes to drain_host" in one["summary"]
+    assert len({one["summary"] for one in why["votes"]}) > 1
+    assert {request["key"] for request in cluster.provider.requests} == {KEY}
+    metrics = b"".join(cluster.ask("GET", "/metrics", on=name)[1] for name in cluster.names).decode()
+    answered = sum(map(float, re.findall(r'model_calls_total{outcome="answered"} (\S+)', metrics)))
+    tokens = sum(map(float, re.findall(r'model_tokens_total{type="input"} (\S+)', metrics)))
+    assert tokens >= 100 * answered >= 200
+    files = [path for path in Path(cluster.folder).parent.rglob("*") if path.is_file()]
+    assert [path.parent.name for path in files if KEY.encode() in path.read_bytes()] == ["secrets"]
+    assert [cluster.status(name)["warnings"] for name in cluster.names] == [[]] * 5
+
+
+def test_an_outage_pages_harms_nothing_else_and_ends_by_itself(cluster):
+    cluster.provider.answer = lambda body: (500, {"error": {"message": KEY}})
+    cluster.send(samples("hw_errors", 50, host="h11"))
+    page = eventually(
+        lambda: next((p for p in cluster.pager.taken if "reasoner_failing" in p["key"]), None), "a page"
+    )
+    assert "answers 500" in page["summary"] and KEY not in json.dumps(cluster.pager.taken)
+    assert all(cluster.status(name)["ready"] for name in cluster.names)
+    own = {"key": "k", "kind": "drain_host", "target": "h21", "prefix": cluster.status()["head"]}
+    assert cluster.json("POST", "/v1/actions", own)["outcome"] == "act"
+    assert not [one for one in cluster.decisions() if (one["subject"], one["outcome"]) == ("h11", "act")]
+    cluster.provider.answer = lambda body: vote()
+    cluster.decided("drain_host", "h11")
+    eventually(
+        lambda: not any(cluster.status(name)["troubles"] for name in cluster.names), "the trouble to go"
+    )
+
+
+def test_another_model_is_set_on_the_running_cluster(cluster):
+    with running_provider() as other:
+        other.answer = lambda body: vote(False)
+        ok(
+            cluster,
+            "settings",
+            "set",
+            "reasoner",
+            other.url.replace("//", "//:second-key@"),
+            "--model",
+            "next",
+        )
+        assert "second-key" not in json.dumps(cluster.json("GET", "/v1/settings"))
+        cluster.wait_ready()
+        cluster.send(samples("hw_errors", 50, host="h31"))
+        cluster.decided("drain_host", "h31", "no_action")
+        assert {(request["model"], request["key"]) for request in other.requests} == {("next", "second-key")}
