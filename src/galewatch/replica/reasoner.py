@@ -10,9 +10,11 @@ from typing import Annotated, NamedTuple, Protocol
 import msgspec
 
 from galewatch.cluster.config import ReasonerSettings
+from galewatch.evidence.causes import Culprit
 from galewatch.policy.schema import Action, Name, Number, Params, Text
 from galewatch.policy.world import Need
-from galewatch.replica.lineage import Belief
+from galewatch.replica.lineage import Belief, Recent
+from galewatch.replica.weighing import Suspect, weigh
 
 TRACE_LINES_MAX, LINE_CHARACTERS_MAX = 50, 500
 SHARED_ERROR_S = 60
@@ -41,6 +43,11 @@ class Question:
     """The log time at `reasoned_at`."""
     number: int
     """Counts the worker's calls."""
+    suspects: tuple[Suspect, ...] = ()
+    """For a rollback: what else could be the cause, each with its witnesses."""
+    readings: tuple[Recent, ...] = ()
+    texts: tuple[str, ...] = ()
+    """These two are filled only for a model. The texts come from telemetry, and are not to be trusted."""
 
     @property
     def need(self) -> Need:
@@ -53,16 +60,30 @@ class Conclusion:
     params: Params
     summary: str
     trace: list[str]
+    cause: Culprit | None = None
+    """What is to blame instead, if the action is not right."""
 
     def bounded(self) -> "Conclusion":
         """As it may enter the log. Raises if it is not what it claims to be."""
         trace = [line[:LINE_CHARACTERS_MAX] for line in self.trace[:TRACE_LINES_MAX]]
-        fields = self.act, self.params, self.summary[:LINE_CHARACTERS_MAX], trace
+        fields = (
+            self.act,
+            self.params,
+            self.summary[:LINE_CHARACTERS_MAX],
+            trace,
+            None if self.act else self.cause,
+        )
         return Conclusion(*_bounded_fields.decode(msgspec.msgpack.encode(fields)))
 
 
 _bounded_fields = msgspec.msgpack.Decoder(
-    tuple[bool, Annotated[dict[Name, Text | Number], msgspec.Meta(max_length=64)], str, list[str]]
+    tuple[
+        bool,
+        Annotated[dict[Name, Text | Number], msgspec.Meta(max_length=64)],
+        str,
+        list[str],
+        Culprit | None,
+    ]
 )
 
 
@@ -97,14 +118,15 @@ class SeededReasoner:
             shared = random.Random(f"{settings.seed} {q.need} {q.began // SHARED_ERROR_S}")
             if shared.random() < settings.correlation:
                 errs = shared.random() < settings.error
-        act = not errs  # It is never asked about a declared look-alike, and knows of no others.
+        cause = weigh(q.suspects)  # It is never asked about a declared look-alike.
+        act, cause = (cause is None) != errs, None if errs else cause
         params: Params = {
             name: value
             if isinstance(value, str)
             else value + own.uniform(-1, 1) * q.action.params[name].tolerance
             for name, value in q.params.items()
         }
-        return delay_s, Conclusion(act, params, *_narrate(q, act, own))
+        return delay_s, Conclusion(act, params, *_narrate(q, act, cause, own), cause)
 
 
 _OPENINGS = ("Asking whether {target} needs {kind}", "{kind} for {target}?", "Weighing {kind} on {target}")
@@ -126,7 +148,9 @@ _FOR = (
 _AGAINST = ("Leave {target} alone: {why}", "No {kind} for {target}, since {why}", "Hold off, because {why}")
 
 
-def _narrate(question: Question, act: bool, rng: random.Random) -> tuple[str, list[str]]:
+def _narrate(
+    question: Question, act: bool, cause: Culprit | None, rng: random.Random
+) -> tuple[str, list[str]]:
     """A summary and a trace. Each call walks its own sample of the beliefs, in its own order and words."""
     names = {"kind": question.need.kind, "target": question.need.target}
     known = list(dict.fromkeys(b for belief in question.beliefs for b in (belief, *belief.rests_on)))
@@ -135,6 +159,11 @@ def _narrate(question: Question, act: bool, rng: random.Random) -> tuple[str, li
     trace += [
         f"{rng.choice(_NOTING)} {belief.claim} (confidence {belief.confidence:.2f})" for belief in walked
     ]
-    why = rng.choice(_ALL_CLEAR if act else _DOUBTS)
+    trace += [
+        f"{rng.choice(_NOTING)} {one.claim}"
+        for one in rng.sample(question.suspects, min(len(question.suspects), 3))
+    ]
+    blamed = (one.claim for one in question.suspects if one.cause == cause)
+    why = next(blamed, None) or rng.choice(_ALL_CLEAR if act else _DOUBTS)
     trace.append(f"So {why}")
-    return rng.choice(_FOR if act else _AGAINST).format(why=why, **names), trace
+    return "Stand-in: " + rng.choice(_FOR if act else _AGAINST).format(why=why, **names), trace

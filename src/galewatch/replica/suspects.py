@@ -1,0 +1,314 @@
+"""What else could explain a deploy's errors: a dependency, a place, or the whole fleet.
+
+A survey asks a bounded sample of witnesses, drawn by the worker's own seed. It yields beliefs for the
+reasoner to weigh, and says how long it is still worth waiting for witnesses that have yet to report. So it
+can delay or withdraw a vote, and never supplies one.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Hashable, Iterable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from galewatch.evidence.causes import Culprit
+from galewatch.evidence.observations import Observations
+from galewatch.native.library import Integers
+from galewatch.policy.catalog import BLANK
+from galewatch.policy.topology import Touched
+from galewatch.policy.world import Need
+from galewatch.replica.lineage import Belief
+from galewatch.replica.panorama import DEPTH_MAX, Panorama
+from galewatch.replica.summaries import Summaries
+from galewatch.replica.weighing import Suspect, Witness, odds, odds_of_hosts, weigh
+from galewatch.replica.witnesses import FAILING, Draws, Hearing, Onset, Reading, Witnesses
+
+DEPENDENCIES_MAX, DEPENDANTS_MAX = 24, 12
+HOSTS_MAX, NEIGHBOURS_MAX, RACKS_MAX, RACK_HOSTS_MAX = 4, 10, 2, 10
+STALE_AFTER_S, REDRAWN_AFTER_S = 0.25, 30.0
+CLEARED, CONVICTED = 0.5, 300.0
+"""Between these odds, it is worth waiting for witnesses that have yet to report."""
+USUAL_PERIOD_S = 10.0
+"""A dependency is waited for this long at least, whatever its own period has seemed to be."""
+_NO_SERIES = np.zeros(0, np.int64)
+
+
+class Survey(NamedTuple):
+    suspects: tuple[Suspect, ...]
+    awaits_s: float
+    """0 once guilt is knowable. Otherwise how long it may still be worth waiting."""
+    bearing: Hashable
+    """It changes only when new evidence could change a conclusion. None if nothing else is implicated."""
+    beliefs: list[Belief]
+    series: Integers
+    """All that it read."""
+
+
+class Revisit(NamedTuple):
+    is_over: bool
+    """The culprit is now seen to be healthy, or has left the inventory."""
+    series: Integers
+
+
+class Surveyor:
+    """For one world."""
+
+    def __init__(self, seen: Observations, summaries: Summaries, seed: int) -> None:
+        self._seen, self._summaries, self._seed = seen, summaries, seed
+        self._draws, self._drawn_at = Draws(seen.world, seed), seen.time
+        self._panoramas: dict[tuple[str, float], Panorama] = {}
+
+    def follow(self, touched: Touched) -> None:
+        """The slots in a draw must not come to mean other subjects."""
+        if touched.grew or touched.closed or touched.racks:
+            self._drawn_at = -math.inf
+
+    def refresh(self) -> None:
+        """Call it when summaries have changed other than with time, as by a graft."""
+        self._panoramas.clear()
+
+    def _panorama(self, kind: str, time: float) -> Panorama | None:
+        seen, policy = self._seen, self._seen.world.policy
+        action = policy.actions[kind]
+        signals = (policy.conditions[one.condition].signal for one in action.when if one.state == "firing")
+        if action.reverts_deploy_within_s is None or (signal := next(signals, None)) is None:
+            return None
+        if time - self._drawn_at > REDRAWN_AFTER_S:
+            self._draws, self._drawn_at = Draws(seen.world, self._seed), time
+            self.refresh()
+        key = signal, action.reverts_deploy_within_s
+        if (old := self._panoramas.get(key)) is None or time - old.witnesses.time > STALE_AFTER_S:
+            self._panoramas[key] = Panorama(Witnesses(seen, self._summaries, self._draws, *key))
+        return self._panoramas[key]
+
+    def survey(self, need: Need, time: float) -> Survey | None:
+        """None unless the action reverts a deploy."""
+        if (panorama := self._panorama(need.kind, time)) is None:
+            return None
+        return _Inquiry(panorama, self._seen.world.targets["service"][need.target]).survey(time)
+
+    def revisit(self, culprit: Culprit, since: float, time: float) -> Revisit:
+        """Looks at something that was blamed at `since`, for every kind of rollback."""
+        panoramas = dict.fromkeys(self._panorama(kind, time) for kind in self._seen.world.policy.actions)
+        inquiries = [_Inquiry(one, BLANK, Onset(since, time)) for one in panoramas if one]
+        are_over = [inquiry.is_over(culprit) for inquiry in inquiries]
+        return Revisit(all(are_over), np.concatenate([_NO_SERIES, *(one.series() for one in inquiries)]))
+
+
+class _Inquiry:
+    """One survey about a failing service. With a `BLANK` one and an onset, a second look at a culprit."""
+
+    def __init__(self, panorama: Panorama, service: int, onset: Onset | None = None) -> None:
+        self._panorama, self._witnesses, self._service = panorama, panorama.witnesses, service
+        self._topology, self._draws = panorama.topology, panorama.witnesses.draws
+        self._catalog, self._until = self._topology.catalog, -math.inf
+        self._failing, self._onset = ([], onset) if onset else self._own_failure()
+        self._hearing, self._fleet = (
+            Hearing(self._witnesses, self._onset),
+            panorama.look(self._onset, service),
+        )
+
+    def _own_failure(self) -> tuple[list[int], Onset]:
+        """The slots of its series that are elevated, and since when."""
+        witnesses, slots = self._witnesses, np.array([self._service])
+        if witnesses.of == "instance":
+            slots = self._topology.instances["service"].of(self._service)
+        rows = witnesses.summaries.rows[witnesses.series[slots]]
+        self._cited = int(rows["first"].max(initial=0)), int(rows["last"].max(initial=0))
+        if not (is_elevated := rows["elevated"] & 0b11 != 0).any():
+            return slots.tolist(), Onset(*[witnesses.fired_at(slots)] * 2)
+        slots, rows = slots[is_elevated], rows[is_elevated]
+        rose, period = np.sort(rows["rose_at"]), rows["period"].max().item()
+        began = max(rose.item(0), rose.item(len(rose) // 2) - period)
+        return slots.tolist(), Onset(began, max(began, np.median(rows["heard"]).item() - 2.5 * period))
+
+    def survey(self, time: float) -> Survey:
+        hosts = self._failing_hosts()
+        neighbours = {
+            host: self._neighbours([host], NEIGHBOURS_MAX) for host in self._draws.among(hosts, HOSTS_MAX)
+        }
+        direct = self._panorama.dependencies(self._service)[:DEPENDENCIES_MAX]
+        dependants = (other for one in direct for other in self._draws.dependants(one, DEPENDANTS_MAX))
+        self._hearing.fetch([*direct, *dependants], (slot for its in neighbours.values() for slot in its))
+        self._await(self._fleet.odds_of_most, [self._fleet.due])
+        suspects = [self._fleet.suspect, *self._dependencies(), *self._places(hosts, neighbours)]
+        if cause := weigh(suspects):
+            suspects = [one._replace(is_implicated=one.cause == cause) for one in suspects]
+        return Survey(
+            tuple(suspects),
+            max(0.0, self._until - time),
+            cause.kind if cause and cause.kind == "host" else cause,
+            [self._belief(one) for one in suspects if one.is_implicated or one.cause.kind == "fleet"],
+            self.series(),
+        )
+
+    def series(self) -> Integers:
+        slots = np.concatenate([np.fromiter(self._hearing.readings, np.int64), self._panorama.slots])
+        return self._witnesses.series.take(slots)
+
+    def is_over(self, culprit: Culprit) -> bool:
+        """Silence is no recovery. But if only fresh deploys are left to ask, nothing more will be learnt."""
+        if culprit.kind == "fleet":
+            return self._fleet.odds_of_most < CLEARED
+        if culprit.kind == "dependency":
+            if (slot := self._topology.targets["service"].get(culprit.name)) is None:
+                return True
+            self._hearing.fetch([slot])
+            return self._hearing.service(slot).ratio < FAILING and odds(self._dependency(slot, 1)) < CLEARED
+        host = self._topology.targets["host"].get(culprit.name)
+        if culprit.kind == "rack":
+            suspect, _ = self._rack(culprit.name, [])
+        elif host is not None:
+            suspect, _ = self._place_of_hosts(culprit, [host], NEIGHBOURS_MAX, [host])
+        else:
+            return True
+        return odds(suspect) < CLEARED or all(one.is_deployed for one in suspect.witnesses)
+
+    def _belief(self, suspect: Suspect) -> Belief:
+        found, signal = odds(suspect), self._witnesses.signal
+        confidence = round(max(found, 1) / (1 + found), 3)
+        return Belief("suspect", suspect.cause.kind, found, suspect.claim, confidence, self._cited, signal)
+
+    def _await(self, found: float, dues: Iterable[float]) -> None:
+        if CLEARED < found < CONVICTED:
+            self._until = max([self._until, *dues])
+
+    def _witness(self, service: int, ratio: float, weight: float = 1.0) -> Witness:
+        return Witness(self._catalog.services[service], ratio, self._witnesses.is_deployed(service), weight)
+
+    # Dependencies
+
+    def _dependencies(self) -> Iterator[Suspect]:
+        """The service's own, and those of each that fails."""
+        asked, level, hearing = {self._service}, [self._service], self._hearing
+        for depth in range(1, DEPTH_MAX + 1):
+            if not (ahead := {one for its in level for one in self._panorama.dependencies(its)} - asked):
+                return
+            hearing.fetch(ahead)
+            ranked = sorted(ahead, key=lambda one: (-hearing.service(one).ratio, one))
+            level = []
+            for dependency in ranked[: max(0, DEPENDENCIES_MAX + 1 - len(asked))]:
+                asked.add(dependency)
+                suspect = self._dependency(dependency, depth)
+                if hearing.service(dependency).ratio >= FAILING or odds(suspect) >= CONVICTED:
+                    level.append(dependency)
+                yield suspect
+
+    def _dependency(self, dependency: int, depth: int) -> Suspect:
+        hearing, name, apart = self._hearing, self._catalog.services[dependency], (self._service, dependency)
+        others = [one for one in self._draws.dependants(dependency, DEPENDANTS_MAX) if one not in apart]
+        hearing.fetch(others)
+        reading, readings = hearing.service(dependency), list(map(hearing.service, others))
+
+        def voice(service: int, its: Reading) -> Witness:
+            # Once a dependency has recovered, only a dependant that has failed since still accuses it.
+            is_outdated = service != dependency and reading.ratio < 1 and its.bad_at < reading.calm_at
+            is_void = its.ratio > 1 and (is_outdated or self._has_other_cause(service, dependency))
+            return self._witness(service, 1.0 if is_void else its.ratio)
+
+        itself, dependants = voice(dependency, reading), tuple(map(voice, others, readings))
+        background = self._fleet.background
+        if any(one.ratio > 1 and not one.is_deployed for one in (itself, *dependants)):
+            background = self._fleet.background_without([dependency, *others])
+        state = _state(reading, self._onset) + " after a deploy of its own" * itself.is_deployed
+        claim = f"its dependency {name} {state}" + _tally(", and of", "other dependants", dependants)
+        suspect = Suspect(Culprit("dependency", name), claim, background, dependants, itself, depth)
+        found = odds(suspect)
+        if reading.heard < self._onset.ts and found < CONVICTED:
+            self._until = max(self._until, reading.due, reading.heard + 1.25 * USUAL_PERIOD_S)
+        undeployed = (its.due for one, its in zip(dependants, readings, strict=True) if not one.is_deployed)
+        self._await(found, [reading.due, *undeployed])
+        return suspect
+
+    def _has_other_cause(self, service: int, suspect: int) -> bool:
+        """Whether the deploy itself explains a witness's failure, or a service unrelated to the suspect."""
+        panorama, upstream = self._panorama, self._panorama.failing_upstream
+        if self._service in (*panorama.dependencies(service), *panorama.dependencies(suspect)):
+            return True
+        return service != suspect and any(
+            one != suspect and suspect not in (*panorama.dependencies(one), *upstream(one))
+            for one in upstream(service) - upstream(suspect)
+        )
+
+    # Places
+
+    def _failing_hosts(self) -> list[int]:
+        hosts = self._catalog.instance_hosts
+        return sorted({hosts[slot] for slot in self._failing}) if self._witnesses.of == "instance" else []
+
+    def _neighbours(self, hosts: list[int], each: int) -> list[int]:
+        services, found = self._catalog.instance_services, []
+        for host in hosts:
+            there = self._topology.instances["host"].of(host).tolist()
+            others = {services[slot]: slot for slot in there if services[slot] != self._service}
+            found += self._draws.among(list(others.values()), each)
+        return found
+
+    def _places(self, hosts: list[int], neighbours: dict[int, list[int]]) -> Iterator[Suspect]:
+        """The hosts that it fails on. Racks are asked only if the hosts are accused, or cannot speak."""
+        catalog = self._catalog
+        voices = Counter(catalog.instance_services[slot] for its in neighbours.values() for slot in its)
+        found = [
+            self._place(Culprit("host", catalog.hosts[host]), its, voices, hosts)
+            for host, its in neighbours.items()
+        ]
+        place = odds_of_hosts(odds(suspect) for suspect, _ in found)
+        self._await(place, (due for _, due in found))
+        yield from (suspect for suspect, _ in found)
+        is_mute = all(one.is_deployed for suspect, _ in found for one in suspect.witnesses)
+        if place > 2 or (is_mute and place > CLEARED):
+            for rack, _ in Counter(self._topology.racks[host] for host in hosts).most_common(RACKS_MAX):
+                suspect, due = self._rack(rack, hosts)
+                self._await(odds(suspect), [due])
+                yield suspect
+
+    def _rack(self, rack: str, apart: list[int]) -> tuple[Suspect, float]:
+        in_rack = self._draws.hosts_in(rack)
+        asked = self._draws.among(list(set(in_rack).difference(apart)), RACK_HOSTS_MAX)
+        return self._place_of_hosts(Culprit("rack", rack), asked, 2, in_rack)
+
+    def _place_of_hosts(
+        self, cause: Culprit, asked: list[int], each: int, hosts: list[int]
+    ) -> tuple[Suspect, float]:
+        slots = self._neighbours(asked, each)
+        self._hearing.fetch((), slots)
+        return self._place(
+            cause, slots, Counter(self._catalog.instance_services[one] for one in slots), hosts
+        )
+
+    def _place(
+        self, cause: Culprit, slots: list[int], voices: Counter[int], hosts: list[int]
+    ) -> tuple[Suspect, float]:
+        """Also until when its witnesses are worth waiting for."""
+        witnesses, due, background = [], -math.inf, self._fleet.background
+        for slot in slots:
+            service, reading = self._catalog.instance_services[slot], self._hearing.readings[slot]
+            ratio = (
+                1.0 if reading.ratio > 1 and self._panorama.fails_by_a_dependency(service) else reading.ratio
+            )
+            witnesses.append(witness := self._witness(service, ratio, 1 / voices[service]))
+            due = due if witness.is_deployed else max(due, reading.due)
+        if any(one.ratio > 1 and not one.is_deployed for one in witnesses):
+            background = self._fleet.background_without(list(voices), hosts)
+        claim = _tally(f"on the {cause.kind} {cause.name}, of", "other instances", witnesses)
+        claim = claim or f"nothing else is known to run on the {cause.kind} {cause.name}"
+        return Suspect(cause, claim, background, tuple(witnesses)), due
+
+
+def _state(reading: Reading, onset: Onset) -> str:
+    if reading.ratio >= FAILING:
+        return "is failing"
+    if reading.heard < onset.ts:
+        return "has not been heard since"
+    return "looks well" if reading.ratio < 1 else "may be failing"
+
+
+def _tally(opening: str, what: str, witnesses: Iterable[Witness]) -> str:
+    if not (witnesses := list(witnesses)):
+        return ""
+    failing = [one for one in witnesses if one.ratio >= FAILING]
+    undeployed = [one.name for one in failing if not one.is_deployed]
+    named = f" ({len(undeployed)} with no deploy, such as {undeployed[0]})" if undeployed else ""
+    well = sum(one.ratio < 1 for one in witnesses)
+    return f"{opening} {len(witnesses)} {what} {len(failing)} fail{named} and {well} look well"

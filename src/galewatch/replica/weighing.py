@@ -1,0 +1,95 @@
+"""How the stand-in reasoner weighs a deploy against other causes, from one replica's beliefs alone.
+
+Every number here is a likelihood ratio: how much likelier the evidence is if the thing is failing than if it
+is not. A ratio of 1 says nothing. A *witness* is something that would fail if a suspect were the cause. One
+that fails counts only as far as that is rare in the rest of the fleet, so a storm of unrelated incidents
+convicts nobody. One that was just deployed can clear a suspect, and never convict it.
+"""
+
+import math
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from galewatch.evidence.causes import Culprit
+
+BLAMED = 15.0
+"""The odds from which a suspect is taken for the cause."""
+SHOWS_ITSELF = 0.85
+"""How often a dependency that fails shows that in its own series."""
+DEPENDANTS_STRUCK = 0.2, 0.5, 0.8, 0.95
+"""A failing dependency strikes some share of its dependants. These are taken to be equally likely."""
+NEIGHBOURS_STRUCK = 0.95
+HOSTS_STRUCK, HOST_ODDS_MAX = 0.9, 200.0
+"""A place explains a failure only if most of the failing instances are there. One host is not enough."""
+ELSEWHERE_MIN = 3
+"""So many services must fail with no failing dependency before the whole fleet is named."""
+
+
+class Witness(NamedTuple):
+    name: str
+    ratio: float
+    is_deployed: bool = False
+    weight: float = 1.0
+    """A service that stands on several of the hosts in question has one voice between them."""
+
+
+class Suspect(NamedTuple):
+    cause: Culprit
+    claim: str
+    """The same in words."""
+    background: float
+    """The share of the rest of the fleet that fails though it was not deployed."""
+    witnesses: tuple[Witness, ...] = ()
+    """A dependency's other dependants, or what else runs in a place."""
+    itself: Witness | None = None
+    """A dependency's own series. For the fleet, a sample of all of it."""
+    depth: int = 0
+    """How many dependencies away it is. For the fleet, how many fail with no failing dependency."""
+    is_implicated: bool = False
+    """For sharing a finding among needs. No reasoner reads it."""
+
+
+def evidence(witness: Witness, struck: float, background: float) -> float:
+    """For a suspect that, if it were the cause, would strike this witness with that chance."""
+    ratio = min(witness.ratio, 1.0) if witness.is_deployed else witness.ratio
+    struck = max(struck, background)
+    found = (struck * ratio + 1 - struck) / (background * ratio + 1 - background)
+    return found**witness.weight if found > 1 else found
+
+
+def odds(suspect: Suspect) -> float:
+    def of_all(struck: float) -> float:
+        return math.prod([evidence(one, struck, suspect.background) for one in suspect.witnesses])
+
+    if suspect.itself is None:
+        return of_all(NEIGHBOURS_STRUCK)
+    if suspect.cause.kind == "fleet":
+        return suspect.itself.ratio
+    dependants = sum(map(of_all, DEPENDANTS_STRUCK)) / len(DEPENDANTS_STRUCK)
+    return evidence(suspect.itself, SHOWS_ITSELF, suspect.background) * dependants
+
+
+def odds_of_hosts(hosts: Iterable[float]) -> float:
+    """That the place is the cause, from the odds of each host that the service fails on."""
+    return math.prod([HOSTS_STRUCK * min(one, HOST_ODDS_MAX) + 1 - HOSTS_STRUCK for one in hosts])
+
+
+def weigh(suspects: Sequence[Suspect]) -> Culprit | None:
+    """The widest or deepest cause that the evidence bears out. None if it is the deploy."""
+    scored = [(odds(one), one) for one in suspects]
+    blamed = [(its, one) for its, one in scored if its >= BLAMED]
+
+    def first(kind: str) -> Suspect | None:
+        of_kind = [(one.depth, its, one) for its, one in blamed if one.cause.kind == kind]
+        return max(of_kind, key=lambda found: found[:2])[2] if of_kind else None
+
+    fleet, dependency, rack = first("fleet"), first("dependency"), first("rack")
+    if fleet and (fleet.depth >= ELSEWHERE_MIN or not dependency):
+        return fleet.cause
+    hosts = [(its, one) for its, one in scored if one.cause.kind == "host"]
+    if (place := odds_of_hosts(its for its, _ in hosts)) >= BLAMED:
+        return rack.cause if rack else max(hosts, key=lambda found: found[0])[1].cause
+    if dependency:
+        return dependency.cause
+    # With nothing else on its hosts, only the rest of the rack can speak.
+    return rack.cause if rack and place >= 1 else None

@@ -1,0 +1,191 @@
+"""What one worker's summaries say of other services and instances, since some service began to fail."""
+
+import heapq
+import math
+from collections.abc import Iterable
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.evidence.observations import Observations
+from galewatch.evidence.releases import changes
+from galewatch.native.library import Floats, Integers
+from galewatch.policy.catalog import BLANK
+from galewatch.policy.world import World
+from galewatch.replica.summaries import RECENT, Summaries
+
+SURELY = 1e4
+"""No series says more than this."""
+FAILING = 30.0
+"""The ratio from which something is spoken of as failing."""
+ELEVATED_SHARES = (0.95, 0.8), (0.5, 0.2)
+"""A failing series has most of its samples elevated, or less often half: each share, with its chance."""
+INSTANCES_MAX, INSTANCES_STRUCK = 4, 0.85
+"""A service is judged by so many instances. If it fails as a whole, each fails with that chance."""
+LONE_FAILURES = 0.003
+"""How often an instance fails by itself, which bounds what one can say of its service."""
+LEAD_S_MAX, UNLEARNT_LEAD_S_MAX = 300.0, 20.0
+"""What was elevated for longer while the service was well is not why it fails. The second is for a series
+that was never seen otherwise."""
+OVERDUE_PERIODS = 1.25
+
+
+class Onset(NamedTuple):
+    """Of the failure that is to be explained."""
+
+    ts: float
+    lately: float
+    """Its newest run of bad samples began no earlier. What was failing then may still be why."""
+
+
+class Reading(NamedTuple):
+    ratio: float = 1.0
+    due: float = -math.inf
+    """When its next sample should have come, if that could still change much."""
+    heard: float = -math.inf
+    bad_at: float = -math.inf
+    """The same, if that sample was elevated."""
+    calm_at: float = -math.inf
+    """When it last ceased to fail."""
+
+
+@lru_cache(maxsize=8)
+def ratios(noise: float) -> NDArray[np.float64]:
+    """By how many samples came since the onset, and by the bits of the recent ones.
+
+    A failure that began with the onset is as likely as one that began at any other of those samples.
+    """
+    bits = np.arange(1 << RECENT)[:, None] >> np.arange(RECENT) & 1
+    by_length = np.zeros(bits.shape)
+    for share, chance in ELEVATED_SHARES:
+        share = max(share, noise)
+        by_length += chance * np.where(bits, share / noise, (1 - share) / (1 - noise)).cumprod(axis=1)
+    table: NDArray[np.float64] = np.minimum((by_length.T + by_length.mean(axis=1)) / 2, SURELY)
+    return table
+
+
+class Draws:
+    """One worker's own sample of the inventory. It stays the same for as long as the inventory does."""
+
+    def __init__(self, world: World, seed: int) -> None:
+        self._topology, self._seed = world.topology, seed
+        self._order = np.random.default_rng(seed).permutation(world.catalog.subjects("service"))
+        self._dependants: dict[int, list[int]] = {}
+        self._racks: dict[str, list[int]] = {}
+
+    def among(self, items: list[int], count: int) -> list[int]:
+        if len(items) <= count:
+            return items
+        return heapq.nsmallest(count, items, key=lambda item: hash((self._seed, item)))
+
+    def services(self, count: int) -> list[int]:
+        is_live = self._topology.columns["group"][self._order] != BLANK
+        drawn: list[int] = self._order[is_live][:count].tolist()
+        return drawn
+
+    def dependants(self, service: int, count: int) -> list[int]:
+        """Of a popular service, they are drawn once."""
+        every = self._topology.dependants.get(self._topology.catalog.services[service], set())
+        if len(every) <= count:
+            return sorted(every)
+        drawn = self._dependants.get(service)
+        if drawn is None or not every.issuperset(drawn):
+            drawn = self._dependants[service] = self.among(list(every), count)
+        return drawn
+
+    def hosts_in(self, rack: str) -> list[int]:
+        if not self._racks:
+            for host, its in enumerate(self._topology.racks):
+                self._racks.setdefault(its, []).append(host)
+        return self._racks.get(rack, [])
+
+    def instances(self, service: int) -> list[int]:
+        every = self._topology.instances["service"].of(service)
+        step = max(1, len(every) // INSTANCES_MAX)
+        drawn: list[int] = every[self._seed % step :: step][:INSTANCES_MAX].tolist()
+        return drawn
+
+
+class Witnesses:
+    """For one signal, and for a moment only."""
+
+    def __init__(self, seen: Observations, summaries: Summaries, draws: Draws, signal: str, within_s: float):
+        self.world, self.time, self.draws, self.summaries = seen.world, seen.time, draws, summaries
+        self._seen, self._within_s, self.signal = seen, within_s, signal
+        self.series, self.of = self.world.series[signal], self.world.policy.signals[signal].of
+        self._table = seen.tables.by_condition[summaries.symptoms[signal].condition]
+        self._ratios = ratios(min(round(summaries.noise(signal), 2), 0.45))
+        self._are_deployed: dict[int, bool] = {}
+        self._slots: dict[int, list[int]] = {}
+
+    def is_deployed(self, service: int) -> bool:
+        if (found := self._are_deployed.get(service)) is None:
+            signal, histories = self.world.deploy_signal, self._seen.histories.by_series
+            history = histories.get(self.world.series[signal].item(service)) if signal else None
+            deploys = changes(history) if history else []
+            latest = max(deploys[-1].ts, deploys[-1].progress) if deploys else -math.inf
+            found = self._are_deployed[service] = self.time - latest <= self._within_s
+        return found
+
+    def slots_of(self, service: int) -> list[int]:
+        """Of the series by which it is judged."""
+        if (slots := self._slots.get(service)) is None:
+            slots = self._slots[service] = (
+                self.draws.instances(service) if self.of == "instance" else [service]
+            )
+        return slots
+
+    def fired_at(self, slots: Integers) -> float:
+        """For a service that only alerts speak of: when the first of these began to fire, or else now."""
+        condition = self.summaries.symptoms[self.signal].condition
+        series = self.series[slots[self._table.firing[slots] > 0][:INSTANCES_MAX]].tolist()
+        return min([self.time, *(self._seen.reading(one, condition).fired_ts for one in series)])
+
+    def read(self, slots: Integers, onset: Onset) -> tuple[Floats, ...]:
+        """The fields of a `Reading`, as columns."""
+        rows = self.summaries.rows[self.series[slots]]
+        heard, calm_at, period = rows["heard"], rows["calm_at"], rows["period"].astype(np.float64)
+        has_recovered = (rows["elevated"] & 0b111 == 0) & (calm_at > rows["rose_at"])
+        bits, is_heard = np.where(has_recovered, 0, rows["elevated"]), heard >= onset.ts
+        since = np.clip((heard - onset.ts) / np.maximum(period, 1e-3), 0, RECENT - 1).astype(np.int64)
+        ratio = self._ratios[since, bits]
+        ratio = np.where(is_heard, ratio, np.maximum(ratio, 1))  # That it was well before says nothing.
+        is_silent = self.time - heard > self.world.policy.unknown_after_s
+        # A series that only alerts speak of has no summary, and its condition is all that is known.
+        fires = (self._table.firing[slots] > 0) & (~is_silent | (heard == -math.inf))
+        lead_max = np.where(fires | (rows["learnt"] > 0), LEAD_S_MAX, UNLEARNT_LEAD_S_MAX)
+        is_standing = (bits & 0b11 != 0) & (onset.ts - rows["rose_at"] > lead_max + 4 * period)
+        ratio[is_silent] = 1
+        ratio[fires | (calm_at > onset.lately)] = SURELY
+        ratio[is_standing] = 1
+        is_open = ~is_heard | ((ratio > 1) & (ratio < SURELY) & (heard < onset.ts + 1.5 * period))
+        due = np.where(is_open & ~is_standing, heard + OVERDUE_PERIODS * period, -math.inf)
+        return ratio, due, heard, np.where(bits & 1, heard, -math.inf), calm_at
+
+
+class Hearing:
+    """What the witnesses say of one onset. Each series is read once, and many at a time."""
+
+    def __init__(self, witnesses: Witnesses, onset: Onset) -> None:
+        self._witnesses, self.onset = witnesses, onset
+        self.readings: dict[int, Reading] = {}
+        """By slot."""
+
+    def fetch(self, services: Iterable[int], instances: Iterable[int] = ()) -> None:
+        wanted = {*instances, *(slot for service in services for slot in self._witnesses.slots_of(service))}
+        if slots := list(wanted.difference(self.readings)):
+            columns = self._witnesses.read(np.array(slots, np.int64), self.onset)
+            self.readings.update(zip(slots, map(Reading, *(its.tolist() for its in columns)), strict=True))
+
+    def service(self, service: int) -> Reading:
+        """Its instances, taken together. It must have been fetched."""
+        each = [self.readings[slot] for slot in self._witnesses.slots_of(service)]
+        if len(each) < 2:
+            return each[0] if each else Reading()
+        ratios, *times = zip(*each, strict=True)
+        ratio, struck, lone = 1.0, INSTANCES_STRUCK, LONE_FAILURES
+        for one in ratios:
+            ratio *= (struck * one + 1 - struck) / (lone * one + 1 - lone)
+        return Reading(min(ratio, SURELY), *map(max, times))

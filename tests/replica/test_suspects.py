@@ -1,0 +1,166 @@
+"""What a replica blames for a deploy's errors. In each scene s0 has been deployed, and fails."""
+
+import numpy as np
+import pytest
+
+from galewatch.evidence.causes import Culprit
+from galewatch.replica.summaries import Summaries
+from tests.replica.outages import BAD, WEAK, Scene
+
+ON_S1 = {n: [1] for n in (0, 2, 3, 4, 5)}
+seeds = pytest.mark.parametrize("seed", range(3))
+
+
+def failing(*arguments, **options):
+    scene = Scene(*arguments, **options)
+    scene.deploy(0)
+    scene.fail(0)
+    return scene
+
+
+def quiet_but(*busy):
+    periods = np.full(40, 10.0)
+    periods[list(busy)] = 0.1
+    return periods
+
+
+@seeds
+def test_a_deploy_that_fails_alone_is_blamed_with_no_wait(seed):
+    scene = failing(ON_S1, seed=seed)
+    assert (scene.verdict(0), scene.waited_s < 3.1) == ("the deploy", True)
+
+
+@seeds
+@pytest.mark.parametrize(
+    ("its_errors", "dependants", "their_errors"),
+    [(BAD, [2, 3], BAD), (WEAK, [2], WEAK), (0, [2, 3], WEAK), (WEAK, [], 0)],
+)
+def test_a_failing_dependency_is_blamed_however_faintly_it_shows(seed, its_errors, dependants, their_errors):
+    scene = failing(ON_S1, seed=seed)
+    scene.fail(1, errors=its_errors)
+    scene.fail(*dependants, errors=their_errors)
+    assert scene.verdict(0) == "the dependency s1"
+
+
+@seeds
+def test_a_busy_service_waits_for_its_quiet_dependency(seed):
+    scene = failing({0: [1]}, periods=quiet_but(0), seed=seed)
+    scene.fail(1)
+    assert scene.verdict(0) == "the dependency s1"
+
+
+def test_a_dependency_that_has_stopped_reporting_is_not_waited_for_long():
+    scene = Scene({0: [1]})
+    scene._due[scene.service == 1] = np.inf
+    scene.deploy(0)
+    scene.fail(0)
+    assert (scene.verdict(0), scene.waited_s < 13) == ("the deploy", True)
+
+
+@seeds
+def test_the_deepest_failing_dependency_is_named_even_through_a_deployed_one(seed):
+    scene = failing({0: [1], 1: [2], 3: [2]}, seed=seed)
+    scene.deploy(1)
+    scene.fail(1, 2, 3)
+    assert [scene.verdict(0), scene.verdict(1)] == ["the dependency s2"] * 2
+
+
+@seeds
+def test_a_dependencys_own_bad_deploy_is_blamed_and_its_dependants_are_not(seed):
+    scene = failing(ON_S1 | {n: [1] for n in range(6, 40)}, seed=seed)
+    scene.deploy(1)
+    scene.fail(*range(1, 40))
+    assert [scene.verdict(0), scene.verdict(1)] == ["the dependency s1", "the deploy"]
+
+
+@seeds
+@pytest.mark.parametrize("deployed", [6, 30, 40])
+def test_if_only_what_was_deployed_fails_the_deploys_are_to_blame(seed, deployed):
+    scene = failing(ON_S1, seed=seed)
+    scene.deploy(*range(1, deployed))
+    scene.fail(*range(1, deployed))
+    assert {scene.verdict(service) for service in range(6)} == {"the deploy"}
+
+
+@seeds
+def test_another_dependencys_outage_excuses_nobody_who_does_not_need_it(seed):
+    scene = failing({0: [1]} | {n: [1, 2] for n in range(3, 25)}, seed=seed)
+    scene.fail(*range(2, 25))
+    assert scene.verdict(0) == "the deploy"
+
+
+def test_a_dependency_that_was_failing_while_the_service_was_well_is_no_excuse():
+    scene = Scene({0: [1]})
+    scene.fail(1)
+    scene.run(400, step_s=1)
+    scene.deploy(0)
+    scene.fail(0)
+    assert scene.verdict(0) == "the deploy"
+
+
+@seeds
+@pytest.mark.parametrize(
+    ("hosts", "named"), [(range(5), {"the rack r0"}), ((0, 7), {"the host h0", "the host h7"})]
+)
+def test_a_failing_place_is_blamed(seed, hosts, named):
+    scene = Scene(periods=quiet_but(0), seed=seed, on={0: (0, hosts[1], 12)})
+    scene.deploy(0)
+    scene.fail_hosts(*hosts)
+    assert scene.verdict(0) in named
+
+
+def test_a_neighbour_that_shares_its_hosts_and_fails_by_itself_is_no_place():
+    scene = failing(hosts=40, on={n: [(n + step) % 40 for step in range(3)] for n in range(40)})
+    scene.fail(1)
+    assert scene.verdict(0) == "the deploy"
+
+
+@seeds
+@pytest.mark.parametrize("depends_on", [{}, {n: [n // 2 + 20] for n in range(20)}])
+def test_the_fleet_is_blamed_if_everything_fails(seed, depends_on):
+    scene = failing(depends_on, seed=seed)
+    scene.fail(*range(40))
+    assert scene.verdict(0) == "the whole fleet"
+
+
+def test_errors_that_outlast_their_cause_by_a_run_are_the_deploys_again():
+    scene, culprit = failing(ON_S1, noise=0), Culprit("dependency", "s1")
+    scene.fail(1, 2, 3)
+    since = scene.time
+    assert scene.verdict(0) == str(culprit)
+    scene.run(5)
+    scene.fail(1, 2, 3, errors=0)
+    scene.run(1)
+    assert (scene.verdict(0), scene.surveyor.revisit(culprit, since, scene.time).is_over) == (
+        str(culprit),
+        False,
+    )
+    scene.run(4)
+    assert (scene.verdict(0), scene.surveyor.revisit(culprit, since, scene.time).is_over) == (
+        "the deploy",
+        True,
+    )
+
+
+@pytest.mark.parametrize("culprit", [Culprit("fleet"), Culprit("rack", "r0"), Culprit("host", "h0")])
+def test_a_place_or_the_fleet_is_over_only_once_it_is_seen_healthy(culprit):
+    scene = failing()
+    scene.fail(*range(40))
+    since = scene.time
+    scene.run(5)
+    scene.fail(*range(1, 40), errors=0)
+    assert not scene.surveyor.revisit(culprit, since, scene.time).is_over
+    scene.run(5)
+    assert scene.surveyor.revisit(culprit, since, scene.time).is_over
+
+
+def test_a_wiped_worker_gets_its_baselines_back_from_a_peer_and_its_news_from_the_fold():
+    scene = failing(ON_S1)
+    scene.run(2)
+    wiped, series = Summaries(scene.world, 1), np.arange(scene.world.catalog.size)
+    wiped.seed_from(scene.seen)
+    ours = scene.world.series_about("error_rate", "service", "s0")
+    assert (wiped.rows["elevated"][ours] & 0b11 == 0b11).all()
+    assert wiped.rows["learnt"].max() < scene.summaries.rows["learnt"].max()
+    wiped.graft(series, scene.summaries.rows)
+    assert np.array_equal(wiped.rows["usual"], scene.summaries.rows["usual"])
