@@ -76,7 +76,7 @@ async def run(options):
     nodes = [f"{name}=127.0.0.1:{port + 1 + PORTS_PER_MACHINE * at}" for at, name in enumerate(cluster.names)]
     async with cluster:
         await cluster.init(
-            Fleet(options.scale, options.seed).inventory(),
+            Fleet.of(plan.workload).inventory(),
             f"http://127.0.0.1:{port}",
             reasoner,
             [word for node in nodes for word in ("--node", node)],

@@ -196,6 +196,18 @@ def test_instances_that_go_before_the_notice_comes_still_bear_witness(web, in_pl
     assert web.proposed == ("v3", last_good)
 
 
+def test_the_last_old_pod_alone_does_not_make_its_version_a_failing_one(web):
+    hold(web)
+    rolled_out(web, "v2", V1, V2)
+    web.scrape(V2[1:], V2[:1])
+    web.update(V3[1:], V2[1:])
+    web.update(V3[:1], V2[:1])
+    web.deploy("v3")
+    hold(web, False)
+    web.scrape(bad=V3)
+    assert web.proposed == ("v3", "v2")
+
+
 def test_a_service_that_joined_with_a_version_that_never_started_has_none_to_go_back_to(web):
     unready = [{"id": name, "host": "h0", "version": "v1", "ready": False} for name in V1]
     web.patch(remove={"services": ["web"]})

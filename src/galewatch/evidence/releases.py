@@ -181,16 +181,19 @@ def enough_for_rollback(share: float, on_version: int, in_all: int) -> int:
 
 
 def failures(
-    proofs: Sequence[Proof], headcounts: Sequence[Headcount], shares: Mapping[str, float]
+    proofs: Sequence[Proof], headcounts: Sequence[Headcount], shares: Mapping[str, float], in_all: int = 0
 ) -> Iterator[Failure]:
-    """`shares` has each condition's, from its rollback's premise."""
+    """`shares` has each condition's, from its rollback's premise. Give `in_all` if the headcounts are of
+    only some of the service's instances."""
     for condition, share in shares.items():
         counts = {one.version: one.count for one in headcounts if one.condition == condition}
         its = [proof for proof in proofs if proof.condition == condition]
         for version in counts if its else ():
             fired = sorted(proof.fired_ts for proof in its if proof.version in (version, None))
             on_version = counts[version] + (counts.get(None, 0) if version is not None else 0)
-            if (came_by := latest_coming(fired, share, on_version, sum(counts.values()))) is not None:
+            if (
+                came_by := latest_coming(fired, share, on_version, in_all or sum(counts.values()))
+            ) is not None:
                 yield Failure(condition, version, came_by)
 
 

@@ -102,8 +102,14 @@ class Rollouts:
         for version, slots in last_of.items():
             by_condition = {name: self._series(conditions[name].signal, slots) for name in deploys.shares}
             proofs, headcounts = deploys.survey(by_condition, (self._time, self._position), version)
+            in_all = sum(count.total for count in self._touched.old_census.get(service, census).values())
+            # If a rollback brings the version back later, this says nothing of it.
+            found = (
+                replace(one, came_by=self._time)
+                for one in failures(proofs, headcounts, deploys.shares, in_all)
+            )
             others = (one for one in history[-1].left_failing if one.version != version)
-            left_failing = (*others, *failures(proofs, headcounts, deploys.shares))[-VERSIONS_LEFT_MAX:]
+            left_failing = (*others, *found)[-VERSIONS_LEFT_MAX:]
             history = (*history[:-1], replace(history[-1], left_failing=left_failing))
         return history
 
