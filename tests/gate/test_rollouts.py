@@ -325,8 +325,9 @@ def test_a_rollout_past_its_progress_deadline_pages_though_nothing_fires(web):
     assert not web.pages
 
 
-def test_a_deploy_over_a_version_that_was_no_better_pages():
-    web = Web(3)
+@pytest.mark.parametrize("protected", [False, True])
+def test_a_deploy_over_a_version_that_was_no_better_pages(protected):
+    web = Web(3, protected=protected)
     web.scrape(bad=range(3))
     web.deploy("v2")
     web.scrape(bad=range(3), times=35)

@@ -74,11 +74,12 @@ class Unremedied:
         counts_from, expires = window(release, self._targets[key].excuse, within_s)
         if time < (bad_at := _bad_at(case, release, counts_from, expires)):
             return [], bad_at
-        # A slot ends within seconds, a block has a page of its own, and a person who holds it back knows.
-        if case.slot or case.rests == "blocked" or self._rules.objection(need, by_person=False):
+        if case.slot or case.rests == "blocked":  # A slot ends within seconds, and a block has its own page.
             return [], NEVER
-        if not level.is_stalled and self._outages.touch(need.target):
-            return [], time + FAILING_S  # Its page covers this, until it is over.
+        objection = self._rules.objection(need, by_person=False)
+        is_held = objection is not None and not objection.page_key  # By a person, who then knows.
+        if is_held or (not level.is_stalled and self._outages.touch(need.target)):
+            return [], time + FAILING_S
         cause, reason = self._why_not(need, case, release, expires)
         what = "has passed its progress deadline" if level.is_stalled else "is failing"
         summary = f"The deploy of {release.version} to {need.target} {what}, and is not rolled back: {reason}"
