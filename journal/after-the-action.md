@@ -57,3 +57,15 @@ We now run the plugin ourselves, and give the library files with no name, which 
 
 `insecure-skip-tls-verify: no` turned verification off because kubectl reads YAML 1.1, and we read 1.2, where `no` is a
 string. An empty `certificate-authority-data` hid the authority's file in the same quiet way.
+
+## A compressed week
+
+`experiments/kubernetes_week/week.py` runs 19 stories at once on a real control plane, with Helm and a real Prometheus,
+and kills the follower's machine among them. Two things came of it.
+
+A node was deleted while its drain still waited for a terminating pod, as an autoscaler would do. The actuator called
+that overruled, which paged, and could give the budget back. Such a drain is now done. The first runs missed this,
+because their pods ended at once.
+
+A controller that puts the bad version back during the rollback gets a second decision, since its edit is a new deploy
+and ends the veto. The actuator declines that one and changes no template, so I left it.

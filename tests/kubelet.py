@@ -38,11 +38,13 @@ def serving(plane, namespace):
 
 
 @contextmanager
-def running_pods(plane, namespace, nodes, every_s=0.2):
+def running_pods(plane, namespace, nodes, every_s=0.2, ending_s=0):
     """Binds each new pod to the emptiest of the nodes, makes it ready a step later, and ends deleted ones.
 
-    An image with `missing` in its name is never pulled.
+    An image with `missing` in its name is never pulled, and one with `unready` runs but is never ready.
     """
+
+    deleted = {}
 
     def step():
         pods = pods_in(plane, namespace)
@@ -51,6 +53,8 @@ def running_pods(plane, namespace, nodes, every_s=0.2):
             name = pod["metadata"]["name"]
             path = f"api/v1/namespaces/{namespace}/pods/{name}"
             if "deletionTimestamp" in pod["metadata"]:
+                if time.monotonic() < deleted.setdefault(pod["metadata"]["uid"], time.monotonic()) + ending_s:
+                    continue
                 plane.call(
                     "DELETE",
                     path,
@@ -61,7 +65,13 @@ def running_pods(plane, namespace, nodes, every_s=0.2):
                 plane.call("POST", f"{path}/binding", {"metadata": {"name": name}, "target": {"name": node}})
             elif pod["status"]["phase"] == "Pending" and "missing" not in images_of(pod):
                 now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
-                ready = [{"type": "Ready", "status": "True", "lastTransitionTime": now}]
+                ready = [
+                    {
+                        "type": "Ready",
+                        "status": str("unready" not in images_of(pod)),
+                        "lastTransitionTime": now,
+                    }
+                ]
                 ip = "192.0.{}.{}".format(*divmod(next(_addresses) + 512, 256))
                 status = {"phase": "Running", "conditions": ready, "podIP": ip}
                 plane.call("PATCH", f"{path}/status", {"status": status})

@@ -12,7 +12,7 @@ rules:
   - {apiGroups: [apps], resources: [deployments, replicasets, statefulsets, controllerrevisions], verbs: [list, watch]}
   # To act on it: `--actuator kubernetes://...`
   - {apiGroups: [""], resources: [nodes], verbs: [get, update]}
-  - {apiGroups: [""], resources: [pods], verbs: [list]}
+  - {apiGroups: [""], resources: [namespaces, pods], verbs: [list]}
   - {apiGroups: [""], resources: [pods/eviction], verbs: [create]}
   - {apiGroups: [apps], resources: [deployments, statefulsets], verbs: [get, update]}
   - {apiGroups: [apps], resources: [replicasets, statefulsets, controllerrevisions], verbs: [list]}

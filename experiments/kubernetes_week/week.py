@@ -1,4 +1,4 @@
-"""A compressed week on a real API server, with Helm and a real Prometheus. It takes about five minutes.
+"""A compressed week on a real API server, with Helm and a real Prometheus. It takes about six minutes.
 
     python -m experiments.kubernetes_week.week [STORY ...]
 
@@ -18,6 +18,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 from galewatch.cluster.config import ReasonerSettings
+from galewatch.policy.parse import default_policy_text
 from tests.cluster import running_cluster
 from tests.discovery.scene import follower, listed
 from tests.kubelet import images_of, pods_in, repeating, running_pods, serving, workload
@@ -29,6 +30,10 @@ NODES = [f"node-{n:02}" for n in range(20)]
 SCRAPED_S = 12
 """Prometheus takes up new targets every five seconds."""
 PAGED_S = 80
+WINDOW_S = 100
+"""In place of the 15 minutes for which a deploy can be rolled back."""
+ENDING_S = 10
+"""A deleted pod goes on answering for this long."""
 ROLLBACK = ["rollback_deploy"]
 
 
@@ -44,14 +49,13 @@ class Week:
             if ip := pod["status"].get("podIP"):
                 name, node = pod["metadata"]["name"], pod["spec"]["nodeName"]
                 labels = {"instance": f"{ip}:8080", "namespace": pod["metadata"]["namespace"], "pod": name}
-                metrics[ip] = (
-                    labels | {"node": node},
-                    f"error_rate {0.4 if 'bad' in json.dumps(pod['spec']) else 0.001}",
-                )
+                fails = "bad" in json.dumps(pod["spec"]) or labels["namespace"] in self.faulty
+                metrics[ip] = labels | {"node": node}, f"error_rate {0.4 if fails else 0.001}"
         for node in self.plane.call("GET", "api/v1/nodes")["items"]:
             if node["status"]["conditions"][0]["status"] == "True":
                 name = node["metadata"]["name"]
-                metrics[name] = {"instance": f"{name}:9100"}, f"hw_errors {50 * (name in self.faulty)}"
+                errors = 50 * (f"node {name}" in self.faulty)
+                metrics[name] = {"instance": f"{name}:9100"}, f"hw_errors {errors}"
         metrics["quota"] = {"instance": "quota", "tenant": "throttled"}, f"quota_used {2 * len(self.surging)}"
         self.metrics = metrics
         for page in self.cluster.json("GET", "/v1/overview", on=self.survivor)["pages"]:
@@ -81,6 +85,7 @@ class Story:
 
     def apply(self, tag, replicas=4, kind="Deployment", env="1", **spec):
         manifest = workload(self.name, "web", f"web:{tag}", replicas, kind)
+        manifest["spec"]["template"]["spec"]["terminationGracePeriodSeconds"] = 30
         manifest["spec"] |= {"minReadySeconds": 4} | spec
         manifest["spec"]["template"]["spec"]["containers"][0]["env"] = [{"name": "POOL", "value": env}]
         self.plane.kubectl("apply", "--server-side", "--filename=-", stdin=json.dumps(manifest))
@@ -192,11 +197,32 @@ def canary(s):
     s.apply("bad", 8, **one_by_one)
     time.sleep(1)
     s.kubectl("rollout", "pause", "deployment/web")
-    time.sleep(PAGED_S)
+    time.sleep(WINDOW_S + 20)
     s.kubectl("rollout", "resume", "deployment/web")
     s.acted()
     s.runs("v1", 8)
     return ROLLBACK, True
+
+
+def unready(s):
+    """The rollout is stuck on its first two pods, which fail their probes and their requests."""
+    s.begin()
+    s.apply("bad-unready")
+    s.acted()
+    s.runs("v1")
+    return ROLLBACK, False
+
+
+def aged(s):
+    """Errors come long after a deploy, but just after it was scaled and restarted."""
+    s.begin()
+    s.apply("v2")
+    s.runs("v2", then_s=WINDOW_S)
+    s.apply("v2", 6)
+    s.kubectl("rollout", "restart", "deployment/web")
+    s.week.faulty.add(s.name)
+    time.sleep(30)
+    return [], False
 
 
 def hotfix(s):
@@ -285,7 +311,7 @@ def reclaimed(s):
     """Its node is drained, and an autoscaler then deletes it."""
     s.begin()
     s.nodes.remove(s.name)
-    s.week.faulty.add(s.name)
+    s.week.faulty.add(f"node {s.name}")
     s.acted()
     time.sleep(10)
     s.plane.call("DELETE", f"api/v1/nodes/{s.name}")
@@ -295,7 +321,7 @@ def reclaimed(s):
 ON_ITS_OWN_NODE = vanishing, reclaimed
 STORIES = [
     *(good, autoscaled, helm4, helm3, configured, stateful, stuck, recreated, canary, hotfix, undone, gitops),
-    *(selfheal, single, throttled, *ON_ITS_OWN_NODE),
+    *(unready, aged, selfheal, single, throttled, *ON_ITS_OWN_NODE),
 ]
 
 
@@ -324,9 +350,12 @@ def live(folder, stories, stack):
         plane.create_node(node)
     # At most a tenth of the services are rolled back in a quarter of an hour.
     plane.create(*(workload("default", f"idle-{n}", "idle:v1", 0) for n in range(150)))
-    url = plane.actuator_url
+    url, policy = plane.actuator_url, folder / "short-window.yaml"
+    policy.write_bytes(default_policy_text().replace(b"within_s: 900", b"within_s: %d" % WINDOW_S))
     cluster = stack.enter_context(
-        running_cluster(folder, actuator=url, reasoner=ReasonerSettings(), extra=["--from", url])
+        running_cluster(
+            folder, actuator=url, reasoner=ReasonerSettings(), extra=["--from", url, "--policy", policy]
+        )
     )
     week = Week(plane, cluster)
     first = eventually(lambda: follower(cluster), "a follower")
@@ -350,7 +379,7 @@ def live(folder, stories, stack):
         plane.kubectl("create", "namespace", s.name)
         if story in ON_ITS_OWN_NODE:
             plane.create_node(s.name)
-        with running_pods(plane, s.name, s.nodes, 0.5):
+        with running_pods(plane, s.name, s.nodes, 0.5, ENDING_S):
             expected = story(s)
             time.sleep(PAGED_S)
         return expected

@@ -242,11 +242,12 @@ def test_the_control_plane_the_system_and_whatever_says_so_are_protected(scene):
         scene.put("Namespace", {"metadata": {"name": name, "labels": labels}})
         scene.put("Deployment", workload(name, "app", "app:v1", 1))
     scene.put("Deployment", workload("shop", "till", "till:v1", 1, labels=says("true")))
+    scene.deploy(template("web:v1", says("true")))
     scene.find()
 
     found = scene.logged.inventory()
     protected = {one.id for one in (*found.hosts, *found.tenants, *found.services) if one.protected}
-    assert protected == {"a", "b", "kube-system", "kube-system/app", "bank", "bank/app", "shop/till"}
+    assert protected == {"a", "b", "kube-system", "kube-system/app", "bank", "bank/app", "shop/till", WEB}
 
 
 # Versions

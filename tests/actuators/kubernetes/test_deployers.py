@@ -173,6 +173,8 @@ def test_an_action_that_a_person_undid_is_noticed(plane, name):
     plane.kubectl("uncordon", name)
     plane.kubectl("delete", "quota", "--all", "-n", name)
     assert "uncordoned" in tend(plane, drain) and "removed the quota" in tend(plane, throttle)
+    plane.kubectl("delete", "namespace", name, "--wait=false")
+    assert tend(plane, throttle) is None
 
 
 def test_the_agents_own_undo_is_not_taken_for_a_persons(plane, name):

@@ -96,12 +96,12 @@ def test_a_cordon_that_a_person_made_again_is_never_lifted(plane, name):
     assert plane.is_cordoned(name)
 
 
-def test_a_drain_ends_when_its_node_is_deleted(plane, name):
+def test_a_drain_is_done_when_an_autoscaler_deletes_its_node(plane, name):
     drain = action("drain_host", name)
     execute(plane, drain)
     plane.kubectl("delete", "node", name)
 
-    assert settle(plane, drain) == Outcome.OVERRULED
+    assert settle(plane, drain) == Outcome.DONE
 
 
 def test_an_aborted_drain_evicts_nothing_more_from_any_machine_and_can_be_undone(plane, name):

@@ -107,8 +107,8 @@ async def _settle(attempt: Attempt, abort_reason: str | None, api: Api) -> Reply
     except Declined as error:
         return Reply(Outcome.CANNOT_SETTLE, str(error))
     except ApiError as error:
-        if error.gone:  # Whatever the attempt did has gone with the object.
-            return _NOTHING_TO_UNDO if change.is_undo else Reply(Outcome.OVERRULED, "the target was deleted")
+        if error.gone:
+            return _NOTHING_TO_UNDO if change.is_undo else change.once_deleted
         return Reply(Outcome.LOST, str(error))
 
 

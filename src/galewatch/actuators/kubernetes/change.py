@@ -22,6 +22,8 @@ class Change(abc.ABC):
     """One edit to one object, and perhaps work that follows from it."""
 
     is_undo: ClassVar[bool] = False
+    once_deleted: ClassVar[Reply] = Reply(Outcome.OVERRULED, "the target was deleted")
+    """How an attempt ends if its object goes, with whatever was done to it."""
 
     def __init__(self, api: Api, attempt: Attempt) -> None:
         self.api = api

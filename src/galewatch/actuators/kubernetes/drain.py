@@ -38,6 +38,9 @@ class _NodeChange(Change):
 
 
 class Drain(_NodeChange):
+    # An autoscaler deletes a node as soon as it is empty. That must neither page nor refund the budget.
+    once_deleted = Reply(Outcome.DONE, "the node was deleted")
+
     async def edit(self, target: Object) -> Reply:
         if objection := self._objection(await self._pods()):
             raise Declined(objection)

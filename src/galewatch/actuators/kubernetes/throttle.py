@@ -41,7 +41,10 @@ class Throttle(_QuotaChange):
 
     async def tend(self, target: Object) -> str | None:
         if not _has_limit(target):
-            return f"someone removed the quota {QUOTA_NAME}"
+            # The quota also goes when its namespace does, and that is nobody's objection to it.
+            living = f"metadata.name={self.attempt.target},status.phase=Active"
+            is_alive = await self.api.items("api/v1/namespaces", fieldSelector=living)
+            return f"someone removed the quota {QUOTA_NAME}" if is_alive else None
         headroom, demands = (
             Headroom(self.api, self.attempt.target, target),
             await _demands(self.api, self.attempt.target),

@@ -105,13 +105,10 @@ class Fleet:
         elif isinstance(found, objects.Workload):
             old = self._workloads.get((kind, key))
             spec = Spec.of(kind, found, old.spec if old else None, now, is_news)
-            workload = _Workload(
-                first(self._keys.group, labels),
-                labels.get(PROTECTED_LABEL),
-                _needs(found),
-                found.least_pods,
-                spec,
-            )
+            # Many charts let a user label only the pods.
+            of_pods = found.spec.template.get("metadata", {}).get("labels", {})
+            says = labels.get(PROTECTED_LABEL, of_pods.get(PROTECTED_LABEL))
+            workload = _Workload(first(self._keys.group, labels), says, _needs(found), found.least_pods, spec)
             if workload != old:
                 self._workloads[kind, key] = workload
                 self._touch(key)
