@@ -15,6 +15,7 @@ from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.log.ledger import Ledger
 from galewatch.log.segment import Segment
 from galewatch.log.survey import PROMISES, SNAPSHOT, Promises, open_name
+from galewatch.log.tokens import Grant, Tokens
 from galewatch.recovery.remains import Remains
 from galewatch.recovery.salvage import salvage
 
@@ -32,7 +33,7 @@ def segment_at(first):
     return Segment.of(LOG[first - 1 : first - 1 + SEGMENT])
 
 
-def folder(path, log, snapshot_at=None, sealed_at=0, lineage="c"):
+def folder(path, log, snapshot_at=None, sealed_at=0, lineage="c", tokens=None):
     """A member's data folder. `snapshot_at` puts in a snapshot from another moment."""
     (path / "log").mkdir(parents=True)
     whole = len(log) // SEGMENT * SEGMENT
@@ -47,6 +48,7 @@ def folder(path, log, snapshot_at=None, sealed_at=0, lineage="c"):
     ledger = Ledger(10)
     for one in LOG[: whole if snapshot_at is None else snapshot_at]:
         ledger.apply(one)
+    ledger.tokens = tokens
     if sealed_at:
         name = f"snapshot-{sealed_at}-{hashlib.sha256(b'state').hexdigest()}.zst"
         (path / "seals").mkdir()
@@ -102,12 +104,14 @@ def test_a_backup_whose_snapshot_is_from_another_moment_gives_the_ledger_of_its_
 
 
 def test_a_snapshot_that_is_too_new_is_wound_back_where_older_segments_are_archived(tmp_path):
-    data = folder(tmp_path / "backup", LOG[:35], snapshot_at=40, sealed_at=38)
+    tokens = Tokens({"ana": Grant("ana", "digest", ["operate"])}, is_first_revoked=True)
+    data = folder(tmp_path / "backup", LOG[:35], snapshot_at=40, sealed_at=38, tokens=tokens)
     (data / "log" / segment_at(1).name).unlink()
     (data / "log" / segment_at(1)._replace(archived=True).name).touch()
     found = salvaged(data)
     assert (found.last.index, last_batch(found), found.holes) == (35, 30, [])
     assert (found.ledger.attested.seals, found.ledger.attested.index) == ([], 30)
+    assert found.tokens == tokens
 
 
 def test_a_hole_before_the_newest_seal_is_reported_and_all_else_kept(tmp_path):

@@ -25,6 +25,7 @@ from galewatch.log.entries import Entry
 from galewatch.log.ledger import ORIGIN, Ledger, Members
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
+from galewatch.log.tokens import Tokens
 from galewatch.recovery.remains import Remains, entries_in
 
 
@@ -50,10 +51,18 @@ class Salvage:
     @property
     def seals(self) -> list[Seal]:
         """Those that the gates will find. A source may name more, if the log ends before their votes."""
-        attested = copy.deepcopy(self.ledger.attested)
+        return self._ledger_at_end().attested.seals
+
+    @property
+    def tokens(self) -> Tokens | None:
+        """None for a log of 0.5.0, whose ledger did not keep them."""
+        return self._ledger_at_end().tokens
+
+    def _ledger_at_end(self) -> Ledger:
+        ledger = copy.deepcopy(self.ledger)
         for entry in self.tail:
-            attested.apply(entry)
-        return attested.seals
+            ledger.apply(entry)
+        return ledger
 
     @property
     def holes(self) -> list[tuple[int, int]]:
@@ -154,6 +163,7 @@ def _ledger_after(
         if ledger.last is ORIGIN:
             raise InvalidInput("those data folders hold only markers of archived segments, and no snapshot")
         ledger.attested, ledger.archives = _rewound(latest.attested, end), latest.archives
+        ledger.tokens = copy.deepcopy(latest.tokens)  # The entries that granted them may be archived.
     return ledger
 
 
