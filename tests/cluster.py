@@ -3,14 +3,15 @@
 import asyncio
 import json
 import os
-import signal
 import threading
 import time
 import urllib.error
 import urllib.request
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+
+import psutil
 
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.lab.bench.local import LocalCluster
@@ -122,24 +123,54 @@ class Cluster(LocalCluster):
     def find_leader(self):
         return asyncio.run(self.leader(60))
 
+    def kill(self, name):
+        """A signal takes effect later. This waits, so that the machine's files and ports are free."""
+        processes = self._processes(name)
+        super().kill(name)
+        _wait_until_still(processes, psutil.STATUS_ZOMBIE)
+
+    def freeze(self, name):
+        """It waits too, so that the machine's files can be copied."""
+        super().freeze(name)
+        _wait_until_still(self._processes(name), psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE)
+
+    def _processes(self, name):
+        with suppress(psutil.NoSuchProcess):
+            return [first := psutil.Process(self.pid(name)), *first.children(recursive=True)]
+        return []
+
     def process(self, name, role):
         """The id of one of a machine's processes."""
         pid = self.pid(name)
         for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
-            if role in Path(f"/proc/{child}/cmdline").read_text().split("\0"):
-                return int(child)
+            with suppress(FileNotFoundError, ProcessLookupError):  # Another child may just have ended.
+                if role in Path(f"/proc/{child}/cmdline").read_text().split("\0"):
+                    return int(child)
         raise LookupError(f"{name} has no {role} process")
 
     @contextmanager
     def paused(self, role, *names):
-        pids = [self.process(name, role) for name in names]
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
+        processes = [psutil.Process(self.process(name, role)) for name in names]
+        for process in processes:
+            process.suspend()
         try:
+            _wait_until_still(processes, psutil.STATUS_STOPPED)
             yield
         finally:
-            for pid in pids:
-                os.kill(pid, signal.SIGCONT)
+            for process in processes:
+                with suppress(psutil.NoSuchProcess):
+                    process.resume()
+
+
+def _wait_until_still(processes, *statuses):
+    """Until each has one of these statuses, or has gone."""
+
+    def is_still(process):
+        with suppress(psutil.NoSuchProcess):
+            return not process.is_running() or process.status() in statuses
+        return True
+
+    eventually(lambda: all(map(is_still, processes)), f"processes to be {statuses[0]}", gap_s=0.005)
 
 
 @contextmanager

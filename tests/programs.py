@@ -72,12 +72,12 @@ def free_port():
         return port
 
 
-def eventually(check, what, timeout_s=PATIENCE_S):
+def eventually(check, what, timeout_s=PATIENCE_S, gap_s=0.1):
     """Poll until `check()` returns something true, and return that."""
     deadline = time.monotonic() + timeout_s
     while not (result := check()):
         assert time.monotonic() < deadline, f"waited {timeout_s} s for {what}"
-        time.sleep(0.1)
+        time.sleep(gap_s)
     return result
 
 

@@ -15,7 +15,7 @@ import pytest
 from galewatch.cluster import certificates
 from galewatch.cluster.bundle import write_bundle
 from galewatch.cluster.config import Site, load_cluster
-from galewatch.cluster.folder import write_cluster
+from galewatch.cluster.folder import prepare_certificates, write_cluster
 from galewatch.node import children
 from tests.cluster import QUICK, Cluster, running_cluster, small_inventory, webhook
 from tests.programs import eventually
@@ -110,9 +110,9 @@ def test_the_local_switch_wants_the_secret_and_halts_a_machine_that_has_no_quoru
 def test_bundles_run_and_can_be_stopped_and_renewed_after_their_certificates_expire(tmp_path, monkeypatch):
     cluster = Cluster(tmp_path / "cluster")
     asyncio.run(cluster.init(small_inventory(), None, QUICK))
-    monkeypatch.setattr(certificates, "LIFETIME", timedelta(seconds=25))
+    monkeypatch.setattr(certificates, "LIFETIME", timedelta(days=1))
     write_cluster(cluster.folder, msgspec.structs.replace(load_cluster(cluster.folder), tls=True))
-    expires, token = certificates.expiry(Site.load(cluster.folder, "n1")), cluster.access["token"]
+    token, began = cluster.access["token"], time.monotonic()
 
     def start_from_bundles():
         for name in cluster.names:
@@ -122,6 +122,7 @@ def test_bundles_run_and_can_be_stopped_and_renewed_after_their_certificates_exp
 
     try:
         start_from_bundles()
+        start_s = time.monotonic() - began
         keys = [path.name for path in (tmp_path / "n1").glob("**/*.pem") if b"PRIVATE" in path.read_bytes()]
         assert keys == ["n1.pem"] and not (tmp_path / "n1" / "ca.key").exists()
         assert not any(token in path.read_text() for path in (tmp_path / "n1").glob("*.json"))
@@ -131,6 +132,12 @@ def test_bundles_run_and_can_be_stopped_and_renewed_after_their_certificates_exp
         )
         assert "token is wrong" in galewatch("decisions", "-c", tmp_path / "empty.json").stderr
 
+        # These must outlast a start, however slow this host is.
+        kill_all(cluster)
+        monkeypatch.setattr(certificates, "LIFETIME", timedelta(seconds=10 + 3 * start_s))
+        prepare_certificates(cluster.folder, load_cluster(cluster.folder), renew=True)
+        expires = certificates.expiry(Site.load(cluster.folder, "n1"))
+        start_from_bundles()
         time.sleep(max(0, (expires - datetime.now(UTC)).total_seconds() + 2))
         assert "Stopped." in succeeds("stop", "--local", "-c", tmp_path / "n2")
 
