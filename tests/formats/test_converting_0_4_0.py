@@ -82,7 +82,7 @@ def test_every_member_has_every_decision_and_action(folder, name, damage):
 def test_a_checkpoint_and_the_whole_log_lead_to_the_same_state(folder):
     def parts(name):
         gate = Converted(folder, name).gate
-        seen = gate.seen
+        seen = gate.partition.seen
         failing = [seen.notices(service)[-1].failing for service in ("s24", "s25")]
         assert failing == [("service_errors",), ()]
         tracks = msgspec.msgpack.encode(sorted(seen.tracks.by_series.items()))  # They hold NaNs.
@@ -108,7 +108,7 @@ def test_a_retracted_fact_is_in_doubt_without_the_replicas_checkpoint(folder):
     def burn_in():
         gate = Converted(folder, "n1").gate
         (series,) = gate.world.series_about("burn_in", "host", "h50")
-        return gate.seen.fact(series), gate.seen.fact_in_doubt(series)
+        return gate.partition.seen.fact(series), gate.partition.seen.fact_in_doubt(series)
 
     assert burn_in() == (0, False)
     shutil.rmtree(folder / "data/n1/replicas")
