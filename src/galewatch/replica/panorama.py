@@ -5,7 +5,7 @@ with no deploy. The second is the yardstick for every witness.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,11 +13,12 @@ from numpy.typing import NDArray
 from galewatch.evidence.causes import Culprit
 from galewatch.native.library import Floats
 from galewatch.replica.weighing import Suspect, Witness
-from galewatch.replica.witnesses import FAILING, Hearing, Onset, Witnesses
+from galewatch.replica.witnesses import FAILING, WELL, Hearing, Onset, Reading, Witnesses, together
 
 SERVICES_MAX, ROOTS_MAX = 192, 48
 DEPTH_MAX, BREADTH_MAX = 5, 24
 """Of a walk along `depends_on`."""
+NEIGHBOURS_ASKED = 6
 ONSET_GRAIN_S = 0.25
 
 SHARES = np.array([0.001, 0.004, 0.015, 0.05, 0.15, 0.3, 0.5, 0.8, 0.95])
@@ -44,11 +45,42 @@ class Panorama:
         pairs = [(service, slot) for service in services for slot in witnesses.slots_of(service)[:each]]
         self.services, self.slots = np.array(pairs, np.int64).reshape(-1, 2).T
         """The sample's series, each with its service."""
+        self.sampled = set(services)
         self.weights = 1 / np.bincount(self.services)[self.services]
 
     def dependencies(self, service: int) -> list[int]:
         slots = map(self.topology.targets["service"].get, self.topology.depends_on.get(service, ()))
         return [slot for slot in slots if slot is not None and slot != service]
+
+    def neighbours(self, host: int, service: int, count: int) -> list[int]:
+        """A sample of the other services' instances there, one of each."""
+        services, there = self.topology.catalog.instance_services, self.topology.instances["host"].of(host)
+        others = {services[slot]: slot for slot in there.tolist() if services[slot] != service}
+        return self.witnesses.draws.among(list(others.values()), count)
+
+    def is_local(self, hearing: Hearing, service: int, slot: int) -> bool:
+        """Whether an instance fails with the rest of its host, while its service is well elsewhere."""
+        if self.witnesses.of != "instance":
+            return False
+        hearing.fetch([service])
+        if all(hearing.readings[one].ratio > WELL for one in self.witnesses.slots_of(service)):
+            return False
+        host = self.topology.catalog.instance_hosts[slot]
+        hearing.fetch((), there := self.neighbours(host, service, NEIGHBOURS_ASKED))
+        ratios = [hearing.readings[one].ratio for one in there]
+        return sum(ratio > 1 for ratio in ratios) > sum(ratio < WELL for ratio in ratios)
+
+    def read(self, hearing: Hearing, service: int) -> Reading:
+        """A service that has been fetched, less what failing hosts explain."""
+        if (reading := hearing.service(service)).ratio <= 1:
+            return reading
+        each = [(slot, hearing.readings[slot]) for slot in self.witnesses.slots_of(service)]
+        return together(
+            [
+                Reading() if its.ratio > 1 and self.is_local(hearing, service, slot) else its
+                for slot, its in each
+            ]
+        )
 
     def _fails(self, services: list[int]) -> list[int]:
         self._now.fetch(services)
@@ -89,7 +121,11 @@ class Look:
         self.upstream = set[int]()
         """The failing services that those of the sample which fail depend on."""
         is_explained = np.zeros(len(ratios), np.bool_)
-        for place in np.flatnonzero(ratios >= FAILING).tolist() if panorama.topology.depends_on else ():
+        failing_places, hearing = np.flatnonzero(ratios >= FAILING), Hearing(panorama.witnesses, onset)
+        hearing.fetch(services[failing_places].tolist())
+        is_local = np.zeros(len(ratios), np.bool_)
+        for place in failing_places.tolist():
+            is_local[place] = panorama.is_local(hearing, services.item(place), panorama.slots.item(place))
             upstream = panorama.failing_upstream(services.item(place))
             self.upstream |= upstream
             is_explained[place] = bool(upstream)
@@ -98,7 +134,7 @@ class Look:
         each = np.log(SHARES[:, None] * ratios + (1 - SHARES[:, None]))
         # The instances of a service that fails have one voice between them.
         self._logs = np.where(ratios > 1, each * panorama.weights, each)
-        self._is_unexplained = ~is_explained
+        self._is_unexplained = ~(is_explained | is_local)
         self.background = self._share(self._is_unexplained)
         self.odds_of_most = self._odds_of_most(np.ones_like(is_explained))
         if is_explained.any():  # Healthy services that need no failing one speak against it.
@@ -124,9 +160,9 @@ class Look:
         found = posterior[_IS_MOST].sum() / max(posterior[~_IS_MOST].sum(), 1e-12)
         return float(found * CHANCES[~_IS_MOST].sum() / CHANCES[_IS_MOST].sum())
 
-    def background_without(self, services: Sequence[int], hosts: Sequence[int] = ()) -> float:
+    def background_without(self, apart: Container[int], hosts: Sequence[int] = ()) -> float:
         """A suspect's own witnesses must not be the yardstick for it, which matters in a small fleet."""
-        panorama, apart = self._panorama, set(services)
+        panorama = self._panorama
         is_apart = np.fromiter(map(apart.__contains__, panorama.services.tolist()), np.bool_)
         if hosts:
             is_apart |= np.isin(panorama.topology.catalog.instances["host"][panorama.slots], hosts)

@@ -24,7 +24,7 @@ from galewatch.replica.summaries import Summaries
 from galewatch.replica.weighing import Suspect, Witness, odds, odds_of_hosts, weigh
 from galewatch.replica.witnesses import FAILING, Draws, Hearing, Onset, Reading, Witnesses
 
-DEPENDENCIES_MAX, DEPENDANTS_MAX = 24, 12
+DEPENDENCIES_MAX, DEPENDANTS_FIRST, DEPENDANTS_MAX = 24, 12, 48
 HOSTS_MAX, NEIGHBOURS_MAX, RACKS_MAX, RACK_HOSTS_MAX = 4, 10, 2, 10
 STALE_AFTER_S, REDRAWN_AFTER_S = 0.25, 30.0
 CLEARED, CONVICTED = 0.5, 300.0
@@ -120,8 +120,11 @@ class _Inquiry:
             return slots.tolist(), Onset(*[witnesses.fired_at(slots)] * 2)
         slots, rows = slots[is_elevated], rows[is_elevated]
         rose, period = np.sort(rows["rose_at"]), rows["period"].max().item()
-        began = max(rose.item(0), rose.item(len(rose) // 2) - period)
-        return slots.tolist(), Onset(began, max(began, np.median(rows["heard"]).item() - 2.5 * period))
+        # A spike may have come just before. But the others were still well one period before they rose.
+        began = max(rose.item(0), rose[:3].item(-1) - period)
+        return slots.tolist(), Onset(
+            began, max(began, np.sort(rows["heard"]).item(len(rows) // 2) - 2.5 * period)
+        )
 
     def survey(self, time: float) -> Survey:
         hosts = self._failing_hosts()
@@ -129,7 +132,7 @@ class _Inquiry:
             host: self._neighbours([host], NEIGHBOURS_MAX) for host in self._draws.among(hosts, HOSTS_MAX)
         }
         direct = self._panorama.dependencies(self._service)[:DEPENDENCIES_MAX]
-        dependants = (other for one in direct for other in self._draws.dependants(one, DEPENDANTS_MAX))
+        dependants = (other for one in direct for other in self._draws.dependants(one, DEPENDANTS_FIRST))
         self._hearing.fetch([*direct, *dependants], (slot for its in neighbours.values() for slot in its))
         self._await(self._fleet.odds_of_most, [self._fleet.due])
         suspects = [self._fleet.suspect, *self._dependencies(), *self._places(hosts, neighbours)]
@@ -195,11 +198,12 @@ class _Inquiry:
                     level.append(dependency)
                 yield suspect
 
-    def _dependency(self, dependency: int, depth: int) -> Suspect:
+    def _dependency(self, dependency: int, depth: int, asked: int = DEPENDANTS_FIRST) -> Suspect:
+        """A few of its dependants are asked first, and more if those give cause."""
         hearing, name, apart = self._hearing, self._catalog.services[dependency], (self._service, dependency)
-        others = [one for one in self._draws.dependants(dependency, DEPENDANTS_MAX) if one not in apart]
+        others = [one for one in self._draws.dependants(dependency, asked) if one not in apart]
         hearing.fetch(others)
-        reading, readings = hearing.service(dependency), list(map(hearing.service, others))
+        reading, *readings = (self._panorama.read(hearing, one) for one in (dependency, *others))
 
         def voice(service: int, its: Reading) -> Witness:
             # Once a dependency has recovered, only a dependant that has failed since still accuses it.
@@ -208,9 +212,13 @@ class _Inquiry:
             return self._witness(service, 1.0 if is_void else its.ratio)
 
         itself, dependants = voice(dependency, reading), tuple(map(voice, others, readings))
-        background = self._fleet.background
+        background, every = self._fleet.background, self._topology.dependants.get(name, set())
         if any(one.ratio > 1 and not one.is_deployed for one in (itself, *dependants)):
-            background = self._fleet.background_without([dependency, *others])
+            if asked < min(len(every), DEPENDANTS_MAX) and max(one.ratio for one in dependants) >= FAILING:
+                return self._dependency(dependency, depth, DEPENDANTS_MAX)
+            background = self._fleet.background_without(
+                {dependency, *every.intersection(self._panorama.sampled)}
+            )
         state = _state(reading, self._onset) + " after a deploy of its own" * itself.is_deployed
         claim = f"its dependency {name} {state}" + _tally(", and of", "other dependants", dependants)
         suspect = Suspect(Culprit("dependency", name), claim, background, dependants, itself, depth)
@@ -238,12 +246,7 @@ class _Inquiry:
         return sorted({hosts[slot] for slot in self._failing}) if self._witnesses.of == "instance" else []
 
     def _neighbours(self, hosts: list[int], each: int) -> list[int]:
-        services, found = self._catalog.instance_services, []
-        for host in hosts:
-            there = self._topology.instances["host"].of(host).tolist()
-            others = {services[slot]: slot for slot in there if services[slot] != self._service}
-            found += self._draws.among(list(others.values()), each)
-        return found
+        return [slot for host in hosts for slot in self._panorama.neighbours(host, self._service, each)]
 
     def _places(self, hosts: list[int], neighbours: dict[int, list[int]]) -> Iterator[Suspect]:
         """The hosts that it fails on. Racks are asked only if the hosts are accused, or cannot speak."""
@@ -290,7 +293,7 @@ class _Inquiry:
             witnesses.append(witness := self._witness(service, ratio, 1 / voices[service]))
             due = due if witness.is_deployed else max(due, reading.due)
         if any(one.ratio > 1 and not one.is_deployed for one in witnesses):
-            background = self._fleet.background_without(list(voices), hosts)
+            background = self._fleet.background_without(voices, hosts)
         claim = _tally(f"on the {cause.kind} {cause.name}, of", "other instances", witnesses)
         claim = claim or f"nothing else is known to run on the {cause.kind} {cause.name}"
         return Suspect(cause, claim, background, tuple(witnesses)), due

@@ -20,6 +20,7 @@ SURELY = 1e4
 """No series says more than this."""
 FAILING = 30.0
 """The ratio from which something is spoken of as failing."""
+WELL = 0.3
 ELEVATED_SHARES = (0.95, 0.8), (0.5, 0.2)
 """A failing series has most of its samples elevated, or less often half: each share, with its chance."""
 INSTANCES_MAX, INSTANCES_STRUCK = 4, 0.85
@@ -90,8 +91,8 @@ class Draws:
         every = self._topology.dependants.get(self._topology.catalog.services[service], set())
         if len(every) <= count:
             return sorted(every)
-        drawn = self._dependants.get(service)
-        if drawn is None or not every.issuperset(drawn):
+        drawn = self._dependants.get(service, [])[:count]
+        if len(drawn) < count or not every.issuperset(drawn):
             drawn = self._dependants[service] = self.among(list(every), count)
         return drawn
 
@@ -180,12 +181,16 @@ class Hearing:
             self.readings.update(zip(slots, map(Reading, *(its.tolist() for its in columns)), strict=True))
 
     def service(self, service: int) -> Reading:
-        """Its instances, taken together. It must have been fetched."""
-        each = [self.readings[slot] for slot in self._witnesses.slots_of(service)]
-        if len(each) < 2:
-            return each[0] if each else Reading()
-        ratios, *times = zip(*each, strict=True)
-        ratio, struck, lone = 1.0, INSTANCES_STRUCK, LONE_FAILURES
-        for one in ratios:
-            ratio *= (struck * one + 1 - struck) / (lone * one + 1 - lone)
-        return Reading(min(ratio, SURELY), *map(max, times))
+        """It must have been fetched."""
+        return together([self.readings[slot] for slot in self._witnesses.slots_of(service)])
+
+
+def together(instances: list[Reading]) -> Reading:
+    """What some of a service's instances say of the service."""
+    if len(instances) < 2:
+        return instances[0] if instances else Reading()
+    ratios, *times = zip(*instances, strict=True)
+    ratio, struck, lone = 1.0, INSTANCES_STRUCK, LONE_FAILURES
+    for one in ratios:
+        ratio *= (struck * one + 1 - struck) / (lone * one + 1 - lone)
+    return Reading(min(ratio, SURELY), *map(max, times))
