@@ -165,5 +165,6 @@ class Look:
         panorama = self._panorama
         is_apart = np.fromiter(map(apart.__contains__, panorama.services.tolist()), np.bool_)
         if hosts:
-            is_apart |= np.isin(panorama.topology.catalog.instances["host"][panorama.slots], hosts)
+            there, its = set(hosts), panorama.topology.catalog.instances["host"][panorama.slots]
+            is_apart |= np.fromiter(map(there.__contains__, its.tolist()), np.bool_)
         return self._share(self._is_unexplained & ~is_apart) if is_apart.any() else self.background

@@ -24,11 +24,12 @@ from galewatch.replica.summaries import Summaries
 from galewatch.replica.weighing import Suspect, Witness, odds, odds_of_hosts, weigh
 from galewatch.replica.witnesses import FAILING, Draws, Hearing, Onset, Reading, Witnesses
 
-DEPENDENCIES_MAX, DEPENDANTS_FIRST, DEPENDANTS_MAX = 24, 12, 48
-HOSTS_MAX, NEIGHBOURS_MAX, RACKS_MAX, RACK_HOSTS_MAX = 4, 10, 2, 10
+DEPENDENCIES_MAX, DEPENDANTS_FIRST, DEPENDANTS_MAX = 24, 4, 48
+HOSTS_MAX, NEIGHBOURS_FIRST, NEIGHBOURS_MAX, RACKS_MAX, RACK_HOSTS_MAX = 4, 3, 10, 2, 10
 STALE_AFTER_S, REDRAWN_AFTER_S = 0.25, 30.0
 CLEARED, CONVICTED = 0.5, 300.0
 """Between these odds, it is worth waiting for witnesses that have yet to report."""
+WELL_CLEARED = 0.1
 USUAL_PERIOD_S = 10.0
 """A dependency is waited for this long at least, whatever its own period has seemed to be."""
 _NO_SERIES = np.zeros(0, np.int64)
@@ -102,6 +103,7 @@ class _Inquiry:
     def __init__(self, panorama: Panorama, service: int, onset: Onset | None = None) -> None:
         self._panorama, self._witnesses, self._service = panorama, panorama.witnesses, service
         self._topology, self._draws = panorama.topology, panorama.witnesses.draws
+        self._glanced = [panorama.slots]
         self._catalog, self._until = self._topology.catalog, -math.inf
         self._failing, self._onset = ([], onset) if onset else self._own_failure()
         self._hearing, self._fleet = (
@@ -133,7 +135,9 @@ class _Inquiry:
         }
         direct = self._panorama.dependencies(self._service)[:DEPENDENCIES_MAX]
         dependants = (other for one in direct for other in self._draws.dependants(one, DEPENDANTS_FIRST))
-        self._hearing.fetch([*direct, *dependants], (slot for its in neighbours.values() for slot in its))
+        self._hearing.fetch(
+            [*direct, *dependants], (slot for its in neighbours.values() for slot in its[:NEIGHBOURS_FIRST])
+        )
         self._await(self._fleet.odds_of_most, [self._fleet.due])
         suspects = [self._fleet.suspect, *self._dependencies(), *self._places(hosts, neighbours)]
         if cause := weigh(suspects):
@@ -147,7 +151,7 @@ class _Inquiry:
         )
 
     def series(self) -> Integers:
-        slots = np.concatenate([np.fromiter(self._hearing.readings, np.int64), self._panorama.slots])
+        slots = np.concatenate([np.fromiter(self._hearing.readings, np.int64), *self._glanced])
         return self._witnesses.series.take(slots)
 
     def is_over(self, culprit: Culprit) -> bool:
@@ -158,7 +162,7 @@ class _Inquiry:
             if (slot := self._topology.targets["service"].get(culprit.name)) is None:
                 return True
             self._hearing.fetch([slot])
-            return self._hearing.service(slot).ratio < FAILING and odds(self._dependency(slot, 1)) < CLEARED
+            return self._hearing.service(slot).ratio < FAILING and self._dependency(slot, 1)[1] < CLEARED
         host = self._topology.targets["host"].get(culprit.name)
         if culprit.kind == "rack":
             suspect, _ = self._rack(culprit.name, [])
@@ -193,13 +197,21 @@ class _Inquiry:
             level = []
             for dependency in ranked[: max(0, DEPENDENCIES_MAX + 1 - len(asked))]:
                 asked.add(dependency)
-                suspect = self._dependency(dependency, depth)
-                if hearing.service(dependency).ratio >= FAILING or odds(suspect) >= CONVICTED:
+                suspect, found = self._dependency(dependency, depth)
+                if found >= CONVICTED or hearing.service(dependency).ratio >= FAILING:
                     level.append(dependency)
                 yield suspect
 
-    def _dependency(self, dependency: int, depth: int, asked: int = DEPENDANTS_FIRST) -> Suspect:
-        """A few of its dependants are asked first, and more if those give cause."""
+    def _dependency(
+        self,
+        dependency: int,
+        depth: int,
+    ) -> tuple[Suspect, float]:
+        """Also its odds. Only a few of its dependants are asked, unless a glance shows that some fail."""
+        self._glanced.append(
+            glanced := self._draws.glance_at_dependants(dependency, DEPENDANTS_MAX, self._witnesses.of)
+        )
+        asked = DEPENDANTS_MAX if self._witnesses.any_undeployed_rising(glanced) else DEPENDANTS_FIRST
         hearing, name, apart = self._hearing, self._catalog.services[dependency], (self._service, dependency)
         others = [one for one in self._draws.dependants(dependency, asked) if one not in apart]
         hearing.fetch(others)
@@ -214,8 +226,6 @@ class _Inquiry:
         itself, dependants = voice(dependency, reading), tuple(map(voice, others, readings))
         background, every = self._fleet.background, self._topology.dependants.get(name, set())
         if any(one.ratio > 1 and not one.is_deployed for one in (itself, *dependants)):
-            if asked < min(len(every), DEPENDANTS_MAX) and max(one.ratio for one in dependants) >= FAILING:
-                return self._dependency(dependency, depth, DEPENDANTS_MAX)
             background = self._fleet.background_without(
                 {dependency, *every.intersection(self._panorama.sampled)}
             )
@@ -227,7 +237,7 @@ class _Inquiry:
             self._until = max(self._until, reading.due, reading.heard + 1.25 * USUAL_PERIOD_S)
         undeployed = (its.due for one, its in zip(dependants, readings, strict=True) if not one.is_deployed)
         self._await(found, [reading.due, *undeployed])
-        return suspect
+        return suspect, found
 
     def _has_other_cause(self, service: int, suspect: int) -> bool:
         """Whether the deploy itself explains a witness's failure, or a service unrelated to the suspect."""
@@ -250,13 +260,19 @@ class _Inquiry:
 
     def _places(self, hosts: list[int], neighbours: dict[int, list[int]]) -> Iterator[Suspect]:
         """The hosts that it fails on. Racks are asked only if the hosts are accused, or cannot speak."""
-        catalog = self._catalog
-        voices = Counter(catalog.instance_services[slot] for its in neighbours.values() for slot in its)
-        found = [
-            self._place(Culprit("host", catalog.hosts[host]), its, voices, hosts)
-            for host, its in neighbours.items()
-        ]
-        place = odds_of_hosts(odds(suspect) for suspect, _ in found)
+        for asked in (
+            NEIGHBOURS_FIRST,
+            NEIGHBOURS_MAX,
+        ):  # A failing place fails them all, so a few can clear it.
+            slots = [slot for its in neighbours.values() for slot in its[:asked]]
+            self._hearing.fetch((), slots)
+            voices = Counter(self._catalog.instance_services[slot] for slot in slots)
+            found = [
+                self._place(Culprit("host", self._catalog.hosts[host]), its[:asked], voices, hosts)
+                for host, its in neighbours.items()
+            ]
+            if (place := odds_of_hosts(odds(suspect) for suspect, _ in found)) < WELL_CLEARED:
+                break
         self._await(place, (due for _, due in found))
         yield from (suspect for suspect, _ in found)
         is_mute = all(one.is_deployed for suspect, _ in found for one in suspect.witnesses)

@@ -58,8 +58,10 @@ def evidence(witness: Witness, struck: float, background: float) -> float:
 
 
 def odds(suspect: Suspect) -> float:
+    heard = [one for one in suspect.witnesses if one.ratio != 1]
+
     def of_all(struck: float) -> float:
-        return math.prod([evidence(one, struck, suspect.background) for one in suspect.witnesses])
+        return math.prod([evidence(one, struck, suspect.background) for one in heard])
 
     if suspect.itself is None:
         return of_all(NEIGHBOURS_STRUCK)

@@ -13,6 +13,7 @@ from galewatch.evidence.observations import Observations
 from galewatch.evidence.releases import changes
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import BLANK
+from galewatch.policy.schema import Subject
 from galewatch.policy.world import World
 from galewatch.replica.summaries import RECENT, Summaries
 
@@ -74,12 +75,13 @@ class Draws:
         self._topology, self._seed = world.topology, seed
         self._order = np.random.default_rng(seed).permutation(world.catalog.subjects("service"))
         self._dependants: dict[int, list[int]] = {}
+        self._glances: dict[tuple[int, Subject], Integers] = {}
         self._racks: dict[str, list[int]] = {}
 
     def among(self, items: list[int], count: int) -> list[int]:
-        if len(items) <= count:
-            return items
-        return heapq.nsmallest(count, items, key=lambda item: hash((self._seed, item)))
+        """In an order of its own, so that any beginning of a draw is one too."""
+        multiplier = 0x9E3779B1 * (2 * self._seed + 1)
+        return heapq.nsmallest(count, items, key=lambda item: (item + 1) * multiplier & 0xFFFF_FFFF)
 
     def services(self, count: int) -> list[int]:
         is_live = self._topology.columns["group"][self._order] != BLANK
@@ -95,6 +97,15 @@ class Draws:
         if len(drawn) < count or not every.issuperset(drawn):
             drawn = self._dependants[service] = self.among(list(every), count)
         return drawn
+
+    def glance_at_dependants(self, service: int, count: int, of: Subject) -> Integers:
+        """One slot for each. It only says where to look closer, so it may be somewhat out of date."""
+        if (slots := self._glances.get((service, of))) is None:
+            drawn = self.dependants(service, count)
+            if of == "instance":
+                drawn = [slot for one in drawn for slot in self.instances(one)[:1]]
+            slots = self._glances[service, of] = np.array(drawn, np.int64)
+        return slots
 
     def hosts_in(self, rack: str) -> list[int]:
         if not self._racks:
@@ -138,6 +149,12 @@ class Witnesses:
             )
         return slots
 
+    def any_undeployed_rising(self, slots: Integers) -> bool:
+        """Whether the two newest samples of one of these are elevated."""
+        rising = slots[self.summaries.rows["elevated"][self.series[slots]] & 0b11 == 0b11].tolist()
+        services = self.world.catalog.instance_services
+        return not all(self.is_deployed(services[one] if self.of == "instance" else one) for one in rising)
+
     def fired_at(self, slots: Integers) -> float:
         """For a service that only alerts speak of: when the first of these began to fire, or else now."""
         condition = self.summaries.symptoms[self.signal].condition
@@ -146,11 +163,11 @@ class Witnesses:
 
     def read(self, slots: Integers, onset: Onset) -> tuple[Floats, ...]:
         """The fields of a `Reading`, as columns."""
-        rows = self.summaries.rows[self.series[slots]]
+        rows = self.summaries.rows.take(self.series.take(slots))
         heard, calm_at, period = rows["heard"], rows["calm_at"], rows["period"].astype(np.float64)
         has_recovered = (rows["elevated"] & 0b111 == 0) & (calm_at > rows["rose_at"])
         bits, is_heard = np.where(has_recovered, 0, rows["elevated"]), heard >= onset.ts
-        since = np.clip((heard - onset.ts) / np.maximum(period, 1e-3), 0, RECENT - 1).astype(np.int64)
+        since = np.minimum(np.maximum(heard - onset.ts, 0) / (period + 1e-6), RECENT - 1).astype(np.int64)
         ratio = self._ratios[since, bits]
         ratio = np.where(is_heard, ratio, np.maximum(ratio, 1))  # That it was well before says nothing.
         is_silent = self.time - heard > self.world.policy.unknown_after_s
