@@ -47,6 +47,7 @@ class HandOver:
         self._name, self._set_back = site.machine.name, set_back
         self._own: Seal | None = None
         self._loaded: Seal | None = None
+        self._unloadable: set[Seal] = set()
 
     async def is_due(self, attested: Attested) -> bool:
         if attested.confirmed:
@@ -61,6 +62,7 @@ class HandOver:
     async def take_part(self, since: Attested) -> None:
         """Returns once the log has been taken over, or more of it has been confirmed."""
         self._own, attested = None, since
+        self._unloadable.clear()
         self._set_back("it waits for a hand-over, which needs three upgraded members")
         converting: asyncio.Task[None] | None = None
         try:
@@ -89,10 +91,13 @@ class HandOver:
 
     async def _load(self, seal: Seal) -> bool:
         """Whether this member holds the snapshot and its history, and can start from it."""
+        if seal in self._unloadable:
+            return False
         content = await self._repair.content(seal.snapshot)
         try:
             history, gate = await asyncio.to_thread(load, content)
         except Exception as error:
+            self._unloadable.add(seal)
             self._complain(f"it cannot load {seal.snapshot}", error)
             return False
         is_the_seals = (gate.clock.index, gate.digest) == (seal.index, seal.digest)
