@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import statistics
 import time
 import timeit
 from collections import defaultdict, deque
@@ -33,7 +34,7 @@ class Usage(msgspec.Struct):
 
 def gauge() -> float:
     """How fast this host's cores are: up to 0.07 s on ordinary ones, and 0.03 s on fast ones."""
-    return min(timeit.repeat("sum(i*i for i in range(10**6))", number=1, repeat=5))
+    return statistics.median(timeit.repeat("sum(i*i for i in range(10**6))", number=1, repeat=15))
 
 
 async def measure(cluster: LocalCluster, start: float, end: float) -> Usage:
