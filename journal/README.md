@@ -31,7 +31,11 @@ services, and the *reference world* is that fleet under the default policy.
 | [Settings and credentials](settings-and-credentials.md) | Settings in the log, and each password in a file of its own | Moving the actuator runs nothing twice | The file must reach a majority first |
 | [The supervisor](supervisor.md) | Restart for ever, page, and hold a local stop | One failing process no longer takes the stop switch with it | A connection from each supervisor to every member |
 | [A machine's troubles](machine-troubles.md) | Executors ask one another, and take turns to page | One page for a shared cause, with no need of the log | 10 s of grace |
-| [Migration](migration.md) | Keep 0.4.0's fold, frozen, to finish its log | A killed 0.4.0 folder opens with every decision | 2,600 lines, and 11 s to the first action |
+| [Reopening](reopening.md) | Marks carry the rows that changed, and new rules start at the last confirmed entry | No release needs an earlier one's rules, running or installed | 9% more log, and 4% of the fold's CPU |
+| [A frozen release](frozen-release.md) | A generated copy of 0.5.0's gate, fed over a pipe, whose result must match the marks | Folders of 0.5.0 and 0.4.0 open with no old build, and live code is free to change | 14,229 lines and a second C library |
+| [Migration](migration.md) | Keep 0.4.0's fold, now inside the frozen release, to finish its log | A killed 0.4.0 folder opens with every decision | 2,600 lines |
+| [Busy hosts](busy-hosts.md) | Age a trouble from the first bad look, and give a greeting its own time limit | A TLS cluster on one core starts in 20-25 s of CPU, not 34-37 | A peer that accepts and then hangs is dialled again after 10 s |
+| [Receipts](receipts.md) | Keep an acceptance under its name, and a refusal under its fingerprint | Every request takes effect once, by one mechanism | Retrying a refused request takes a new key |
 
 ## A fleet that changes
 
@@ -42,6 +46,11 @@ services, and the *reference world* is that fleet under the default policy.
 | [Changes at the gateway](changes-at-the-gateway.md) | Learn names lazily, and log changes in bursts, which the next entry replaced | At 100 a second, 1.37 cores and not 1.60 | Acknowledgement p99 from 29 ms to 66 |
 | [What a change costs](cost-of-a-change.md) | A stream of changes waits for the gate's next pass | At 100 a second, 3.07 cores and not 3.35 | Still 40% above a still fleet, against a goal of 10% |
 | [Discovery](discovery.md) | One follower at a time, fenced by a record in the log | The inventory never goes back, whatever the clocks | A takeover takes 17.6 s with 100,000 pods |
+| [Current names](current-names.md) | The leader declines a frame whose names missed something, and only aliases wait for a barrier | Nothing is read under stale names, at 8.5 ms an acknowledgement against the barrier's 24 | Remote write takes the barrier |
+| [Overtaken frames](overtaken-frames.md) | Keep freed names for 10 s, and refuse a frame that is 5 s behind a patch | No acknowledged event is dropped or misread | With every gate down, a patch soon stops evidence |
+| [Instances](instances.md) | A listed instance is a slot, and an unlisted pod a number beside the variant | Versions and readiness for each pod, at 0.4 µs an event | A patch names at most 60,000 subjects |
+| [Pods and their templates](pods-and-templates.md) | Record which template owns each version's name, and log one pod at a time | Every change of a template is a deploy. A wide workload's patch from 342 kB to 1.2 | Two more watches and rights |
+| [What budgets count](budgets-and-readiness.md) | Store a window's end, and count ready hosts | A restored gate reads no clock | The default caps go by the kinds' names |
 
 ## Deciding
 
@@ -49,11 +58,11 @@ services, and the *reference world* is that fleet under the default policy.
 |---|---|---|---|
 | [A partition and an arbiter](partition-and-arbiter.md) | Evidence and votes flow one way, as levels, into rules that count from frozen state | About twenty faults gone, and an interface for shards | The arbiter cannot tell the fold anything |
 | [Honest votes](honest-votes.md) | One vote a replica, about this episode, under a minute old | No action on stale or repeated votes, with 7 to 18% fewer calls | 0.1 to 0.5 s at p99, and 0.3 s at a storm's median |
+| [Every sample in C](conditions-in-c.md) | One state machine, replayed over each row's last four samples | With 5% of samples spiking, an event from 3,200 ns to 80-111 | 312 bytes a series, not 96 |
 | [Reorder buffers](reorder-buffers.md) | Keep each series' last four samples in order of date | Late and repeated samples, edits and retractions share one mechanism | 96 bytes a series, and snapshots of 13 MB |
 | [Copies of one reading](copies-of-a-reading.md) | Know an unlabelled HA pair by its alternating gaps, and a rule by its missing labels | Two scrapes no longer pass for three | Two set-ups still look like a faster scrape |
 | [Variants](variants.md) | Tell series apart by their other labels | A healthy disk no longer hides a failing one | Two kinds of sender need `scrape_interval_s` |
 | [Starting replicas](starting-replicas.md) | Start from the gate's present fold | No worker checkpoint, and no replay | A zone's beliefs descend from its gate |
-| [The gate's fold](gate-fold.md) | Filter by quiet ranges, and step through what is left. The filter is now [in C](native-kernels.md) | One exact path, behind a filter of 85 million events a CPU-second against 8 million for sorting | Python's speed if every series flaps at once |
 | [A head start](head-start.md) | Reason before the action is admissible | With an instant log, p99 from 3.4 s to 2.1 | Calls an action from 6.8 to 10.7 |
 | [A second group](head-start.md#the-last-1-a-second-group) | Five more replicas join when a symptom fires before the votes are in, and the owner's start later | With an instant log, actions over 1.95 s from 1.44% to 0.48% | 10% more calls in a storm, though 5% fewer otherwise |
 | [Repairing beliefs](repairing-beliefs.md) | Share beliefs about evidence, never conclusions, and let the log decide | With damaged checkpoints, wrong actions from 380 of 791 to 0 of 803 | A 208 KB view every 5 s, and no gain without damage |
@@ -80,6 +89,10 @@ services, and the *reference world* is that fleet under the default policy.
 |---|---|---|---|
 | [Telemetry](telemetry-in.md) | Decode remote write with the protobuf library and no table of series, and OTLP's JSON with msgspec | 3.76 µs an event against 10.05 by hand, and 4.7 against 39.6 | A table would take 2.28 µs, for 103 MB a gateway. `snake_case` JSON is refused |
 | [What senders mean](what-senders-mean.md) | Store a counter under a name that no condition reads, and date alerts by the log | No action on a total or a stale alert | Rates are not yet computed |
+| [Whose series is it?](whose-series-is-it.md) | What a series says of itself outranks what its sender adds | No exporter is blamed, and no paused rule is a recovery | Some series are left unmatched, with a page |
+| [Reading labels once](reading-labels-once.md) | Scan protobuf in C, and keep each series' meaning by a hash of its bytes | Remote write from 10 µs a sample to 1-2 | A series' first sample costs 1.7 times as much |
+| [Floods](floods-of-pages-and-claims.md) | Keep every standing page, and give executors an action's newest change | 31,097 needless claims in a storm become none | Past 8,192, pages are shared |
+| [After the action](after-the-action.md) | Hand restored fields back to the deployer, and tend what is in force | Helm can ship the fix, and an uncordon is noticed | A second write, and a look every 3 s |
 | [Bodies in flight](bodies-in-flight.md) | One pool each way, which cuts off the stalled | 60 stalled uploads or readers hold under 160 MB | A slow link is cut off when the pool is full |
 | [Acting once](acting-once.md) | Claim in the log, call once, and settle with the target | At most once always, and exactly once if the target can settle | A dead machine delays its share by half a second |
 | [Kubernetes](kubernetes-actuator.md) | Record the attempt in a label, in the same write as the change | A paused executor's write fails, and `rollout undo` keeps the record | 63 characters, and a second cordon cannot be seen |
@@ -112,5 +125,7 @@ These designs are gone. Their entries keep the reasons and the mistakes.
 | [The support rule](support-rule.md), and most of [a head start](head-start.md) | [Honest votes](honest-votes.md) |
 | [Checkpoints](checkpoints.md), [Lost history](lost-history.md) | [Seals](seals.md) |
 | [Rules version 2](rules-version-2.md) | One set of rules, and [a migration](migration.md) |
-| [Changing a threshold](changing-a-threshold.md), [Retraction](retraction.md) | [Reorder buffers](reorder-buffers.md) |
+| [Changing a threshold](changing-a-threshold.md), [Retraction](retraction.md) | [Every sample in C](conditions-in-c.md) | One state machine, replayed over each row's last four samples | With 5% of samples spiking, an event from 3,200 ns to 80-111 | 312 bytes a series, not 96 |
+| [Reorder buffers](reorder-buffers.md) |
+| [The gate's fold](gate-fold.md) | [Every sample in C](conditions-in-c.md) |
 | [Vetoes](vetoes.md) | Holds, in [the arbiter](partition-and-arbiter.md) |

@@ -68,9 +68,8 @@ def _in_pieces(parts: Parts) -> Iterator[memoryview]:
 
 
 class Files:
-    def __init__(self, data: Path, draft: str = "next") -> None:
-        """Each process that writes here needs its own `draft`, the name of the file that is being written."""
-        self._path, self._draft = data / FOLDER, draft + PARTIAL
+    def __init__(self, data: Path) -> None:
+        self._path = data / FOLDER
         self._writing = threading.Lock()
         self._damaged: set[str] = set()
         """They stay on disk until a sound copy replaces them."""
@@ -144,7 +143,7 @@ class Files:
         return None
 
     def _write(self, packed: Parts, name_when_written: Callable[[], str]) -> str:
-        draft, written, synced = self._draft, 0, 0
+        draft, written, synced = "next" + PARTIAL, 0, 0
         with self._writing, contextlib.closing(Folder(self._path)) as folder:
             try:
                 folder.truncate(draft, 0)
