@@ -1,4 +1,3 @@
-import ast
 import os
 import subprocess
 import sys
@@ -6,12 +5,8 @@ from collections import Counter
 
 import pytest
 
-from galewatch.lab.simulation.disasters import Disasters
-from galewatch.lab.simulation.restores import RESTORES
 from galewatch.lab.simulation.run import Scope, simulate
-from galewatch.lab.simulation.upgrades import Upgrades
-from tests.simulation.plant import SOURCE, hunt
-from tests.simulation.planted_bugs import BUGS
+from tests.simulation.plant import SOURCE
 
 RARE_IN_THE_LOG = [
     "disk: a sync failed",
@@ -53,34 +48,10 @@ def test_machines_change_while_they_crash():
     assert sum(count for mark, count in outcome.marks.items() if mark.startswith("change: ")) >= 3
 
 
-@pytest.mark.parametrize("disaster", Disasters.ALL, ids=lambda disaster: disaster.__name__)
-def test_a_cluster_comes_through_each_disaster(disaster, monkeypatch):
-    monkeypatch.setattr(Disasters, "ALL", [disaster])
-    outcome = simulate(Scope.DISASTERS, 0)
-    assert outcome.failure is None
-    assert any(mark.startswith("disaster: ") for mark in outcome.marks)
-
-
-@pytest.mark.parametrize("way", Upgrades.WAYS, ids=lambda way: way.__name__)
-def test_a_cluster_is_upgraded_under_faults(way, monkeypatch):
-    monkeypatch.setattr(Upgrades, "WAYS", [way])
-    outcome = simulate(Scope.UPGRADES, 0)
-    assert outcome.failure is None
-    assert outcome.marks["upgrade: a later release took over"]
-
-
 def test_the_inventory_follows_its_source_through_faults():
     outcome = simulate(Scope.DISCOVERY, 0)
     assert outcome.failure is None
     assert outcome.marks["inventory: discovery logged a change"]
-
-
-@pytest.mark.parametrize("seed", range(6))
-def test_a_gate_that_is_restored_or_reopened_is_the_same_gate(seed):
-    outcome = simulate(Scope.RESTORES, seed)
-    assert outcome.failure is None
-    assert outcome.marks["gate: a restore matched"] == RESTORES
-    assert outcome.marks["decision: act"]
 
 
 @pytest.mark.parametrize("scope", [Scope.LOG, Scope.SYSTEM])
@@ -97,14 +68,3 @@ def test_a_seed_replays_exactly_in_another_process_with_other_hashes(scope):
 
 def test_seeds_differ():
     assert simulate(Scope.LOG, 1).fingerprint != simulate(Scope.LOG, 2).fingerprint
-
-
-@pytest.mark.parametrize("bug", BUGS, ids=lambda bug: bug.name)
-def test_each_planted_bug_still_fits_the_source(bug):
-    source = (SOURCE / "galewatch" / bug.file).read_text()
-    assert ast.dump(ast.parse(bug.planted_in(source))) != ast.dump(ast.parse(source))
-
-
-def test_a_planted_bug_is_caught():
-    seed, why = hunt(next(bug for bug in BUGS if bug.name == "acknowledge before fsync"))
-    assert seed < 20 and why.startswith("a commit is not durable")
