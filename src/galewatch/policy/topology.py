@@ -305,7 +305,8 @@ class Topology(Mapping[str, Service]):
         return self._services_among(self.ready_among(self.instances["host"].of(self.targets["host"][host])))
 
     def _services_among(self, instances: Numbers) -> Numbers:
-        return distinct(self.catalog.instances["service"].take(instances))
+        """Of one host's instances, which are too few for NumPy's sort to pay."""
+        return np.array(sorted(set(self.catalog.instances["service"].take(instances).tolist())), np.int64)
 
     # Instances
 
