@@ -202,3 +202,20 @@ def test_a_policy_that_changes_under_a_pending_action_cancels_it_or_is_refused(r
     assert "is unfinished" in rig.configure(renamed).message
     rig.configure(default_policy_text().replace(b"above: 10}", b"above: 100}"))
     assert act.state == "cancelled"
+
+
+def test_a_need_that_is_woken_and_loses_its_place_to_another_is_not_decided_again(rig):
+    """The fleet's budget frees two places, and the two oldest in its queue share a rack with room for one."""
+    drained = ["h10", "h15", "h20", "h25", "h30", "h6"]
+    for host in drained:
+        rig.fail(host)
+        rig.do("drain_host", host)
+    rig.fail("h0", "h3")
+    for host in drained[:2]:
+        rig.heal(host)
+    rig.wait(31)
+    for host in drained[:2]:
+        rig.do("undrain_host", host)
+    assert rig.gate.arbiter.cases.open == {("drain_host", "h0"), ("drain_host", "h3")}
+    assert rig.vote("drain_host", "h0") == ["fleet_budget", "act"]
+    assert rig.vote("drain_host", "h3") == ["fleet_budget"]

@@ -135,7 +135,9 @@ class Slots:
 
     def _block(self, case: Case, grounds: Grounds, block: Block) -> tuple[Case, list[Cause]]:
         need, time = grounds.need, self._clock.time
-        if case.rests != "blocked":
+        # One that was woken from a queue, only for another to take its place, has been decided already.
+        has_lost_its_turn = case.slot and case.queue and block.queue and block.page_key
+        if case.rests != "blocked" and not has_lost_its_turn:
             self._close(need, case, "blocked", block.reason, grounds, rule=block.rule)
         since = min(case.blocked_since, time) if block.page_key else NEVER
         page_at, causes = since + block.page_after_s, []
