@@ -68,6 +68,7 @@ class StuckGates:
 
     def __init__(self):
         self.unmatched, self.basis = Unmatched(), Basis(0, 0, 0)
+        self.names = SimpleNamespace(index=SimpleNamespace(catalog=None))
         self.let_go = asyncio.Event()
         self.log = SimpleNamespace(append=self._append)
         self.gates = SimpleNamespace(await_majority=self._wait, ask_any=self._wait)

@@ -3,8 +3,12 @@
 from collections import deque
 from types import SimpleNamespace
 
+import numpy as np
+import pytest
+
 from galewatch.gateway import intake, unmatched
 from galewatch.gateway.unmatched import Unmatched
+from galewatch.policy.catalog import STRAY, Block, Catalog
 
 PATIENCE_S = 120
 
@@ -23,6 +27,16 @@ def test_only_what_goes_on_for_long_pages():
     assert hear(watch, PATIENCE_S + 2, "late", "typo", known=["late"]) == ["typo"]
     view = watch.view(with_examples=True)
     assert (view.events, [(one.host, one.events) for one in view.examples]) == (5, [("typo", 3)])
+
+
+@pytest.mark.parametrize(("matched_each_second", "pages"), [(0, True), (5, False)])
+def test_names_that_never_repeat_page_only_if_they_are_most_of_a_signal(matched_each_second, pages):
+    watch, lasting = Unmatched(), []
+    catalog = Catalog(hosts=["h"], blocks=[Block("other", "host", 0, 1), Block("hw_errors", "host", 0, 1)])
+    for now in range(PATIENCE_S + 2):
+        watch.count_matched(catalog, np.array([STRAY, 1, 1, 1] + [2] * matched_each_second))
+        lasting += hear(watch, now, f"request-{now}a", f"request-{now}b")
+    assert lasting == [f"request-{PATIENCE_S}a"] * pages
 
 
 def test_one_that_returns_after_long_starts_afresh():

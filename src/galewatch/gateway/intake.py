@@ -102,6 +102,7 @@ class Intake:
         if isinstance(verdict, Refused):
             raise Refusal(verdict.code, verdict.message)
         self.events_stored += verdict.count
+        self._backend.unmatched.count_matched(self._backend.names.index.catalog, rows.series)
         self._backend.unmatched.suspect(rows.unmatched, rows.unmatched_instances)
         return verdict
 

@@ -1,7 +1,8 @@
 """Telemetry of a declared signal whose subject is not in the inventory. It is stored, and leads to nothing.
 
 That is usual for a moment, as a pod starts or ends. If it lasts, the agent is blind to part of the fleet
-while all looks well, so a person is paged. It does no IO.
+while all looks well, so a person is paged. It *lasts* if one name does, or if it is most of a signal's
+events, as when a label makes a new name for each. It does no IO.
 """
 
 import heapq
@@ -11,7 +12,7 @@ from itertools import islice, zip_longest
 
 import msgspec
 
-from galewatch.policy.catalog import Key
+from galewatch.policy.catalog import Catalog, Key, Numbers
 
 FOLLOWED_MAX = 10_000
 """For each signal."""
@@ -24,6 +25,8 @@ NAME_CHARACTERS_MAX = 1025
 SHOWN_CHARACTERS_MAX = 200
 FORGOTTEN_AFTER = 5
 """Times the wait before a page. Behind a load balancer, a gateway gets only some of a series' samples."""
+NAMES_TO_OUTWEIGH_MIN = 10
+"""A rare signal may have no other events than a few early ones."""
 
 Name = tuple[str | None, str | None, str | None, str | None]
 """A service, a host, a tenant and an instance."""
@@ -56,6 +59,15 @@ class UnmatchedView(msgspec.Struct):
     """Those that have lasted the longest. Only for a token that may read."""
 
 
+class _Balance(msgspec.Struct):
+    """A signal's events since some time at which one was unmatched."""
+
+    since: float
+    new_names: int = 0
+    """Events whose unknown name had not been seen."""
+    others: int = 0
+
+
 class Unmatched:
     """Each signal has room of its own, so that a crowd of one hides nothing of another."""
 
@@ -66,10 +78,16 @@ class Unmatched:
         self._followed = defaultdict[str, OrderedDict[Name, Example]](OrderedDict)
         """The one that was heard last comes last."""
         self._recent: list[Example] = []
+        self._balances: dict[str, _Balance] = {}
 
     @property
     def has_suspects(self) -> bool:
         return bool(self._suspects)
+
+    def count_matched(self, catalog: Catalog, series: Numbers) -> None:
+        for signal, count in catalog.count_by_signal(series) if self._balances else ():
+            if balance := self._balances.get(signal):
+                balance.others += count
 
     def suspect(self, keys: Sequence[Key], instances: Sequence[str | None] = ()) -> None:
         for (key, instance), count in Counter(zip_longest(keys, instances)).items() if keys else ():
@@ -96,8 +114,13 @@ class Unmatched:
                     followed.pop(name, None)
                 elif count := suspects[name]:
                     self.events += count
+                    balance, is_new = self._balances.setdefault(signal, _Balance(now)), name not in followed
+                    balance.new_names += is_new
+                    balance.others += count - is_new
                     if name not in followed and len(followed) < FOLLOWED_MAX:
                         followed[name] = Example(signal, 0, now, now, *_cut(name, SHOWN_CHARACTERS_MAX))
+                        if self._is_outweighed(signal, now, patience_s):
+                            lasting.setdefault(signal, followed[name])
                     if seen := followed.get(name):
                         followed.move_to_end(name)
                         seen.events, seen.last_seen = seen.events + count, now
@@ -107,7 +130,15 @@ class Unmatched:
             self._recent += (seen for seen in newest if now - seen.last_seen <= patience_s)
             if not followed:
                 del self._followed[signal]
+                self._balances.pop(signal, None)
         return list(lasting.values())
+
+    def _is_outweighed(self, signal: str, now: float, patience_s: float) -> bool:
+        """Whether, for so long, over two events in three have brought a new unknown name."""
+        if now - self._balances[signal].since < patience_s:
+            return False
+        balance = self._balances.pop(signal)
+        return balance.new_names > max(2 * balance.others, NAMES_TO_OUTWEIGH_MIN)
 
     def view(self, with_examples: bool) -> UnmatchedView:
         examples = heapq.nlargest(EXAMPLES_MAX, self._recent, lambda seen: seen.last_seen - seen.first_seen)

@@ -168,6 +168,11 @@ class Catalog(msgspec.Struct, dict=True):
         stored = np.frombuffer(self.freed.get(of, b""), "<i8")
         return np.pad(stored, (0, self.subjects(of) - len(stored)))
 
+    def count_by_signal(self, series: Numbers) -> Iterator[tuple[str, int]]:
+        """A signal comes once for each of its blocks. Strays are left out."""
+        counts = np.bincount(self.starts.searchsorted(series, side="right"))[1:].tolist()
+        return ((block.signal, count) for block, count in zip(self.blocks, counts, strict=False))
+
     def _by_block(self, series: Numbers) -> Iterator[tuple[Block, Numbers, Numbers]]:
         blocks = np.searchsorted(self.starts, series, side="right") - 1
         for number in set(blocks[series != STRAY].tolist()):
