@@ -111,7 +111,7 @@ import pathlib, sys
 if "replicas" in sys.orig_argv and pathlib.Path(__file__).with_name("forget").exists():
     from galewatch.replica.beliefs import Beliefs
     restore = Beliefs.restore
-    Beliefs.restore = lambda beliefs, saved: (saved.facts.clear(), restore(beliefs, saved))
+    Beliefs.restore = lambda beliefs, saved, *more: (saved.facts.clear(), restore(beliefs, saved, *more))
 """
 
 

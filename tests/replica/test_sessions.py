@@ -30,6 +30,9 @@ class Rebuffed(Worker):
     async def _keep_reporting(self, _):
         pass
 
+    async def _keep_fetching(self):
+        pass
+
 
 def test_a_failed_session_leaves_no_cancellation_for_the_next_timeout_to_take_as_its_own():
     worker = Rebuffed()

@@ -115,7 +115,7 @@ def test_each_worker_gets_exactly_its_events_up_to_each_update_whenever_it_joins
             update = scene.update()
             scene.chatter()
             whole = Samples.read(scene.entries[after : update.index]).resolved(scene.world)
-            wanted = whole.select(scene.world.series_read_by(groups)[whole.series])
+            wanted = whole.select((scene.world.series_read_by(groups) | scene.world.is_deploy)[whole.series])
             assert repr(rows(await subscriber.events_to(update))) == repr(rows([wanted]))
             workers[name], compared = (subscriber, groups, update.index), compared + len(wanted.series)
         assert compared > 300

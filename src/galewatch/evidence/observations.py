@@ -250,11 +250,12 @@ class Observations:
     def fold(self, samples: Samples) -> None:
         self.folding(samples)(_BEYOND_ALL)
 
-    def folding(self, samples: Samples) -> Callable[[int], None]:
-        """For a fold in stages, with edits between them. Each call takes it to just before a position."""
+    def folding(self, samples: Samples, resolver: Resolver | None = None) -> Callable[[int], None]:
+        """For a fold in stages, with edits between them. Each call takes it to just before a position.
+        Whoever wants the resolved samples afterwards brings a `resolver` of them."""
         if not samples.spans:
             return lambda _: None
-        resolver = Resolver(samples)
+        resolver = resolver or Resolver(samples)
         samples = resolver.samples
         fold = Fold(samples.columns, samples.variants, samples.pods, samples.spans)
         cursor, positions, numbers = fold.cursor, samples.positions, samples.series

@@ -3,6 +3,7 @@
 import msgspec
 
 from galewatch.replica.divergence import Comparison, View
+from galewatch.replica.exchange import Offer
 from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Method
 
@@ -13,7 +14,7 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     groups: int
     reasoner_calls: int
     divergence: int
-    """The series on which its lasting beliefs differed from a peer's at the last round, and still do."""
+    """From a peer, at the last round: lasting beliefs that still differ, plus the summaries' distance."""
     divergence_max: int
     grafts: int
     deltas_rejected: int
@@ -26,6 +27,8 @@ class WorkerStatus(msgspec.Struct, frozen=True):
 STATUS: Method[int, WorkerStatus] = Method("status", int, WorkerStatus)
 """Waits a moment for the replicas to reach the given position."""
 COMPARE: Method[View, Comparison | None] = Method("compare", View, Comparison | None)
+SUMMARIES: Method[bytes, Offer | None] = Method("summaries", bytes, Offer | None)
+"""Of some series, as 64-bit numbers."""
 
 # The feeder. It also answers the gate's `REACH`, for how far it has dealt.
 

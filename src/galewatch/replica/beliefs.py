@@ -18,20 +18,24 @@ from galewatch.evidence.census import Census
 from galewatch.evidence.facts import Fact
 from galewatch.evidence.observations import Observations, Observed, Reading, State
 from galewatch.evidence.releases import Notice, changes
-from galewatch.evidence.samples import Samples
+from galewatch.evidence.samples import Resolver, Samples
 from galewatch.native.layouts import FIRING
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Edit, Need, World
 from galewatch.replica.foresight import SERIES_EXAMINED_MAX, Foresight
-from galewatch.replica.lineage import Belief, Weigher
+from galewatch.replica.lineage import Belief, Recent, Weigher
+from galewatch.replica.surroundings import Surroundings
+
+RECENT_SERIES_MAX = 16
 
 
 class Beliefs:
     def __init__(self, world: World, zone: int) -> None:
-        self.world, self.weigher = world, Weigher(zone)
+        self.world, self.weigher, self._zone = world, Weigher(zone), zone
         # A cycle would keep replaced beliefs, and their world, until a full collection.
         self.seen = Observations(world, weakref.proxy(self), gives_hints=True)
         self.foresight = Foresight(self.seen)
+        self.surroundings = Surroundings(self.seen, zone)
         self.stirred: set[Need] = set()
         """Needs whose beliefs have changed, until the stances have been rechecked."""
         self.revised: set[int] = set()
@@ -51,6 +55,28 @@ class Beliefs:
                 self._deploy(series),
             ]
         return [belief for belief in found if belief]
+
+    def recent(self, need: Need) -> tuple[tuple[Recent, ...], list[int]]:
+        """The last values of the need's most telling series, and the positions of the newest of them."""
+        found, positions, summaries = list[Recent](), list[int](), self.surroundings.summaries
+        for census in self.seen.censuses.of(need):
+            name = census.premise.condition
+            table, signal = self.seen.tables.by_condition[name], self.world.policy.conditions[name].signal
+            for series in self._most_telling(list(census.instances), name, RECENT_SERIES_MAX):
+                summary, symptom = summaries.rows[series], summaries.symptoms.get(signal)
+                usual = symptom.sign * float(summary["usual"]) if symptom and summary["learnt"] else None
+                rows = list(table.rows_of(self.seen.tables.slots.item(series)))
+                for row in sorted(rows, key=lambda row: row["state"] != FIRING)[:1]:
+                    kept = ~np.isnan(row["value"])  # Which leaves out what has been retracted.
+                    found.append(
+                        Recent(self._subject(series), signal, tuple(row["value"][kept].tolist()), usual)
+                    )
+                    positions += row["position"][kept].tolist()
+        return tuple(found[:RECENT_SERIES_MAX]), sorted(filter(None, positions), reverse=True)
+
+    def _subject(self, series: int) -> str:
+        of = self.world.policy.signals[self.world.signal_of(series) or ""].of
+        return self.world.subject_name(series, "host" if of == "instance" else of)
 
     def basis(self, need: Need) -> int:
         """The position at which a lasting belief about a need last changed."""
@@ -91,7 +117,9 @@ class Beliefs:
     def _premise(self, need: Need, census: Census) -> Belief:
         name, series = census.premise.condition, list(census.instances)
         signal = self.world.policy.conditions[name].signal
-        readings = {one: self.seen.reading(one, name) for one in self._most_telling(series, name)}
+        readings = {
+            one: self.seen.reading(one, name) for one in self._most_telling(series, name, SERIES_EXAMINED_MAX)
+        }
         notable = {one: its for one, its in readings.items() if its.state is not State.CLEAR or its.toward}
         symptoms = [self._symptom(one, name, its) for one, its in notable.items()]
         if not symptoms:
@@ -106,17 +134,16 @@ class Beliefs:
             claim += f", turning on {sum(its.toward is not None for its in notable.values())}"
         return self.weigher.derived("condition", name, claim, signal, symptoms)
 
-    def _most_telling(self, series: list[int], condition: str) -> list[int]:
+    def _most_telling(self, series: list[int], condition: str, count: int) -> list[int]:
         """Of a wide target, a belief rests on a few series: first those that fire, or are about to."""
-        if len(series) <= SERIES_EXAMINED_MAX:
+        if len(series) <= count:
             return series
         near = self.seen.tables.by_condition[condition].near(self.seen.tables.slots_of(series), FIRING, 1)
-        return [series[at] for at in np.argsort(near == 0, kind="stable")[:SERIES_EXAMINED_MAX]]
+        return [series[at] for at in np.argsort(near == 0, kind="stable")[:count]]
 
     def _symptom(self, series: int, name: str, reading: Reading) -> Belief:
         signal = self.world.policy.conditions[name].signal
-        of = self.world.policy.signals[signal].of
-        subject = self.world.subject_name(series, "host" if of == "instance" else of)
+        subject = self._subject(series)
         claim, cited = f"{name} is {reading.state} on {subject}", sorted({reading.began, reading.since})
         if reading.toward:
             claim = f"{name} is turning from {reading.state} to {reading.toward} on {subject}"
@@ -137,11 +164,13 @@ class Beliefs:
         replaced, and after a patch what that touched."""
         waiting = deque(edits)
         for run in runs:
-            fold_before, end = self.seen.folding(run), run.positions.item(-1) + 1
+            resolver = Resolver(run)
+            fold_before, end = self.seen.folding(run, resolver), run.positions.item(-1) + 1
             while waiting and waiting[0].position < end:
                 fold_before(waiting[0].position)
                 yield from self._edit(waiting.popleft())
             fold_before(end)
+            self.surroundings.take(resolver.samples)
         for edit in waiting:
             yield from self._edit(edit)
 
@@ -155,20 +184,23 @@ class Beliefs:
         if edit.policy:
             old, self.world = self.world, self.world.with_policy(edit.policy)
             self.seen.follow_policy(self.world, edit.position)
-            self._start_afresh()
+            self._start_afresh(self.surroundings)
             yield old
         if edit.patch:
             touched = self.world.apply(edit.patch, edit.time)
             self.seen.follow(touched, edit.position, edit.time)
+            self.surroundings.follow(touched)
             if touched.grew:
                 self.foresight = Foresight(self.seen, self.foresight)
             yield touched
 
-    def restore(self, saved: Observed) -> None:
+    def restore(self, saved: Observed, earlier: Surroundings | None = None) -> None:
+        """Summaries outlast a session, since the gate has none to give."""
         self.seen.restore(saved)
-        self._start_afresh()
+        self._start_afresh(earlier)
 
-    def _start_afresh(self) -> None:
+    def _start_afresh(self, earlier: Surroundings | None) -> None:
+        self.surroundings = Surroundings(self.seen, self._zone, earlier)
         self.foresight = Foresight(self.seen, self.foresight)
         for series in self.seen.notable():
             self.stirred.update(self.world.needs_reading(series))

@@ -1,4 +1,4 @@
-"""Deals the log's events to workers, each only those that its groups read. No IO.
+"""Deals the log's events to workers, each only those that its groups read, and every deploy. No IO.
 
 Invariants:
 - A share holds each of its events after its start exactly once, in order, or it is closed.
@@ -86,6 +86,7 @@ class Dealer:
             table[STRAY] = 0
             for series, groups in world.readers():
                 table[series] |= by_group[groups]
+            table[np.flatnonzero(world.is_deploy)] = _everyone(some)  # Any service may be a witness.
             self._tables.append((some, by_group, table))
 
     def follow(self, touched: Touched) -> bool:
@@ -98,6 +99,8 @@ class Dealer:
             self._tables[at] = some, np.pad(by_group, more, constant_values=_everyone(some)), table
         for some, by_group, table in self._tables:
             for signal, declared in self._signals.items():
+                if declared.role == "deploy":
+                    continue
                 for slot in touched.left[declared.of]:
                     table[world.series[signal][slot]] = _everyone(some)
                 for slot in touched.joined[declared.of]:

@@ -1,31 +1,45 @@
 """When a worker's replicas reason, and what they tell the gate. No IO: updates in, calls and reports out.
 
 Invariants:
-- A replica has at most one call in flight for a need, and every proposal is one finished call.
+- A replica has at most one call in flight for a need, and every proposal is one finished call. A no that
+  blames an outage may reuse the call of another need (`findings.py`).
 - A report's prefix is never ahead of the recheck: before it names a position, every proposal whose grounds
   changed up to that position has been withdrawn, in that report or an earlier one.
+
+A replica reasons about a rollback at once, but holds its vote until guilt is knowable, and withdraws it if
+its survey of other causes comes to say something else.
 
 Replicas reason ahead of the slot when they can (`foresight.py`), and only as many as it takes (`turns.py`).
 """
 
 import math
-from collections.abc import Callable, Container
-from dataclasses import dataclass
+from collections.abc import Callable, Container, Hashable, Iterable
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from galewatch.evidence import premises
+from galewatch.evidence.causes import Culprit
 from galewatch.evidence.premises import Plan, Standing
 from galewatch.evidence.samples import Samples
 from galewatch.gate import api
-from galewatch.gate.records import Proposal, Report, Withdrawal
+from galewatch.gate.records import Proposal, Recovery, Report, Withdrawal
 from galewatch.gate.roster import replica_name
 from galewatch.gate.support import VOTE_LASTS_S
+from galewatch.native.library import Integers
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World, split_key, target_key
 from galewatch.replica import turns
 from galewatch.replica.beliefs import Beliefs
+from galewatch.replica.findings import Findings, Vigil
+from galewatch.replica.lineage import Recent
 from galewatch.replica.load import LoadMeter
 from galewatch.replica.options import Options
+from galewatch.replica.outcomes import Outcomes
 from galewatch.replica.reasoner import Conclusion, Question, Seat
+from galewatch.replica.surroundings import NOTHING_SUSPECTED, Pace
+from galewatch.replica.suspects import Survey
+from galewatch.replica.weighing import Suspect
 
 REPORT_BUSY_S = 0.1
 """Between reports while one of this worker's slots is open."""
@@ -33,9 +47,10 @@ REPORT_IDLE_S = 0.5
 PROPOSALS_PER_REPORT_MAX = 2000
 RENEW_AFTER_S = VOTE_LASTS_S - 15
 """Leaves time for the next call before a vote lapses."""
-ALARM_GRAIN_S = 0.25
+ALARM_GRAIN_S = 0.1
 LOOK_AGAIN_S = 0.5
 """For a need that waits only for more samples of the same, of which the fold says nothing."""
+BLAME_WITHIN_S = 8.0
 
 _UNTOUCHED, _DEFAULTS = Standing(), Options()
 
@@ -49,15 +64,32 @@ class Stance:
     after: int
     asking: Question | None = None
     proposal: Proposal | None = None
+    is_held: bool = False
+    """Its proposal has yet to be put in a report."""
+    is_told: bool = False
+    """The gate may have a vote of it, which would have to be withdrawn."""
+    holds: bool = False
+    """Whether the premises held at the last recheck."""
+    survey: Survey | None = None
+    survey_at: float = 0.0
+    """When the next is due."""
+    bearing: Hashable = None
+    """That of the survey behind its call and its proposal."""
+    sampled_at: list[int] = field(default_factory=list)
 
 
 class Stances:
     def __init__(self, zone: int, options: Options = _DEFAULTS) -> None:
-        self.options = options
+        self.options, self.is_detailed = options, False
+        """The second is for a reasoner that reads values, texts and what earlier actions achieved."""
         self._zone, self.groups, self.beliefs = zone, set[str](), Beliefs(World.empty(), zone)
         self.on_edit: Callable[[World, Touched | None], None] = lambda world, touched: None
         """Called with the world after each patch, and with no `Touched` whenever it has been replaced."""
-        self._load = LoadMeter()
+        self._load, self._outcomes, self._findings, self._vigil = LoadMeter(), Outcomes(), Findings(), Vigil()
+        self._recoveries: dict[Culprit, Recovery] = {}
+        self._awaiting: set[Need] = set()
+        """Needs whose surveys wait for other workers' summaries."""
+        self._pace = Pace()
         self._stances: dict[Seat, Stance] = {}
         self._seconds: dict[Need, str] = {}
         """The group of each stance that is not the need's owner's."""
@@ -83,7 +115,7 @@ class Stances:
     @property
     def wakes_at(self) -> float:
         """The log time at which a replica's turn next comes, even if nothing else happens."""
-        return min(self._alarms.values(), default=math.inf)
+        return min([self._vigil.wakes_at, *self._alarms.values()])
 
     @property
     def _world(self) -> World:
@@ -91,12 +123,13 @@ class Stances:
 
     def start_from(self, opening: api.Opening) -> None:
         """Takes a new session's beliefs. Stances that these still bear out are kept."""
-        old, self.groups = self._world, set(opening.groups)
+        old, earlier, self.groups = self._world, self.beliefs.surroundings, set(opening.groups)
         self.beliefs = Beliefs(World.unpack(opening.world), self._zone)
-        self.beliefs.restore(opening.observed)
+        self.beliefs.restore(opening.observed, earlier)
         self._follow_policy(old)
-        self._standings, self._asked, self._open = {}, {}, set()
-        self._proposals = {seat: stance.proposal for seat, stance in self._stances.items() if stance.proposal}
+        self._standings, self._asked, self._open, self._vigil, self._proposals = {}, {}, set(), Vigil(), {}
+        for stance in self._stances.values():  # The gate has none of this session's votes.
+            stance.is_held, stance.survey_at = stance.proposal is not None, 0.0
         self.absorb(opening.update)
         self.urgent = True
 
@@ -106,6 +139,7 @@ class Stances:
             self._withdraw(seat)
             self.beliefs.stirred.add(seat.need)
             self.urgent = True
+        self._findings = Findings() if kinds is None or kinds else self._findings
 
     def _follow_policy(self, old: World) -> None:
         world = self._world
@@ -121,6 +155,7 @@ class Stances:
         for of, target in touched.targets:
             if target not in world.targets[of]:
                 self._standings.pop(target_key(of, target), None)
+                self._vigil.follow(target_key(of, target), None)
             elif target_key(of, target) in self._standings:  # An undo may now wait for other series.
                 self.beliefs.stirred.update(world.needs_on(of, target))
         for need in world.needs_on_all(touched.targets):
@@ -132,7 +167,7 @@ class Stances:
 
     def absorb(self, update: api.Update, events: list[Samples] | None = None) -> None:
         """`events` are the update's, if they came apart from it."""
-        stirred = self.beliefs.stirred
+        stirred, self.beliefs.surroundings.is_summarising = self.beliefs.stirred, self.options.summaries
         runs = list(map(Samples.unpack, update.samples)) if events is None else events
         for change in self.beliefs.absorb(runs, update.edits):
             if isinstance(change, World):
@@ -143,10 +178,16 @@ class Stances:
             self._load.count(samples)
         if update.groups is not None:
             self.groups = set(update.groups)
+        self.beliefs.surroundings.is_partial = self.options.grafting and len(self.groups) < len(
+            self._world.groups
+        )
         self.index = update.index
         self.prefix, self._time = update.position, update.time
         self.beliefs.catch_up(update.time, update.position)
         for key, standing in update.standings.items():
+            self._vigil.follow(key, standing.excuse)
+            if self.is_detailed:
+                self._outcomes.follow(split_key(key)[1], self._standings.get(key, _UNTOUCHED), standing)
             self._standings[key] = standing
             if standing == _UNTOUCHED:
                 del self._standings[key]
@@ -160,7 +201,16 @@ class Stances:
         if self._time >= self._next_alarm:
             self._next_alarm = self._time + ALARM_GRAIN_S
             stirred.update(need for need, time in self._alarms.items() if time <= self._time)
-        for need in sorted(stirred):
+            self._findings.sweep(self._time, self._is_asking)
+            self._outcomes.judge(self.beliefs.seen)
+        self._look_for_recoveries()
+        self.recheck()
+
+    def recheck(self) -> None:
+        """Looks again at every need that has been stirred."""
+        stirred = sorted(self.beliefs.stirred)
+        self.beliefs.stirred.clear()
+        for need in stirred:
             self._alarms.pop(need, None)
             if not self._world.knows(need):
                 self._drop(need)
@@ -171,7 +221,6 @@ class Stances:
                     self._withdraw(seat)
             if seats:
                 self._recheck(need, seats)
-        stirred.clear()
 
     def _seats(self, need: Need) -> list[Seat]:
         owner, *seconds = self._world.deciders(need)
@@ -189,8 +238,11 @@ class Stances:
         self._asked.pop(need, None)
         self._open.discard(need)
 
+    def _standing(self, need: Need) -> Standing:
+        return self._standings.get(self._world.key_of(need), _UNTOUCHED)
+
     def _recheck(self, need: Need, seats: list[Seat]) -> None:
-        standing = self._standings.get(self._world.key_of(need), _UNTOUCHED)
+        standing = self._standing(need)
         found = self._prospect(need, standing)
         if found is None:
             for seat in seats:
@@ -202,8 +254,13 @@ class Stances:
                 stance, plan, standing, began, outlook
             ):
                 self._withdraw(seat)
+            elif stance and (stance.is_held or not outlook.asked.parked):
+                # The report that shows the premises to hold may decide, so the vote must be current by then.
+                is_urgent, stance.holds = outlook.holds and not stance.holds, outlook.holds
+                self._review(stance, is_urgent)
             stance = self._stances.get(seat) or Stance(seat, plan, standing.settled_at)
-            self.urgent |= outlook.holds and stance.proposal is not None and not outlook.asked.parked
+            stance.holds = outlook.holds
+            self.urgent |= outlook.holds and stance.is_told and not outlook.asked.parked
             if stance.asking is None and self._is_time(need, self._asks_in(stance, outlook)):
                 self._ask(stance)
 
@@ -239,7 +296,7 @@ class Stances:
         if not plan.is_same_as(stance.plan) or standing.settled_at != stance.after:
             return True
         if stance.proposal:
-            return stance.proposal.reasoned_at < began
+            return stance.proposal.reasoned_at < began and not stance.proposal.shared
         return stance.asking is not None and outlook.holds and stance.asking.reasoned_at < began
 
     def _asks_in(self, stance: Stance, outlook: turns.Outlook) -> float | None:
@@ -267,28 +324,105 @@ class Stances:
             return
         if seat.second:
             del self._seconds[seat.need]
-        if old.proposal:
+        if old.is_told:
             self._proposals.pop(seat, None)
             self._withdrawals[seat] = Withdrawal(*seat)
         if old.asking:
             self.calls[seat] = None
+
+    # Other causes
+
+    def _survey(self, stance: Stance, is_urgent: bool = False) -> Survey | None:
+        """The stance's survey, made again if it is due. None while other workers' summaries are awaited."""
+        need = stance.seat.need
+        if not (self.options.neighbours and self._world.policy.actions[need.kind].reverts_deploy_within_s):
+            return NOTHING_SUSPECTED
+        if stance.survey is None or is_urgent or self._time >= stance.survey_at:
+            if (survey := self.beliefs.surroundings.survey(need)) is None:
+                self._awaiting.add(need)
+                return None
+            stance.survey, stance.survey_at = survey, self._pace.next_at(survey, stance.holds, self._time)
+        self._is_time(need, stance.survey_at - self._time)
+        return stance.survey
+
+    def _review(self, stance: Stance, is_urgent: bool) -> None:
+        """Withdraws what new evidence bears on, and lets a vote go once guilt is knowable."""
+        if (survey := self._survey(stance, is_urgent)) is None:
+            return
+        if survey.bearing != stance.bearing and (stance.asking or stance.proposal):
+            # While witnesses are awaited a suspicion may pass, so a vote that nobody has heard of waits too.
+            if stance.is_told or not survey.awaits_s or survey.bearing is None:
+                self.urgent |= stance.is_told
+                self._withdraw(stance.seat)
+                self.beliefs.stirred.add(stance.seat.need)
+        elif stance.is_held and stance.proposal and not (survey.awaits_s and self._may_wait(stance)):
+            stance.is_held, stance.is_told, self._proposals[stance.seat] = False, True, stance.proposal
+            self.urgent |= stance.seat.need in self._open
+
+    def _may_wait(self, stance: Stance) -> bool:
+        """A yes waits for every witness. A no that names a cause is cast before the slot is escalated."""
+        need, proposal = stance.seat.need, stance.proposal
+        if proposal is None or proposal.cause is None or need not in self._open:
+            return True
+        return not self._is_time(need, self._asked[need][1] + BLAME_WITHIN_S - self._time)
+
+    def fetched(self, series: Integers) -> None:
+        """Other workers have been asked for these summaries."""
+        self.beliefs.surroundings.fetched(series)
+        self.beliefs.stirred.update(self._awaiting)
+        self._awaiting.clear()
+        self.recheck()
+
+    def _is_asking(self, seat: Seat) -> bool:
+        return seat in self._stances and self._stances[seat].asking is not None
+
+    def _look_for_recoveries(self) -> None:
+        for recovery in self._vigil.look(self._time, self.beliefs.surroundings.is_over):
+            self._recoveries[recovery.culprit], self.urgent = recovery, True
+            self._findings.forget(recovery.culprit)
+
+    # Calls
 
     def _ask(self, stance: Stance) -> None:
         need, second = seat = stance.seat
         self._stances[seat] = stance
         if second:
             self._seconds[need] = second
+        if (survey := self._survey(stance)) is None:
+            return
+        stance.bearing = survey.bearing
+        if culprit := _implicated(survey.suspects):
+            if finding := self._findings.shared(culprit, self._time):
+                lineage = self.beliefs.weigher.reasons(self.beliefs.about(need) + survey.beliefs)
+                self._propose(
+                    stance,
+                    replace(finding, shared=True, params=stance.plan.params, trace=[], lineage=lineage),
+                )
+                return
+            if self._findings.must_wait(culprit, seat, self._is_asking):
+                self._is_time(need, LOOK_AGAIN_S)
+                return
         self._calls_made += 1
+        beliefs, readings = self.beliefs.about(need) + survey.beliefs, tuple[Recent, ...]()
+        if self.is_detailed:
+            readings, stance.sampled_at = self.beliefs.recent(need)
+            beliefs += self._outcomes.beliefs(need, self._standing(need), self._time)
         stance.asking = self.calls[seat] = Question(
             replica_name(second or self._world.owner(need), self._zone),
             seat,
             self._world.policy.actions[need.kind],
             stance.plan.params,
-            self.beliefs.about(need),
+            beliefs,
             self.prefix,
             self._time,
             self._calls_made,
+            suspects=survey.suspects,
+            readings=readings,
         )
+
+    def sampled_at(self, question: Question) -> list[int]:
+        """The positions of the samples in a detailed question, newest first."""
+        return self._stances[question.seat].sampled_at if question.seat in self._stances else []
 
     def conclude(self, question: Question, conclusion: Conclusion | None) -> None:
         """A call has ended. It counts only if it has a conclusion, and every recheck has left it standing."""
@@ -299,7 +433,7 @@ class Stances:
         self.beliefs.stirred.add(need)
         if conclusion is None:
             return
-        stance.proposal = self._proposals[stance.seat] = Proposal(
+        proposal = Proposal(
             need=need,
             call=f"{question.reasoned_at}.{question.number}",
             act=conclusion.act,
@@ -307,20 +441,36 @@ class Stances:
             reasoned_at=question.reasoned_at,
             began=question.began,
             after=stance.after,
-            dated_from=max(stance.plan.dated_from, 0.0),
-            round=self._asked[need][0].round if need in self._asked else 0,
+            round=0,
             summary=conclusion.summary,
             trace=conclusion.trace,
             lineage=self.beliefs.weigher.reasons(question.beliefs),
-            second=stance.seat.second,
+            cause=conclusion.cause,
         )
-        self.urgent |= need in self._open
+        if culprit := _implicated(question.suspects):
+            self._findings.answered(culprit, proposal)
+        self._propose(stance, proposal)
+
+    def _propose(self, stance: Stance, answer: Proposal) -> None:
+        need, second = stance.seat
+        stance.is_held, stance.proposal = (
+            True,
+            replace(
+                answer,
+                need=need,
+                second=second,
+                after=stance.after,
+                dated_from=max(stance.plan.dated_from, 0.0),
+                round=self._asked[need][0].round if need in self._asked else 0,
+            ),
+        )
+        self._review(stance, is_urgent=False)
 
     def report(self, worker: str, session: str, seq: int) -> Report:
         """The driver sends each report until it commits, and only then asks for the next."""
         withdrawals, self._withdrawals = list(self._withdrawals.values()), {}
         proposals = [self._proposals.pop(seat) for seat in list(self._proposals)[:PROPOSALS_PER_REPORT_MAX]]
-        self.urgent = bool(self._proposals)
+        recoveries, self._recoveries, self.urgent = list(self._recoveries.values()), {}, bool(self._proposals)
         return Report(
             worker,
             session,
@@ -329,4 +479,9 @@ class Stances:
             withdrawals,
             proposals,
             self._load.take(self._world, self.groups, self._time),
+            recoveries=recoveries,
         )
+
+
+def _implicated(suspects: Iterable[Suspect]) -> Culprit | None:
+    return next((suspect.cause for suspect in suspects if suspect.is_implicated), None)

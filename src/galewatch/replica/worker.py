@@ -6,6 +6,7 @@ without a log member, the feed's events come from a member's feeder.
 """
 
 import asyncio
+import dataclasses
 import itertools
 import logging
 import secrets
@@ -14,7 +15,7 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from galewatch.bell import Bell
-from galewatch.cluster.config import Port, Site
+from galewatch.cluster.config import ZONES, Port, Site
 from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate.client import GateClient
@@ -22,7 +23,7 @@ from galewatch.gate.records import Join, Report
 from galewatch.gate.server.opening import read_opening
 from galewatch.gate.support import VOTE_LASTS_S
 from galewatch.log.client import LogClient
-from galewatch.replica import api
+from galewatch.replica import api, exchange
 from galewatch.replica.deltas import Outcome
 from galewatch.replica.divergence import Comparison, View
 from galewatch.replica.feeder import Feeder
@@ -33,6 +34,7 @@ from galewatch.replica.peers import Peers
 from galewatch.replica.reasoner import Question, Seat
 from galewatch.replica.stances import REPORT_IDLE_S, Stances
 from galewatch.replica.subscriber import Subscriber
+from galewatch.replica.texts import read_texts
 from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Server
 
@@ -73,6 +75,7 @@ class Worker:
         server = Server(self._site)
         server.on(api.STATUS, self._status)
         server.on(api.COMPARE, self._compare)
+        server.on(api.SUMMARIES, self._offer)
         async with self._tasks:
             self._tasks.create_task(self._feeder.run(server))
             for job in server.serve(Port.REPLICAS), self._keep_in_session():
@@ -99,6 +102,7 @@ class Worker:
             tasks.create_task(self._keep_reporting(session))
             tasks.create_task(self._follow(session, tasks))
             tasks.create_task(self._keep_comparing())
+            tasks.create_task(self._keep_fetching())
 
     # Following
 
@@ -108,6 +112,7 @@ class Worker:
         self._peers.meet(assignment.machines)
         self._reasoner = self._reasoners.open(assignment.reasoner)
         stances.options = options_of(assignment.reasoner)
+        stances.is_detailed = getattr(self._reasoner, "reads_text", False)
         self._report_gap_s = REPORT_GAP_S * len(assignment.machines)
         subscriber = None
         if session.remote and assignment.groups:
@@ -120,7 +125,9 @@ class Worker:
             tasks.create_task(subscriber.go_home())
         self._waiting_for = "its replicas' beliefs to be checked against their peers'"
         if stances.groups:
+            await self._peers.obey_retractions(stances)
             await self._peers.repair(stances)
+            await self._peers.compare_summaries(stances, tries=ZONES - 1)
         self._waiting_for = None
         while True:
             self._feeder.reached(stances.index)
@@ -147,7 +154,7 @@ class Worker:
         conclusion = None
         try:
             async with asyncio.timeout(VOTE_LASTS_S):
-                conclusion = (await self._reasoner.reason(question)).bounded()
+                conclusion = (await self._reasoner.reason(await self._with_texts(question))).bounded()
             self._reasoner_failure = None
         except Abstention:  # A model's bounds count it, and say when it is a trouble.
             await asyncio.sleep(AFTER_FAILURE_S)
@@ -159,6 +166,11 @@ class Worker:
         del self._calls[question.seat]
         stances.conclude(question, conclusion)
         self._bell.ring()
+
+    async def _with_texts(self, question: Question) -> Question:
+        if not (positions := self._stances.sampled_at(question)):
+            return question
+        return dataclasses.replace(question, texts=await read_texts(self._log, positions))
 
     async def _keep_reporting(self, session: gate_api.Session) -> None:
         def voting() -> Stances | None:
@@ -188,6 +200,23 @@ class Worker:
             await asyncio.sleep(COMPARE_EVERY_S)
             if self._waiting_for is None and self._stances.groups:
                 await self._peers.compare_with_next(self._stances)
+                await self._peers.compare_summaries(self._stances)
+
+    async def _keep_fetching(self) -> NoReturn:
+        def is_wanted() -> bool:
+            return self._waiting_for is None and self._stances.beliefs.surroundings.wants_summaries
+
+        while True:
+            if await self._bell.wait(is_wanted, COMPARE_EVERY_S):
+                await self._peers.fetch_wanted(self._stances)
+                self._start_calls(self._stances)
+                self._bell.ring()
+
+    async def _offer(self, series: bytes) -> exchange.Offer | None:
+        """A worker that is starting may have summaries that a retraction has yet to reach."""
+        return (
+            None if self._waiting_for else exchange.offer(self._stances.beliefs, self._stances.prefix, series)
+        )
 
     async def _compare(self, view: View) -> Comparison | None:
         await self._bell.wait(lambda: self._waiting_for or self._has_reached(view.prefix), 0.3)

@@ -12,7 +12,7 @@ from galewatch.gate.server.feed import Feed
 
 def opening(gate: Gate, feed: Feed) -> Opening:
     """For a feed that has just been opened."""
-    observed = gate.seen.save(gate.world.series_read_by(feed.groups))
+    observed = gate.seen.save(gate.world.series_read_by(feed.groups) | gate.world.is_deploy)
     return Opening(gate.world.pack(), list(feed.groups), observed, feed.collect())
 
 

@@ -1,0 +1,139 @@
+"""What one worker believes of the fleet around a need: its summaries, and the surveys that it makes of them.
+
+A worker that runs only some groups has no events of the others' series. A survey names the series that it
+read, the worker asks its zone for their summaries (`peers.py`), and the survey counts only once those are in.
+"""
+
+import math
+from collections.abc import Iterable
+
+import numpy as np
+
+from galewatch.evidence.causes import Culprit
+from galewatch.evidence.observations import Observations
+from galewatch.evidence.retraction import Retraction
+from galewatch.evidence.samples import Samples
+from galewatch.native.library import Integers
+from galewatch.policy.topology import Touched
+from galewatch.policy.world import Need
+from galewatch.replica.summaries import Summaries
+from galewatch.replica.suspects import Survey, Surveyor
+
+SUMMARISED_EVERY_S = 0.25
+"""Unless a survey needs them sooner. A pass costs about the same for 100 events as for 10,000."""
+SURVEY_EVERY_S, PRESSING_EVERY_S, SURVEY_APART_S_MAX = 1.0, 0.2, 30.0
+REPEATS_PER_S = {False: 40, True: 100}
+FETCHED_FOR_S = 1.5
+"""For so long, another worker's summary is recent enough to survey."""
+
+
+class Pace:
+    """When a survey is repeated. One costs milliseconds, so the more there are, the less often."""
+
+    def __init__(self) -> None:
+        self._booked = {False: 0.0, True: 0.0}
+        """The log time up to which repeats have been booked, apart for those that a rollback waits for."""
+
+    def next_at(self, survey: Survey, holds: bool, time: float) -> float:
+        is_pressing = holds and survey.awaits_s > 0 and survey.bearing is None
+        due = time + min(PRESSING_EVERY_S if is_pressing else SURVEY_EVERY_S, survey.awaits_s or math.inf)
+        self._booked[is_pressing] = max(self._booked[is_pressing], time) + 1 / REPEATS_PER_S[is_pressing]
+        return min(max(due, self._booked[is_pressing]), time + SURVEY_APART_S_MAX)
+
+
+class Surroundings:
+    def __init__(self, seen: Observations, seed: int, earlier: "Surroundings | None" = None) -> None:
+        """For one policy. It keeps what an `earlier` one knew, and takes the fold's last samples."""
+        self._seen, self._runs, self._summarised_at = seen, list[Samples](), seen.time
+        self.is_partial: bool = earlier.is_partial if earlier else False
+        """Whether other workers have series that this one lacks."""
+        self.is_summarising: bool = earlier.is_summarising if earlier else True
+        self.retracted_at: int = earlier.retracted_at if earlier else 0
+        """The position of the latest retraction that the summaries obey."""
+        self._summaries: Summaries = Summaries(seen.world, seed, earlier._summaries if earlier else None)
+        self._surveyor = Surveyor(seen, self._summaries, seed)
+        self._fetched_at, self._wanted = np.zeros(0), list[Integers]()
+        if self.is_summarising:
+            self._summaries.seed_from(seen)
+
+    @property
+    def summaries(self) -> Summaries:
+        """Up to the last event that was folded."""
+        if self._runs:
+            runs, self._runs = self._runs, []
+            self._summaries.absorb(_joined(runs))
+        self._summarised_at = self._seen.time
+        return self._summaries
+
+    # Changes
+
+    def take(self, run: Samples) -> None:
+        """The run has been resolved and folded."""
+        if self.is_summarising:
+            self._runs.append(run)
+        if self._seen.time >= self._summarised_at + SUMMARISED_EVERY_S:
+            _ = self.summaries
+
+    def follow(self, touched: Touched) -> None:
+        if touched.closed:
+            self._runs.clear()  # Their numbers may now mean other series.
+        self._summaries.follow(touched)
+        self._surveyor.follow(touched)
+
+    def retract(self, retractions: Iterable[tuple[int, Retraction]]) -> None:
+        """A summary cannot give one sample back, so it starts again from what the fold still holds."""
+        if new := [(position, one) for position, one in retractions if position > self.retracted_at]:
+            self.retracted_at = max(position for position, _ in new)
+            series = np.array([series for _, one in new for series in one.series], np.int64)
+            self.summaries.forget(series[series < len(self._summaries.rows)])
+            self._summaries.seed_from(self._seen)
+            self._surveyor.refresh()
+
+    # Questions. Each gives None while other workers' summaries are awaited.
+
+    def survey(self, need: Need) -> Survey | None:
+        _ = self.summaries
+        found = self._surveyor.survey(need, self._seen.time) or NOTHING_SUSPECTED
+        return found if self._has(found.series) else None
+
+    def is_over(self, culprit: Culprit, since: float) -> bool | None:
+        _ = self.summaries
+        found = self._surveyor.revisit(culprit, since, self._seen.time)
+        return found.is_over if self._has(found.series) else None
+
+    # Other workers' series
+
+    def _has(self, series: Integers) -> bool:
+        if not self.is_partial or not len(series):
+            return True
+        if more := self._seen.world.catalog.size - len(self._fetched_at):
+            self._fetched_at = np.pad(self._fetched_at, (0, more), constant_values=-math.inf)
+        age_s = self._seen.time - self._fetched_at[series]
+        if len(due := series[age_s >= SUMMARISED_EVERY_S]):
+            self._wanted.append(due)
+        return bool((age_s < FETCHED_FOR_S).all())
+
+    @property
+    def wants_summaries(self) -> bool:
+        return bool(self._wanted)
+
+    def take_wanted(self) -> Integers:
+        wanted, self._wanted = self._wanted, []
+        return np.unique(np.concatenate([np.zeros(0, np.int64), *wanted]))
+
+    def fetched(self, series: Integers) -> None:
+        """Its zone has been asked for these. A worker that did not answer must not hold up a decision."""
+        self._fetched_at[series[series < len(self._fetched_at)]] = self._seen.time
+        self._surveyor.refresh()
+
+
+NOTHING_SUSPECTED = Survey((), 0.0, None, [], np.zeros(0, np.int64))
+
+
+def _joined(runs: list[Samples]) -> Samples:
+    if len(runs) == 1:
+        return runs[0]
+    *columns, variants = map(
+        np.concatenate, zip(*((*run.columns, run.variants) for run in runs), strict=True)
+    )
+    return runs[-1].with_rows(columns, variants)
