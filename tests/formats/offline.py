@@ -6,8 +6,10 @@ import msgspec
 
 from galewatch.cluster.config import Site
 from galewatch.errors import Unavailable
+from galewatch.gate.history import snapshot as today
 from galewatch.gate.history.files import Files
 from galewatch.gate.released.convert import convert
+from galewatch.gate.reopen import Reopening
 from galewatch.log.entries import Entry, Head, Kind
 from galewatch.recovery.remains import entries_in
 from galewatch_0_5_0.gate.gate import Gate
@@ -59,6 +61,10 @@ class Converted:
         self.history, checkpoint = snapshot.parse(self.snapshot)
         self.gate = Gate(checkpoint)
         self.decisions, self.actions = self._lines(self.history.decisions), self._lines(self.history.actions)
+
+    def reopened(self):
+        """Today's gate, as a hand-over makes it."""
+        return Reopening(*today.parse(self.snapshot), [], "").finish()
 
     def _lines(self, rows):
         chunks = [self._files.content(chunk.name) for chunk in rows.chunks]

@@ -13,7 +13,7 @@ from galewatch.cluster.config import Site
 from galewatch.errors import InvalidInput
 from galewatch.gate.released import old_folder, old_settings
 from galewatch.log.entries import Kind
-from galewatch_0_5_0.gate.records import Stop, pack_record
+from galewatch_0_5_0.gate.records import Approve, Claim, Stop, pack_record
 from tests.formats.fixtures import unpack
 from tests.formats.offline import Converted, Log
 
@@ -100,8 +100,49 @@ def test_a_checkpoint_of_another_history_is_not_used(folder):
 
 def test_a_stop_before_the_opening_tick_is_left_to_the_new_gate(folder):
     log = Log(folder, (Kind.STOP, pack_record(Stop(True, author="ana"))))
-    gate = Converted(folder, "n1", log).gate
+    gate = Converted(folder, "n1", log).reopened()
     assert (gate.clock.index, gate.memory.controls.stop) == (log.last_old.index, None)
+    gate.apply(log.all[-1:])
+    assert gate.memory.controls.stop.author == "ana"
+
+
+def test_every_condition_keeps_its_state_and_its_run(folder):
+    done = Converted(folder, "n1")
+    old, gate = done.gate.partition.seen, done.reopened()
+    time, turning = gate.clock.time, 0
+    for series, tracks in old.tracks.by_series.items():
+        for name, cell in tracks[0].cells.items() if gate.world.present[series] else ():
+            reading = gate.seen.reading(series, name, time)
+            assert (reading.state, reading.toward) == (old.reading(series, name, time).state, cell.now.toward)
+            turning += reading.toward is not None
+    (h70,) = gate.world.series_about("hw_errors", "host", "h70")
+    assert time - 60 < gate.seen.run_dated(h70, "host_faulty") < time
+    assert turning
+
+
+def test_an_action_still_waits_for_its_approval_and_can_then_be_claimed(folder):
+    log = Log(folder)
+    gate = Converted(folder, "n1", log).reopened()
+    (waiting,) = [act for act in gate.arbiter.targets.live.values() if act.approve_by]
+    claim = Claim(waiting.id, 1, "executor", 0, actuator="http://target")
+    for record in claim, Approve(waiting.id, True), claim:
+        log.append(Kind.RECORD, pack_record(record))
+    states = []
+    for entry in log.all[log.last_old.index :]:
+        gate.apply([entry])
+        states.append(gate.arbiter.targets.live[waiting.id].state)
+    assert (waiting.target, states) == ("s44", ["pending", "pending", "pending", "claimed"])
+
+
+def test_an_entry_that_killed_the_old_gate_starts_the_cluster_stopped(folder, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(
+        "from galewatch_0_5_0.migrate.old_gate.slots import Slots\n"
+        "sweep = Slots.sweep\n"
+        "Slots.sweep = lambda slots: (sweep(slots), 1 / 0)\n"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    stop = Converted(folder, "n4").reopened().memory.controls.stop
+    assert "0.4.0's gate fails on the entry at position" in stop.reason
 
 
 def test_a_retracted_fact_is_in_doubt_without_the_replicas_checkpoint(folder):
