@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 import threading
 import time
 
@@ -10,9 +11,12 @@ from msgspec.structs import replace
 
 from galewatch.actuators import credentials
 from galewatch.errors import InvalidInput
+from galewatch.evidence.causes import Culprit
+from galewatch.replica.lineage import Recent
 from galewatch.replica.models import bounds, setting
 from galewatch.replica.models.prompt import prompt_for
 from galewatch.replica.reasoner import SeededReasoner
+from galewatch.replica.weighing import Suspect
 from tests.models.provider import completion, running_provider, vote
 from tests.models.scene import ACTIONS, KEY, machine, outcome_of, question, setting_for
 from tests.programs import PATIENCE_S, free_port
@@ -55,6 +59,23 @@ def test_a_model_votes_through_structured_output(provider):
         {"answered": 1},
         {"input": 100, "output": 10},
     )
+
+
+def test_a_model_is_shown_its_replicas_evidence_and_may_blame_a_suspect(provider):
+    suspects = (
+        Suspect(Culprit("rack", "r1"), "1 of 9 fail", 0),
+        Suspect(Culprit("dependency", "db"), "it fails", 0),
+    )
+    readings = (Recent("h1", "hw_errors", (0.123456, math.nan), None),)
+    asked = question(suspects=suspects, readings=readings, texts=("connection refused",))
+    provider.answer = lambda body: vote(False, "suspect 2")
+    said = ask_once(machine(), setting_for(provider.url), asked)
+    assert said.cause == suspects[1].cause and "the cause is the dependency db" in said.summary
+    shown = json.loads(provider.requests[0]["messages"][1]["content"])
+    assert shown["suspects"][1] == {"cause": "suspect 2", "is": "the dependency db", "evidence": "it fails"}
+    assert (shown["samples"][0]["values"], shown["recent_text"]) == ([0.1235, None], ["connection refused"])
+    provider.answer = lambda body: vote(True, "suspect 2")
+    assert ask_once(machine(), setting_for(provider.url), asked).outcome == "malformed"
 
 
 def test_a_server_with_one_model_needs_no_name(provider):
@@ -113,11 +134,27 @@ def test_no_more_calls_are_made_at_once_than_the_setting_allows(provider):
     provider.answer = lambda body: (together.wait(), time.sleep(0.05), vote())[-1]
 
     async def scene():
-        reasoner = machine().open(setting_for(provider.url, calls_at_once=3, timeout_s=45))
+        reasoner = machine().open(setting_for(provider.url, calls_at_once=3))
         return await asyncio.gather(*(outcome_of(reasoner) for _ in range(12)))
 
     assert all(said.act for said in asyncio.run(scene()))
     assert provider.most_at_once == 3
+
+
+def test_a_call_that_waits_too_long_for_its_turn_is_not_made_and_blames_nobody(provider, monkeypatch):
+    monkeypatch.setattr(bounds, "VOTE_USEFUL_S", 45.2)
+    reasoners, over = machine(), threading.Event()
+    provider.answer = lambda body: over.wait(PATIENCE_S) and vote()
+
+    async def scene():
+        reasoner = reasoners.open(setting_for(provider.url, calls_at_once=1, timeout_s=45))
+        first, *others = (asyncio.create_task(outcome_of(reasoner)) for _ in range(6))
+        assert {said.outcome for said in await asyncio.gather(*others)} == {"no_turn"}
+        assert not reasoners.troubles
+        over.set()
+        return await first
+
+    assert asyncio.run(scene()).act and len(provider.requests) == 1
 
 
 def test_no_call_is_made_before_the_provider_says_to(provider):

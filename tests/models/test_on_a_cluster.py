@@ -64,6 +64,20 @@ def test_an_outage_pages_harms_nothing_else_and_ends_by_itself(cluster):
     )
 
 
+def test_the_cluster_decides_while_the_models_of_two_zones_are_down(cluster):
+    cluster.provider.answer = lambda body: (500, b"") if body["model"] in ("model-0", "model-1") else vote()
+    services = [f"s{number}" for number in range(8, 12)]  # Their needs start in different zones.
+    cluster.send(
+        [event for name in services for event in samples("deploy", None, 1, service=name, text="v2")]
+    )
+    for number, name in enumerate(services, 8):
+        hosts = f"h{number}", f"h{number + 1}"
+        cluster.send([e for host in hosts for e in samples("error_rate", 0.5, service=name, host=host)])
+    for name in services:
+        cluster.decided("rollback_deploy", name)
+    assert [one["outcome"] for one in cluster.decisions() if one["subject"] in services] == ["act"] * 4
+
+
 def test_another_model_is_set_on_the_running_cluster(cluster):
     with running_provider() as other:
         other.answer = lambda body: vote(False)

@@ -10,13 +10,18 @@ from typing import Literal, Protocol
 
 from galewatch.cluster.config import ModelSettings
 from galewatch.errors import InvalidInput, Unavailable
+from galewatch.gate.support import VOTE_LASTS_S
 from galewatch.replica.reasoner import Conclusion, Question
 from galewatch.trouble import Trouble
 
 log = logging.getLogger(__name__)
 
-Outcome = Literal["answered", "late", "malformed", "refused", "rate_limited", "failed", "over_budget"]
+Outcome = Literal[
+    "answered", "late", "malformed", "refused", "rate_limited", "failed", "over_budget", "no_turn"
+]
 
+VOTE_USEFUL_S = VOTE_LASTS_S - 10
+"""From when a replica asks. It leaves a vote time to meet the others."""
 FAILURES_TO_PAGE = 3
 """In a row, where one that is late counts twice. After so many, calls also pause between tries."""
 PAUSE_S = 1.0
@@ -121,12 +126,22 @@ class BoundedReasoner:
         ]
 
     async def reason(self, question: Question) -> Conclusion:
-        """Its time includes the wait for a turn."""
+        """A call's time begins with its turn. Otherwise, in a storm, most would be paid for and cut short."""
+        async with contextlib.AsyncExitStack() as turn:
+            try:
+                async with asyncio.timeout(VOTE_USEFUL_S - self._settings.timeout_s):
+                    await turn.enter_async_context(self._turns)
+                    while (pause_s := self._paused_until - time.monotonic()) > 0:
+                        await asyncio.sleep(pause_s)
+            except TimeoutError:
+                self._meter.outcomes["no_turn"] += 1
+                raise Abstention("no_turn", "too many calls were waiting") from None
+            return await self._call(question)
+
+    async def _call(self, question: Question) -> Conclusion:
         charge, began = Charge(self._meter, self._settings.tokens_per_hour), time.monotonic()
         try:
-            async with asyncio.timeout(self._settings.timeout_s), self._turns:
-                while (pause_s := self._paused_until - time.monotonic()) > 0:
-                    await asyncio.sleep(pause_s)
+            async with asyncio.timeout(self._settings.timeout_s):
                 conclusion = (await (await self._opened()).answer(question, charge)).bounded()
         except asyncio.CancelledError:
             # A provider that hangs would otherwise never be seen to fail, since replicas give up first.
@@ -161,7 +176,7 @@ class BoundedReasoner:
         if isinstance(error, Abstention):
             failure = error
         elif isinstance(error, TimeoutError):
-            failure = Abstention("late", f"it takes over {self._settings.timeout_s:g} s, with its queue")
+            failure = Abstention("late", f"it takes over {self._settings.timeout_s:g} s")
         elif isinstance(error, InvalidInput):
             failure = Abstention("failed", str(error))
         else:

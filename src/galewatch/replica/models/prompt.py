@@ -5,14 +5,19 @@ inventory is one JSON value in a message of its own, where no text can end its q
 """
 
 import json
+import math
 from typing import Any, NamedTuple
 
 import msgspec
 
 from galewatch.replica.lineage import Belief
 from galewatch.replica.reasoner import Conclusion, Question
+from galewatch.replica.weighing import Suspect
 
 BELIEFS_MAX = 24
+SERIES_MAX = 16
+SUSPECTS_MAX = 12
+TEXTS_MAX = 8
 TEXT_CHARACTERS_MAX = 300
 REASONING_CHARACTERS_MAX = 400
 NO_OTHER_CAUSE = "none"
@@ -64,10 +69,22 @@ def prompt_for(question: Question) -> Prompt:
             {"claim": _cut(belief.claim), "confidence": belief.confidence}
             for belief in _with_their_grounds(question.beliefs)[:BELIEFS_MAX]
         ],
-        "samples": [reading._asdict() for reading in getattr(question, "readings", ())],
-        "recent_text": [_cut(text) for text in getattr(question, "texts", ())],
+        "samples": [
+            {
+                "of": _cut(one.subject),
+                "signal": one.signal,
+                "values": list(map(_figure, one.values)),
+                "usual": _figure(one.usual),
+            }
+            for one in question.readings[:SERIES_MAX]
+        ],
+        "recent_text": [_cut(text) for text in question.texts[:TEXTS_MAX]],
         "suspects": [
-            {"cause": name, "evidence": _cut(suspect.claim, 3 * TEXT_CHARACTERS_MAX)}
+            {
+                "cause": name,
+                "is": _cut(str(suspect.cause)),
+                "evidence": _cut(suspect.claim, 3 * TEXT_CHARACTERS_MAX),
+            }
             for name, suspect in _suspects(question).items()
         ],
     }
@@ -93,14 +110,20 @@ def read_answer(question: Question, content: str, model: str) -> Conclusion:
         raise Unusable("its answer blames another cause, and either acts or names no suspect")
     reasoning = _printable(answer.reasoning[:REASONING_CHARACTERS_MAX])
     verdict = f"{'Yes' if answer.act else 'No'} to {question.need.kind}"
-    summary = f"{_printable(model)}: {verdict}" + (f", since the cause is {answer.cause}" if suspect else "")
-    return Conclusion(answer.act, question.params, f"{summary}. {reasoning}", [reasoning])
+    cause = suspect.cause if suspect else None
+    summary = f"{model}: {verdict}" + (f", since the cause is {cause}" if cause else "")
+    return Conclusion(answer.act, question.params, _printable(f"{summary}. {reasoning}"), [reasoning], cause)
 
 
-def _suspects(question: Question) -> dict[str, Any]:
-    """By the name under which the model may choose each."""
-    suspects = getattr(question, "suspects", ())
-    return {_cut(f"{one.cause.kind} {one.cause.name}".strip()): one for one in suspects}
+def _suspects(question: Question) -> dict[str, Suspect]:
+    """By the name under which the model may choose each. That is no name from the inventory, which would put
+    untrusted words into the schema."""
+    return {f"suspect {number}": one for number, one in enumerate(question.suspects[:SUSPECTS_MAX], 1)}
+
+
+def _figure(value: float | None) -> float | None:
+    """Four digits are enough to judge by, and cost fewer tokens."""
+    return float(f"{value:.4g}") if value is not None and math.isfinite(value) else None
 
 
 def _with_their_grounds(beliefs: list[Belief]) -> list[Belief]:
