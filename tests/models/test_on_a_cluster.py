@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.cluster import running_cluster, samples
+from tests.cluster import running_cluster, samples, small_inventory
 from tests.executor import planted
 from tests.executor.receiver import running_receiver
 from tests.models.provider import running_provider, vote
@@ -44,6 +44,28 @@ def test_models_decide_and_their_key_is_nowhere_but_in_its_file(cluster):
     files = [path for path in Path(cluster.folder).parent.rglob("*") if path.is_file()]
     assert [path.parent.name for path in files if KEY.encode() in path.read_bytes()] == ["secrets"]
     assert [cluster.status(name)["warnings"] for name in cluster.names] == [[]] * 5
+
+
+def test_models_that_blame_a_dependency_hold_a_rollback_back(cluster):
+    def blame_it(body):
+        suspects = json.loads(body["messages"][1]["content"])["suspects"]
+        return vote(False, next(one["cause"] for one in suspects if one["is"] == "the dependency s30"))
+
+    def errors(number, **more):
+        hosts = (f"h{number + step}" for step in range(3))
+        return [
+            e for host in hosts for e in samples("error_rate", 0.5, service=f"s{number}", host=host, **more)
+        ]
+
+    cluster.provider.answer, service = blame_it, small_inventory()["services"][25] | {"depends_on": ["s30"]}
+    cluster.json("PATCH", "/v1/inventory", {"services": [service]})
+    cluster.send(samples("deploy", None, 1, service="s25", text="v2"))
+    cluster.send(errors(30) + errors(25, text="s30 refused the connection") + errors(30))
+    decision = cluster.decided("rollback_deploy", "s25", "no_action")
+    assert decision["cause"] == {"kind": "dependency", "name": "s30"}
+    shown = json.loads(cluster.provider.requests[-1]["messages"][1]["content"])
+    assert "s30 refused the connection" in shown["recent_text"][0]
+    assert 0.5 in shown["samples"][0]["values"]
 
 
 def test_an_outage_pages_harms_nothing_else_and_ends_by_itself(cluster):
