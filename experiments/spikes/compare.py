@@ -48,6 +48,8 @@ def set_up(variant):
         eager = eager._replace(owners=tuple(turn._replace(symptom_lead_s=math.inf) for turn in eager.owners))
     elif variant == "second group ahead":
         eager = eager._replace(second_group=Turn(symptom_lead_s=1.0))
+    elif variant == "second group just ahead":
+        eager = eager._replace(second_group=Turn(symptom_lead_s=0.5))
     turns.SCHEDULES["eager"] = turns.SCHEDULES.get(variant, eager)
 
 
