@@ -7,6 +7,7 @@ from galewatch.lab.check.api import (
     ActionState,
     Approve,
     ControlsView,
+    Culprit,
     GateHash,
     Hold,
     Host,
@@ -1475,6 +1476,38 @@ def failing_deploy_with_no_better_version_not_paged(scene):
     bad_deploy(scene)
     scene.wait(76)
     unpaged(scene)
+
+
+def blame_a_dependency(scene, named=True):
+    bad_deploy(scene)
+    cause = {"cause": {"kind": "dependency", "name": "pair"}} if named else {}
+    noes = [scene.vote(machine, "rollback_deploy", "web", act=False, **cause) for machine in MACHINES[:3]]
+    blamed = Culprit("dependency", "pair")
+    scene.decide("rollback_deploy", "web", outcome="no_action", supporters=noes, rule="cause", cause=blamed)
+
+
+@breaks(Check.CAUSE_SUPPORTED)
+def blamed_a_cause_that_no_vote_names(scene):
+    blame_a_dependency(scene, named=False)
+
+
+@breaks(Check.OUTAGE_PAGES)
+def outage_not_paged(scene):
+    blame_a_dependency(scene)
+    unpaged(scene)
+
+
+@breaks(Check.ADMISSIBLE, "no recent deploy")
+def rolled_back_long_after_the_outage_was_over(scene):
+    blame_a_dependency(scene)
+    over = [{"culprit": {"kind": "dependency", "name": "pair"}}]
+    for machine in MACHINES[:2]:
+        scene.append(
+            "report", worker=machine, session="s", seq=scene.head, prefix=scene.head, recoveries=over
+        )
+    scene.tick(901)
+    scene.errors("h0", "h1")
+    scene.act("rollback_deploy", "web", BACK)
 
 
 @breaks(Check.RETURN_PAGES)

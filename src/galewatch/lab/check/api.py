@@ -117,6 +117,13 @@ class Voter(msgspec.Struct, frozen=True, gc=False):
     prefix: int
 
 
+class Culprit(msgspec.Struct, frozen=True, gc=False):
+    """What a deploy's errors are put down to."""
+
+    kind: str
+    name: str = ""
+
+
 class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     number: int
     position: int
@@ -133,6 +140,7 @@ class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     rule: Any = None
     kind: str | None = None
     subject: str | None = None
+    cause: Culprit | None = None
 
     @property
     def about(self) -> str | None:
@@ -253,6 +261,11 @@ class Proposal(Withdrawal, frozen=True, kw_only=True):
     call: str
     act: bool
     reasoned_at: int
+    cause: Culprit | None = None
+
+
+class Recovery(msgspec.Struct, frozen=True, gc=False):
+    culprit: Culprit
 
 
 class Report(msgspec.Struct, frozen=True, tag="report", gc=False):
@@ -262,6 +275,7 @@ class Report(msgspec.Struct, frozen=True, tag="report", gc=False):
     prefix: int
     withdrawals: list[Withdrawal] = []
     proposals: list[Proposal] = []
+    recoveries: list[Recovery] = []
 
 
 Order = Stop | Hold | SetMode | Approve | Resolve

@@ -17,6 +17,13 @@ _WHOLE_SERVICE = Member(InstanceName("", "", None), None)
 """Stands for the one series of a signal that is about the service, and not its instances."""
 
 
+class Pause(NamedTuple):
+    """A deploy's errors were put down to another cause. Its time to be rolled back may run from the end."""
+
+    version: str
+    until: float
+
+
 class Witness(NamedTuple):
     """A series at some moment."""
 
@@ -53,12 +60,7 @@ class Deploys:
         self._policy_at: dict[tuple[str, int], Policy] = {}
         """By service and position, the policy under which each release was learnt of."""
         self._served: dict[str, set[tuple[Release, Release]]] = defaultdict(set)
-        self._paused: dict[str, Release] = {}
-
-    def pause_window(self, service: str) -> Release:
-        """Its errors were put down to another cause. How long its time then stood still is left open."""
-        self._paused[service] = latest = self.versions(service).latest
-        return latest
+        self.paused: dict[str, Pause] = {}
 
     def versions(self, service: str) -> Versions:
         if service not in self.known:
@@ -71,7 +73,7 @@ class Deploys:
         return self.rosters[service]
 
     def forget(self, service: str) -> None:
-        for table in (self.known, self.rosters, self._served, self._paused):
+        for table in (self.known, self.rosters, self._served, self.paused):
             table.pop(service, None)
 
     def note(self, service: str, release: Release) -> None:
@@ -150,8 +152,9 @@ class Deploys:
             replaced = running.replaced_last_good
             if not (replaced and running.last_good) or time - running.deployed > within_s:
                 yield None, {False}
-                paused = self._paused.get(service.id)
-                if not (replaced and running.last_good and paused and paused.version == running.version):
+                pause = self.paused.get(service.id)
+                may_be_open = pause and pause.version == running.version and time - pause.until <= within_s
+                if not (replaced and running.last_good and may_be_open):
                     continue
             verdicts = {False}
             for unless in kind.unless:

@@ -5,7 +5,7 @@ from bisect import bisect_left, bisect_right
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.lab.check.api import Change, Configure, Enlist, Join, Note, Report, Service, digest
+from galewatch.lab.check.api import Change, Configure, Culprit, Enlist, Join, Note, Report, Service, digest
 from galewatch.lab.check.controls import Orders
 from galewatch.lab.check.edits import Edits
 from galewatch.lab.check.fleet import Series
@@ -65,6 +65,7 @@ class Log:
         self.reports = [
             (position, note) for position, note in notes if isinstance(note, Enlist | Join | Report)
         ]
+        self._recoveries = [(at, note) for at, note in notes if isinstance(note, Report) and note.recoveries]
         self.is_event = np.frombuffer(is_event, np.bool_)
         self._line_hashes = np.frombuffer(lines, np.uint32)
         self._event_hashes = np.frombuffer(events, np.uint32)
@@ -121,6 +122,16 @@ class Log:
         self._stamps += page.times[steps > 0].tolist()
         self.head = int(expected[-1])
         return True
+
+    def recovered_at(self, culprit: Culprit | None, since: int) -> float:
+        """When a second worker had said that this cause is over, after that position."""
+        workers = set()
+        for position, report in self._recoveries:
+            if position > since and any(each.culprit == culprit for each in report.recoveries):
+                workers.add(report.worker)
+                if len(workers) > 1:
+                    return self.time_at(position)
+        return np.inf
 
     def time_at(self, position: int) -> float:
         return self._stamps[bisect_right(self._stamped_at, max(position, 0)) - 1]

@@ -7,6 +7,7 @@ from typing import Literal, NamedTuple
 
 from galewatch.lab.check.api import Decision
 from galewatch.lab.check.controls import Controls
+from galewatch.lab.check.deploys import Pause
 from galewatch.lab.check.fleet import Subject
 from galewatch.lab.check.log import Log
 from galewatch.lab.check.policy import Budget, Exclusive, HoldDown, Kind, Rate
@@ -19,6 +20,7 @@ from galewatch.lab.check.world import World
 
 REQUIRED_AFTER_S = 15.0
 BLOCKED_PAGES_AFTER_S = FAILING_PAGES_AFTER_S = 60.0
+PAUSE_S_MAX = 3600.0
 
 Cause = Literal["event", "hold_down", "unblocked"]
 
@@ -60,8 +62,6 @@ class _Case:
     """For a rollback: the fresh deploy whose instances mostly fire, and from which position."""
     answered: str | None = None
     """The last version whose rollback was taken, blocked or escalated. Those have pages of their own."""
-    blamed_elsewhere: Release | None = None
-    """The deploy whose errors the replicas put down to another cause, for as long as those last."""
 
 
 class Needs:
@@ -96,9 +96,12 @@ class Needs:
         if case.right and decision.outcome == "escalated":
             case.right.escalated = True
         if decision.rule == "cause":
-            # That is no dismissal: the question is put afresh once the cause is over.
-            case.blamed_elsewhere = self._world.evidence.deploys.pause_window(subject.id)
-            case.answered = case.blamed_elsewhere.version
+            # No dismissal: the question is put afresh once the cause is over. Its votes and page are checked.
+            case.answered = self._world.evidence.versions(subject.id).latest.version
+            until = min(
+                self._log.recovered_at(decision.cause, decision.position), decision.time + PAUSE_S_MAX
+            )
+            self._world.evidence.deploys.paused[subject.id] = Pause(case.answered, until)
             case.episode = case.episode and case.episode._replace(settled=decision.position)
         elif case.episode and decision.outcome == "no_action" and decision.supporters:
             case.episode = case.episode._replace(dismissed=True)
@@ -133,13 +136,10 @@ class Needs:
             if admissible:
                 self.admissible.add(subject)
             allowed = admissible and not controls.forbids(name, subject)
+            is_blamed_elsewhere = False
             if kind.reverts_deploy_within_s:
                 allowed = allowed and not self._is_excused(kind, subject, time)
-                if case.blamed_elsewhere and (
-                    case.blamed_elsewhere != world.evidence.versions(subject.id).latest
-                    or world.evidence.is_gone(kind, subject, surely=True)
-                ):
-                    case.blamed_elsewhere = None
+                is_blamed_elsewhere = self._is_blamed_elsewhere(kind, subject, time)
             conflicts = list(self._conflicts(name, subject, time)) if allowed else []
             right, declined = allowed and not conflicts, bool(case.declined_in_shadow)
             case.declined_in_shadow = None
@@ -154,7 +154,7 @@ class Needs:
                 self._close(case.right, time)
                 case.right = None
             elif case.right is None:
-                declined |= bool((case.episode and case.episode.dismissed) or case.blamed_elsewhere)
+                declined |= bool((case.episode and case.episode.dismissed) or is_blamed_elsewhere)
                 case.right = Need(name, subject.id, position, cause, since, declined=declined)
                 self.all.append(case.right)
             if case.met and (look_alike or world.evidence.lacking(kind, subject, surely=True)):
@@ -175,6 +175,16 @@ class Needs:
             self.awaiting_samples.add(service)
             return True
         return False
+
+    def _is_blamed_elsewhere(self, kind: Kind, service: Subject, time: float) -> bool:
+        """By the replicas, rightly or not, and it has not fired afresh since. Errors that go end that too."""
+        evidence = self._world.evidence
+        pause = evidence.deploys.paused.get(service.id)
+        if pause is None or pause.version != evidence.versions(service.id).latest.version:
+            return False
+        if time < pause.until and evidence.is_gone(kind, service, surely=True):
+            pause = evidence.deploys.paused[service.id] = pause._replace(until=time)
+        return evidence.lacking(kind, service, surely=True, since=pause.until) is not None
 
     def follows(self, subject: Subject) -> bool:
         return any((kind, subject) in self._cases for kind in self._world.policy.kinds_on(subject.type))

@@ -38,7 +38,10 @@ def check_paged(
 
 
 def _for_decisions(history: History) -> Iterator[OwedPage]:
+    decided = {decision.about for decision in history.decisions}
     for decision in history.decisions:
+        if decision.cause and decision.cause.name not in decided:  # Otherwise an action may fit the cause.
+            yield OwedPage(Check.OUTAGE_PAGES, history.first_seen[decision.number], [{"outage"}])
         if decision.outcome == "escalated" and decision.number not in history.requests:
             about = [{"escalated", decision.kind or ""}]
             yield OwedPage(Check.ESCALATION_PAGES, history.first_seen[decision.number], about)

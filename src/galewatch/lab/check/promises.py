@@ -40,6 +40,10 @@ class Check(enum.Enum):
     SUPPORTED = "P3", "An agent's action is backed by the newest logged votes of replicas on two machines"
     MAJORITY = "P3", "Its backers are a majority of those heard, and four fifths after a dismissal"
     VOTES_CURRENT = "P3", "Each backer's call began within the episode, and at most 60 s before the commit"
+    CAUSE_SUPPORTED = (
+        "P3",
+        "A deploy is put down to a cause only by a majority of logged votes, which name it",
+    )
     LOG_TIME = "P3", "Log time is within 0.5 s of the clients' clock"
 
     LOG_DENSE = "P4", "Positions are dense from 1, and log time never falls"
@@ -64,6 +68,7 @@ class Check(enum.Enum):
     BLOCKED_PAGES = "P5", "A needed action that a rule has blocked for 60 s pages a person"
     ROLLBACK_PAGES = "P5", "A rollback whose errors are still there after 60 s pages a person"
     DEPLOY_PAGES = "P5", "A deploy that has failed for 60 s and leads to no action pages a person"
+    OUTAGE_PAGES = "P5", "A cause that no action fits pages a person"
     RETURN_PAGES = "P5", "The return of a subject that left with an action in force pages a person"
     APPROVAL_PAGES = "P5", "An action that waits for approval pages a person"
     OUTCOME_PAGES = "P5", "An action that failed, or whose outcome is unknown, pages a person"

@@ -101,15 +101,35 @@ class _Ballots:
 
 def check_votes(log: Log, history: History, episodes: dict[int, Episode], findings: Findings) -> None:
     ballots, read = _Ballots(log.reports), 0
-    for decision, action in history.acts.values():
+    for decision in history.decisions:
         while read < len(log.reports) and log.reports[read][0] <= decision.position:
             ballots.read(*log.reports[read])
             read += 1
-        if episode := episodes.get(decision.number):
+        if decision.rule == "cause":
+            _check_cause(decision, ballots.on(decision.kind or "", decision.about or ""), findings)
+        elif (action := decision.action) and (episode := episodes.get(decision.number)):
             votes = ballots.on(action.kind, action.target)
             backers = _check_backers(decision, votes, findings)
             _check_calls(log, decision, episode, backers, findings)
             _check_majority(log, decision, episode, backers, votes, ballots, findings)
+
+
+def _check_cause(decision: Decision, votes: list[_Vote], findings: Findings) -> None:
+    calls = {(voter.position, voter.call) for voter in decision.supporters}
+    noes = [vote for vote in votes if not vote.proposal.act and (vote.position, vote.proposal.call) in calls]
+    newest = max((vote.proposal.reasoned_at for vote in noes), default=0)
+    ayes = [
+        vote
+        for vote in votes
+        if vote.proposal.act and vote.surely_stands and vote.proposal.reasoned_at >= newest
+    ]
+    findings.expect(
+        Check.CAUSE_SUPPORTED,
+        len({vote.worker for vote in noes if vote.proposal.cause}) >= MACHINES_MIN
+        and any(vote.proposal.cause == decision.cause for vote in noes if decision.cause)
+        and len(noes) > len(ayes),
+        lambda: f"{decision.label} blames {decision.cause}, and the votes that stood are {votes}",
+    )
 
 
 def _check_backers(decision: Decision, votes: list[_Vote], findings: Findings) -> list[_Vote]:
