@@ -213,9 +213,10 @@ def test_a_world_of_0_5_0_keeps_its_meaning_and_gives_a_doubled_alias_to_its_las
     given = small_inventory()
     given["services"][0] |= {"gone": ["h1"], "aliases": {"pod": "h0"}}
     given["hosts"][9]["aliases"] = ["10.0.0.5", "nine"]
-    was = old.World.of(
-        msgspec.convert(msgspec.to_builtins(POLICY), old.Policy), msgspec.convert(given, old_schema.Inventory)
-    )
+    policy = msgspec.to_builtins(POLICY)
+    for action in policy["actions"].values():
+        action.pop("notes", None)
+    was = old.World.of(msgspec.convert(policy, old.Policy), msgspec.convert(given, old_schema.Inventory))
     was.apply(old_schema.Patch([old_schema.Host("h3", "r0", ("10.0.0.5",))]))
 
     world = World.unpack(world_from_0_5_0(was.pack()))

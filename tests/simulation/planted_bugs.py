@@ -149,8 +149,8 @@ BUGS = [
     Bug(
         "skip a premise (more than half must fail)",
         "system",
-        "policy/world.py",
-        {"share_of(premise.on_more_than, len(about)) + 1": "1"},
+        "evidence/releases.py",
+        {"max(share_of(share, on_version) + 1, min(2, share_of(share, in_all) + 1))": "1"},
     ),
     Bug(
         "restamp a prefix without the recheck",
@@ -198,7 +198,7 @@ BUGS = [
         "start a session without the gate's evidence",
         "system",
         "replica/stances.py",
-        {"        self.beliefs.restore(opening.observed)\n": ""},
+        {"        self.beliefs.restore(opening.observed, earlier)\n": ""},
     ),
     Bug(
         "admit whoever gives a member's name",

@@ -38,7 +38,7 @@ from galewatch.lab.simulation.stage import PORT, PROGRESS_S, Fault, Stage
 from galewatch.lab.simulation.system_faults import TARGET_PORTS, SystemFaults, address
 from galewatch.lab.simulation.timeline import EPOCH, Broken, Timeline
 from galewatch.log import server
-from galewatch.log.entries import Kind
+from galewatch.log.entries import Entry, Kind
 from galewatch.node.children import MODULES
 from galewatch.node.supervisor import Supervisor
 from galewatch.policy.parse import default_policy_text
@@ -61,6 +61,10 @@ _BLIND_TO_SETTING_ASIDE = _BLIND_TO_RETRACTIONS | {
     if check.promise == "P5" or check in (Check.MAJORITY, Check.CONTROLS_CURRENT)
 }
 """Nor does it know that an entry was skipped, or of the stop that follows."""
+
+
+def _is_patch(entry: Entry) -> bool:
+    return entry.kind is Kind.RECORD and isinstance(records.unpack_record(entry.payload), records.Change)
 
 
 @contextlib.contextmanager
@@ -244,7 +248,9 @@ class SystemStage(Stage):
             check_calls(targets.all(record.Execute))
         else:
             seen = [*targets.seen, *clients.recorder.seen, *outages]
-            self._judge(record.Record(targets.run, seen, pages), bool(set_aside))
+            self._judge(
+                record.Record(targets.run, seen, pages), [one for one in entries if one.index in set_aside]
+            )
         for era in eras(entries):
             check_voters(era)
             self.gates.check(era)
@@ -256,15 +262,17 @@ class SystemStage(Stage):
             self.timeline.marks["upgrade: a later release took over"] += era.start is not None
         self._count_records()
 
-    def _judge(self, seen: record.Record, set_aside: bool) -> None:
+    def _judge(self, seen: record.Record, set_aside: list[Entry]) -> None:
         marks, verdict, faults = self.timeline.marks, judge(seen), self.faults
         blind = (
             _BLIND_TO_SETTING_ASIDE
             if set_aside
             else _BLIND_TO_RETRACTIONS
             if faults.retracts_premises
-            else ()
+            else set()
         )
+        if any(map(_is_patch, set_aside)):  # If it is sent again, it is the copy that takes effect.
+            blind = blind | {Check.CHANGE_KEPT.name}
         for violation in verdict.violations:
             if violation.check not in blind:
                 raise Broken(f"{violation.promise} {violation.check}: {violation.evidence}")
