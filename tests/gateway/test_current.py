@@ -11,11 +11,14 @@ from pathlib import Path
 import pytest
 import yaml
 
+from galewatch.evidence.retraction import Retraction
+from galewatch.gate.records import Retract
 from galewatch.log.basis import NAMES_AGE_S_MAX
 from tests.cluster import QUICK, Cluster, running_cluster, samples, small_inventory
+from tests.gate.server.test_names import on_gate
 from tests.gateway.test_changes import adding, entry_at, hosts, patch, removing
 from tests.ingest.test_protocols import write_request
-from tests.programs import eventually
+from tests.programs import eventually, free_port
 
 
 @pytest.fixture(scope="module")
@@ -178,3 +181,23 @@ def test_before_the_cluster_is_founded_only_a_stop_is_taken(tmp_path):
     finally:
         for name in fresh.running:
             fresh.kill(name)
+
+
+def test_a_retraction_that_0_5_0_took_is_not_taken_again_up_to_a_later_head(cluster):
+    fact = cluster.send(samples("burn_in", 1, 1, host="h9"))["first"]
+    names = json.dumps([{"signal": "burn_in", "host": "h9"}]).encode()
+    as_it_was_logged = Retraction(cluster.json("POST", "/v1/series", names), fact, fact)
+    on_gate(cluster, "n1", lambda gates, _: gates.order(Retract("burn_in", {"host": "h9"}, as_it_was_logged)))
+    later = cluster.send(samples("burn_in", 1, 1, host="h9"))["first"]
+    again = {"signal": "burn_in", "host": "h9", "first": fact}
+    assert cluster.ask("POST", "/v1/retractions", again, headers={"Idempotency-Key": "old"})[0] == 409
+    assert cluster.json("POST", "/v1/retractions", again | {"last": later})["last"] == later
+
+
+def test_a_mode_that_is_sent_again_gets_its_first_answer(cluster):
+    cluster.json("POST", "/v1/settings", {"name": "actuator", "value": f"http://127.0.0.1:{free_port()}"})
+    shadow = {"kind": "drain_host", "mode": "shadow", "key": "k"}
+    first = cluster.json("POST", "/v1/mode", shadow)
+    assert cluster.json("POST", "/v1/mode", {"kind": "drain_host", "mode": "live"})["mode"] == "live"
+    assert cluster.json("POST", "/v1/mode", shadow) == first
+    assert cluster.json("GET", "/v1/controls")["modes"]["drain_host"]["mode"] == "live"

@@ -249,10 +249,12 @@ async def post_mode(request: web.Request) -> web.Response:
     prefix = None if given.mode == "shadow" else _prefix(request, given)
     order = records.SetMode(given.kind, given.mode, given.expires_s, prefix=prefix, **_signed(request, given))
     # Sent again with its prefix and no key, it would look as if its own first copy had overtaken it.
-    in_force = (await settings_at_head(request.app[BACKEND])).controls.modes.get(given.kind)
+    controls = (await settings_at_head(request.app[BACKEND])).controls
+    in_force = controls.modes.get(given.kind)
     if prefix is None or in_force is None or replace(in_force, key=order.key) != order:
         await obey(request, order)
-    return json_response(ControlsView.of(await settings_at_head(request.app[BACKEND])).modes.get(given.kind))
+    mode = given.mode if controls.setting("actuator") else "shadow"
+    return json_response(KindMode(mode, given.expires_s if mode == "approve" else None, order.author))
 
 
 # One action

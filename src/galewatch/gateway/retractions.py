@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from galewatch.errors import InvalidInput
+from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import api
 from galewatch.gate.decisions import Decision
@@ -24,7 +24,7 @@ from galewatch.gateway.why import read_proposal
 from galewatch.log.entries import Entry
 from galewatch.policy.catalog import Key
 from galewatch.policy.inventory import Id
-from galewatch.policy.schema import Policy
+from galewatch.policy.schema import Policy, Target
 
 DECISIONS_SEARCHED_MAX = 200_000
 DECISIONS_PER_READ = 1000
@@ -54,12 +54,28 @@ async def post_retraction(request: web.Request) -> web.Response:
             f"{wanted.first} to {last} is not a range of the log, which ends at {head.position}"
         )
     subject = {of: name for of in PARTS if (name := getattr(wanted, of)) is not None}
+    if wanted.last is None:
+        await _refuse_possible_repeat(backend, wanted, subject)
     span = Retraction([], wanted.first, last, (await _entry_at(backend, last)).time)
     key = key_with_content(request, msgspec.json.encode(wanted), wanted.key)
     answer = await obey(
         request, Retract(wanted.signal, subject, span, author=author, reason=wanted.reason, key=key)
     )
     return json_response(await _account(backend, answer.position))
+
+
+async def _refuse_possible_repeat(backend: Backend, wanted: Wanted, subject: dict[Target, str]) -> None:
+    """Up to 0.5.0 no retraction's key was kept. Sent again now, one would take later evidence too."""
+    for position, taken in (await _recent(backend)).items():
+        if taken.first == wanted.first:
+            earlier = unpack_record((await _entry_at(backend, position)).payload)
+            assert isinstance(earlier, Retract)
+            if not earlier.key and (earlier.signal, earlier.subject) == (wanted.signal, subject):
+                raise Refusal(
+                    "conflict",
+                    f"positions {taken.first} to {taken.last} of this were retracted before the upgrade, at"
+                    f" position {position}. To retract more, give `last`",
+                )
 
 
 @routes.get("/v1/retractions")
