@@ -45,8 +45,10 @@ A patch replaces a whole service, which costs its width: 38 ms for one of 10,000
 ## The size of a patch
 
 570,000 hosts fit in 16 MiB, and took a gate 55 s, most of it outside the topology. But the topology alone takes 13 µs a host, and a patch
-takes effect at one position, so no speed-up bounds the stall. A patch may now name 60,000 subjects and 250,000 instances, which is more
-than the whole reference fleet. 60,000 hosts take 0.7 s. Moving every instance of 40,000 services takes the topology 2.7 s, as it did in 0.5.0.
+takes effect at one position, so no speed-up bounds the stall. I first allowed 60,000 subjects and 250,000 instances, so that the whole
+reference fleet would fit: 60,000 hosts take 0.7 s, and moving every instance of 40,000 services takes the topology 2.7 s. But I had timed only
+the topology, and hosts. A model-run stress trial found that new versions for 60,000 services take a gate 12.4 s and then the replicas 9.5 s, and
+100,000 new instances 5.4 and 3.5 s. So a patch may name 20,000 services and 60,000 instances.
 
 | ms, by `benchmarks/patches.py` on a busy host | 0.5.0 | now |
 |---|---|---|

@@ -62,6 +62,20 @@ def test_two_instances_on_a_drained_host_are_missed_as_one_host(rig):
     assert [drain(rig, host) for host in ("h5", "h20", "h30")] == ["act", "act", "last_host"]
 
 
+def test_a_rollbacks_own_rollout_wakes_only_the_drains_whose_hosts_it_touches(rig, monkeypatch):
+    run_web(rig, *((f"h{number}", True) for number in (5, 15, 25)))
+    rig.bad_deploy("web", "v2")
+    assert rig.vote("rollback_deploy", "web", params=V2_TO_V1) == ["act"]
+    rig.claim(rig.last_act())
+    assert [drain(rig, host) for host in ("h5", "h15")] == ["rollback_or_drain"] * 2
+    slots, considered = rig.gate.arbiter.slots, set()
+    consider = slots.consider
+    monkeypatch.setattr(slots, "consider", lambda need: considered.add(need.target) or consider(need))
+    rig.patch(updates=[{"service": "web", "remove": ["p0"]}])
+    assert considered - {"web"} == {"h5"}
+    assert rig.vote("drain_host", "h5", "..")[-1] == "act"
+
+
 def test_hosts_that_are_not_ready_widen_no_budget():
     rig = Rig(inventory=small_inventory(10))
     new = [{"id": f"new{number}", "rack": "r0"} for number in range(30)]

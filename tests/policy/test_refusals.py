@@ -5,7 +5,7 @@ import json
 import pytest
 
 from galewatch.errors import InvalidInput
-from galewatch.policy.inventory import PATCH_SUBJECTS_MAX, parse_inventory, parse_patch
+from galewatch.policy.inventory import parse_inventory, parse_patch
 from galewatch.policy.parse import default_policy_text, parse_policy
 from tests.cluster import small_inventory
 
@@ -92,10 +92,23 @@ def test_deep_nesting_is_refused(parse, start):
         parse(start.encode() + b"[" * 5000 + b"]" * 5000)
 
 
-def test_a_patch_that_would_stall_the_gates_is_refused():
-    hosts = [{"id": f"x{number}", "rack": "r"} for number in range(PATCH_SUBJECTS_MAX + 1)]
-    with pytest.raises(InvalidInput, match="may name 60,000 hosts, tenants and services, not 60,001"):
-        parse_patch(json.dumps({"hosts": hosts}).encode())
+@pytest.mark.parametrize(
+    ("make", "count", "what"),
+    [
+        (
+            lambda ids: {"hosts": [{"id": one, "rack": "r"} for one in ids]},
+            60_000,
+            "hosts, tenants and services",
+        ),
+        (lambda ids: {"remove": {"services": ids}}, 20_000, "services"),
+        (lambda ids: {"updates": [{"service": "a", "remove": ids}]}, 60_000, "instances"),
+    ],
+)
+def test_a_patch_that_would_stall_the_gates_is_refused(make, count, what):
+    ids = [f"x{number}" for number in range(count + 1)]
+    parse_patch(json.dumps(make(ids[1:])).encode())
+    with pytest.raises(InvalidInput, match=f"may name {count:,} {what}, not {count + 1:,}"):
+        parse_patch(json.dumps(make(ids)).encode())
 
 
 def test_files_saved_on_windows_read_like_clean_ones():

@@ -12,7 +12,7 @@ from galewatch.errors import InvalidInput
 from galewatch.policy.schema import Target
 
 INVENTORY_BYTES_MAX = 256 << 20
-PATCH_SUBJECTS_MAX, PATCH_INSTANCES_MAX = 60_000, 250_000
+PATCH_SUBJECTS_MAX, PATCH_SERVICES_MAX, PATCH_INSTANCES_MAX = 60_000, 20_000, 60_000
 """A patch takes effect at one position, and nothing is decided meanwhile. So many take a few seconds."""
 
 Id = Annotated[str, Meta(min_length=1, max_length=1024)]
@@ -195,6 +195,11 @@ def parse_patch(text: bytes, *, of_any_size: bool = False) -> Patch:
     subjects = sum(map(len, (*patch.items().values(), *patch.removed().values(), patch.updates)))
     for count, limit, what in (
         (subjects, PATCH_SUBJECTS_MAX, "hosts, tenants and services"),
+        (
+            len(patch.services) + len(patch.updates) + len(patch.remove.services),
+            PATCH_SERVICES_MAX,
+            "services",
+        ),
         (patch.instance_count(), PATCH_INSTANCES_MAX, "instances"),
     ):
         if count > limit and not of_any_size:

@@ -103,12 +103,12 @@ class Cases:
     def wake(self, queues: list[str]) -> None:
         self._woken.update(queues)
 
-    def take_due(self, room: Callable[[str, Need], float]) -> list[Need]:
+    def take_due(self, room: Callable[[str, Need, str], float]) -> list[Need]:
         """In an order that every gate shares: those that have waited first, the oldest of them first."""
         for name in self._woken:
             if queue := self._queues.get(name):
                 first = next(iter(queue))
-                places = int(min(len(queue), max(0, room(self[first].rule, first))))
+                places = int(min(len(queue), max(0, room(self[first].rule, first, name))))
                 self.due.update(need for need in islice(queue, places) if need not in self.open)
         self._woken.clear()
         due = sorted(

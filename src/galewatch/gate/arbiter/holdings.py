@@ -67,7 +67,12 @@ def _both(sort: Sort, name: str, is_shadow: bool) -> tuple[Pool, Pool]:
 
 
 def service_queue(service: str) -> str:
+    """For one that waits for another action on the service. A patch frees only targets that it touches."""
     return f"service {service}"
+
+
+def keep_queue(service: str) -> str:
+    return f"keep {service}"
 
 
 class Holdings:
@@ -128,7 +133,7 @@ class Holdings:
 
     def _count(self, share: Share, pools: frozenset[Pool], change: int) -> list[str]:
         """Returns the queues that wait on these counts."""
-        queues, freed = [], set[int]()
+        queues, names = [], self._world.catalog.services
         for pool in pools:
             if pool.sort == "budget":
                 scope = _scope(self._budgets[pool.name], share.rack)
@@ -139,11 +144,11 @@ class Holdings:
                 self._add(pool, FLEET, change)
             elif pool.sort == "out":
                 self._out[pool.with_shadows][list(share.served)] += change
-                freed.update(share.served if change < 0 else ())
+                queues += [keep_queue(names[one]) for one in share.served if change < 0]
             else:
                 self._unfinished[pool.name][list(share.services)] += change
-                freed.update(share.services if change < 0 else ())
-        return queues + [service_queue(self._world.catalog.services[service]) for service in freed]
+                queues += [service_queue(names[one]) for one in share.services if change < 0]
+        return queues
 
     def _add(self, pool: Pool, scope: str, change: int) -> None:
         self._used[pool, scope] += change
@@ -164,7 +169,7 @@ class Holdings:
             if key in self._shares or key in self._targets.states or name in unready_hosts:
                 queues += self.update(key)
             if of == "service":
-                queues.append(service_queue(name))
+                queues.append(keep_queue(name))
         for name, rule in self._budgets.items():
             if rule.per == "rack":
                 queues += (budget_queue(name, _scope(rule, rack)) for rack in touched.racks)

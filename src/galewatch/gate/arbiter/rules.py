@@ -4,7 +4,7 @@ import math
 
 import msgspec
 
-from galewatch.gate.arbiter.holdings import Holdings, budget_queue, service_queue
+from galewatch.gate.arbiter.holdings import Holdings, budget_queue, keep_queue, service_queue
 from galewatch.gate.arbiter.targets import Past, Targets
 from galewatch.gate.clock import Clock
 from galewatch.gate.controls import Controls
@@ -112,9 +112,12 @@ class Rules:
                 return block
         return None
 
-    def room(self, rule: str, need: Need) -> float:
+    def room(self, rule: str, need: Need, queue: str) -> float:
         """How many of the needs that wait behind this rule, beginning with this one, it could let through."""
         declared = self._world.rules.get(rule)  # An edit may have given its name to another.
+        if isinstance(declared, Exclusive) and need.kind in declared.actions and self._world.knows(need):
+            block = self._exclusive(rule, declared, need)
+            return 0 if block and block.queue == queue else math.inf
         if not (isinstance(declared, Budget) and declared.action == need.kind and self._world.knows(need)):
             return math.inf
         used, limit = self._holdings.budget(rule, need.target, self.is_shadow(need))
@@ -178,4 +181,4 @@ class Rules:
         if service is None:
             return None
         reason = f"{service} would be left with too few hosts in service"
-        return Block(name, reason, service_queue(service), math.inf, f"{name} {need.kind}", PAGE_AFTER_S)
+        return Block(name, reason, keep_queue(service), math.inf, f"{name} {need.kind}", PAGE_AFTER_S)

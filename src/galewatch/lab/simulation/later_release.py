@@ -28,7 +28,7 @@ def _close_in_other_words(sequence: DecisionSequence, *arguments: Any, **options
     return _close(sequence, slot, need, outcome, reason + WORDING, **options)
 
 
-def _take_due_backwards(cases: Cases, room: Callable[[str, Need], float]) -> list[Need]:
+def _take_due_backwards(cases: Cases, room: Callable[[str, Need, str], float]) -> list[Need]:
     due = _take_due(cases, room)
     return [need for need in due if cases[need].queue] + [need for need in due[::-1] if not cases[need].queue]
 
