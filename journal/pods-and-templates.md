@@ -69,8 +69,12 @@ There were 5,000 nodes, ten ReplicaSets to a Deployment, and 100 moves a second.
 The first inventory is one patch, however large. Between the parts of a split one, the rule on the last instance would
 judge hosts whose services had not arrived.
 
-Successors, `gone` and the two 20 s waits went with this. They made one pod's failure count against the next, because the
-gate could not tell pods apart. It now counts those that fire on the new version.
+## Successors
+
+0.5.0 made a leaving pod and a joining one wait for each other, so that a failure could pass on within one patch. I deleted
+both waits, and rewrote the test that needed them. A model-run review showed that to be a loss: a deploy whose pods are
+replaced as soon as they fail was no longer rolled back. So one wait is back, in the instances' own terms. A pod that ends
+on the present version stays as not ready while its workload is short of pods. A joiner never waits, and `gone` is not used.
 
 ## An unreadable source, and a guard that forgets
 

@@ -38,13 +38,20 @@ def serving(plane, namespace):
 
 
 @contextmanager
-def running_pods(plane, namespace, nodes, every_s=0.2, ending_s=0):
+def running_pods(plane, namespace, nodes, every_s=0.2, ending_s=0, unbound_s=0):
     """Binds each new pod to the emptiest of the nodes, makes it ready a step later, and ends deleted ones.
 
     An image with `missing` in its name is never pulled, and one with `unready` runs but is never ready.
+    With `unbound_s`, one pod's deletion and the next one's binding cannot share a patch by luck.
     """
 
-    deleted = {}
+    first_seen = {}
+
+    def has_waited(pod, state, seconds):
+        return (
+            time.monotonic()
+            >= first_seen.setdefault((pod["metadata"]["uid"], state), time.monotonic()) + seconds
+        )
 
     def step():
         pods = pods_in(plane, namespace)
@@ -53,7 +60,7 @@ def running_pods(plane, namespace, nodes, every_s=0.2, ending_s=0):
             name = pod["metadata"]["name"]
             path = f"api/v1/namespaces/{namespace}/pods/{name}"
             if "deletionTimestamp" in pod["metadata"]:
-                if time.monotonic() < deleted.setdefault(pod["metadata"]["uid"], time.monotonic()) + ending_s:
+                if not has_waited(pod, "deleted", ending_s):
                     continue
                 plane.call(
                     "DELETE",
@@ -61,6 +68,8 @@ def running_pods(plane, namespace, nodes, every_s=0.2, ending_s=0):
                     {"gracePeriodSeconds": 0, "preconditions": {"uid": pod["metadata"]["uid"]}},
                 )
             elif "nodeName" not in pod["spec"]:
+                if not has_waited(pod, "unbound", unbound_s):
+                    continue
                 load[node := min(nodes, key=load.__getitem__)] += 1
                 plane.call("POST", f"{path}/binding", {"metadata": {"name": name}, "target": {"name": node}})
             elif pod["status"]["phase"] == "Pending" and "missing" not in images_of(pod):

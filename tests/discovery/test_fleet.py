@@ -11,6 +11,7 @@ from galewatch.discovery.guard import Guard
 from galewatch.discovery.kubernetes.fleet import Fleet
 from galewatch.discovery.kubernetes.labels import LabelKeys
 from galewatch.discovery.kubernetes.objects import Node, Object, Pod, Revision, Workload
+from galewatch.discovery.kubernetes.pods import SUCCESSOR_WAIT_S
 from galewatch.discovery.source import Deploy
 from galewatch.discovery.table import Table
 from galewatch.policy.inventory import Instance, Patch, Rollout, Update, parse_inventory, parse_patch
@@ -151,9 +152,45 @@ def test_each_pod_is_an_instance_with_its_own_version_readiness_and_end(either):
 
 def test_one_pods_change_logs_that_pod_alone(scene):
     scene.pod("b", 1, is_ready=False)
+    scene.edit(replicas=2)
     scene.delete("c")
     scene.find()
     assert scene.patch == Patch(updates=[Update(WEB, (Instance("shop/b", "b", "v1", False),), ("shop/c",))])
+
+
+def listed(scene, after_s=0.0):
+    """Capitals are ready."""
+    scene.find(after_s)
+    return "".join(
+        sorted(
+            one.id[5:].upper() if one.ready else one.id[5:] for one in scene.logged.instances[WEB].values()
+        )
+    )
+
+
+def test_each_pod_that_ends_is_unready_at_once_and_leaves_as_its_successor_joins(scene):
+    scene.delete("b")
+    assert listed(scene) == "ACb"
+    scene.delete("a")
+    assert listed(scene, 1) == "Cab"
+    scene.pod("d", 1)
+    assert listed(scene, 1) == "CDa"
+    scene.pod("e", 1)
+    assert listed(scene, 1) == "CDE"
+
+
+def test_a_pod_that_gets_no_successor_does_not_wait_for_ever(scene):
+    scene.delete("a")
+    assert [listed(scene, after_s) for after_s in (0, SUCCESSOR_WAIT_S - 1, 1)] == ["BCa", "BCa", "BC"]
+
+
+def test_a_statefulsets_pod_is_its_own_successor():
+    scene = Scene(kind="StatefulSet")
+    scene.delete("a")
+    scene.delete("b")
+    assert listed(scene) == "Cab"
+    scene.pod("b", 1, node="f")
+    assert listed(scene) == "BCa"
 
 
 def test_an_update_that_changes_nothing_logs_nothing(scene):

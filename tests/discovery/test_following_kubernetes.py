@@ -60,7 +60,7 @@ def deploys(cluster, service):
     return {(e["text"], e["ts"]) for e in events if (e["signal"], e.get("service")) == ("deploy", service)}
 
 
-def report(plane, cluster, namespace, on=None):
+def report(plane, cluster, namespace):
     """Each pod that serves sends a sample. Those of an image with `bad` in its name fail."""
     sample = {"ts": time.time(), "signal": "error_rate", "service": f"{namespace}/web"}
     events = [
@@ -69,23 +69,34 @@ def report(plane, cluster, namespace, on=None):
         for pod in serving(plane, namespace)
     ]
     if events:
-        cluster.send(events, on=on)
+        cluster.send(events)
 
 
-def test_a_bad_image_is_rolled_back_once_while_the_follower_dies(plane, cluster):
+def test_a_bad_image_is_rolled_back_once_while_its_pods_move_and_the_follower_dies(plane, cluster):
+    reports = {}
+
+    def report_and_kill():
+        """One bad pod at a time reports, just enough to fire, and dies. So no two ever fire together."""
+        if not is_in_step(plane, cluster, "shop", "bad"):
+            return
+        names = [pod["metadata"]["name"] for pod in pods_in(plane, "shop")]
+        name = min(names, key=lambda name: reports.setdefault(name, len(reports)))
+        cluster.send(samples("error_rate", 0.5, service="shop/web", instance=f"shop/{name}"), on=survivor)
+        plane.call("DELETE", f"api/v1/namespaces/shop/pods/{name}")
+
     plane.kubectl("create", "namespace", "shop")
     plane.create(workload("shop", "web", "web:v1", replicas=3))
-    with running_pods(plane, "shop", NODES):
+    with running_pods(plane, "shop", NODES, unbound_s=0.6):
         eventually(lambda: is_in_step(plane, cluster, "shop", "v1"), "v1 in the inventory")
         first = eventually(lambda: follower(cluster), "a follower")
         survivor = next(name for name in cluster.running if name != first)
-        cluster.kill(first)
         before = time.time()
         plane.kubectl("set", "image", "deployment/web", "app=web:bad", "-n", "shop")
         after = time.time()
+        cluster.kill(first)
         eventually(lambda: is_in_step(plane, cluster, "shop", "bad"), "the deploy in the inventory")
         assert follower(cluster) != first
-        with repeating(lambda: report(plane, cluster, "shop", survivor), 0.2):
+        with repeating(report_and_kill, 0.2):
             rollback = cluster.decided("rollback_deploy", "shop/web")
         assert rollback["action"]["params"] == {"from": "bad", "to": "v1"}
 
@@ -94,7 +105,7 @@ def test_a_bad_image_is_rolled_back_once_while_the_follower_dies(plane, cluster)
         eventually(lambda: is_in_step(plane, cluster, "shop", "v1"), "v1 in the inventory again")
 
     ((version, ts),) = deploys(cluster, "shop/web")
-    assert version == "bad" and int(before) <= ts <= after + 1
+    assert version == "bad" and int(before) <= ts <= after
     assert [each for each in cluster.decisions() if each["outcome"] == "act"] == [rollback]
     # If the killed machine had claimed the rollback, another first voids that attempt, and changes no image.
     writes = [

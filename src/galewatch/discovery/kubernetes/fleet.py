@@ -4,7 +4,6 @@ Each kind is watched apart, so any of them may be ahead of the others. `put` and
 object touches, and `find` works that out again. So a pod's change costs the same in a workload of any size.
 """
 
-import sys
 from collections import defaultdict
 from typing import NamedTuple, TypeVar
 
@@ -13,28 +12,21 @@ from galewatch.discovery.kubernetes import objects
 from galewatch.discovery.kubernetes.labels import PROTECTED_LABEL, LabelKeys
 from galewatch.discovery.kubernetes.nodes import Nodes
 from galewatch.discovery.kubernetes.objects import WorkloadKey
+from galewatch.discovery.kubernetes.pods import Instances, Pod
 from galewatch.discovery.kubernetes.progress import Progress
-from galewatch.discovery.kubernetes.release import Census, Release, Revision, Spec, census_of
-from galewatch.discovery.source import ALIASES_MAX, SYSTEM_NAMESPACES_PREFIX, Deploy, Found, is_protected
+from galewatch.discovery.kubernetes.release import Census, Release, Revision, Spec
+from galewatch.discovery.source import SYSTEM_NAMESPACES_PREFIX, Deploy, Found, is_protected
 from galewatch.discovery.table import Changed, Table
 from galewatch.ingest.subjects import first
-from galewatch.policy.inventory import Instance, Rollout, Service, Tenant
+from galewatch.policy.inventory import Rollout, Service, Tenant
 
 NAME_CHARACTERS_MAX = 1024
 DEPENDENCIES_MAX = 1000
 REVISIT_EVERY_S = 1.0
-"""A StatefulSet's rollout passes its deadline with no event."""
+"""A StatefulSet's rollout passes its deadline, and a wait for a successor ends, with no event."""
 
 K = TypeVar("K")
 V = TypeVar("V")
-
-
-class _Pod(NamedTuple):
-    workload: WorkloadKey
-    revision: str
-    node: str
-    ready: bool
-    aliases: tuple[str, ...]
 
 
 class _Namespace(NamedTuple):
@@ -51,14 +43,6 @@ class _Workload(NamedTuple):
     spec: Spec
 
 
-class _Listing(NamedTuple):
-    """What a service's instances were last worked out from, and how many there are."""
-
-    workload: WorkloadKey
-    versions: dict[str, str]
-    census: Census
-
-
 class Fleet:
     def __init__(self, keys: LabelKeys) -> None:
         self._keys = keys
@@ -68,18 +52,20 @@ class Fleet:
         self._workloads: dict[WorkloadKey, _Workload] = {}
         self._revision_owners: dict[tuple[str, str], WorkloadKey] = {}
         self._revisions_of = defaultdict[WorkloadKey, dict[str, Revision]](dict)
-        self._pods: dict[str, _Pod] = {}
-        self._pods_of = defaultdict[WorkloadKey, dict[str, _Pod]](dict)
-        self._pods_on = defaultdict[str, dict[str, _Pod]](dict)
+        self._pods: dict[str, Pod] = {}
+        self._pods_of = defaultdict[WorkloadKey, dict[str, Pod]](dict)
+        self._pods_on = defaultdict[str, dict[str, Pod]](dict)
         # What they have touched since the last `find`.
         self._changed = Changed()
         self._touched_namespaces: set[str] = set()
         self._relisted = True
         # What was made of them.
         self._table = Table()
-        self._listings: dict[str, _Listing] = {}
+        self._instances = defaultdict[str, Instances](Instances)
         self._rollouts: dict[str, Progress] = {}
         """Of the services whose rollout has yet to complete."""
+        self._timed: set[str] = set()
+        """The services that time alone may change."""
         self._logged: Table | None = None
         self._revisited_at = 0.0
 
@@ -99,7 +85,7 @@ class Fleet:
         """`now` is Unix time. `is_news`: it comes from a watch, and not from a list."""
         key, labels = found.key, found.metadata.labels
         if isinstance(found, objects.Pod):
-            self._set_pod(key, _pod(found))
+            self._set_pod(key, Pod.of(found))
         elif isinstance(found, objects.Revision):
             self._set_revision(kind, key, found)
         elif isinstance(found, objects.Workload):
@@ -139,7 +125,7 @@ class Fleet:
     def _touch(self, service: str, *pods: str) -> None:
         self._changed.services[service].update(pods)
 
-    def _set_pod(self, key: str, pod: _Pod | None) -> None:
+    def _set_pod(self, key: str, pod: Pod | None) -> None:
         if pod == self._pods.get(key):
             return
         if old := self._pods.pop(key, None):
@@ -170,9 +156,8 @@ class Fleet:
                 self._touch(name)
         if not 0 <= now - self._revisited_at < REVISIT_EVERY_S:
             self._revisited_at = now
-            for name in self._rollouts:
-                if ("StatefulSet", name) in self._workloads:
-                    self._touch(name)
+            for name in self._timed:
+                self._touch(name)
         self._work_out_hosts()
         self._work_out_tenants()
         deploys = {
@@ -209,14 +194,15 @@ class Fleet:
     def _work_out(self, name: str, logged: Table, now: float) -> Deploy | None:
         namespace = self._namespaces.get(name.partition("/")[0])
         self._table.vouched_for.discard(name)
+        self._timed.discard(name)
         key = next(((kind, name) for kind in WORKLOADS if (kind, name) in self._workloads), None)
         if key is None or namespace is None:
-            for kept in self._table.services, self._table.instances, self._listings, self._rollouts:
+            for kept in self._table.services, self._table.instances, self._instances, self._rollouts:
                 kept.pop(name, None)
             return None
         workload = self._workloads[key]
         release = Release(workload.spec, self._revisions_of.get(key, {}), logged.services.get(name))
-        census = self._work_out_instances(key, release.versions)
+        census = self._work_out_instances(key, release, now)
         if census.total() >= workload.least_pods:
             self._table.vouched_for.add(name)
         self._table.services[name] = Service(
@@ -231,24 +217,19 @@ class Fleet:
             rollout=self._rollout(name, release, census, now),
             templates=release.owners,
         )
+        if self._instances[name].ended or (key[0] == "StatefulSet" and name in self._rollouts):
+            self._timed.add(name)
         return None if release.deployed_at is None else Deploy(release.version, release.deployed_at)
 
-    def _work_out_instances(self, key: WorkloadKey, versions: dict[str, str]) -> Census:
-        name, pods = key[1], self._pods_of.get(key, {})
-        instances, touched = self._table.instances.setdefault(name, {}), self._changed.services[name]
-        listing = self._listings.get(name)
-        if not listing or (listing.workload, listing.versions) != (key, versions):
-            touched.update(pods, instances)
-            listing = self._listings[name] = _Listing(key, versions, census_of(instances.values()))
-        for pod_key in sorted(touched):
-            if old := instances.pop(pod_key, None):
-                listing.census[old.version, old.ready] -= 1
-            if (pod := pods.get(pod_key)) and pod.node in self._table.hosts:
-                # It has no version for a moment, if it is heard of before its revision.
-                version = versions.get(pod.revision)
-                instances[pod_key] = Instance(pod_key, pod.node, version, pod.ready, pod.aliases)
-                listing.census[version, pod.ready] += 1
-        return listing.census
+    def _work_out_instances(self, key: WorkloadKey, release: Release, now: float) -> Census:
+        kind, name = key
+        instances = self._instances[name]
+        self._table.instances[name] = instances.by_id
+        pods, touched = self._pods_of.get(key, {}), self._changed.services[name]
+        joined = instances.update(kind, pods, touched, release, self._table.hosts, now)
+        # What a list lacks goes at once, so that the guard sees the loss.
+        instances.release_ended(joined, 0 if self._relisted else self._workloads[key].spec.replicas, now)
+        return instances.census
 
     def _rollout(self, name: str, release: Release, census: Census, now: float) -> Rollout | None:
         rollout, progress = release.rollout, self._rollouts.pop(name, None)
@@ -259,16 +240,6 @@ class Fleet:
             progress = Progress(release.stage(census))
         self._rollouts[name] = progress
         return release.advanced(rollout, progress, census, now)
-
-
-def _pod(found: objects.Pod) -> _Pod | None:
-    if not (origin := found.origin):
-        return None
-    (kind, name), revision = origin
-    workload, aliases = (sys.intern(kind), sys.intern(name)), tuple(found.addresses[:ALIASES_MAX])
-    return _Pod(
-        workload, sys.intern(revision), sys.intern(found.spec.node_name), found.status.is_ready, aliases
-    )
 
 
 def _needs(found: objects.Workload) -> tuple[str, ...]:

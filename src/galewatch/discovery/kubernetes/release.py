@@ -5,7 +5,7 @@ The inventory is the only memory that outlives a follower. It has the version, t
 """
 
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -14,7 +14,7 @@ from galewatch.actuators.kubernetes.rollback import LAST_ROLLBACK_LABEL, rollbac
 from galewatch.actuators.kubernetes.templates import Template
 from galewatch.discovery.kubernetes import objects
 from galewatch.discovery.kubernetes.progress import Progress, Stage
-from galewatch.policy.inventory import Instance, Rollout, Service
+from galewatch.policy.inventory import Rollout, Service
 
 PLAIN_NAMES_MAX = 100
 PROGRESS_DEADLINE_S = 600.0
@@ -117,10 +117,6 @@ class Release:
         else:  # An earlier deploy's stall stays in the status until there is progress.
             stalled = spec.stalled_at is not None and spec.stalled_at >= rollout.progress
         return replace(rollout, stalled=stalled and not rollout.complete)
-
-
-def census_of(instances: Iterable[Instance]) -> Census:
-    return Counter((instance.version, instance.ready) for instance in instances)
 
 
 def _owners(templates: list[Template], before: Mapping[str, str]) -> dict[str, str]:
