@@ -123,6 +123,23 @@ def test_the_fleet_is_blamed_if_everything_fails(seed, depends_on):
     assert scene.verdict(0) == "the whole fleet"
 
 
+@seeds
+def test_the_fleet_is_still_blamed_when_most_that_fail_have_a_failing_dependency(seed):
+    scene = failing({n: range(n % 8, n, 8) for n in range(8, 40)} | {0: [1]}, seed=seed)
+    scene.fail(*range(32))
+    scene.run(5)
+    assert scene.verdict(0) == "the whole fleet"
+
+
+def test_a_survey_of_a_dense_graph_that_fails_reads_a_bounded_number_of_series():
+    scene = failing({n: range(n + 1, min(n + 31, 600)) for n in range(600)}, services=1500, hosts=500)
+    scene.fail(*range(600))
+    scene.run(3)
+    survey = scene.survey(0)
+    assert survey.bearing is not None
+    assert len(survey.series) < 1500
+
+
 def test_errors_that_outlast_their_cause_by_a_run_are_the_deploys_again():
     scene, culprit = failing(ON_S1, noise=0), Culprit("dependency", "s1")
     scene.fail(1, 2, 3)

@@ -6,36 +6,40 @@ with no deploy. The second is the yardstick for every witness.
 
 import math
 from collections.abc import Container, Sequence
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.evidence.causes import Culprit
-from galewatch.native.library import Floats
+from galewatch.native.library import Floats, Integers
+from galewatch.policy.schema import Target
 from galewatch.replica.weighing import Suspect, Witness
-from galewatch.replica.witnesses import FAILING, WELL, Hearing, Onset, Reading, Witnesses, together
+from galewatch.replica.witnesses import FAILING, Hearing, Onset, Reading, Witnesses, together
+
+Flags = NDArray[np.bool_]
 
 SERVICES_MAX, ROOTS_MAX = 192, 48
-DEPTH_MAX, BREADTH_MAX = 5, 24
-"""Of a walk along `depends_on`."""
-NEIGHBOURS_ASKED = 6
 ONSET_GRAIN_S = 0.25
+"""Surveys of about one onset share a look. The grain grows with the onset's age."""
 
-SHARES = np.array([0.001, 0.004, 0.015, 0.05, 0.15, 0.3, 0.5, 0.8, 0.95])
+SHARES = np.array([0.001, 0.004, 0.015, 0.05, 0.15, 0.3, 0.5, 0.7, 0.95])
 CHANCES = np.array([0.6, 0.2, 0.08, 0.04, 0.03, 0.02, 0.01, 0.01, 0.01])
 """What share of the fleet may be failing with no deploy, and how likely each is before any evidence."""
 _IS_MOST = SHARES > 0.5
 FLEET_RARITY = 8.0
 """An outage of everything is so much rarer than one of a given dependency or place."""
-UNEXPLAINED_SLACK = 100.0
+INDEPENDENTS_SLACK = 100.0
+"""Few services may be independent of all that fail, so they need not prove an outage of everything alone."""
 
 
 class Panorama:
+    """Whatever costs more than its sample is worked out in columns, once, and only if something fails."""
+
     def __init__(self, witnesses: Witnesses) -> None:
         self.witnesses, self.topology = witnesses, witnesses.world.topology
-        self._now = Hearing(witnesses, Onset(witnesses.time, witnesses.time))
-        self._upstream: dict[int, frozenset[int]] = {}
-        self._looks: dict[tuple[int, int], Look] = {}
+        self._looks: dict[Onset, Look] = {}
+        self._dependencies: dict[int, list[int]] = {}
         depends_on = self.topology.depends_on
         drawn = witnesses.draws.services(SERVICES_MAX * (10 if depends_on else 1))
         # Only what depends on nothing can tell an outage of everything from one of a popular dependency.
@@ -49,8 +53,10 @@ class Panorama:
         self.weights = 1 / np.bincount(self.services)[self.services]
 
     def dependencies(self, service: int) -> list[int]:
-        slots = map(self.topology.targets["service"].get, self.topology.depends_on.get(service, ()))
-        return [slot for slot in slots if slot is not None and slot != service]
+        if (found := self._dependencies.get(service)) is None:
+            slots = map(self.topology.targets["service"].get, self.topology.depends_on.get(service, ()))
+            found = self._dependencies[service] = [s for s in slots if s is not None and s != service]
+        return found
 
     def neighbours(self, host: int, service: int, count: int) -> list[int]:
         """A sample of the other services' instances there, one of each."""
@@ -58,104 +64,96 @@ class Panorama:
         others = {services[slot]: slot for slot in there.tolist() if services[slot] != service}
         return self.witnesses.draws.among(list(others.values()), count)
 
-    def is_local(self, hearing: Hearing, service: int, slot: int) -> bool:
-        """Whether an instance fails with the rest of its host, while its service is well elsewhere."""
+    @cached_property
+    def _trouble(self) -> tuple[set[int], set[int]]:
+        """The services that fail on most of their instances. And the instances that fail with most of their
+        host, while their service does not fail everywhere."""
+        elevated, failing = self.witnesses.in_trouble()
         if self.witnesses.of != "instance":
-            return False
-        hearing.fetch([service])
-        if all(hearing.readings[one].ratio > WELL for one in self.witnesses.slots_of(service)):
-            return False
-        host = self.topology.catalog.instance_hosts[slot]
-        hearing.fetch((), there := self.neighbours(host, service, NEIGHBOURS_ASKED))
-        ratios = [hearing.readings[one].ratio for one in there]
-        return sum(ratio > 1 for ratio in ratios) > sum(ratio < WELL for ratio in ratios)
+            return set(failing.tolist()), set()
+        owners, totals = self.topology.catalog.instances, self.topology.instances
+        services, counts = np.unique(owners["service"][failing], return_counts=True)
+
+        def beside(of: Target) -> tuple[Integers, Integers]:
+            """For each elevated instance: how many of its service or host are, and how many that has."""
+            its = owners[of][elevated]
+            return np.bincount(its)[its], totals[of].counts[its]
+
+        (of_service, in_service), (of_host, on_host) = beside("service"), beside("host")
+        is_local = (of_service < in_service) & (2 * (of_host - 1) > on_host - 1)
+        most = services[2 * counts > totals["service"].counts[services]]
+        return set(most.tolist()), set(elevated[is_local].tolist())
+
+    def fails(self, service: int) -> bool:
+        return service in self._trouble[0]
+
+    def is_local(self, slot: int) -> bool:
+        return slot in self._trouble[1]
+
+    def has_failing_dependency(self, service: int) -> bool:
+        return service in self.topology.depends_on and not self._trouble[0].isdisjoint(
+            self.dependencies(service)
+        )
+
+    @cached_property
+    def are_independent(self) -> Flags:
+        """For the sample: whether no dependency of each fails. Its own state has no part in that."""
+        return ~np.fromiter(map(self.has_failing_dependency, self.services.tolist()), np.bool_)
+
+    @cached_property
+    def are_local(self) -> Flags:
+        return np.fromiter(map(self.is_local, self.slots.tolist()), np.bool_)
 
     def read(self, hearing: Hearing, service: int) -> Reading:
         """A service that has been fetched, less what failing hosts explain."""
-        if (reading := hearing.service(service)).ratio <= 1:
+        slots = self.witnesses.slots_of(service)
+        if (reading := hearing.service(service)).ratio <= 1 or not any(map(self.is_local, slots)):
             return reading
-        each = [(slot, hearing.readings[slot]) for slot in self.witnesses.slots_of(service)]
-        return together(
-            [
-                Reading() if its.ratio > 1 and self.is_local(hearing, service, slot) else its
-                for slot, its in each
-            ]
-        )
+        return together([Reading() if self.is_local(slot) else hearing.readings[slot] for slot in slots])
 
-    def _fails(self, services: list[int]) -> list[int]:
-        self._now.fetch(services)
-        return [service for service in services if self._now.service(service).ratio >= FAILING]
-
-    def failing_upstream(self, service: int) -> frozenset[int]:
-        """Its dependencies that fail, and theirs, as far as the failure reaches."""
-        if (found := self._upstream.get(service)) is None:
-            reached, level = set[int](), [service]
-            for _ in range(DEPTH_MAX):
-                if not (
-                    ahead := {one for its in level for one in self.dependencies(its)} - reached - {service}
-                ):
-                    break
-                reached.update(level := self._fails(sorted(ahead)[:BREADTH_MAX]))
-            found = self._upstream[service] = frozenset(reached)
-        return found
-
-    def fails_by_a_dependency(self, service: int) -> bool:
-        """It fails wherever it runs, and so does something that it needs."""
-        return bool(self.failing_upstream(service) and self._fails([service]))
-
-    def look(self, onset: Onset, service: int) -> "Look":
-        """For the survey of a service, whose own dependants say nothing if they fail."""
-        grains = math.ceil(onset.ts / ONSET_GRAIN_S), math.floor(onset.lately / ONSET_GRAIN_S)
-        if (look := self._looks.get(grains)) is None:
-            look = self._looks[grains] = Look(self, Onset(*(grain * ONSET_GRAIN_S for grain in grains)), None)
-        return Look(self, look.onset, service) if service in look.upstream else look
+    def look(self, onset: Onset) -> "Look":
+        age_s = max(self.witnesses.time - onset.ts, 1.0)
+        grain_s = ONSET_GRAIN_S * 2 ** int(math.log2(age_s))
+        ts = math.ceil(onset.ts / grain_s) * grain_s
+        shared = Onset(ts, max(ts, math.floor(onset.lately / grain_s) * grain_s))
+        if (look := self._looks.get(shared)) is None:
+            look = self._looks[shared] = Look(self, shared)
+        return look
 
 
 class Look:
     """What the sample says of the time since one onset."""
 
-    def __init__(self, panorama: Panorama, onset: Onset, apart: int | None) -> None:
-        self._panorama, self.onset, services = panorama, onset, panorama.services
+    def __init__(self, panorama: Panorama, onset: Onset) -> None:
+        self._panorama, services = panorama, panorama.services
         ratios, dues, *_ = panorama.witnesses.read(panorama.slots, onset)
-        self.due = float(dues.max(initial=-math.inf))
-        self.upstream = set[int]()
-        """The failing services that those of the sample which fail depend on."""
-        is_explained = np.zeros(len(ratios), np.bool_)
-        failing_places, hearing = np.flatnonzero(ratios >= FAILING), Hearing(panorama.witnesses, onset)
-        hearing.fetch(services[failing_places].tolist())
-        is_local = np.zeros(len(ratios), np.bool_)
-        for place in failing_places.tolist():
-            is_local[place] = panorama.is_local(hearing, services.item(place), panorama.slots.item(place))
-            upstream = panorama.failing_upstream(services.item(place))
-            self.upstream |= upstream
-            is_explained[place] = bool(upstream)
-            if apart in upstream:
-                ratios[place] = 1
+        self.due, fails = float(dues.max(initial=-math.inf)), ratios >= FAILING
         each = np.log(SHARES[:, None] * ratios + (1 - SHARES[:, None]))
-        # The instances of a service that fails have one voice between them.
-        self._logs = np.where(ratios > 1, each * panorama.weights, each)
-        self._is_unexplained = ~(is_explained | is_local)
-        self.background = self._share(self._is_unexplained)
-        self.odds_of_most = self._odds_of_most(np.ones_like(is_explained))
-        if is_explained.any():  # Healthy services that need no failing one speak against it.
-            self.odds_of_most = min(self.odds_of_most, UNEXPLAINED_SLACK * self._odds_of_most(~is_explained))
-        fails = ratios >= FAILING
-        total, failing, unexplained = (
-            len(set(its.tolist())) for its in (services, services[fails], services[fails & ~is_explained])
+        self._logs = each * panorama.weights  # A service's instances have one voice between them.
+        everyone = independent = self._is_unexplained = np.ones(len(ratios), np.bool_)
+        if fails.any():
+            independent = panorama.are_independent
+            self._is_unexplained = independent & ~panorama.are_local
+        self.background, self.odds_of_most = self._share(self._is_unexplained), self._odds_of_most(everyone)
+        total, failing, alone = (
+            len(set(its.tolist())) for its in (services, services[fails], services[fails & independent])
         )
+        if not independent.all():  # If none of those fails, one service may have broken all the others.
+            slack = INDEPENDENTS_SLACK if alone else 1.0
+            self.odds_of_most = min(self.odds_of_most, slack * self._odds_of_most(independent))
         claim = f"of {total} services across the fleet that were not just deployed, {failing} are failing"
         itself = Witness("", self.odds_of_most / FLEET_RARITY)
-        self.suspect = Suspect(Culprit("fleet"), claim, self.background, (), itself, unexplained)
+        self.suspect = Suspect(Culprit("fleet"), claim, self.background, (), itself, alone)
 
-    def _posterior(self, counted: NDArray[np.bool_]) -> Floats:
+    def _posterior(self, counted: Flags) -> Floats:
         logs = self._logs @ counted
         weights: Floats = CHANCES * np.exp(logs - logs.max())
         return weights / float(weights.sum())
 
-    def _share(self, counted: NDArray[np.bool_]) -> float:
+    def _share(self, counted: Flags) -> float:
         return math.exp(self._posterior(counted) @ np.log(SHARES))
 
-    def _odds_of_most(self, counted: NDArray[np.bool_]) -> float:
+    def _odds_of_most(self, counted: Flags) -> float:
         posterior = self._posterior(counted)
         found = posterior[_IS_MOST].sum() / max(posterior[~_IS_MOST].sum(), 1e-12)
         return float(found * CHANCES[~_IS_MOST].sum() / CHANCES[_IS_MOST].sum())

@@ -19,12 +19,13 @@ from galewatch.policy.catalog import BLANK
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need
 from galewatch.replica.lineage import Belief
-from galewatch.replica.panorama import DEPTH_MAX, Panorama
+from galewatch.replica.panorama import Panorama
 from galewatch.replica.summaries import Summaries
-from galewatch.replica.weighing import Suspect, Witness, odds, odds_of_hosts, weigh
+from galewatch.replica.weighing import ELSEWHERE_MIN, Suspect, Witness, odds, odds_of_hosts, weigh
 from galewatch.replica.witnesses import FAILING, Draws, Hearing, Onset, Reading, Witnesses
 
 DEPENDENCIES_MAX, DEPENDANTS_FIRST, DEPENDANTS_MAX = 24, 4, 48
+DEPTH_MAX, CLOSER_LOOKS_MAX = 8, 3
 HOSTS_MAX, NEIGHBOURS_FIRST, NEIGHBOURS_MAX, RACKS_MAX, RACK_HOSTS_MAX = 4, 3, 10, 2, 10
 STALE_AFTER_S, REDRAWN_AFTER_S = 0.25, 30.0
 CLEARED, CONVICTED = 0.5, 300.0
@@ -103,12 +104,12 @@ class _Inquiry:
     def __init__(self, panorama: Panorama, service: int, onset: Onset | None = None) -> None:
         self._panorama, self._witnesses, self._service = panorama, panorama.witnesses, service
         self._topology, self._draws = panorama.topology, panorama.witnesses.draws
-        self._glanced = [panorama.slots]
+        self._glanced, self._closer_looks = [panorama.slots], 0
         self._catalog, self._until = self._topology.catalog, -math.inf
         self._failing, self._onset = ([], onset) if onset else self._own_failure()
         self._hearing, self._fleet = (
             Hearing(self._witnesses, self._onset),
-            panorama.look(self._onset, service),
+            panorama.look(self._onset),
         )
 
     def _own_failure(self) -> tuple[list[int], Onset]:
@@ -129,17 +130,17 @@ class _Inquiry:
         )
 
     def survey(self, time: float) -> Survey:
-        hosts = self._failing_hosts()
-        neighbours = {
-            host: self._neighbours([host], NEIGHBOURS_MAX) for host in self._draws.among(hosts, HOSTS_MAX)
-        }
-        direct = self._panorama.dependencies(self._service)[:DEPENDENCIES_MAX]
-        dependants = (other for one in direct for other in self._draws.dependants(one, DEPENDANTS_FIRST))
-        self._hearing.fetch(
-            [*direct, *dependants], (slot for its in neighbours.values() for slot in its[:NEIGHBOURS_FIRST])
-        )
-        self._await(self._fleet.odds_of_most, [self._fleet.due])
-        suspects = [self._fleet.suspect, *self._dependencies(), *self._places(hosts, neighbours)]
+        suspects = [self._fleet.suspect]
+        if odds(suspects[0]) < CONVICTED or suspects[0].depth < ELSEWHERE_MIN:
+            hosts = self._failing_hosts()
+            asked = self._draws.among(hosts, HOSTS_MAX)
+            neighbours = {host: self._neighbours([host], NEIGHBOURS_MAX) for host in asked}
+            direct = self._panorama.dependencies(self._service)[:DEPENDENCIES_MAX]
+            dependants = (other for one in direct for other in self._draws.dependants(one, DEPENDANTS_FIRST))
+            nearest = (slot for its in neighbours.values() for slot in its[:NEIGHBOURS_FIRST])
+            self._hearing.fetch([*direct, *dependants], nearest)
+            self._await(self._fleet.odds_of_most, [self._fleet.due])
+            suspects += [*self._dependencies(), *self._places(hosts, neighbours)]
         if cause := weigh(suspects):
             suspects = [one._replace(is_implicated=one.cause == cause) for one in suspects]
         return Survey(
@@ -192,15 +193,22 @@ class _Inquiry:
         for depth in range(1, DEPTH_MAX + 1):
             if not (ahead := {one for its in level for one in self._panorama.dependencies(its)} - asked):
                 return
+            if len(ahead) > DEPENDENCIES_MAX:
+                ahead = set(
+                    sorted(ahead, key=lambda one: (not self._panorama.fails(one), one))[:DEPENDENCIES_MAX]
+                )
             hearing.fetch(ahead)
             ranked = sorted(ahead, key=lambda one: (-hearing.service(one).ratio, one))
             level = []
             for dependency in ranked[: max(0, DEPENDENCIES_MAX + 1 - len(asked))]:
                 asked.add(dependency)
                 suspect, found = self._dependency(dependency, depth)
-                if found >= CONVICTED or hearing.service(dependency).ratio >= FAILING:
-                    level.append(dependency)
                 yield suspect
+                if found >= CONVICTED:  # All that is left to ask is whether it has a cause in turn.
+                    level = [dependency]
+                    break
+                if hearing.service(dependency).ratio >= FAILING:
+                    level.append(dependency)
 
     def _dependency(
         self,
@@ -211,7 +219,9 @@ class _Inquiry:
         self._glanced.append(
             glanced := self._draws.glance_at_dependants(dependency, DEPENDANTS_MAX, self._witnesses.of)
         )
-        asked = DEPENDANTS_MAX if self._witnesses.any_undeployed_rising(glanced) else DEPENDANTS_FIRST
+        asked = DEPENDANTS_FIRST
+        if self._closer_looks < CLOSER_LOOKS_MAX and self._witnesses.any_undeployed_rising(glanced):
+            asked, self._closer_looks = DEPENDANTS_MAX, self._closer_looks + 1
         hearing, name, apart = self._hearing, self._catalog.services[dependency], (self._service, dependency)
         others = [one for one in self._draws.dependants(dependency, asked) if one not in apart]
         hearing.fetch(others)
@@ -241,12 +251,13 @@ class _Inquiry:
 
     def _has_other_cause(self, service: int, suspect: int) -> bool:
         """Whether the deploy itself explains a witness's failure, or a service unrelated to the suspect."""
-        panorama, upstream = self._panorama, self._panorama.failing_upstream
-        if self._service in (*panorama.dependencies(service), *panorama.dependencies(suspect)):
+        panorama = self._panorama
+        its, suspects = panorama.dependencies(service), panorama.dependencies(suspect)
+        if self._service in its or self._service in suspects:
             return True
         return service != suspect and any(
-            one != suspect and suspect not in (*panorama.dependencies(one), *upstream(one))
-            for one in upstream(service) - upstream(suspect)
+            one != suspect and one not in suspects and suspect not in panorama.dependencies(one)
+            for one in filter(panorama.fails, its)
         )
 
     # Places
@@ -296,6 +307,9 @@ class _Inquiry:
             cause, slots, Counter(self._catalog.instance_services[one] for one in slots), hosts
         )
 
+    def _fails_by_a_dependency(self, service: int) -> bool:
+        return self._panorama.has_failing_dependency(service) and self._panorama.fails(service)
+
     def _place(
         self, cause: Culprit, slots: list[int], voices: Counter[int], hosts: list[int]
     ) -> tuple[Suspect, float]:
@@ -303,9 +317,7 @@ class _Inquiry:
         witnesses, due, background = [], -math.inf, self._fleet.background
         for slot in slots:
             service, reading = self._catalog.instance_services[slot], self._hearing.readings[slot]
-            ratio = (
-                1.0 if reading.ratio > 1 and self._panorama.fails_by_a_dependency(service) else reading.ratio
-            )
+            ratio = 1.0 if reading.ratio > 1 and self._fails_by_a_dependency(service) else reading.ratio
             witnesses.append(witness := self._witness(service, ratio, 1 / voices[service]))
             due = due if witness.is_deployed else max(due, reading.due)
         if any(one.ratio > 1 and not one.is_deployed for one in witnesses):

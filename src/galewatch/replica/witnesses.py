@@ -21,7 +21,6 @@ SURELY = 1e4
 """No series says more than this."""
 FAILING = 30.0
 """The ratio from which something is spoken of as failing."""
-WELL = 0.3
 ELEVATED_SHARES = (0.95, 0.8), (0.5, 0.2)
 """A failing series has most of its samples elevated, or less often half: each share, with its chance."""
 INSTANCES_MAX, INSTANCES_STRUCK = 4, 0.85
@@ -155,6 +154,17 @@ class Witnesses:
         services = self.world.catalog.instance_services
         return not all(self.is_deployed(services[one] if self.of == "instance" else one) for one in rising)
 
+    def in_trouble(self) -> tuple[Integers, Integers]:
+        """Of the whole fleet: the slots whose newest sample is elevated, and those whose two newest are."""
+        rows, fires = self.summaries.rows, self._table.firing[: len(self.series)] > 0
+        slots = np.flatnonzero((rows["elevated"][self.series] & 1 == 1) | fires)
+        its = rows.take(self.series[slots])
+        is_current = (self.time - its["heard"] <= self.world.policy.unknown_after_s) | (
+            its["heard"] == -math.inf
+        )
+        is_current &= self.world.present[self.series[slots]]
+        return slots[is_current], slots[is_current & (fires[slots] | (its["elevated"] & 0b11 == 0b11))]
+
     def fired_at(self, slots: Integers) -> float:
         """For a service that only alerts speak of: when the first of these began to fire, or else now."""
         condition = self.summaries.symptoms[self.signal].condition
@@ -190,6 +200,7 @@ class Hearing:
         self._witnesses, self.onset = witnesses, onset
         self.readings: dict[int, Reading] = {}
         """By slot."""
+        self._services: dict[int, Reading] = {}
 
     def fetch(self, services: Iterable[int], instances: Iterable[int] = ()) -> None:
         wanted = {*instances, *(slot for service in services for slot in self._witnesses.slots_of(service))}
@@ -199,7 +210,10 @@ class Hearing:
 
     def service(self, service: int) -> Reading:
         """It must have been fetched."""
-        return together([self.readings[slot] for slot in self._witnesses.slots_of(service)])
+        if (found := self._services.get(service)) is None:
+            slots = self._witnesses.slots_of(service)
+            found = self._services[service] = together([self.readings[slot] for slot in slots])
+        return found
 
 
 def together(instances: list[Reading]) -> Reading:
