@@ -69,6 +69,18 @@ def test_an_overflow_page_stands_as_long_as_any_of_its_causes(small):
     assert not book.standing
 
 
+def test_a_bad_deploy_is_told_within_a_minute_however_many_came_before_it():
+    book = Book()
+    for number in range(8):
+        book.pages.give(
+            f"deploy\ns{number}", [Cause("deploy too few", f"s{number}", {}, is_own_incident=True)]
+        )
+        book.give(f"h{number}", "unstarted")
+        book.wait(60)
+        assert book.standing["deploy too few"].summary.startswith(f"s{number}")
+    assert book.standing["unstarted"].repeats == 3
+
+
 def test_raising_a_page_reads_no_other_pages_sources():
     class Unlisted(dict):
         def __iter__(self):

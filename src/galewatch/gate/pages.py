@@ -25,7 +25,8 @@ KEPT_S = 3600.0
 """A resolved page is listed this long. So is one about an event, which nothing resolves."""
 AGAIN_FIRST_S, AGAIN_LAST_S = 10.0, 3600.0
 SAME_ALARM_S = 60.0
-"""A page that covers others is only reworded, and not raised again, for those that join it within this."""
+"""A page that covers others is only reworded, and not raised again, for those that join it within this. An
+incident of its own waits no longer than this to be told."""
 
 
 class Page(msgspec.Struct, frozen=True):
@@ -48,6 +49,8 @@ class Cause(NamedTuple):
     details: dict[str, str]
     covers_others: bool = False
     """Its page tells a person all that matters of any other source, as one about the fleet's budget does."""
+    is_own_incident: bool = False
+    """A person must see to it whatever else shares its page, as with a bad deploy."""
 
 
 class PageState(msgspec.Struct):
@@ -68,6 +71,11 @@ def _target_in(source: str) -> str:
 
 def _overflow_key(key: str) -> str:
     return f"more {key.partition(' ')[0]}"
+
+
+def _again_after_s(page: Page, news: Cause) -> float:
+    longest = SAME_ALARM_S if news.is_own_incident else AGAIN_LAST_S
+    return min(AGAIN_FIRST_S * 6.0 ** min(page.repeats, 8), longest)
 
 
 class Pages:
@@ -150,7 +158,7 @@ class Pages:
             elif news[key].covers_others:
                 summary, details = self._worded(news.pop(key))
                 listed[key], self.changed = replace(page, summary=summary, details=details), True
-            elif steady - page.steady >= min(AGAIN_FIRST_S * 6 ** min(page.repeats, 8), AGAIN_LAST_S):
+            elif steady - page.steady >= _again_after_s(page, news[key]):
                 self._raise(news[key], page.repeats + 1)
         for page in [page for page in listed.values() if page.delivered and steady - page.steady > KEPT_S]:
             if page.resolved:

@@ -53,7 +53,12 @@ class Aftercare:
             wake_at = min(wake_at, until if is_due else finished + SHOULD_HELP_IN_S)
             if is_due:
                 causes.append(
-                    Cause(f"no better {kind}", f"{kind} of {target} did not help", {"target": target})
+                    Cause(
+                        f"no better {kind}",
+                        f"{kind} of {target} did not help",
+                        {"target": target},
+                        is_own_incident=True,
+                    )
                 )
         return causes, wake_at
 

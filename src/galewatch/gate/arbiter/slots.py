@@ -144,7 +144,8 @@ class Slots:
         if time >= page_at:
             summary = f"{need.kind} of {need.target} is blocked: {block.reason}"
             details = {"rule": block.rule, "target": need.target}
-            page_at, causes = NEVER, [Cause(block.page_key, summary, details, block.is_fleet_wide)]
+            cause = Cause(block.page_key, summary, details, block.is_fleet_wide, not block.is_fleet_wide)
+            page_at, causes = NEVER, [cause]
         blocked = Case(
             case.level,
             rests="blocked",

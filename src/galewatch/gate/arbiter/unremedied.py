@@ -62,7 +62,9 @@ class Unremedied:
                 and (level.is_stalled or level.failing_since < NEVER)
                 and release.version == level.notices[-1].version
             ):
-                return [Cause(row.page_key, row.summary, {"target": need.target})], NEVER
+                return [
+                    Cause(row.page_key, row.summary, {"target": need.target}, is_own_incident=True)
+                ], NEVER
             if row.page_key:
                 self._rows[need] = BadDeploy(row.position)
             return [], NEVER
@@ -84,7 +86,7 @@ class Unremedied:
         what = "has passed its progress deadline" if level.is_stalled else "is failing"
         summary = f"The deploy of {release.version} to {need.target} {what}, and is not rolled back: {reason}"
         self._rows[need] = row = BadDeploy(release.position, f"deploy {cause}", summary)
-        return [Cause(row.page_key, summary, {"target": need.target})], NEVER
+        return [Cause(row.page_key, summary, {"target": need.target}, is_own_incident=True)], NEVER
 
     def _why_not(self, need: Need, case: Case, release: Release, expires: float) -> tuple[str, str]:
         """The cause, by which pages are grouped, and its words."""
