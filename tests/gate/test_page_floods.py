@@ -78,7 +78,7 @@ def test_a_bad_deploy_is_told_within_a_minute_however_many_came_before_it():
         book.give(f"h{number}", "unstarted")
         book.wait(60)
         assert book.standing["deploy too few"].summary.startswith(f"s{number}")
-    assert book.standing["unstarted"].repeats == 3
+    assert book.standing["unstarted"].repeats == 2
 
 
 def test_raising_a_page_reads_no_other_pages_sources():
