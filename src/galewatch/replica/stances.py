@@ -115,7 +115,7 @@ class Stances:
     @property
     def wakes_at(self) -> float:
         """The log time at which a replica's turn next comes, even if nothing else happens."""
-        return min([self._vigil.wakes_at, *self._alarms.values()])
+        return self._time if self._pace.queued else min([self._vigil.wakes_at, *self._alarms.values()])
 
     @property
     def _world(self) -> World:
@@ -204,6 +204,7 @@ class Stances:
             self._findings.sweep(self._time, self._is_asking)
             self._outcomes.judge(self.beliefs.seen)
         self._look_for_recoveries()
+        stirred.update(self._pace.advance(self._time))
         self.recheck()
 
     def recheck(self) -> None:
@@ -333,12 +334,17 @@ class Stances:
     # Other causes
 
     def _survey(self, stance: Stance, is_urgent: bool = False) -> Survey | None:
-        """The stance's survey, made again if it is due. None while other workers' summaries are awaited."""
+        """Its survey, made again if that is due. None while it waits for its turn, or for summaries."""
         need = stance.seat.need
         if not (self.options.neighbours and self._world.policy.actions[need.kind].reverts_deploy_within_s):
             return NOTHING_SUSPECTED
         if stance.survey is None or is_urgent or self._time >= stance.survey_at:
+            # A vote that the gate has may decide at once, so that survey cannot be put off.
+            if not ((is_urgent and stance.is_told) or self._pace.admits(need)):
+                stance.survey_at = 0.0
+                return None
             if (survey := self.beliefs.surroundings.survey(need)) is None:
+                stance.survey_at = 0.0
                 self._awaiting.add(need)
                 return None
             stance.survey, stance.survey_at = survey, self._pace.next_at(survey, stance.holds, self._time)

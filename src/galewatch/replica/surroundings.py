@@ -6,6 +6,7 @@ read, the worker asks its zone for their summaries (`peers.py`), and the survey 
 
 import math
 from collections.abc import Iterable
+from itertools import islice
 
 import numpy as np
 
@@ -22,17 +23,36 @@ from galewatch.replica.suspects import Survey, Surveyor
 SUMMARISED_EVERY_S = 0.25
 """Unless a survey needs them sooner. A pass costs about the same for 100 events as for 10,000."""
 SURVEY_EVERY_S, PRESSING_EVERY_S, SURVEY_APART_S_MAX = 1.0, 0.2, 30.0
+SURVEYS_PER_S, SURVEYS_AT_ONCE = 500, 50
 REPEATS_PER_S = {False: 40, True: 100}
 FETCHED_FOR_S = 1.5
 """For so long, another worker's summary is recent enough to survey."""
 
 
 class Pace:
-    """When a survey is repeated. One costs milliseconds, so the more there are, the less often."""
+    """When surveys are made. Each costs a millisecond, and no outage may delay a worker's other needs."""
 
     def __init__(self) -> None:
         self._booked = {False: 0.0, True: 0.0}
         """The log time up to which repeats have been booked, apart for those that a rollback waits for."""
+        self._allowance, self._time = float(SURVEYS_AT_ONCE), 0.0
+        self.queued: dict[Need, None] = {}
+
+    def admits(self, need: Need) -> bool:
+        """If not, the need is queued."""
+        if self._allowance < 1:
+            self.queued[need] = None
+            return False
+        self._allowance -= 1
+        return True
+
+    def advance(self, time: float) -> list[Need]:
+        """Returns the queued needs whose turn has come."""
+        self._allowance = min(self._allowance + SURVEYS_PER_S * max(time - self._time, 0), SURVEYS_AT_ONCE)
+        self._time, due = time, list(islice(self.queued, int(self._allowance)))
+        for need in due:
+            del self.queued[need]
+        return due
 
     def next_at(self, survey: Survey, holds: bool, time: float) -> float:
         is_pressing = holds and survey.awaits_s > 0 and survey.bearing is None
