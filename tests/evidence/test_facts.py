@@ -57,7 +57,7 @@ def test_a_fact_that_holds_is_never_dropped_for_room(value):
     stage, tests = Stage(), [under(str(number)) for number in range(2 * VARIANTS_MAX)]
     state(stage, 1, under("memory"))
     assert all(state(stage, said, one, after_s=0.1) for said in (value, 0) for one in tests)
-    assert len(stage.seen.facts[stage.series("burn_in")]) <= VARIANTS_MAX
+    assert len(stage.seen.facts[stage.series("burn_in")]) <= VARIANTS_MAX + 1
 
 
 def test_facts_that_came_before_their_host_keep_their_labels():

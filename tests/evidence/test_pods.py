@@ -85,3 +85,17 @@ def test_a_deploy_resets_every_pod_but_those_that_were_firing(late_s):
     before = stage.seen.fired_before(stage.series("error_rate"), "service_errors", moment)
     assert [pod.state for pod in before if pod.counts] == ["firing", "clear"]
     assert [pod.fired_ts < moment[0] for pod in pods(stage)] == [True, False]
+
+
+@pytest.mark.parametrize("failing", [100, 200])
+def test_more_pods_than_there_is_room_for_are_unknown_and_reported(failing):
+    stage = Stage()
+    for _ in range(5):
+        stage.time += 1
+        values = {f"pod{number}": 0.5 * (number >= 300 - failing) for number in range(300)}
+        stage.append(
+            [Event(stage.time, "error_rate", "cart", "h0", value=v, instance=n) for n, v in values.items()]
+        )
+    stage.expire()
+    assert {pod.state for pod in pods(stage)} == {"unknown"}
+    assert stage.seen.crowded(stage.time) == [stage.series("error_rate")]

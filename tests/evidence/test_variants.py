@@ -288,3 +288,14 @@ def test_a_frame_of_the_first_format_has_its_sources_origin(source, origin):
         stage.entries[0], payload=msgspec.msgpack.encode([1, version, [source], columns, details])
     )
     assert Frame(old).variants().tolist() == [UNLABELLED | origin]
+
+
+@pytest.mark.parametrize("is_in_step", [True, False])
+def test_one_server_of_a_pair_makes_no_run_across_scrapes_that_only_the_other_saw(is_in_step):
+    stage, late = Stage(), []
+    for value, is_down in (0, 0), (0, 0), (50, 0), (50, 1), (0, 1), (0, 1), (0, 1), (50, 0), (50, 0):
+        scrape(stage, 1, {} if is_down else {LEFT: value}, gap_s=5)
+        late.append(Event(stage.time + 0.001, "hw_errors", host="h0", value=value))
+        if is_in_step or len(late) < 3:
+            stage.append(late[-1:], [RIGHT])
+    assert (stage.state(), stage.reading().run) == ("clear", 2)

@@ -6,6 +6,7 @@ variant, and a look-alike holds while any of them says so.
 
 import math
 from collections.abc import Container, Sequence
+from operator import attrgetter
 
 import msgspec
 from msgspec.structs import replace
@@ -17,6 +18,8 @@ STATEMENTS_MAX = 8
 """The earlier ones are kept to tell repeats, and so that a retraction can bring one back."""
 
 _ANY_LABELS, _OVERFLOW = -1, -2
+
+_labels_of, _family_of, _as_sent = attrgetter("labels"), attrgetter("family"), attrgetter("sent_ts", "value")
 
 Positions = tuple[int, int]
 """The first and the last of some statements that are no longer kept."""
@@ -53,7 +56,9 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return not self.statements and self.forgotten is not None
 
     def stated(self, new: Statement) -> "Fact":
-        kept = sorted((*self.statements, new), key=lambda one: (one.ts, one.position))
+        kept = [*self.statements, new]
+        if len(kept) > 1 and new.ts <= kept[-2].ts:
+            kept.sort(key=attrgetter("ts", "position"))
         if self.forgotten and self.statements and kept[0] is new:
             return replace(self, forgotten=_spanning(self.forgotten, [new]))
         if len(kept) <= STATEMENTS_MAX:
@@ -83,7 +88,7 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def is_repeat(self, new: Statement, is_alert: bool) -> bool:
         """An alert that fires again keeps its first start, so only its "resolved" can be told for a copy."""
         compared = self.statements[-1:] if is_alert and new.value else self.statements
-        if any((old.sent_ts, old.value) == (new.sent_ts, new.value) for old in compared):
+        if (new.sent_ts, new.value) in map(_as_sent, compared):
             return True
         return is_alert and not new.value and any(old.sent_ts > new.sent_ts for old in self.statements)
 
@@ -95,53 +100,60 @@ Facts = tuple[Fact, ...]
 def gist(facts: Facts) -> tuple[tuple[float, ...], bool]:
     """All that a decision can depend on: the values that hold, and whether one is in doubt."""
     values = {fact.statements[-1].value for fact in facts if fact.statements}
-    return tuple(sorted(values)), any(fact.in_doubt for fact in facts)
+    return tuple(sorted(values)), any(fact.forgotten for fact in facts if not fact.statements)
 
 
 def heard(
     facts: Facts, new: Statement, variant: int, holding: Container[float], moved_after_s: float
-) -> Facts:
-    """`holding` has the values that hold an action back. A scraped variant that has been silent for
-    `moved_after_s` counts as ended."""
+) -> tuple[Facts, bool]:
+    """The facts with one more statement, and whether their `gist` may have changed.
+
+    `holding` has the values that hold an action back. A scraped variant that has been silent for
+    `moved_after_s` counts as ended.
+    """
     labels, family = variant >> 16 & 0xFFFFFFFF, variant >> 48 & 0x1FFF
-    at = next((at for at, fact in enumerate(facts) if fact.labels == labels), None)
+    is_alert, known = origin_of(variant) == Origin.ALERT, list(map(_labels_of, facts))
+    at = known.index(labels) if labels in known else None
     if math.isnan(new.value):
         if at is None or variant & MARKS != ENDED:
-            return facts
-        return *facts[:at], replace(facts[at], has_ended=True), *facts[at + 1 :]
-    is_alert = origin_of(variant) == Origin.ALERT
-    if at is None:
+            return facts, False
+        return (*facts[:at], replace(facts[at], has_ended=True), *facts[at + 1 :]), False
+    if at is None and _ANY_LABELS in known:
+        at = known.index(_ANY_LABELS)
+    elif at is None and family and family in map(_family_of, facts):
         at = _predecessor(facts, family, -math.inf if is_alert else new.ts - moved_after_s)
-    fact, others = (Fact(), facts) if at is None else (facts[at], facts[:at] + facts[at + 1 :])
-    if fact.is_repeat(new, is_alert):
-        return facts
-    labels = _ANY_LABELS if is_unlabelled(variant & ~MARKS) else labels
-    return *_with_room(others, holding), replace(
-        fact.stated(new), labels=labels, family=family, has_ended=False
-    )
+    if at is None and len(facts) >= VARIANTS_MAX:
+        if new.value not in holding:
+            return facts, False
+        if _OVERFLOW in known or (spare := _spare(facts, holding)) is None:
+            return _overflowed(facts, known, new), not (
+                _OVERFLOW in known and facts[known.index(_OVERFLOW)].forgotten
+            )
+        facts = facts[:spare] + facts[spare + 1 :]
+    old, others = (Fact(), facts) if at is None else (facts[at], facts[:at] + facts[at + 1 :])
+    if old.is_repeat(new, is_alert):
+        return facts, False
+    fact, labels = old.stated(new), _ANY_LABELS if is_unlabelled(variant & ~MARKS) else labels
+    if (fact.labels, fact.family, fact.has_ended) != (labels, family, False):
+        fact = replace(fact, labels=labels, family=family, has_ended=False)
+    return (*others, fact), fact.value != old.value
 
 
 def _predecessor(facts: Facts, family: int, silent_before: float) -> int | None:
-    for at, fact in enumerate(facts):
-        if fact.labels == _ANY_LABELS:
-            return at
-        is_kin = family and fact.family == family and fact.statements
-        if is_kin and (fact.has_ended or fact.statements[-1].ts < silent_before):
-            return at
-    return None
+    kin = ((at, fact) for at, fact in enumerate(facts) if fact.family == family and fact.statements)
+    return next((at for at, fact in kin if fact.has_ended or fact.statements[-1].ts < silent_before), None)
 
 
-def _with_room(facts: Facts, holding: Container[float]) -> Facts:
-    """For one more. If all hold an action back, the oldest go, and leave the fact in doubt."""
-    if len(facts) < VARIANTS_MAX:
-        return facts
-    for at, fact in enumerate(facts):
-        if fact.value not in holding and not fact.in_doubt:
-            return facts[:at] + facts[at + 1 :]
-    positions = [
-        at for fact in facts[:2] for at in (*(fact.forgotten or ()), *(s.position for s in fact.statements))
-    ]
-    return Fact((), (min(positions), max(positions)), _OVERFLOW), *facts[2:]
+def _spare(facts: Facts, holding: Container[float]) -> int | None:
+    """The variant that has been quiet longest, of those that hold nothing back."""
+    return next((at for at, one in enumerate(facts) if one.value not in holding and not one.in_doubt), None)
+
+
+def _overflowed(facts: Facts, known: list[int], new: Statement) -> Facts:
+    """A statement that holds an action back, and finds no room, leaves the fact in doubt."""
+    at = known.index(_OVERFLOW) if _OVERFLOW in known else len(facts)
+    first, _ = (facts[at].forgotten if at < len(facts) else None) or (new.position, 0)
+    return *facts[:at], Fact((), (first, new.position), _OVERFLOW), *facts[at + 1 :]
 
 
 def _spanning(some: Positions | None, more: Sequence[Statement]) -> Positions:

@@ -306,8 +306,11 @@ class Observations:
             old, holding = self.facts.get(series, ()), self._holding.get(signal, ())
             statement = Statement(event.stated_ts, event.position, event.sent_ts, event.value)
             moved_after_s = policy.unknown_after_s if declared.of == "host" else math.inf
-            if (new := facts.heard(old, statement, event.variant, holding, moved_after_s)) is not old:
+            new, may_differ = facts.heard(old, statement, event.variant, holding, moved_after_s)
+            if may_differ:
                 self.set_facts(series, new, position)
+            elif new:
+                self.facts[series] = new
 
     # Edits
 

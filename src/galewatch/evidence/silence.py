@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from galewatch.evidence.conditions import Reading
+from galewatch.evidence.conditions import FIRING, Reading, reading_of
 from galewatch.evidence.tables import Tables
 from galewatch.native.library import Integers
 from galewatch.policy.schema import Subject, Target
@@ -59,6 +59,10 @@ def crowded(tables: Tables, time: float) -> list[int]:
             time <= last + unknown_after_s
         )
         found.update(tables.world.series[signal][slots[is_lasting]].tolist())
+        firing = np.flatnonzero(table.firing)
+        for slot in firing[time <= table.series["overflowed"][firing] + unknown_after_s].tolist():
+            if reading_of(table.read(slot, time)).state is not FIRING:  # It has too many pods to count.
+                found.add(tables.world.series[signal].item(slot))
     return sorted(found)
 
 

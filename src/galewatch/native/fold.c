@@ -88,11 +88,10 @@ static void count_stranger(struct table *t, struct series *series, double time) 
     series->strangers += series->strangers < UINT32_MAX, series->strangers_to = time;
 }
 
-// Finds a row for a variant that is new, or has been silent. Null if there is no room.
-static struct row *open_row(struct table *t, int64_t slot, const struct sample *s, int *news) {
+// Finds a row for a variant that is new, or has been silent in `row`. Null if there is no room.
+static struct row *open_row(struct table *t, int64_t slot, struct row *row, const struct sample *s, int *news) {
     struct series *series = &t->series[slot];
-    if (drop_silent_rows(t, slot, s->time)) *news |= CHANGED;
-    struct row *row = find(t, slot, s);
+    if (t->due[slot] < s->time && drop_silent_rows(t, slot, s->time)) *news |= CHANGED, row = find(t, slot, s);
     int count = 0;
     bool is_watched = !t->first[slot] && !series->heard;  // A series starts clear.
     FOR_ROWS(other, t, slot) {
@@ -166,6 +165,28 @@ static bool hear_alert(struct row *row, const struct sample *s) {
     return true;
 }
 
+// The longest of three gaps that end at `ts` or before.
+static double longest_gap(const double *ts) {
+    double longest_s = 0;
+    for (int back = 0; back < 3 && ts[-back - 1] > -INFINITY; back++) longest_s = larger(longest_s, gap_before(ts - back));
+    return longest_s;
+}
+
+// Whether one server of an HA pair has missed scrapes before this sample. The other covered those, so a run
+// that bridged them could join bad readings that had healthy ones between them.
+static bool has_missed_scrapes(const struct table *t, const struct row *row, const struct sample *s) {
+    const double *newest = BUFFER_TS(t, row) + DEPTH - 1;
+    if (!row->run || !REPLICA(s->variant) || s->ts <= *newest) return false;
+    const double usual_s = longest_gap(newest);
+    FOR_ROWS(twin, t, row->slot) {
+        if (twin == row || LABELS(twin->variant) != LABELS(row->variant) || twin->pod != row->pod) continue;
+        int meanwhile = 0;
+        for (int at = 0; at < t->rule.earlier + DEPTH; at++) meanwhile += twin->ts[at] > *newest && twin->ts[at] < s->ts;
+        if (meanwhile > 1 || (usual_s && s->ts - *newest > 2.5 * usual_s)) return true;
+    }
+    return false;
+}
+
 // Filing
 
 // Moves the oldest sample from the buffer to the base machine. Returns the place of the new one.
@@ -193,13 +214,6 @@ static bool closes_gap(struct table *t, struct row *row, const struct sample *s)
             return true;
         }
     return false;
-}
-
-// The longest of three gaps that end at `ts` or before.
-static double longest_gap(const double *ts) {
-    double longest_s = 0;
-    for (int back = 0; back < 3 && ts[-back - 1] > -INFINITY; back++) longest_s = larger(longest_s, gap_before(ts - back));
-    return longest_s;
 }
 
 // A pod counts until it has missed three scrapes. Its samples may come in batches, so it is also allowed as
@@ -274,7 +288,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
 
     bool is_newest = false;
     if (s->ts > newest_ts + JOINED_WITHIN_S || !closes_gap(t, row, s)) {
-        const bool breaks_run = may_be_copy && is_sent_again(row, s, newest_ts);
+        const bool breaks_run = may_be_copy && (is_sent_again(row, s, newest_ts) || has_missed_scrapes(t, row, s));
         if (breaks_run) file(t, row, s, NAN);
         is_newest = file(t, row, s, s->value) == DEPTH - 1 && !breaks_run;
     }
@@ -288,7 +302,8 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
     }
     if (has_company(t, row) && t->firing[row->slot] > (row->flags & FIRES) && drop_predecessors(t, row, s)) news |= CHANGED;
     if (is_late && fired != fired_before_deploys(t, row)) news |= REVISED;
-    if (news || is_sooner) set_due(t, row->slot);
+    if (news) set_due(t, row->slot);
+    else if (is_sooner) add_due(t, row);
     return news;
 }
 
@@ -315,7 +330,7 @@ __attribute__((noinline)) static int take(struct table *t, int64_t slot, struct 
     const bool is_new = !row || silent_after(t, row) < s.time;
     if (is_new) {
         if (isnan(s.value) || mark == MARK_GAP) return END;
-        row = open_row(t, slot, &s, &news);
+        row = open_row(t, slot, row, &s, &news);
         // A row that changes hands may refuse its first sample as too old.
         if (row && news && settle(t, row, s.position)) news |= CHANGED;
         if (news) set_due(t, slot);

@@ -60,7 +60,9 @@ static struct reading combine(const struct table *t, const struct question *q, i
 
         const struct machine m = replay(t, row, q->before);
         const bool is_past = q->before.position, fires = is_past ? fired_before(row, &m, q->time) : row->flags & FIRES;
-        const int state = is_past ? fires : row->state;
+        // Bad samples take healthy pods' rows, so the pods that have rows are no fair share of a full series.
+        const bool is_skewed = row->pod && overflows_until(t, q->slot) >= q->time;
+        const int state = is_past ? fires : is_skewed ? UNKNOWN : row->state;
         const bool is_live = !is_silent && (is_past || !(row->flags & ENDED));
         if (fires) out.fired_ts = smaller(out.fired_ts, ORIGIN(row->variant) == ALERT ? row->born : m.fired_ts);
         if (is_live && state == FIRING) {

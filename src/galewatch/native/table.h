@@ -145,6 +145,13 @@ static inline void set_due(struct table *t, int64_t slot) {
     t->blocks_due[slot / SLOTS_PER_BLOCK] = smaller(t->blocks_due[slot / SLOTS_PER_BLOCK], due);
 }
 
+// The same for one row, which is enough if no reading has changed.
+static inline void add_due(struct table *t, const struct row *row) {
+    const double due = row->pod ? counts_until(t, row) : silent_after(t, row);
+    t->due[row->slot] = smaller(t->due[row->slot], due);
+    t->blocks_due[row->slot / SLOTS_PER_BLOCK] = smaller(t->blocks_due[row->slot / SLOTS_PER_BLOCK], due);
+}
+
 // Whether `other` sees what `row` saw, and has been heard since: it is the other server of an HA pair, or the
 // same exporter at a new address. One that was healthy all the while measures something else.
 static inline bool succeeds(const struct table *t, const struct row *other, const struct row *row, double fired_ts) {
