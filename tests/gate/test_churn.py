@@ -4,6 +4,8 @@ import msgspec
 
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
+from galewatch.log.entries import Kind
+from galewatch.policy.inventory import parse_patch
 from galewatch.policy.parse import default_policy_text
 
 V2_TO_V1 = {"from": "v2", "to": "v1"}
@@ -199,3 +201,18 @@ def test_a_rollback_that_outlives_its_service_still_excludes_drains_under_that_n
     rig.patch(services=[service])
     rig.fail("h5")
     assert rig.vote("drain_host", "h5") == ["rollback_or_drain"]
+
+
+def test_replicas_hear_where_a_hosts_action_ended_if_it_ended_while_the_host_was_away(rig):
+    """Their votes must echo that position, or none of them ever counts."""
+    host = {"id": "extra", "rack": "r0"}
+    rig.patch(hosts=[host])
+    rig.fail("extra")
+    rig.vote("drain_host", "extra")
+    rig.claim(act := rig.last_act())
+    rig.patch(remove={"hosts": ["extra"]})
+    rig.result(act, "done")
+    assert rig.gate.arbiter.targets.standing("host:extra").settled_at
+    patch = records.pack_patch(parse_patch(msgspec.json.encode({"hosts": [host]})))
+    output = rig.gate.apply([rig.entry(Kind.RECORD, records.pack_record(records.Change(patch, None, 0)))])
+    assert "host:extra" in output.targets

@@ -208,6 +208,33 @@ def test_the_last_old_pod_alone_does_not_make_its_version_a_failing_one(web):
     assert web.proposed == ("v3", "v2")
 
 
+@pytest.mark.parametrize(("unready_s", "last_good"), [(5, "v2"), (35, "v1")])
+def test_a_version_whose_instances_have_crashed_is_passed_over(web, unready_s, last_good):
+    rolled_out(web, "v2", V1, V2)
+    web.scrape(V2)
+    web.update(V2, ready=False)
+    web.wait(unready_s)
+    rolled_out(web, "v3", V2, V3)
+    web.scrape(bad=V3)
+    assert web.proposed == ("v3", last_good)
+
+
+@pytest.mark.parametrize("are_listed", [False, True])
+@pytest.mark.parametrize(("good", "bad", "last_good"), [(0, 1, "v1"), (0, 2, "v1"), (1, 2, "v2")])
+def test_a_version_that_has_sent_only_bad_samples_is_passed_over_though_they_made_no_run(
+    are_listed, good, bad, last_good
+):
+    web = Web(6, V1 if are_listed else None)
+    v1, v2, v3 = (V1, V2, V3) if are_listed else [HOSTS] * 3
+    web.scrape(v1)
+    rolled_out(web, "v2", V1, V2) if are_listed else web.deploy("v2")
+    web.scrape(v2, times=good)
+    web.scrape(bad=v2, times=bad)
+    rolled_out(web, "v3", V2, V3) if are_listed else web.deploy("v3")
+    web.scrape(bad=v3)
+    assert web.proposed == ("v3", last_good)
+
+
 def test_a_service_that_joined_with_a_version_that_never_started_has_none_to_go_back_to(web):
     unready = [{"id": name, "host": "h0", "version": "v1", "ready": False} for name in V1]
     web.patch(remove={"services": ["web"]})
@@ -325,6 +352,29 @@ def test_a_rollout_past_its_progress_deadline_pages_though_nothing_fires(web):
     assert not web.pages
 
 
+@pytest.mark.parametrize(
+    ("unready", "paged"), [(V2, ["deploy not ready"]), ([n + e for n in V2 for e in "12"], [])]
+)
+def test_instances_that_cease_to_be_ready_page_and_new_ones_that_are_slow_to_start_do_not(
+    web, unready, paged
+):
+    rolled_out(web, "v2", V1, V2)
+    web.scrape(V2)
+    web.update(unready, ready=False)
+    web.wait(61)
+    assert web.paged == paged
+
+
+@pytest.mark.parametrize("are_bad", [False, True])
+def test_instances_that_are_replaced_before_their_bad_samples_make_a_run_page(web, are_bad):
+    rolled_out(web, "v2", V1, names := V2)
+    for _ in range(20):
+        web.scrape(*([], names) if are_bad else (names, []), times=2)
+        web.update(successors := [name + "1" for name in names], names)
+        names = successors
+    assert web.paged == ["deploy cut short"] * are_bad
+
+
 @pytest.mark.parametrize("protected", [False, True])
 def test_a_deploy_over_a_version_that_was_no_better_pages(protected):
     web = Web(3, protected=protected)
@@ -359,6 +409,15 @@ def test_a_dismissal_pages_and_ends_with_the_next_deploy(web):
 
 
 # Wide services
+
+
+def test_pods_that_each_announce_their_version_cost_a_few_surveys(monkeypatch):
+    web, reads, read = Web(100), [], Observations.fired_before
+    web.scrape(bad=range(100))
+    monkeypatch.setattr(Observations, "fired_before", lambda *args: reads.append(1) or read(*args))
+    for turn in range(50):
+        web.send("deploy", None, service="web", text=f"v{2 - turn % 2}")
+    assert 100 <= len(reads) <= 800
 
 
 def test_a_wide_service_is_read_in_proportion_to_what_changes(monkeypatch):

@@ -14,7 +14,7 @@ from __future__ import annotations
 
 import math
 from bisect import bisect_left, insort
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
@@ -39,7 +39,8 @@ class Instance(NamedTuple):
     series: int
     pod: int
     state: State
-    version: str
+    version: str | None
+    """None for whichever the service is on."""
     fired_ts: float
     dated: float
     """As it was when the series was read. Samples that change no state advance it, unannounced."""
@@ -55,21 +56,36 @@ class Census:
         action = world.policy.actions[need.kind]
         self.premise, self._seen, self._of, self._target = premise, seen, action.target, need.target
         self._signal = world.policy.conditions[premise.condition].signal
-        self.notices: Sequence[Notice] = seen.notices(need.target) if action.reverts_deploy_within_s else ()
-        """For a rollback. Further notices of the same version may have come since."""
-        self.version = self.notices[-1].version if self.notices else ""
-        """The one that a rollback would be from. For other actions, every instance is on the empty one."""
+        self._is_of_rollback = action.reverts_deploy_within_s is not None
+        self.notices: Sequence[Notice] = seen.notices(need.target) if self._is_of_rollback else ()
         self.instances: dict[int, list[Instance]] = {}
         """By series."""
-        self.total = self.on_version = self.agreeing = self.unknown = self.dark = 0
-        """`agreeing` are in the premise's state. Like `unknown`, they may be on any version."""
-        self.witnesses: list[Instance] = []
-        """Those on the version that are in the premise's state, the longest-standing first."""
+        self.total = self.agreeing = self.unknown = self.dark = 0
+        """Of all versions. `agreeing` are in the premise's state."""
+        self._totals: dict[str | None, int] = {None: 0}
+        self._agreeing: dict[str | None, list[Instance]] = {None: []}
+        """Like `_totals` by version, and each in order."""
+        self._keeping_versions: set[int] = set()
         self._unheard: list[int] | None = None
         self._is_fresh = True
         """Whether it was counted just now, so that its instances' `dated` is up to date."""
         for series in world.series_about(self._signal, action.target, need.target):
             self._read(series)
+
+    @property
+    def version(self) -> str:
+        """The one that a rollback would be from. Other actions tell no versions apart."""
+        return self.notices[-1].version if self.notices else ""
+
+    @property
+    def on_version(self) -> int:
+        return self._totals[None] + self._totals.get(self.version, 0)
+
+    @property
+    def witnesses(self) -> list[Instance]:
+        """Those on the version that are in the premise's state, the longest-standing first."""
+        following, own = self._agreeing[None], self._agreeing.get(self.version)
+        return sorted(following + own) if following and own else own or following
 
     @property
     def enough(self) -> int:
@@ -80,7 +96,9 @@ class Census:
         return share_of(share, self.total) + 1
 
     def is_on_version(self, series: int, reading: Reading) -> bool:
-        return reading.counts and (not self.notices or self._version_of(series, reading)[0] == self.version)
+        return reading.counts and (
+            not self.notices or self._version_of(series, reading)[0] in (None, self.version)
+        )
 
     def dates(self, instances: Sequence[Instance]) -> list[float]:
         """When the newest whole run of each began, in order."""
@@ -97,13 +115,17 @@ class Census:
             unheard.pop()
         return not unheard
 
-    def update(self, changed: Iterable[int]) -> None:
+    def update(self, changed: set[int]) -> None:
         """The series may have joined or left, or be about something else."""
         self._is_fresh, world = False, self._seen.world
+        if self._is_of_rollback:
+            before, self.notices = self.notices, self._seen.notices(self._target)
+            if self._keeping_versions and _versions(before) != _versions(self.notices):
+                changed = changed | self._keeping_versions
         for series in changed:
+            self._keeping_versions.discard(series)
             for instance in self.instances.pop(series, ()):
-                if self._count(instance, -1):
-                    del self.witnesses[bisect_left(self.witnesses, instance)]
+                self._count(instance, -1)
             is_of_signal = world.present[series] and world.signal_of(series) == self._signal
             if is_of_signal and world.subject_name(series, self._of) == self._target:
                 self._read(series)
@@ -114,7 +136,7 @@ class Census:
         instances = self.instances[series] = []
         for it in self._seen.pods(series, self.premise.condition):
             if it.counts:
-                version, keeps = self._version_of(series, it) if self.notices else ("", False)
+                version, keeps = self._version_of(series, it) if self.notices else (None, False)
                 instance = Instance(
                     it.since,
                     it.began,
@@ -128,26 +150,34 @@ class Census:
                     it.state is State.UNKNOWN and not it.may_resume,
                 )
                 instances.append(instance)
-                if self._count(instance, 1):
-                    insort(self.witnesses, instance)
+                self._count(instance, 1)
+                if keeps:
+                    self._keeping_versions.add(series)
 
-    def _count(self, instance: Instance, change: int) -> bool:
-        """True if it is a witness."""
-        agrees, is_on_version = instance.state == self.premise.state, instance.version == self.version
+    def _count(self, instance: Instance, change: int) -> None:
+        version = instance.version
         self.total += change
-        self.on_version += change * is_on_version
-        self.agreeing += change * agrees
         self.unknown += change * (instance.state is State.UNKNOWN)
         self.dark += change * instance.is_dark
-        return agrees and is_on_version
+        self._totals[version] = self._totals.get(version, 0) + change
+        if instance.state == self.premise.state:
+            self.agreeing += change
+            agreeing = self._agreeing.setdefault(version, [])
+            if change > 0:
+                insort(agreeing, instance)
+            else:
+                del agreeing[bisect_left(agreeing, instance)]
+        if version is not None and not self._totals[version]:
+            del self._totals[version]
+            self._agreeing.pop(version, None)
 
-    def _version_of(self, series: int, reading: Reading) -> tuple[str, bool]:
+    def _version_of(self, series: int, reading: Reading) -> tuple[str | None, bool]:
         listed, is_named = listing(series, self._seen.world)
         if listed is not None:
             return listed, False
         if reading.state is State.FIRING and (is_named or reading.pod):
             return version_at(self.notices, reading.fired_ts), True
-        return self.version, False
+        return None, False
 
 
 def listing(series: int, world: World) -> tuple[str | None, bool]:
@@ -170,7 +200,7 @@ class Censuses:
     def of(self, need: Need) -> list[Census]:
         """One for each premise. The inventory must have the need's target."""
         if (kept := self._kept.get(need)) is not None:
-            changed = self._changed.pop(need, ())
+            changed = self._changed.pop(need, set())
             for census in kept:
                 census.update(changed)
             return kept
@@ -182,14 +212,9 @@ class Censuses:
         return new
 
     def moved(self, series: int) -> None:
-        seen = self._seen
-        for need in seen.world.needs_reading(series) if self._kept else ():
-            if (kept := self._kept.get(need)) is None:
-                continue
-            if not seen.world.is_deploy[series]:
+        for need in self._seen.world.needs_reading(series) if self._kept else ():
+            if need in self._kept:
                 self._changed.setdefault(need, set()).add(series)
-            elif _versions(kept[0].notices) != _versions(seen.notices(need.target)):
-                self._drop(need)
 
     def follow(self, touched: Touched) -> None:
         if not self._kept:

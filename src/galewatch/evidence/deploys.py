@@ -35,8 +35,16 @@ if TYPE_CHECKING:
     from galewatch.evidence.observations import Observations
     from galewatch.evidence.retraction import Retraction
 
-SURVEY_LASTS_S = 10.0
-"""A sender may repeat a notice at every scrape. A wide service is surveyed for those only this often."""
+SURVEYS_MAX, SURVEYS_EVERY_S = 3, 10.0
+"""Every pod may announce its version. A wide service is surveyed only this often, at most."""
+_OF_THE_ROLLOUT = (
+    "never_ready",
+    "never_heard",
+    "left_failing",
+    "unready_since",
+    "cut_short",
+    "cut_short_since",
+)
 
 
 def rollback_symptoms(policy: Policy) -> dict[str, float]:
@@ -110,9 +118,15 @@ class Deploys:
         if at := next((at for at, one in enumerate(history) if one.position == new.position), 0):
             history = self._with_service_before(service, history, at)
         self.store(series, history, position)
-        for moment in sorted(set(resets(history)).difference(resets(old))):
+        topology = self._world.topology
+        has_unversioned = None in topology.census(topology.targets["service"][service])
+        is_last_repeat = (
+            history[-1].position == new.position and old[-1].version == new.version and old[-1].sent_ts
+        )
+        for moment in () if is_last_repeat else sorted(set(resets(history)).difference(resets(old))):
             for signal in self.serving.signals:
-                self.reset(self._world.series_about(signal, "service", service), moment, position)
+                if has_unversioned or self._world.policy.signals[signal].of == "service":
+                    self.reset(self._world.series_about(signal, "service", service), moment, position)
 
     def store(self, series: int, history: History, position: int) -> None:
         self._histories.by_series[series] = history
@@ -132,25 +146,33 @@ class Deploys:
         """Adds what a new notice must remember of the time before it."""
         earlier, new, later = history[:at], history[at], history[at + 1 :]
         previous = earlier[-1]
-        if _shares_a_survey(earlier, new):
+        series, is_repeat = self._symptoms_of(service), new.version == previous.version
+        is_wide = any(len(its) > NARROW_SERIES_MAX for its in series.values())
+        if is_hasty := is_wide and _is_one_of_many(earlier, new):
             new = replace(
                 new, failing=previous.failing, proofs=previous.proofs, headcounts=previous.headcounts
             )
-        else:
-            signals = {name: self._world.policy.conditions[name].signal for name in self.shares}
-            series = {
-                name: self._world.series_about(its, "service", service) for name, its in signals.items()
-            }
+        elif previous.left_failing or any(self._may_have_fired(its, is_repeat) for its in series.values()):
             proofs, headcounts = self.survey(series, (new.ts, new.position))
             new = self._judged(replace(new, headcounts=headcounts), proofs, previous)
-        if new.version == previous.version:
-            kept = "never_ready", "never_heard", "left_failing"
-            new = replace(new, **{field: getattr(previous, field) for field in kept})
-        elif not later:
+        if is_repeat:
+            new = replace(new, **{field: getattr(previous, field) for field in _OF_THE_ROLLOUT})
+        elif not (later or is_hasty):
             earlier = self.serving.with_heard(earlier, self.serving.series_of(service), new.ts)
-            had_reported = previous.never_heard or self.serving.had_reported(service, new.ts)
-            new = replace(new, never_heard=had_reported and new.sent_ts is not None)
+            is_dated = new.sent_ts is not None
+            new = replace(
+                new,
+                never_heard=is_dated and (previous.never_heard or self.serving.had_reported(service, new.ts)),
+            )
         return (*earlier, new, *later)
+
+    def _symptoms_of(self, service: str) -> dict[str, list[int]]:
+        conditions, world = self._world.policy.conditions, self._world
+        return {name: world.series_about(conditions[name].signal, "service", service) for name in self.shares}
+
+    def _may_have_fired(self, series: list[int], is_repeat: bool) -> bool:
+        """One that has fired and cleared again has changed. A repeat is asked only about what fires now."""
+        return (not is_repeat and any(map(self._seen.changed_at, series))) or bool(self._seen.firing(series))
 
     # What was failing
 
@@ -199,8 +221,14 @@ class Deploys:
         if names and (history := self._histories.by_series.get(deploys)):
             known_from = min(resets(history)[-2:], default=(-math.inf, 0))  # A series remembers two deploys.
             late = self._late.setdefault(deploys, {})
-            for notice in history[1:]:
-                if (moment := (notice.ts, notice.position)) >= known_from:
+            for at, notice in enumerate(history):
+                if at and (moment := (notice.ts, notice.position)) >= known_from:
+                    if not notice.headcounts:  # Nothing had fired when it came, so nobody was counted.
+                        _, headcounts = self.survey(
+                            self._symptoms_of(self._world.subject_name(deploys, "service")), moment
+                        )
+                        history = (*history[:at], replace(notice, headcounts=headcounts), *history[at + 1 :])
+                        self._histories.by_series[deploys] = history
                     proofs, _ = self.survey({name: [series] for name in names}, moment)
                     late.setdefault(notice.position, {})[series] = proofs
             self._seen.note(deploys, position)
@@ -241,8 +269,9 @@ class Deploys:
         )
 
 
-def _shares_a_survey(earlier: History, new: Notice) -> bool:
-    """Whether it only repeats a repeat of a moment ago, on a service that is costly to survey."""
-    is_repeat = len(earlier) > 1 and earlier[-2].version == earlier[-1].version == new.version
-    is_wide = sum(one.count for one in earlier[-1].headcounts) > NARROW_SERIES_MAX
-    return is_repeat and is_wide and new.ts // SURVEY_LASTS_S == earlier[-1].ts // SURVEY_LASTS_S
+def _is_one_of_many(earlier: History, new: Notice) -> bool:
+    """Whether the service has had its share of surveys in this stretch of time."""
+    return (
+        len(earlier) > SURVEYS_MAX
+        and earlier[-SURVEYS_MAX].ts // SURVEYS_EVERY_S == new.ts // SURVEYS_EVERY_S
+    )

@@ -19,6 +19,8 @@ NOTICES_MAX = 16
 FURTHER_NOTICES_MAX = 4
 """Of a version that was current already, so that a sender which repeats itself pushes out no real deploy."""
 VERSION_CHARACTERS_MAX = 1024
+UNREADY_S = 30.0
+"""A version whose instances have been unready for this long has crashed, and is not merely being replaced."""
 _TOO_LONG = "(too long) "
 
 
@@ -78,6 +80,12 @@ class Notice(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """The service had reported before it, and no sample is known to speak of it."""
     left_failing: tuple[Failure, ...] = ()
     """Of the versions whose last instances left while this was the newest notice."""
+    unready_since: float = math.inf
+    """It had served, and then most of its instances ceased to be ready."""
+    cut_short: int = 0
+    """How many of its instances in a row have left with bad samples that were too few to fire."""
+    cut_short_since: float = math.inf
+    """When those became too many for chance."""
 
     def failing_on(self, version: str, came: float) -> tuple[str, ...]:
         """The conditions that fired just before it, if the service had been on `version` since `came`."""
@@ -127,6 +135,7 @@ def current_release(notices: Sequence[Notice], rollbacks: Sequence[Rollback], wi
     release, came = Release(notices[0].version, position=notices[0].position), notices[0].ts
     versions = {notice.position: notice.version for notice in notices}
     served = {notice.version for notice in notices if not (notice.never_ready or notice.never_heard)}
+    previous = notices[0]
     events: list[Notice | Rollback] = [*notices[1:], *rollbacks]
     for event in sorted(events, key=_when) if rollbacks else events:
         was = release.version
@@ -134,10 +143,15 @@ def current_release(notices: Sequence[Notice], rollbacks: Sequence[Rollback], wi
             release = _rolled_back(release, event, versions.get(event.position, was))
             served.add(event.to)
         elif event.version != was:
-            release = _replaced(release, event, event.failing_on(was, came), was in served, within_s)
+            has_crashed = previous.version == was and previous.unready_since + UNREADY_S <= event.ts
+            can_serve = was in served and not (
+                has_crashed and previous.unready_since <= release.fresh_from + within_s
+            )
+            release = _replaced(release, event, event.failing_on(was, came), can_serve, within_s)
         elif event.progress > release.progress:
             release = replace(release, progress=event.progress)
         came = came if release.version == was else _when(event)
+        previous = event if isinstance(event, Notice) else previous
     # A source of the inventory that knows no version gives an empty one.
     if release.last_good == "" or (release.last_good or "").startswith(_TOO_LONG):
         return replace(release, last_good=None)
@@ -161,14 +175,14 @@ def _rolled_back(release: Release, rollback: Rollback, undone: str) -> Release:
 
 
 def _replaced(
-    old: Release, notice: Notice, failing: tuple[str, ...], has_served: bool, within_s: float
+    old: Release, notice: Notice, failing: tuple[str, ...], can_serve: bool, within_s: float
 ) -> Release:
-    """`failing` and `has_served` are about the old version."""
+    """`failing` and `can_serve` are about the old version."""
     ts, skipped = -math.inf if notice.sent_ts is None else notice.ts, (*old.skipped, old.version)
     new = Release(notice.version, ts, notice.position, progress=notice.progress)
     if notice.version == old.last_good:  # A person's rollback.
         return replace(new, skipped=skipped)
-    if not has_served or (old.last_good is not None and failing and notice.ts - old.fresh_from <= within_s):
+    if not can_serve or (old.last_good is not None and failing and notice.ts - old.fresh_from <= within_s):
         return replace(new, last_good=old.last_good, failing_before=old.failing_before, skipped=skipped)
     # What a rollback undid came after the version that it restored was first deployed.
     undone = old.skipped if old.last_good is None else ()
@@ -242,6 +256,15 @@ def with_notice(notices: tuple[Notice, ...], new: Notice) -> tuple[Notice, ...]:
 def _with_rollout_of(undated: Notice, new: Notice) -> Notice:
     progress, never_ready = max(undated.progress, new.progress), undated.never_ready and new.never_ready
     return replace(new, progress=progress, never_ready=never_ready, left_failing=undated.left_failing)
+
+
+def is_mere_repeat(notices: Sequence[Notice]) -> bool:
+    """Whether the newest only names the version before it again, and nothing is amiss with its rollout."""
+    return (
+        len(notices) > 1
+        and notices[-1].version == notices[-2].version
+        and notices[-1].unready_since == notices[-1].cut_short_since == math.inf
+    )
 
 
 def changes(notices: Sequence[Notice]) -> list[Notice]:

@@ -14,13 +14,15 @@ from msgspec.structs import replace
 from galewatch.evidence.census import listing
 from galewatch.evidence.conditions import State
 from galewatch.evidence.releases import History, Notice, bounded, failures, resets, version_at
-from galewatch.evidence.serving import is_mostly_ready
+from galewatch.evidence.serving import count_on, is_mostly_ready
 from galewatch.policy.topology import Move, Touched
 
 if TYPE_CHECKING:
     from galewatch.evidence.observations import Observations
 
 VERSIONS_LEFT_MAX = 8
+CUT_SHORT_MIN = 6
+"""Even with one healthy sample in five past the threshold, six in a row are no chance."""
 
 
 class Rollouts:
@@ -67,12 +69,13 @@ class Rollouts:
             history = (replace(history[0], never_ready=True),)
         if move.left or reversioned:
             history = self._with_farewells(history, slot, move.left, reversioned)
+            history = self._with_cut_short(history, slot, move.left)
         if self._is_a_deploy(service, slot, history):
             histories.by_series[series] = history
             version = bounded(self._topology.versions[slot])
             self._deploys.notice(series, Notice(version, self._time, self._position), self._position)
             old = history = histories.by_series[series]
-        if (history := self._with_progress(history, slot)) != old:
+        if (history := self._with_unreadiness(self._with_progress(history, slot), slot)) != old:
             self._deploys.store(series, history, self._position)
 
     def _is_a_deploy(self, service: str, slot: int, history: History) -> bool:
@@ -93,7 +96,7 @@ class Rollouts:
             series = (
                 one for signal in deploys.serving.signals for one in self._series(signal, left + reversioned)
             )
-            history = deploys.serving.with_heard(history, series, math.inf, self._touched.reversioned)
+            history = deploys.serving.with_heard(history, series, self._time + 1, self._touched.reversioned)
         census, last_of = self._topology.census(service), defaultdict[str, list[int]](list)
         for slot in *left, *reversioned:
             version = self._touched.reversioned.get(slot, self._topology.instance_version(slot))
@@ -129,6 +132,58 @@ class Rollouts:
         if rollout and is_of_current and (progress := min(rollout.progress, self._time)) > current.progress:
             history = (*history[:-1], replace(history[-1], progress=progress))
         return history
+
+    def _with_unreadiness(self, history: History, service: int) -> History:
+        """New instances are not ready at first either, so some that were must have ceased to be."""
+        current, before = history[-1], self._touched.old_census.get(service)
+        if before is None or not self._topology.lists_instances(service):
+            return history
+        now, was = (count_on(census, current.version) for census in (self._topology.census(service), before))
+        if 2 * now.ready >= now.total:
+            since = math.inf
+        elif now.ready < was.ready and not current.never_ready and self._is_fresh(current):
+            since = min(current.unready_since, self._time)
+        else:
+            return history
+        return (
+            history
+            if since == current.unready_since
+            else (*history[:-1], replace(current, unready_since=since))
+        )
+
+    def _with_cut_short(self, history: History, service: int, left: list[int]) -> History:
+        """A version whose instances never live for a whole run cannot fire, however bad their samples are."""
+        current, conditions = history[-1], self._world.policy.conditions
+        if not (self._topology.lists_instances(service) and (current.cut_short or self._is_fresh(current))):
+            return history
+        count = current.cut_short
+        for slot in left:
+            series = [
+                (one, name)
+                for name in self._deploys.shares
+                for one in self._series(conditions[name].signal, [slot])
+            ]
+            heard = [
+                pod for one, name in series for pod in self._seen.pods(one, name) if pod.heard > -math.inf
+            ]
+            if heard and bounded(self._topology.instance_version(slot) or current.version) == current.version:
+                count = count + 1 if any(pod.toward is State.FIRING for pod in heard) else 0
+        count *= self._is_fresh(current)
+        are_many = count >= max(
+            CUT_SHORT_MIN, count_on(self._topology.census(service), current.version).total
+        )
+        since = min(current.cut_short_since, self._time) if are_many else math.inf
+        return (
+            (*history[:-1], replace(current, cut_short=count, cut_short_since=since))
+            if count or current.cut_short
+            else history
+        )
+
+    def _is_fresh(self, notice: Notice) -> bool:
+        return (
+            notice.sent_ts is not None
+            and self._time - max(notice.ts, notice.progress) <= self._deploys.serving.window_s
+        )
 
     # Its instances' series
 

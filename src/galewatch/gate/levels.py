@@ -43,7 +43,14 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def is_quiet(self) -> bool:
         """Neither side remembers such a level."""
-        return self.has_gone and self.symptoms is None and not self.is_stalled
+        return self.has_gone and self.symptoms is None and not self.is_stalled and self.ailing_since == NEVER
+
+    @property
+    def ailing_since(self) -> float:
+        """For a rollback: since when the current version's instances have been failing too soon to fire."""
+        return (
+            min(self.notices[-1].unready_since, self.notices[-1].cut_short_since) if self.notices else NEVER
+        )
 
     def is_of_another_version(self, other: "Level") -> bool:
         """A deploy begins a new episode, though the old version's pods may keep the symptom from going."""

@@ -164,6 +164,8 @@ class Arbiter:
                 self._due.add(key)
                 if name not in self._world.targets[of]:
                     targets.leave(key, self._clock.now)
+                elif targets[key].departures or targets[key].has_left:
+                    targets.changed.add(key)  # No replica heard of its standing while it was away.
         cases.due.update(needs_touched(self._world, touched, cases.by_need))
         for need in needs_touched(self._world, touched, self.state.bad_deploys):
             if not self._world.knows(need):

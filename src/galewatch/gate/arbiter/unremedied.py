@@ -1,7 +1,7 @@
 """A bad deploy that leads to no action pages a person once, and says why.
 
-A deploy is *bad* once most of its instances have fired for a minute, or its rollout has passed its progress
-deadline.
+A deploy is *bad* once most of its instances have fired or been unready for a minute, or they keep leaving
+with bad samples, or its rollout has passed its progress deadline.
 
     no row ──bad, and nothing is being done──▶ paging ──no longer bad──▶ over ──the next deploy──▶ no row
        └─────bad, and it has had an action or another page────────────────┘
@@ -48,8 +48,9 @@ class Unremedied:
     def review(self, need: Need, case: Case, is_paged: bool) -> tuple[list[Cause], float]:
         """Returns what a person should hear, and when to look again. `is_paged` is for some other cause."""
         level, time, row = case.level, self._clock.time, self._rows.get(need)
-        if not (row or level.is_stalled or is_paged or time >= level.failing_since + FAILING_S):
-            return [], level.failing_since + FAILING_S
+        since = min(level.failing_since, level.ailing_since)
+        if not (row or level.is_stalled or is_paged or time >= since + FAILING_S):
+            return [], since + FAILING_S
         action = self._world.policy.actions.get(need.kind)
         if not (action and action.reverts_deploy_within_s and self._world.knows(need)):
             self._rows.pop(need, None)
@@ -59,7 +60,7 @@ class Unremedied:
         if row and row.position == release.position:
             if (
                 row.page_key
-                and (level.is_stalled or level.failing_since < NEVER)
+                and (level.is_stalled or since < NEVER)
                 and release.version == level.notices[-1].version
             ):
                 return [
@@ -94,6 +95,10 @@ class Unremedied:
         no_better = (
             one.because for one in action.unless if one.failing_before_deploy in release.failing_before
         )
+        if level.failing_since == NEVER and level.notices[-1].unready_since < NEVER:
+            return "not ready", "most of its instances are no longer ready, and they show no errors"
+        if level.failing_since == NEVER and level.notices[-1].cut_short_since < NEVER:
+            return "cut short", "its instances send bad samples, and are replaced before those make a run"
         if release.last_good is None:
             return "no good version", "there is no earlier good version to go back to"
         if because := level.look_alike or next(no_better, None):
@@ -115,5 +120,5 @@ def _bad_at(case: Case, release: Release, counts_from: float, expires: float) ->
         return -math.inf
     if case.level.symptoms and release.ts < counts_from > case.level.symptoms.dated:
         return NEVER  # It has had no whole run since its excuse ended.
-    since = max(case.level.failing_since, counts_from)
+    since = max(min(case.level.failing_since, case.level.ailing_since), counts_from)
     return since + FAILING_S if since <= expires else NEVER

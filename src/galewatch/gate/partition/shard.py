@@ -13,14 +13,16 @@ from galewatch.evidence import redeploys
 from galewatch.evidence.causes import Culprit
 from galewatch.evidence.losses import losses, subject_of
 from galewatch.evidence.observations import Observations, Observed
+from galewatch.evidence.releases import is_mere_repeat
 from galewatch.gate.clock import Clock
-from galewatch.gate.levels import Batch, Silence, needs_touched
+from galewatch.gate.levels import Batch, Level, Silence, needs_touched
 from galewatch.gate.partition.partition import Partition
 from galewatch.gate.partition.polls import Dismissal, Electorate, Poll
 from galewatch.gate.partition.watches import Watch
 from galewatch.gate.records import Proposal, Report, Withdrawal
 from galewatch.gate.roster import Roster, Worker, replica_name
 from galewatch.gate.support import Vote
+from galewatch.gate.timers import NEVER
 from galewatch.policy.schema import Target
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World
@@ -139,16 +141,17 @@ class Shard:
         seen, world = self.seen, self.seen.world
         role = world.policy.signals[world.signal_of(series) or ""].role
         state = "firing" if role == "sample" and seen.fires(series) else "clear"
+        is_news = role == "deploy" and not is_mere_repeat(seen.histories.by_series.get(series, ()))
         if role == "deploy":
             self.examine(redeploys.needs_doubted(series, seen))
         for need in world.needs_reading(series):
             partition, awaited = self._partition_of(need), self.awaited[need.kind]
             if partition is None:
                 continue
-            if awaited == "firing" != state and role != "deploy" and need not in partition.watches:
-                continue  # A healthy pod has come or gone, say.
+            if awaited == "firing" != state and not is_news and need not in partition.watches:
+                continue  # A healthy pod has come or gone, say, or a healthy service repeated its version.
             if not self._is_patching:
-                partition.moved(need, position, may_have_gone=state != awaited)
+                partition.moved(need, position, may_have_gone=role == "sample" and state != awaited)
             elif not world.policy.actions[need.kind].undoes:  # A target that joins has nothing to undo.
                 partition.due.add(need)  # Only an event is a recovery.
 
@@ -166,6 +169,10 @@ class Shard:
         for series in self.seen.notable():
             self.examine(self.seen.world.needs_reading(series))
         self._examine_rollouts(slot for slot, one in self.seen.world.topology.rollouts.items() if one.stalled)
+
+        for series, history in self.seen.histories.by_series.items():
+            if Level(notices=history).ailing_since < NEVER:
+                self.examine(self.seen.world.needs_reading(series))
 
     def _examine_rollouts(self, services: Iterable[int]) -> None:
         world = self.seen.world
