@@ -98,9 +98,10 @@ def test_a_cause_that_could_not_be_one_makes_a_plain_no(shop, cause):
 
 @pytest.mark.parametrize(("letters", "outcomes"), [("nnn", ["cause"]), ("yyy", [])])
 def test_a_finding_from_before_the_episode_can_hold_back_and_never_act(shop, letters, outcomes):
+    """And only once its workers have rechecked it on a prefix that includes the episode."""
     before = shop.head
     shop.bad_deploy("a0", "v2")
-    shop.answer("a0", letters, DB, shared=True, prefix=before)
+    assert shop.answer("a0", letters, DB, shared=True, prefix=before) == []
     assert shop.answer("a0", "") == outcomes
 
 

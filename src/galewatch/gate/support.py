@@ -61,6 +61,11 @@ class Tally(msgspec.Struct, frozen=True, array_like=True, gc=False):
         """Only some ayes may be fresh enough to count. Every no does, even from a replica that has died."""
         return len(backers) >= self.ayes_needed and len(backers) > len(self.noes) and is_seconded(backers)
 
+    def upholds_culprit(self, noes: Sequence[Vote]) -> bool:
+        """Whether these noes, which are fresh enough to cite, would clear the deploy by themselves."""
+        named = [vote for vote in noes if vote.cause]
+        return len(noes) > len(self.ayes) and is_seconded(named) and self.culprit in [v.cause for v in named]
+
 
 def is_seconded(votes: Sequence[Vote]) -> bool:
     """Two groups' replicas on one worker share their perception, and so cannot second each other."""

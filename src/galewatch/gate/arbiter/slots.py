@@ -169,11 +169,14 @@ class Slots:
             reason = f"the replicas are for it, {len(backers)} to {len(tally.noes)}"
             self._close(need, case, "act", reason, grounds, backers, action)
             return Case(case.level)
-        if tally and tally.culprit and tally.noes[0].after == grounds.settled_at:
-            reason = f"the replicas blame {tally.culprit}, {len(tally.noes)} to {len(tally.ayes)}"
-            self._close(
-                need, case, "no_action", reason, grounds, self._current(tally.noes, case, grounds), rule=CAUSE
-            )
+        blaming = tally.noes if tally and tally.culprit and tally.noes[0].after == grounds.settled_at else ()
+        if (
+            tally
+            and tally.culprit
+            and tally.upholds_culprit(current := self._current(blaming, case, grounds))
+        ):
+            reason = f"the replicas blame {tally.culprit}, {len(current)} to {len(tally.ayes)}"
+            self._close(need, case, "no_action", reason, grounds, current, rule=CAUSE)
             since = max(case.level.failing_since, grounds.plan.deployed)
             self._outages.excuse(need, tally.culprit, grounds.plan.deploy, since)
             return Case(case.level)
@@ -188,11 +191,11 @@ class Slots:
             self._close(need, case, "escalated", "the replicas did not agree in time", grounds)
             review_at = time + min(REVIEW_FIRST_S * 4 ** min(case.escalations, 8), REVIEW_LAST_S)
             case = Case(case.level, rests="escalated", escalations=case.escalations + 1, review_at=review_at)
-        if case.rests == "escalated" and time < case.review_at and not is_enough:
+        if case.rests == "escalated" and time < case.review_at and not (is_enough or blaming):
             return replace(case, wake_at=soonest(time, case.review_at))
         slot = case.slot or self._sequence.open_slot(self._world.owner(need))
         wake_at = soonest(time, slot.opened + ESCALATE_AFTER_S)
-        awaits = {vote.worker: _changed_at(case, grounds) for vote in ayes} if is_enough else {}
+        awaits = {vote.worker: _changed_at(case, grounds) for vote in (ayes if is_enough else blaming)}
         return replace(case, slot=slot, rests=None, parked=False, awaits=awaits, wake_at=wake_at)
 
     def _ayes(self, tally: Tally, grounds: Grounds) -> list[Vote]:
