@@ -219,20 +219,16 @@ def test_a_version_whose_instances_have_crashed_is_passed_over(web, unready_s, l
     assert web.proposed == ("v3", last_good)
 
 
-@pytest.mark.parametrize("are_listed", [False, True])
-@pytest.mark.parametrize(("good", "bad", "last_good"), [(0, 1, "v1"), (0, 2, "v1"), (1, 2, "v2")])
-def test_a_version_that_has_sent_only_bad_samples_is_passed_over_though_they_made_no_run(
-    are_listed, good, bad, last_good
-):
-    web = Web(6, V1 if are_listed else None)
-    v1, v2, v3 = (V1, V2, V3) if are_listed else [HOSTS] * 3
-    web.scrape(v1)
-    rolled_out(web, "v2", V1, V2) if are_listed else web.deploy("v2")
-    web.scrape(v2, times=good)
-    web.scrape(bad=v2, times=bad)
-    rolled_out(web, "v3", V2, V3) if are_listed else web.deploy("v3")
-    web.scrape(bad=v3)
-    assert web.proposed == ("v3", last_good)
+def test_a_version_that_was_rolled_back_must_serve_anew_before_it_is_gone_back_to(web):
+    rolled_out(web, "v2", V1, V2)
+    web.scrape(bad=V2)
+    web.roll_back(("v2", "v1"))
+    web.update(V1, V2)
+    web.scrape(V1, times=16)
+    web.deploy("v2")
+    rolled_out(web, "v3", V1, V3)
+    web.scrape(bad=V3)
+    assert web.proposed == ("v3", "v1")
 
 
 def test_a_service_that_joined_with_a_version_that_never_started_has_none_to_go_back_to(web):

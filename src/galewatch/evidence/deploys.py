@@ -38,7 +38,6 @@ if TYPE_CHECKING:
 SURVEYS_MAX, SURVEYS_EVERY_S = 3, 10.0
 """Every pod may announce its version. A wide service is surveyed only this often, at most."""
 _OF_THE_ROLLOUT = (
-    "never_ready",
     "never_heard",
     "left_failing",
     "unready_since",

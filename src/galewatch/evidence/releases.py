@@ -87,6 +87,10 @@ class Notice(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     cut_short_since: float = math.inf
     """When those became too many for chance."""
 
+    @property
+    def has_served(self) -> bool:
+        return not (self.never_ready or self.never_heard)
+
     def failing_on(self, version: str, came: float) -> tuple[str, ...]:
         """The conditions that fired just before it, if the service had been on `version` since `came`."""
         listed = {one.condition for one in self.headcounts if one.version == version}
@@ -134,14 +138,14 @@ def current_release(notices: Sequence[Notice], rollbacks: Sequence[Rollback], wi
     """`within_s` is how long after its own deploy a version's failure is held against it."""
     release, came = Release(notices[0].version, position=notices[0].position), notices[0].ts
     versions = {notice.position: notice.version for notice in notices}
-    served = {notice.version for notice in notices if not (notice.never_ready or notice.never_heard)}
+    served = {notice.version for notice in notices[:1] if notice.has_served}
     previous = notices[0]
     events: list[Notice | Rollback] = [*notices[1:], *rollbacks]
     for event in sorted(events, key=_when) if rollbacks else events:
         was = release.version
         if isinstance(event, Rollback):
             release = _rolled_back(release, event, versions.get(event.position, was))
-            served.add(event.to)
+            served = (served - {versions.get(event.position, was)}) | {event.to}
         elif event.version != was:
             has_crashed = previous.version == was and previous.unready_since + UNREADY_S <= event.ts
             can_serve = was in served and not (
@@ -151,7 +155,10 @@ def current_release(notices: Sequence[Notice], rollbacks: Sequence[Rollback], wi
         elif event.progress > release.progress:
             release = replace(release, progress=event.progress)
         came = came if release.version == was else _when(event)
-        previous = event if isinstance(event, Notice) else previous
+        if isinstance(event, Notice):
+            previous = event
+            if event.has_served:
+                served.add(event.version)
     # A source of the inventory that knows no version gives an empty one.
     if release.last_good == "" or (release.last_good or "").startswith(_TOO_LONG):
         return replace(release, last_good=None)

@@ -96,7 +96,7 @@ class Rollouts:
             series = (
                 one for signal in deploys.serving.signals for one in self._series(signal, left + reversioned)
             )
-            history = deploys.serving.with_heard(history, series, self._time + 1, self._touched.reversioned)
+            history = deploys.serving.with_heard(history, series, math.inf, self._touched.reversioned)
         census, last_of = self._topology.census(service), defaultdict[str, list[int]](list)
         for slot in *left, *reversioned:
             version = self._touched.reversioned.get(slot, self._topology.instance_version(slot))

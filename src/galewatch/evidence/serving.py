@@ -14,14 +14,12 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from galewatch.evidence.census import listing
-from galewatch.evidence.conditions import Reading, State
+from galewatch.evidence.conditions import Reading
 from galewatch.evidence.releases import History, bounded, version_at
 from galewatch.policy.topology import Census, Count
 
 if TYPE_CHECKING:
     from galewatch.evidence.observations import Observations
-
-_JITTER = 1.25
 
 
 def is_mostly_ready(census: Census, version: str, is_current: bool) -> bool:
@@ -52,13 +50,6 @@ class Serving:
         """For each that has one: some condition, by which its pods can be read."""
         rollbacks = [action for action in policy.actions.values() if action.reverts_deploy_within_s]
         self.window_s = max((action.reverts_deploy_within_s or 0 for action in rollbacks), default=0)
-        symptoms = [
-            premise.condition for action in rollbacks for premise in action.when if premise.state == "firing"
-        ]
-        self._symptom_of = {policy.conditions[name].signal: name for name in symptoms}
-        self.condition_of |= {
-            signal: name for signal, name in self._symptom_of.items() if signal in self.signals
-        }
 
     def series_of(self, service: str) -> Iterator[int]:
         return (
@@ -82,24 +73,11 @@ class Serving:
     ) -> History:
         """Records it, if one of the series had a sample before `until` that speaks of the newest version.
 
-        Within a rollback's window, symptoms that have been bad from the first sample on do not show that it
-        serves, though they may be too few to fire. `was` has the versions that some instances were
-        listed with until a moment ago.
+        `was` has the versions that some instances were listed with until a moment ago.
         """
         version = history[-1].version
         deployed = next((one.ts for one in history if one.version == version and one.never_heard), None)
-        if deployed is None:
-            return history
-        is_fresh, has_spoken, has_failed = until - deployed <= self.window_s, False, False
-        for one in series:
-            if self._speaks(one, history, deployed, until, was):
-                has_spoken = True
-                if is_fresh and self._world.signal_of(one) in self._symptom_of:
-                    if not (has_failed := self._is_all_bad(one, deployed)):
-                        break
-                elif not is_fresh:
-                    break
-        if has_failed or not has_spoken:
+        if deployed is None or not any(self._speaks(one, history, deployed, until, was) for one in series):
             return history
         return tuple(replace(one, never_heard=False) if one.version == version else one for one in history)
 
@@ -121,18 +99,6 @@ class Serving:
         pods = [pod for pod in self._pods(series) if pod.heard >= deployed]
         return not pods or any(min(pod.resumed, pod.heard) < until and not is_on_another(pod) for pod in pods)
 
-    def _is_all_bad(self, series: int, deployed: float) -> bool:
-        pods = [pod for pod in self._pods(series) if pod.heard >= deployed]
-        return bool(pods) and all(map(_has_only_failed, pods))
-
     def _pods(self, series: int) -> list[Reading]:
         condition = self.condition_of.get(self._world.signal_of(series) or "")
         return self._seen.pods(series, condition) if condition else []
-
-
-def _has_only_failed(pod: Reading) -> bool:
-    """Whether its bad run reaches back to its first sample since the deploy. Only the run's span is known."""
-    first = pod.resumed if pod.resumed < math.inf else pod.born
-    if pod.state is State.FIRING:
-        return pod.fired_ts - first <= _JITTER * (pod.heard - pod.dated)
-    return pod.toward is State.FIRING and pod.heard - first <= _JITTER * (pod.run - 1) * pod.interval_s
