@@ -219,6 +219,8 @@ class Deploys:
         if deploy.by == "notice":
             heard, reported = self._was_heard(service, deploy, successor), self._had_reported(service, deploy)
             ready = frozenset(a and (b or not c) for a in ready for b in heard for c in reported)
+        if self.versions(service).has_run_before(deploy):
+            ready |= {True}  # It is open whether an earlier deploy of the same version speaks for this one.
         if all(ready):
             self._served[service].add((deploy, successor))
         return ready

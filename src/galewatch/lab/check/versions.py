@@ -56,6 +56,9 @@ class Versions:
             at -= 1
         return self._releases[at]
 
+    def has_run_before(self, release: Release) -> bool:
+        return any(each.version == release.version and each < release for each in self._releases)
+
     def progress(self, version: str, date: float, position: int) -> None:
         self._progress.append(Release(date, position, version, "inventory"))
 

@@ -115,8 +115,7 @@ def check_votes(log: Log, history: History, episodes: dict[int, Episode], findin
 
 
 def _check_cause(decision: Decision, votes: list[_Vote], findings: Findings) -> None:
-    calls = {(voter.position, voter.call) for voter in decision.supporters}
-    noes = [vote for vote in votes if not vote.proposal.act and (vote.position, vote.proposal.call) in calls]
+    noes = [vote for vote in votes if not vote.proposal.act]
     newest = max((vote.proposal.reasoned_at for vote in noes), default=0)
     ayes = [
         vote
