@@ -94,7 +94,7 @@ def run(options, seed):
     result = score(
         script,
         rollbacks,
-        [(page.time - START, page.key) for page in cluster.pages if not page.resolved],
+        [(page.time - START, f"{page.key} {page.summary}") for page in cluster.pages if not page.resolved],
         UNTIL_S,
     )
     result.calls, result.actions = counted.calls, len(acts)
@@ -128,7 +128,7 @@ def report(total):
     print(
         f"Outages: {len(pages)}, {pages.count(0)} named by no page, {sum(n > 3 for n in pages)} by over three"
     )
-    print("Other pages:", dict(total.other_pages))
+    print("All pages:", dict(total.pages_by_kind))
     print(f"Calls for each action of any kind: {total.calls / max(1, total.actions):.1f}")
 
 

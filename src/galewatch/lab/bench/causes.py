@@ -1,12 +1,12 @@
 """How well rollbacks told guilty deploys from innocent ones, by the fleet's script."""
 
 import math
+import re
 from collections import Counter
-from collections.abc import Iterable
 
 import msgspec
 
-from galewatch.lab.fleet.blame import Blame
+from galewatch.lab.fleet.blame import LEAD_S_MAX, Blame
 from galewatch.lab.fleet.script import Script
 
 LATE_S = 15.0
@@ -29,9 +29,9 @@ class Score(msgspec.Struct):
     knowable_times_s: list[float] = []
     """The same, from when guilt was knowable if that was later."""
     pages: list[int] = []
-    """For each outage in which a deploy failed, how many pages named its cause."""
-    other_pages: Counter[str] = msgspec.field(default_factory=Counter)
-    """By the first word of their key."""
+    """For each outage in which a deploy failed and that no action fits, how many pages named its cause."""
+    pages_by_kind: Counter[str] = msgspec.field(default_factory=Counter)
+    """All pages, by the first word of their key."""
     calls: int = 0
     actions: int = 0
     examples: list[str] = []
@@ -42,9 +42,9 @@ class Score(msgspec.Struct):
 
 
 def score(
-    script: Script, rollbacks: dict[str, float], pages: Iterable[tuple[float, str]], until_s: float
+    script: Script, rollbacks: dict[str, float], pages: list[tuple[float, str]], until_s: float
 ) -> Score:
-    """`rollbacks` has when each service was first rolled back, and `pages` the time and key of each."""
+    """`rollbacks` has when each service was first rolled back. A page is its time, and its words."""
     blame, names, result = Blame(script), script.fleet.names, Score(rollbacks=len(rollbacks))
     result.wrong_rollbacks = len(rollbacks.keys() - {names[each] for each in blame.to_blame if each})
     for service, shape in blame.innocent.items():
@@ -69,19 +69,17 @@ def score(
         if story in ("bad deploy", "culprit"):
             result.times_s.append(time_s - due_s)
             result.knowable_times_s.append(time_s - max(due_s, knowable_s))
-    unclaimed = list(pages)
     for outage in script.outages.all:
         own = [
-            (time_s, key)
-            for time_s, key in unclaimed
-            if outage.start_s - 3 <= time_s and _names(key, outage.names)
+            page
+            for time_s, page in pages
+            if outage.start_s - LEAD_S_MAX <= time_s and _names(page, outage.names)
         ]
-        unclaimed = [page for page in unclaimed if page not in own]
-        if outage.failing & blame.innocent.keys():
+        if outage.failing & blame.innocent.keys() and not outage.culprit:
             result.pages.append(len(own))
-    result.other_pages.update(key.partition(" ")[0] for _, key in unclaimed)
+    result.pages_by_kind.update(page.partition(" ")[0] for _, page in pages)
     return result
 
 
-def _names(key: str, names: list[str]) -> bool:
-    return "budget" not in key and not set(key.split()).isdisjoint(names)
+def _names(page: str, names: list[str]) -> bool:
+    return page.startswith("outage") and not set(re.findall(r"[\w-]+", page)).isdisjoint(names)

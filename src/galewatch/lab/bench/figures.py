@@ -152,11 +152,12 @@ def compute(timing: Timing, record: Record, verdict: Verdict) -> Figures:
         change_ack=spread(
             _acked(sent.answers) - sent.scheduled for sent in record.all(Patched) if sent.scheduled <= end
         ),
-        causes=_causes(timing, script, record) if script.workload.dependencies else None,
+        causes=_causes(timing, script, record, verdict) if script.workload.dependencies else None,
     )
 
 
-def _causes(timing: Timing, script: Script, record: Record) -> Score:
+def _causes(timing: Timing, script: Script, record: Record, verdict: Verdict) -> Score:
+    """The checker says which rollbacks were required: moves and rules change that from what was scripted."""
     reads = sorted(record.all(DecisionsRead), key=lambda read: -read.returned)
     rollbacks = {
         decision.action.target: read.returned - timing.start
@@ -164,8 +165,20 @@ def _causes(timing: Timing, script: Script, record: Record) -> Score:
         for decision in read.decisions
         if decision.outcome == "act" and decision.action and decision.action.kind == "rollback_deploy"
     }
-    pages = [(call.time - timing.start, call.key) for call in record.all(PagerCall) if call.taken]
-    return score(script, rollbacks, pages, script.workload.end_s)
+    pages = [
+        (call.time - timing.start, f"{call.key} {call.summary}")
+        for call in record.all(PagerCall)
+        if call.taken
+    ]
+    required = [need for need in verdict.required if need.kind == "rollback_deploy"]
+    return msgspec.structs.replace(
+        score(script, rollbacks, pages, script.workload.end_s),
+        guilty=Counter(need.kind for need in required),
+        missed=Counter(need.kind for need in required if need.decision is None),
+        times_s=[],
+        knowable_times_s=[],
+        examples=[],
+    )
 
 
 def _decided(timing: Timing, script: Script, record: Record, verdict: Verdict) -> Decided:

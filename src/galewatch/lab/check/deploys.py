@@ -221,6 +221,8 @@ class Deploys:
             ready = frozenset(a and (b or not c) for a in ready for b in heard for c in reported)
         if self.versions(service).has_run_before(deploy):
             ready |= {True}  # It is open whether an earlier deploy of the same version speaks for this one.
+        if self.roster(service).was_mostly_unready(deploy.version, _moment(successor)):
+            ready |= {False}  # It is open whether that counts as failing.
         if all(ready):
             self._served[service].add((deploy, successor))
         return ready

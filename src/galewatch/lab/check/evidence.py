@@ -20,8 +20,6 @@ from galewatch.lab.check.policy import Condition, Kind, Params, Policy, Premise,
 from galewatch.lab.check.scan import Notice
 from galewatch.lab.check.versions import Release, Versions
 
-VACANT_S = 20.0
-"""A listed instance may succeed one that left this long before it joined."""
 JOINS_WITHIN_S = 900.0
 """A fact or a deploy waits this long for its subject to join the inventory."""
 
@@ -47,7 +45,6 @@ class Evidence:
         self._facts: dict[Subject, dict[str, tuple[float, float | None]]] = defaultdict(dict)
         self._fact_notices: dict[Subject, set[tuple[str, float, float | None]]] = defaultdict(set)
         self.deploys = Deploys(log, lambda: self.epoch, lambda number: self.history(number)[0])
-        self._vacated: dict[tuple[str, Condition, str], list[tuple[float, Fold]]] = {}
         self._waiting: dict[Subject, list[Notice]] = defaultdict(list)
 
     # What happens
@@ -150,7 +147,7 @@ class Evidence:
             for history in member.histories.values() if member.name in in_place else ():
                 history.deploy(now.position, now.date, Reset.ALWAYS)
         left, joined = ([each for each in members if each.name not in in_place] for members in (left, joined))
-        self._succeed(old.id, left, joined, now, is_clear_cut=old.version == new.version)
+        self._succeed(old.id, left, joined, now.position, keeps_version=old.version == new.version)
         if old.version != new.version:
             versions.add(release := Release(*now, new.version, "inventory"))
             deploys.note(old.id, release)
@@ -163,12 +160,12 @@ class Evidence:
             )
 
     def _succeed(
-        self, service: str, left: list[Member], joined: list[Member], now: Moment, is_clear_cut: bool
+        self, service: str, left: list[Member], joined: list[Member], position: int, keeps_version: bool
     ) -> None:
         """An instance that leaves while firing is succeeded by one of its version that joins with it.
 
-        It is left open which, if several join, whether that counts against its new host, and how long it
-        lasts if a run is not three samples. So it is for a listed one that joins a little later.
+        It is left open which, if several join, whether that counts against its new host,
+        how long it lasts if a run is not three samples, and whether it is if the version changes too.
         """
         policy, deploys = self.epoch.policy, self.deploys
         of_hosts = {
@@ -184,33 +181,17 @@ class Evidence:
             for member in left:
                 if (fold := member.histories[condition.signal][condition]).possible & State.FIRING:
                     gone[deploys.version_of(service, member, fold)].append(fold)
-            for version in {member.version or self.versions(service).latest.version for member in joined} | {
-                *gone
-            }:
+            for version, folds in gone.items():
                 heirs = [
-                    (member, deploys.history(service, condition.signal, member)[condition])
+                    deploys.history(service, condition.signal, member)[condition]
                     for member in joined
                     if version == (member.version or self.versions(service).latest.version)
                 ]
-                folds, vacant = gone[version], self._vacated.pop((service, condition, version), [])
-                vacant = [(time, fold) for time, fold in vacant if now.date - time <= VACANT_S]
-                is_plain = (
-                    is_clear_cut
-                    and len(heirs) <= len(folds)
-                    and condition.samples == 3
-                    and name not in of_hosts
-                )
-                named = [heir for member, heir in heirs if member.is_named]
-                pairs = zip(
-                    [heir for _, heir in heirs] if folds else named,
-                    itertools.cycle(folds or [f for _, f in vacant]),
-                )
-                for heir, fold in pairs:
+                for heir, fold in zip(heirs, itertools.cycle(folds)):
                     heir.succeed(fold)
-                    if not is_plain or fold.possible != State.FIRING:
-                        heir.doubt(State.CLEAR | State.FIRING, now.position)
-                if vacant := vacant + [(now.date, fold) for fold in folds[len(heirs) :]]:
-                    self._vacated[service, condition, version] = vacant
+                    is_plain = len(heirs) <= len(folds) and condition.samples == 3 and name not in of_hosts
+                    if not (is_plain and keeps_version) or fold.possible != State.FIRING:
+                        heir.doubt(State.CLEAR | State.FIRING, position)
 
     def versions(self, service: str) -> Versions:
         return self.deploys.versions(service)

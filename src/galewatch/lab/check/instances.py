@@ -13,6 +13,7 @@ from galewatch.lab.check.api import Service
 from galewatch.lab.check.conditions import SeriesHistory
 from galewatch.lab.check.fleet import InstanceName, instances_of
 
+UNREADY_S = 30.0
 EITHER = frozenset({False, True})
 Answers = frozenset[bool]
 
@@ -51,7 +52,8 @@ class _Census(NamedTuple):
     since: Moment
     total: int
     ready: Counter[str | None]
-    """By listed version."""
+    """By listed version. So is the next."""
+    unready: Counter[str | None]
 
 
 class Roster:
@@ -78,7 +80,9 @@ class Roster:
             member.left = now
         self.ever += joined
         ready = Counter(each.version for each in listed.values() if each.ready)
-        self._censuses.append(_Census(now, len(listed), ready))
+        self._censuses.append(
+            _Census(now, len(listed), ready, Counter(each.version for each in listed.values()) - ready)
+        )
         return left, joined
 
     def at(self, moment: Moment) -> list[Member]:
@@ -101,6 +105,13 @@ class Roster:
             2 * each.ready[version] > each.total for each in self._censuses
         )
         return answers(surely, maybe)
+
+    def was_mostly_unready(self, version: str, replaced: Moment) -> bool:
+        """Whether most of its instances were, throughout the `UNREADY_S` before it was replaced."""
+        return all(
+            each.unready[version] + each.unready[None] > each.ready[version] + each.ready[None]
+            for each in [*self._during(Moment(replaced.date - UNREADY_S, 0), replaced)] or self._censuses[:1]
+        )
 
     def _during(self, first: Moment, last: Moment) -> Iterator[_Census]:
         ends = [*(census.since for census in self._censuses[1:]), NEVER]

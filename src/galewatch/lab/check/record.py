@@ -136,6 +136,7 @@ class PagerCall(msgspec.Struct, frozen=True, tag="page"):
     time: float
     key: str
     taken: bool
+    summary: str = ""
 
 
 class Execute(msgspec.Struct, frozen=True, tag="execute"):

@@ -45,8 +45,8 @@ class MockPager:
         await self._runner.cleanup()
 
     async def _page(self, request: web.Request) -> web.Response:
-        key, taken = (await request.json())["key"], self._random.random() >= REFUSED_SHARE
-        write_seen(self._record, "pager", [PagerCall(time.time(), key, taken)])
+        page, taken = await request.json(), self._random.random() >= REFUSED_SHARE
+        write_seen(self._record, "pager", [PagerCall(time.time(), page["key"], taken, page["summary"])])
         if taken:
-            self.keys.put_nowait(key)
+            self.keys.put_nowait(page["key"])
         return web.Response(status=200 if taken else 503)
