@@ -13,7 +13,7 @@ from galewatch.lab.fleet.workload import Workload
 from tests.check.scene import Scene
 from tests.fleet.test_traffic import START, render
 
-WORKLOAD = Workload(3, 0.02, 100, incidents_per_s=0.5, spikes=0, dependencies=True, outages=6)
+WORKLOAD = Workload(3, 0.02, 100, incidents_per_s=0.5, spikes=0, dependencies=True, outages=12)
 
 
 def test_innocent_deploys_fail_during_their_outage_and_only_then():
