@@ -5,6 +5,7 @@ import pytest
 from galewatch.evidence.observations import Observations
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
+from galewatch.policy.parse import default_policy_text
 from tests.gate.pods import ROLLBACK, Web, pods
 
 HOSTS = range(6)
@@ -338,6 +339,17 @@ def test_a_failing_canary_pages_once_after_a_minute_and_says_why(web):
     assert not web.pages
     web.scrape(V1, V2[:1], times=40)
     assert (web.pages, web.gate.memory.pages.raised) == ({}, 1)
+
+
+def test_a_failing_canary_pages_though_its_samples_have_gaps():
+    web = Web(6, V1, default_policy_text().replace(b"unknown_after_s: 120", b"unknown_after_s: 10"))
+    web.scrape(V1)
+    web.deploy("v2")
+    web.update(V2[:1])
+    web.scrape(V1, V2[:1], times=20)
+    web.scrape(V1, times=8)
+    web.scrape(V1, V2[:1], times=8)
+    assert "deploy too few" in web.pages
 
 
 def test_a_rollout_past_its_progress_deadline_pages_though_nothing_fires(web):

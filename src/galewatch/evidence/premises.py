@@ -130,6 +130,13 @@ class Premises:
         rollout = topology.rollouts.get(slot := topology.targets["service"][self.need.target])
         return rollout is not None and rollout.stalled and topology.versions[slot] == self.notices[-1].version
 
+    def may_be_failing(self) -> bool:
+        """Whether most instances of the current version would be failing if all that are unknown were."""
+        return all(
+            len(one.witnesses) + one.unknown > share_of(one.premise.on_more_than, one.on_version)
+            for one in self.censuses
+        )
+
     def failing_since(self) -> float:
         """The `ts` since which most instances of the current version have fired, however few they are.
         Infinity if they do not."""

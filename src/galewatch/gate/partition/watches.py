@@ -26,6 +26,8 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
     """The log time at which an edit took the symptom away, until a whole run has confirmed that."""
     patched_at: int = 0
     """The last patch while the premises did not hold. If it made them hold, no earlier prefix shows that."""
+    failing_since: float = NEVER
+    """For a rollback. A gap in the samples, as when Prometheus restarts, does not begin it afresh."""
     wake_at: float = NEVER
 
     def read(self, found: Premises, position: int) -> Level:
@@ -50,6 +52,12 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             notices=without_proofs(found.notices),
             repeats=tuple(redeploys.repeats(found)) if symptoms else (),
             persists=is_rollback and found.hold_on_all_versions(),
-            failing_since=found.failing_since() if is_rollback and not has_gone else NEVER,
+            failing_since=self._failing_since(found) if is_rollback else NEVER,
             is_stalled=is_rollback and found.is_stalled(),
         )
+
+    def _failing_since(self, found: Premises) -> float:
+        is_same_version = self.told.notices and self.told.notices[-1].version == found.notices[-1].version
+        earlier = self.failing_since if is_same_version and found.may_be_failing() else NEVER
+        self.failing_since = min(earlier, now := found.failing_since())
+        return self.failing_since if now < NEVER else NEVER
