@@ -71,6 +71,14 @@ def test_a_patch_takes_effect_at_its_position_on_every_machine(cluster):
     assert cluster.json("GET", "/v1/policy")["version"] == version
 
 
+def test_a_whole_inventory_that_would_stall_the_gates_is_refused(cluster):
+    inventory, version = cluster.json("GET", "/v1/inventory"), cluster.json("GET", "/v1/policy")["version"]
+    model = inventory["services"][0] | {"hosts": []}
+    inventory["services"] += [model | {"id": f"many-{number}"} for number in range(50_001)]
+    status, text = cluster.ask("PUT", f"/v1/inventory?replaces={version}", inventory)
+    assert (status, b"may name 50,000 services" in text) == (400, True)
+
+
 def test_a_host_that_fails_as_it_joins_is_drained_and_explained(cluster):
     patch(cluster, adding("doa"), on="n1")
     cluster.send(samples("hw_errors", 50, host="doa"), on="n2")

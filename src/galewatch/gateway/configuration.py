@@ -35,7 +35,14 @@ from galewatch.gateway.http import (
 from galewatch.gateway.settings import check_kinds
 from galewatch.gateway.transfers import Room
 from galewatch.log.basis import Outdated
-from galewatch.policy.inventory import INVENTORY_BYTES_MAX, Inventory, Patch, parse_inventory, parse_patch
+from galewatch.policy.inventory import (
+    INVENTORY_BYTES_MAX,
+    REPLACEMENT_TIMES_MAX,
+    Inventory,
+    Patch,
+    parse_inventory,
+    parse_patch,
+)
 from galewatch.policy.parse import POLICY_BYTES_MAX
 from galewatch.policy.world import World
 from galewatch.wire.rpc import Link
@@ -135,6 +142,7 @@ async def _replace(
     world = await _world(request.app[BACKEND])
     version = world.version
     patch = await asyncio.to_thread(lambda: Patch.between(world.topology.inventory(), inventory))
+    patch.check_size(REPLACEMENT_TIMES_MAX)
     if patch != Patch():
         configure = replace(configure, patch=await asyncio.to_thread(records.pack_patch, patch))
         await asyncio.to_thread(try_out, configure, world)

@@ -14,6 +14,8 @@ from galewatch.policy.schema import Target
 INVENTORY_BYTES_MAX = 256 << 20
 PATCH_SUBJECTS_MAX, PATCH_SERVICES_MAX, PATCH_INSTANCES_MAX = 60_000, 20_000, 60_000
 """A patch takes effect at one position, and nothing is decided meanwhile. So many take a few seconds."""
+REPLACEMENT_TIMES_MAX = 2.5
+"""The difference that a whole new inventory makes may be so many times as large: a fleet of 40,000 fits."""
 
 Id = Annotated[str, Meta(min_length=1, max_length=1024)]
 Version = Annotated[str, Meta(max_length=1024)]
@@ -156,6 +158,23 @@ class Patch(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
         whole = sum(len(service.instances or service.hosts) for service in self.services)
         return whole + sum(len(update.instances) + len(update.remove) for update in self.updates)
 
+    def check_size(self, times: float = 1) -> None:
+        """Refuses one that names more than so many times the limits."""
+        subjects = sum(map(len, (*self.items().values(), *self.removed().values(), self.updates)))
+        for count, limit, what in (
+            (subjects, PATCH_SUBJECTS_MAX, "hosts, tenants and services"),
+            (
+                len(self.services) + len(self.updates) + len(self.remove.services),
+                PATCH_SERVICES_MAX,
+                "services",
+            ),
+            (self.instance_count(), PATCH_INSTANCES_MAX, "instances"),
+        ):
+            if count > times * limit:
+                raise InvalidInput(
+                    f"inventory: one change may name {times * limit:,.0f} {what}, not {count:,}: make it in steps"
+                )
+
     @classmethod
     def between(cls, old: Inventory, new: Inventory) -> "Patch":
         (hosts, no_hosts), (tenants, no_tenants) = (
@@ -192,18 +211,8 @@ def parse_inventory(text: bytes) -> Inventory:
 def parse_patch(text: bytes, *, of_any_size: bool = False) -> Patch:
     """Finds whatever is wrong with it that does not depend on the inventory."""
     patch = _decode(text, Patch)
-    subjects = sum(map(len, (*patch.items().values(), *patch.removed().values(), patch.updates)))
-    for count, limit, what in (
-        (subjects, PATCH_SUBJECTS_MAX, "hosts, tenants and services"),
-        (
-            len(patch.services) + len(patch.updates) + len(patch.remove.services),
-            PATCH_SERVICES_MAX,
-            "services",
-        ),
-        (patch.instance_count(), PATCH_INSTANCES_MAX, "instances"),
-    ):
-        if count > limit and not of_any_size:
-            raise InvalidInput(f"inventory: one patch may name {limit:,} {what}, not {count:,}: split it")
+    if not of_any_size:
+        patch.check_size()
     ids = _checked_ids(patch)
     for of, removed in patch.removed().items():
         if both := ids[of].intersection(removed):
