@@ -109,6 +109,20 @@ def test_a_pod_is_an_instance_and_an_exporters_own_pod_is_not(directory, labels,
     assert (service, host, name) == instance
 
 
+@pytest.mark.parametrize("successors_address", ["10.8.0.10:80", None])
+def test_a_terminating_pods_address_is_not_taken_for_its_successor(directory, successors_address):
+    def instance_at(address):
+        labels = {"namespace": "shop", "service": "api", "node": "h1", "instance": address}
+        return Subjects(Labels(), directory).reading(labels).take("instance")[3]
+
+    leaving = [("shop/api", name, None, None) for name in ("shop/api-x2k4q", "10.8.0.9:80")]
+    joining = [("shop/api", name, "h1", "new") for name in ("new", successors_address) if name]
+    directory.update({}, {}, {}, leaving + joining)
+    assert (instance_at("10.8.0.9:80"), directory.is_leaving("10.8.0.9:80")) == ("10.8.0.9:80", True)
+    assert instance_at("10.8.0.77:80") == (successors_address and "10.8.0.77:80")
+    assert instance_at("10.0.0.1:9000") is None  # The host's own address says nothing of which instance.
+
+
 def test_an_id_that_two_services_use_names_neither_of_them(directory):
     directory.update({}, {"legacy": {"second": "h1"}}, {"legacy": {"second": "second"}})
     assert named(directory, "instance", "instance=second") == ""

@@ -4,6 +4,7 @@ import re
 import time
 from collections import OrderedDict
 from collections.abc import Iterable, Mapping, Sequence
+from itertools import islice
 
 import numpy as np
 from numpy.typing import NDArray
@@ -74,12 +75,17 @@ class Directory:
         """Whether it is a service, and lists no instances."""
         return service in self.services and service not in self.instance_ids
 
+    def lists_addresses(self, service: str) -> bool:
+        """Whether its listed instances have aliases. The first few tell."""
+        ids = self.instance_ids.get(service, _NONE)
+        return any(name != id_ for name, id_ in islice(ids.items(), 64))
+
     def owner(self, instance: str) -> str | None:
         owners = self.owners.get(instance)
         return owners if isinstance(owners, str) else None
 
     def is_leaving(self, instance: str | None) -> bool:
-        """Whether a service listed it until lately."""
+        """Whether a service listed it until lately, as an id or an alias."""
         left_at = self._left_at.get(instance or "")
         return left_at is not None and time.monotonic() - left_at < LEAVING_S
 
@@ -108,12 +114,7 @@ class Directory:
         for name in before.keys() - after.keys():
             self._disown(name, service)
         for name in changed:
-            if ids.get(name) == name:
-                self._left_at.pop(name, None)
-            elif ids_before.get(name) == name:
-                self._left_at[name] = time.monotonic()
-                if len(self._left_at) > LEAVING_MAX:
-                    self._left_at.popitem(last=False)
+            self._note_leaving(name, name in ids_before, name in ids)
         if ids:
             self.instance_ids[service] = dict(ids)
         else:
@@ -127,6 +128,7 @@ class Directory:
     def _rename(self, service: str, name: str, host: str | None, id_: str | None) -> Iterable[str]:
         placed, ids = self.services[service], self.instance_ids.get(service, {})
         had_ids = bool(ids)
+        self._note_leaving(name, name in ids, id_ is not None)
         if (name in placed) != (host is not None):
             (self._disown if host is None else self._own)(name, service)
         for table, value in (placed, host), (ids, id_):
@@ -139,6 +141,14 @@ class Directory:
         else:
             self.instance_ids.pop(service, None)
         return [name] if had_ids == bool(ids) else [name, service]
+
+    def _note_leaving(self, name: str, was_listed: bool, is_listed: bool) -> None:
+        if is_listed:
+            self._left_at.pop(name, None)
+        elif was_listed:
+            self._left_at[name] = time.monotonic()
+            if len(self._left_at) > LEAVING_MAX:
+                self._left_at.popitem(last=False)
 
     def _own(self, name: str, service: str) -> None:
         owners = self.owners.setdefault(name, service)

@@ -198,8 +198,10 @@ class Reading:
         )
         if known and (ids := directory.instance_ids.get(service)):
             instance = ids.get(known)
-        else:
+        elif pod or known or is_proxied:
             instance = prefix + pod if pod and not is_proxied else None
+        else:
+            instance = self._unlisted_address(service)
         if (key := self._place_key(host_key)) != host_key:
             is_scrapers = not key.startswith(EXPORTED)
             if is_proxied and is_scrapers:
@@ -208,6 +210,17 @@ class Reading:
                 key = ""  # The inventory knows better where it runs.
         host = self._take_host(key) or (placed[known] if placed and known else None)
         return (service, host, None, instance) if host else _NOBODY
+
+    def _unlisted_address(self, service: str) -> str | None:
+        """A terminating pod is still scraped, and must not pass for its successor on the same host."""
+        directory, address = self._directory, self._value(self.roles.address)
+        if not address or service not in directory.instance_ids:
+            return None
+        if directory.is_leaving(address) or (
+            directory.lists_addresses(service) and not self._is_host(address)
+        ):
+            return address
+        return None
 
     def _is_no_host(self, hostname: str, prefix: str, pod: str | None) -> bool:
         """Whether an SDK's `host.name` is its pod's or its container's, where no label says so outright."""
