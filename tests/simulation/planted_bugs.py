@@ -190,9 +190,9 @@ BUGS = [
     ),
     Bug(
         "leave operators' keys out of the checkpoint",
-        "system",
+        "restores",
         "gate/gate.py",
-        {"self.memory = saved.memory": "self.memory = msgspec.structs.replace(saved.memory, requests={})"},
+        {"= saved.memory if saved": "= msgspec.structs.replace(saved.memory, receipts={}) if saved"},
     ),
     Bug(
         "start a session without the gate's evidence",
