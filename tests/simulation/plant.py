@@ -25,8 +25,10 @@ SEEDS_MAX = defaultdict(lambda: 100, log=3000)
 CAUGHT_BY = Path(__file__).with_name("caught_by.json")
 
 
-def first_failure(source: Path, scope: str, first: int, seeds: int) -> tuple[int, str] | None:
-    options = f"--first={first}", f"--seeds={seeds}", "--workers=1", "--stop", "--json"
+def first_failure(
+    source: Path, scope: str, first: int, seeds: int, workers: int = 1
+) -> tuple[int, str] | None:
+    options = f"--first={first}", f"--seeds={seeds}", f"--workers={workers}", "--stop", "--json"
     command = [sys.executable, "-m", "galewatch", "simulate", scope, *options]
     done = subprocess.run(
         command, env=os.environ | {"PYTHONPATH": str(source)}, capture_output=True, text=True
@@ -36,7 +38,7 @@ def first_failure(source: Path, scope: str, first: int, seeds: int) -> tuple[int
     return next(((int(seed), why) for seed, why in json.loads(done.stdout)["failures"].items()), None)
 
 
-def hunt(bug: Bug) -> tuple[int, str] | None:
+def hunt(bug: Bug, workers: int = 1) -> tuple[int, str] | None:
     """The first seed that fails only with this bug, and what it says."""
     with tempfile.TemporaryDirectory() as folder:
         copy = Path(
@@ -46,7 +48,7 @@ def hunt(bug: Bug) -> tuple[int, str] | None:
         path.write_text(bug.planted_in(path.read_text()))
         last = json.loads(CAUGHT_BY.read_text()).get(bug.name)
         found = first_failure(copy, bug.scope, last, 1) if last else None
-        found = found or first_failure(copy, bug.scope, 0, SEEDS_MAX[bug.scope])
+        found = found or first_failure(copy, bug.scope, 0, SEEDS_MAX[bug.scope], workers)
     if found and found[1].startswith("a crash"):
         raise RuntimeError(f"{bug.name!r} only made the code crash, which tests no check: {found[1]}")
     if found and first_failure(SOURCE, bug.scope, found[0], 1):
@@ -66,7 +68,7 @@ def main() -> int:
     print("| bug | file | scope | seed | what failed |\n|---|---|---|---|---|")
     missed, caught_by = 0, json.loads(CAUGHT_BY.read_text())
     with ThreadPoolExecutor(arguments.workers) as pool:
-        hunts = {pool.submit(hunt, bug): bug for bug in bugs}
+        hunts = {pool.submit(hunt, bug, max(1, arguments.workers // len(bugs))): bug for bug in bugs}
         for ended in as_completed(hunts):
             bug, found = hunts[ended], ended.result()
             missed += found is None

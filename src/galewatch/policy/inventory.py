@@ -172,7 +172,8 @@ class Patch(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
         ):
             if count > times * limit:
                 raise InvalidInput(
-                    f"inventory: one change may name {times * limit:,.0f} {what}, not {count:,}: make it in steps"
+                    f"inventory: one change may name {times * limit:,.0f} {what}, not {count:,}: "
+                    "make it in steps"
                 )
 
     @classmethod
