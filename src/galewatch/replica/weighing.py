@@ -16,6 +16,9 @@ BLAMED = 15.0
 """The odds from which a suspect is taken for the cause."""
 SHOWS_ITSELF = 0.85
 """How often a dependency that fails shows that in its own series."""
+COINCIDENCE_MAX = 0.02
+"""A dependency that fails breaks its dependants however much else is failing. So its own failure is never
+taken to be more common than this."""
 DEPENDANTS_STRUCK = 0.2, 0.5, 0.8, 0.95
 """A failing dependency strikes some share of its dependants. These are taken to be equally likely."""
 NEIGHBOURS_STRUCK = 0.95
@@ -68,7 +71,7 @@ def odds(suspect: Suspect) -> float:
     if suspect.cause.kind == "fleet":
         return suspect.itself.ratio
     dependants = sum(map(of_all, DEPENDANTS_STRUCK)) / len(DEPENDANTS_STRUCK)
-    return evidence(suspect.itself, SHOWS_ITSELF, suspect.background) * dependants
+    return evidence(suspect.itself, SHOWS_ITSELF, min(suspect.background, COINCIDENCE_MAX)) * dependants
 
 
 def odds_of_hosts(hosts: Iterable[float]) -> float:
