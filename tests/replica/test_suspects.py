@@ -49,6 +49,18 @@ def test_a_busy_service_waits_for_its_quiet_dependency(seed):
     assert scene.verdict(0) == "the dependency s1"
 
 
+@seeds
+def test_earlier_spikes_and_failures_accuse_no_fleet_that_has_yet_to_report_again(seed):
+    scene = Scene(services=400, hosts=100, periods=[0.1] + [10.0] * 399, noise=0.05, seed=seed)
+    scene.fail(*range(390, 400))
+    scene.run(30, step_s=1)
+    scene.deploy(0)
+    scene.fail(0)
+    for _ in range(20):
+        scene.run(0.1)
+        assert scene.survey(0).bearing != Culprit("fleet")
+
+
 def test_a_dependency_that_has_stopped_reporting_is_not_waited_for_long():
     scene = Scene({0: [1]})
     scene._due[scene.service == 1] = np.inf

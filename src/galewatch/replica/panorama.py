@@ -20,7 +20,6 @@ from galewatch.replica.witnesses import FAILING, Hearing, Onset, Reading, Witnes
 Flags = NDArray[np.bool_]
 
 SERVICES_MAX, ROOTS_MAX = 192, 48
-LOOK_BACK_S = 120.0
 ONSET_GRAIN_S = 0.25
 """Surveys of about one onset share a look. The grain grows with the onset's age."""
 
@@ -127,16 +126,11 @@ class Look:
 
     def __init__(self, panorama: Panorama, onset: Onset) -> None:
         self._panorama, services = panorama, panorama.services
-        ratios, dues, heard, *_ = panorama.witnesses.read(panorama.slots, onset)
+        ratios, dues, heard, *_ = panorama.witnesses.read(panorama.slots, onset, as_of_now=True)
         self.due, fails = float(dues.max(initial=-math.inf)), ratios >= FAILING
         each = np.log(SHARES[:, None] * ratios + (1 - SHARES[:, None]))
         self._logs = each * panorama.weights  # A service's instances have one voice between them.
-        # A series that is unheard since the onset is a witness only if its news is bad. Summed so, noise
-        # would convict the fleet. So either none of those counts, or their good news does too.
-        self._is_heard, earlier = heard >= onset.ts, Onset(onset.ts - LOOK_BACK_S, onset.lately)
-        before = panorama.witnesses.read(panorama.slots, earlier)[0]
-        each_before = np.log(SHARES[:, None] * before + (1 - SHARES[:, None]))
-        self._logs_before = np.where(self._is_heard, each, each_before) * panorama.weights
+        self._is_heard = heard >= onset.ts
         everyone = independent = self._is_unexplained = np.ones(len(ratios), np.bool_)
         if fails.any():
             independent = panorama.are_independent
@@ -152,8 +146,8 @@ class Look:
         itself = Witness("", self.odds_of_most / FLEET_RARITY)
         self.suspect = Suspect(Culprit("fleet"), claim, self.background, (), itself, alone)
 
-    def _posterior(self, counted: Flags, logs: Floats | None = None) -> Floats:
-        logs = (self._logs if logs is None else logs) @ counted
+    def _posterior(self, counted: Flags) -> Floats:
+        logs = self._logs @ counted
         weights: Floats = CHANCES * np.exp(logs - logs.max())
         return weights / float(weights.sum())
 
@@ -161,9 +155,14 @@ class Look:
         return math.exp(self._posterior(counted) @ np.log(SHARES))
 
     def _odds_of_most(self, counted: Flags) -> float:
-        posteriors = self._posterior(counted & self._is_heard), self._posterior(counted, self._logs_before)
-        found = max(one[_IS_MOST].sum() / max(one[~_IS_MOST].sum(), 1e-12) for one in posteriors)
-        return float(found * CHANCES[~_IS_MOST].sum() / CHANCES[_IS_MOST].sum())
+        """An outage began either with the onset or well before it. So the samples from before the onset
+        count all together, or not at all. To count only the bad ones would convict any large fleet."""
+
+        def given(posterior: Floats) -> float:
+            found = posterior[_IS_MOST].sum() / max(posterior[~_IS_MOST].sum(), 1e-12)
+            return float(found * CHANCES[~_IS_MOST].sum() / CHANCES[_IS_MOST].sum())
+
+        return max(given(self._posterior(counted)), given(self._posterior(counted & self._is_heard)))
 
     def background_without(self, apart: Container[int], hosts: Sequence[int] = ()) -> float:
         """A suspect's own witnesses must not be the yardstick for it, which matters in a small fleet."""

@@ -171,15 +171,16 @@ class Witnesses:
         series = self.series[slots[self._table.firing[slots] > 0][:INSTANCES_MAX]].tolist()
         return min([self.time, *(self._seen.reading(one, condition).fired_ts for one in series)])
 
-    def read(self, slots: Integers, onset: Onset) -> tuple[Floats, ...]:
-        """The fields of a `Reading`, as columns."""
+    def read(self, slots: Integers, onset: Onset, as_of_now: bool = False) -> tuple[Floats, ...]:
+        """The fields of a `Reading`, as columns. `as_of_now`, the newest samples count however old."""
         rows = self.summaries.rows.take(self.series.take(slots))
         heard, calm_at, period = rows["heard"], rows["calm_at"], rows["period"].astype(np.float64)
         has_recovered = (rows["elevated"] & 0b111 == 0) & (calm_at > rows["rose_at"])
         bits, is_heard = np.where(has_recovered, 0, rows["elevated"]), heard >= onset.ts
         since = np.minimum(np.maximum(heard - onset.ts, 0) / (period + 1e-6), RECENT - 1).astype(np.int64)
         ratio = self._ratios[since, bits]
-        ratio = np.where(is_heard, ratio, np.maximum(ratio, 1))  # That it was well before says nothing.
+        if not as_of_now:  # That it was well before the onset says nothing. Then nor may one spike.
+            ratio = np.where(is_heard | (bits & 0b11 == 0b11), ratio, 1)
         is_silent = self.time - heard > self.world.policy.unknown_after_s
         # A series that only alerts speak of has no summary, and its condition is all that is known.
         fires = (self._table.firing[slots] > 0) & (~is_silent | (heard == -math.inf))
