@@ -78,7 +78,8 @@ class Scene:
         self.entries.append({"position": self.head + 1, "time": self.time, "type": type_, **fields})
 
     def add_machines(self, **zones):
-        zones = dict(zip(MACHINES, range(5), strict=True)) | zones
+        founders = [{"name": name, "zone": zone} for zone, name in enumerate(MACHINES)]
+        self.append("configure", replaces=0, founders=founders)
         self.append("enlist", machines=[{"name": name, "zone": zone} for name, zone in zones.items()])
         for machine in zones:
             self.append("join", worker=machine, session="s")

@@ -221,8 +221,15 @@ class Steps(msgspec.Struct, frozen=True, tag="steps"):
     steps: list[Claim | Result]
 
 
+class Machine(msgspec.Struct, frozen=True):
+    name: str
+    zone: int
+
+
 class Configure(msgspec.Struct, frozen=True, tag="configure"):
     replaces: int
+    founders: list[Machine] = []
+    """In the first one."""
 
 
 class Change(msgspec.Struct, frozen=True, tag="change"):
@@ -233,11 +240,6 @@ class Change(msgspec.Struct, frozen=True, tag="change"):
 
 class NewGeneration(msgspec.Struct, frozen=True, tag="generation"):
     generation: int
-
-
-class Machine(msgspec.Struct, frozen=True):
-    name: str
-    zone: int
 
 
 class Enlist(msgspec.Struct, frozen=True, tag="enlist"):

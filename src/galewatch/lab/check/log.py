@@ -63,7 +63,9 @@ class Log:
         self.first_heard = sieve.first_heard
         self.orders = Orders(notes, self.edits)
         self.reports = [
-            (position, note) for position, note in notes if isinstance(note, Enlist | Join | Report)
+            (position, Enlist(note.founders) if isinstance(note, Configure) else note)
+            for position, note in notes
+            if isinstance(note, Configure | Enlist | Join | Report)
         ]
         self._recoveries = [(at, note) for at, note in notes if isinstance(note, Report) and note.recoveries]
         self.is_event = np.frombuffer(is_event, np.bool_)
