@@ -93,8 +93,9 @@ class Outages:
         causes = self._free(each for each, its in fleet.dependants.items() if len(self._free(its)) >= 2)
         if not causes:
             return
-        # By the square root of their dependants, so that both hubs and small ones fail.
-        (cause,) = random.choices(causes, [len(fleet.dependants[each]) ** 0.5 for each in causes])
+        # Those with many dependants are likelier, but small ones fail too.
+        skew = 1.2 if self._rare else 0.5
+        (cause,) = random.choices(causes, [len(fleet.dependants[each]) ** skew for each in causes])
         self.reserved.add(cause)
         outage.names, outage.shape = (
             [fleet.names[cause]],
