@@ -47,6 +47,10 @@ async def measure(cluster, options):
         return ask("ack", number, due, "POST", "/v1/events", body)
 
     def patch(number, due):
+        if options.moves:
+            pod = {"id": f"pod{number}", "host": f"h{number % 400}"}
+            update = {"service": "wide", "instances": [pod], "remove": [f"pod{number - 200}"]}
+            return ask("patch", number, due, "PATCH", "/v1/inventory", json.dumps({"updates": [update]}))
         host = {"id": f"h{number % 400}", "rack": f"r{number % 400 // 10}", "aliases": [f"a{number}"]}
         return ask("patch", number, due, "PATCH", "/v1/inventory", json.dumps({"hosts": [host]}))
 
@@ -66,6 +70,8 @@ async def measure(cluster, options):
                     os.kill(gate, sent)
                 await asyncio.sleep(pause_s)
 
+    wide = {"id": "wide", "group": "g0", "tenant": "t0", "version": "v1", "instances": []}
+    cluster.json("PATCH", "/v1/inventory", {"services": [wide]})
     async with session:
         before = {role: cpu_s(cluster, role) for role in ROLES}
         await asyncio.gather(
@@ -87,6 +93,7 @@ if __name__ == "__main__":
     parser.add_argument("--seconds", type=float, default=15)
     parser.add_argument("--patches", type=float, default=100, help="a second")
     parser.add_argument("--stall", type=float, default=0, help="seconds in every 5 for which all gates stop")
+    parser.add_argument("--moves", action="store_true", help="patches replace pods, and not aliases")
     parser.add_argument("--remote-write", action="store_true")
     with (
         tempfile.TemporaryDirectory() as folder,

@@ -15,12 +15,13 @@ from msgspec.structs import replace
 
 from galewatch.errors import Unavailable
 from galewatch.evidence.frame import Frame
-from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.index import SeriesIndex, Slots
 from galewatch.gate import api
 from galewatch.gate.client import GateClient
 from galewatch.ingest.directory import Directory
 from galewatch.log.entries import Head, Latest
-from galewatch.policy.catalog import STRAY, Catalog, Key
+from galewatch.policy.catalog import STRAY, SUBJECTS, Catalog, Key, Naming
+from galewatch.policy.schema import Subject
 
 SLOW_S = 60.0
 """For calls whose cost grows with the inventory."""
@@ -105,8 +106,8 @@ class Names:
                 index = await asyncio.to_thread(_index_of, names.whole)
             directory = Directory() if names.aliases.is_whole else self.directory
             if generation == self.generation:
-                for numbering in names.numberings:
-                    index.follow_changes(numbering.version, numbering.named, numbering.joined, numbering.left)
+                if names.numberings:
+                    index.follow_changes(*_as_one(names.numberings))
                 told = names.aliases
                 directory.update(told.hosts, told.services, told.instances, told.renamed)
                 self.index, self.directory, self.cursor = index, directory, names.cursor
@@ -142,6 +143,23 @@ class Names:
             raise Unavailable(f"the gate does not have the catalog of version {version} yet")
         self._closed.append(catalog := await asyncio.to_thread(msgspec.json.decode, stored, type=Catalog))
         return catalog
+
+
+def _as_one(numberings: list[api.Renumbering]) -> tuple[int, list[Naming], Slots, Slots]:
+    """What many patches did together. Following a change costs much the same however many slots it has."""
+    is_present: dict[Subject, dict[int, bool]] = {of: {} for of in SUBJECTS}
+    for numbering in numberings:
+        for slots_of, present in (numbering.left, False), (numbering.joined, True):
+            for of, slots in slots_of.items():
+                is_present[of].update(dict.fromkeys(slots, present))
+    joined, left = (
+        {
+            of: [slot for slot, present in slots.items() if present is wanted]
+            for of, slots in is_present.items()
+        }
+        for wanted in (True, False)
+    )
+    return numberings[-1].version, [naming for one in numberings for naming in one.named], joined, left
 
 
 def _index_of(whole: api.WholeCatalog) -> SeriesIndex:

@@ -92,6 +92,9 @@ def test_a_pods_change_is_told_without_the_rest_of_its_service(rig, monkeypatch)
         for one in afresh, copy:
             asyncio.run(one.reach(gates.head()))
         assert not gates.told[-1].aliases.services and len(gates.told[-1].aliases.renamed) < 20
+        keys = [("error_rate", service, None, None) for service in "ab" for _ in range(6)]
+        pods = [f"pod{number}" for number in range(6)] * 2
+        assert copy.index.are_absent(keys, pods) == afresh.index.are_absent(keys, pods)
         for table in "services", "instance_ids", "owners":
             assert getattr(copy.directory, table) == getattr(afresh.directory, table)
 
