@@ -18,7 +18,18 @@ STEP_S, BAD, WEAK = 0.1, 0.3, 0.035
 class Scene:
     """Services s0.. have three instances each, on hosts h0.. in racks of five. Healthy errors are noisy."""
 
-    def __init__(self, depends_on=None, *, services=40, hosts=20, periods=1.0, noise=0.01, seed=0, on=None):
+    def __init__(
+        self,
+        depends_on=None,
+        *,
+        services=40,
+        hosts=20,
+        periods=1.0,
+        noise=0.01,
+        seed=0,
+        on=None,
+        policy=POLICY,
+    ):
         self.random = random = np.random.default_rng(seed)
         placed = {n: random.choice(hosts, 3, replace=False) for n in range(services)} | (on or {})
         items = [
@@ -29,7 +40,7 @@ class Scene:
             for n, its in placed.items()
         ]  # fmt: skip
         fleet = Inventory([Host(f"h{n}", f"r{n // 5}") for n in range(hosts)], [Tenant("t")], items)
-        self.world = world = World.of(POLICY, fleet)
+        self.world = world = World.of(policy, fleet)
         self.seen, self.summaries = Observations(world, self), Summaries(world, seed)
         self.surveyor = Surveyor(self.seen, self.summaries, seed)
         self.time, self._position, self._noise = 1e9, 0, noise

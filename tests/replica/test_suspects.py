@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 
 from galewatch.evidence.causes import Culprit
+from galewatch.policy.parse import parse_policy
 from galewatch.replica.summaries import Summaries
+from tests.gate.rig import policy_with
 from tests.replica.outages import BAD, WEAK, Scene
 
 ON_S1 = {n: [1] for n in (0, 2, 3, 4, 5)}
@@ -171,9 +173,21 @@ def test_errors_that_outlast_their_cause_by_a_run_are_the_deploys_again():
     )
 
 
-@pytest.mark.parametrize("culprit", [Culprit("fleet"), Culprit("rack", "r0"), Culprit("host", "h0")])
-def test_a_place_or_the_fleet_is_over_only_once_it_is_seen_healthy(culprit):
-    scene = failing()
+WITH_A_SILENT_SIGNAL_OF_SERVICES = policy_with(
+    signals=["losses: {of: service}"],
+    conditions=["losing: {signal: losses, fires: {above: 1}, clears: {below: 1}}"],
+    actions=[
+        "revert: {target: service, reverts_deploy_within_s: 60, when: [{condition: losing, is: firing}]}"
+    ],
+)
+
+
+@pytest.mark.parametrize("policy", [policy_with(), WITH_A_SILENT_SIGNAL_OF_SERVICES], ids=["default", "more"])
+@pytest.mark.parametrize(
+    "culprit", [Culprit("fleet"), Culprit("rack", "r0"), Culprit("host", "h0"), Culprit("dependency", "s1")]
+)
+def test_a_cause_is_over_only_once_it_is_seen_healthy(culprit, policy):
+    scene = failing(policy=parse_policy(policy))
     scene.fail(*range(40))
     since = scene.time
     scene.run(5)

@@ -93,9 +93,13 @@ class Surveyor:
     def revisit(self, culprit: Culprit, since: float, time: float) -> Revisit:
         """Looks at something that was blamed at `since`, for every kind of rollback."""
         panoramas = dict.fromkeys(self._panorama(kind, time) for kind in self._seen.world.policy.actions)
-        inquiries = [_Inquiry(one, BLANK, Onset(since, time)) for one in panoramas if one]
-        are_over = [inquiry.is_over(culprit) for inquiry in inquiries]
-        return Revisit(all(are_over), np.concatenate([_NO_SERIES, *(one.series() for one in inquiries)]))
+        is_place = culprit.kind in ("host", "rack")  # Only signals of instances can speak of one.
+        able = [one for one in panoramas if one and not (is_place and one.witnesses.of != "instance")]
+        inquiries = [_Inquiry(one, BLANK, Onset(since, time)) for one in able]
+        found = [inquiry.odds_now(culprit) for inquiry in inquiries]
+        # Silence is no recovery. But a signal that says nothing must not outweigh one that says all is well.
+        is_over = min(found, default=0) < CLEARED and max(found, default=0) < 1 / CLEARED
+        return Revisit(is_over, np.concatenate([_NO_SERIES, *(one.series() for one in inquiries)]))
 
 
 class _Inquiry:
@@ -155,23 +159,23 @@ class _Inquiry:
         slots = np.concatenate([np.fromiter(self._hearing.readings, np.int64), *self._glanced])
         return self._witnesses.series.take(slots)
 
-    def is_over(self, culprit: Culprit) -> bool:
-        """Silence is no recovery. But if only fresh deploys are left to ask, nothing more will be learnt."""
+    def odds_now(self, culprit: Culprit) -> float:
+        """0 if it has left, or if only fresh deploys are left to ask, so that nothing more will be learnt."""
         if culprit.kind == "fleet":
-            return self._fleet.odds_of_most < CLEARED
+            return self._fleet.odds_of_most
         if culprit.kind == "dependency":
             if (slot := self._topology.targets["service"].get(culprit.name)) is None:
-                return True
+                return 0
             self._hearing.fetch([slot])
-            return self._hearing.service(slot).ratio < FAILING and self._dependency(slot, 1)[1] < CLEARED
+            return math.inf if self._hearing.service(slot).ratio >= FAILING else self._dependency(slot, 1)[1]
         host = self._topology.targets["host"].get(culprit.name)
         if culprit.kind == "rack":
             suspect, _ = self._rack(culprit.name, [])
         elif host is not None:
             suspect, _ = self._place_of_hosts(culprit, [host], NEIGHBOURS_MAX, [host])
         else:
-            return True
-        return odds(suspect) < CLEARED or all(one.is_deployed for one in suspect.witnesses)
+            return 0
+        return 0 if all(one.is_deployed for one in suspect.witnesses) else odds(suspect)
 
     def _belief(self, suspect: Suspect) -> Belief:
         found, signal = odds(suspect), self._witnesses.signal
