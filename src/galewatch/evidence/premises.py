@@ -11,7 +11,7 @@ from collections.abc import Sequence
 import msgspec
 
 from galewatch.evidence.causes import Excuse
-from galewatch.evidence.census import Census, Instance
+from galewatch.evidence.census import NARROW_SERIES_MAX, Census, Instance
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.releases import Notice, Release, Rollback, changes, current_release, latest_coming
 from galewatch.policy.schema import Action, Params, share_of
@@ -42,8 +42,24 @@ class Premises:
     def __init__(self, need: Need, seen: Observations, time: float) -> None:
         self.need, self.seen, self.time = need, seen, time
         self.action = seen.world.policy.actions[need.kind]
-        self.censuses = seen.censuses.of(need)
+        self._censuses: list[Census] | None = None
         self.notices = notices_for(need, seen)
+
+    @property
+    def censuses(self) -> list[Census]:
+        if self._censuses is None:
+            self._censuses = self.seen.censuses.of(self.need)
+        return self._censuses
+
+    def is_wide_and_well(self) -> bool:
+        """Whether it is a rollback of a wide service on which nothing fires. That takes no census to tell."""
+        world, premise = self.seen.world, self.action.when[0]
+        if not self.notices or premise.state != "firing":
+            return False
+        series = world.series_about(
+            world.policy.conditions[premise.condition].signal, "service", self.need.target
+        )
+        return len(series) > NARROW_SERIES_MAX and not self.seen.firing(series)
 
     def witnesses(self, census: Census) -> list[Instance]:
         """The instances that bear a premise out, the longest-standing first."""

@@ -32,6 +32,11 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
 
     def read(self, found: Premises, position: int) -> Level:
         """The level, less the votes."""
+        if self.told.is_quiet and self.absent_since == NEVER and found.is_wide_and_well():
+            self.failing_since = NEVER
+            return Level(
+                went_at=self.went_at, notices=without_proofs(found.notices), is_stalled=found.is_stalled()
+            )
         symptoms = found.symptoms()
         has_gone = symptoms is None and found.has_gone()
         if not has_gone:
