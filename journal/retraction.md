@@ -35,6 +35,9 @@ The feed carries samples, and a retraction must fall between the right two. Inst
 worker's session, and workers read the record from the log as they do after any gap. It also means that no vote from
 before the retraction can count unchecked. In a chaos run with six retractions, none of 632 required actions was missed.
 
+That did not last. A script that retracted 250 hosts' evidence, five a second, kept every worker reloading its beliefs, and an unrelated
+drain took 48 s. By then edits travelled in the feed at their positions, so a retraction now does too, and voids only the votes that read its series.
+
 ## A wrong guess
 
 I expected `why` to find a premise's samples in under a second. On a loaded host, scanning 60 s of log took 4 s, since

@@ -11,6 +11,8 @@ from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import Event
 from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.samples import Samples
+from galewatch.gate import records
+from galewatch.gate.memory import Retracted
 from galewatch.gate.server.opening import opening
 from galewatch.lab.replay.rehearsal import NAME, Rehearsal
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
@@ -175,7 +177,7 @@ def test_summaries_outlast_a_session_and_obey_a_retraction_that_a_peer_has_yet_t
     stances.start_from(opening(shop._gate, shop._feeds.open("n1", NAME)))
     surroundings = stances.beliefs.surroundings
     assert (surroundings.summaries.rows["learnt"][series] > 15).all()
-    surroundings.retract([(shop.position + 1, Retraction(series.tolist(), 1, 100))])
+    surroundings.retract([Retracted(shop.position + 1, Retraction(series.tolist(), 1, 100))])
     assert exchange.graft(stances.beliefs, stale) == 0
     assert (surroundings.summaries.rows["learnt"][series] <= 4).all()
 
@@ -209,3 +211,18 @@ def test_a_model_is_given_recent_values_their_texts_and_what_earlier_actions_ach
 
     log = SimpleNamespace(entries_at=entries_at)
     assert asyncio.run(read_texts(log, stances.sampled_at(question))) == ("disk full",)
+
+
+def test_a_retraction_voids_only_the_votes_that_read_its_series_and_ends_no_session():
+    shop = Shop()
+    shop.deploy("other0", "other1")
+    shop.run(2, failing=["other0", "other1"])
+    shop.run_until(shop.time + 0.3)
+    retraction = Retraction([], shop.position - 500, shop.position, shop.time)
+    shop.order(records.Retract("error_rate", {"service": "other0"}, retraction, author="ana"))
+    shop.run(2, failing=["other0", "other1"])
+    shop.run_until(shop.time + 0.3)
+    assert shop.rolled_back() == ["other1"]
+    assert bytes(shop.stances().beliefs.seen.save().records) == bytes(shop._gate.seen.save().records)
+    shop.run(4, failing=["other0"])
+    assert shop.rolled_back() == ["other1", "other0"]

@@ -65,7 +65,7 @@ class Update(msgspec.Struct, frozen=True):
     """Empty for a remote worker."""
     standings: dict[str, Standing]
     questions: list[Question]
-    edits: list[Edit] = []
+    edits: list[Edit | Retracted] = []
     """Each takes effect at its position among the samples. Standings and questions are from after all."""
     groups: list[str] | None = None
     """The worker's, if they have changed."""

@@ -26,7 +26,7 @@ from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
 from galewatch.gate.checkpoint import Checkpoint, Effect
 from galewatch.gate.controls import check_tenants
 from galewatch.gate.levels import Batch
-from galewatch.gate.memory import Answer, Memory, remember
+from galewatch.gate.memory import Answer, Memory, Retracted, remember
 from galewatch.gate.output import Output, Revision, Step
 from galewatch.gate.pages import Cause
 from galewatch.gate.partition.shard import Layout, Shard
@@ -249,8 +249,8 @@ class Gate:
         retract(self.seen, retraction, self.clock.position)
         remember(self.memory.retractions, self.clock.position, retraction, retractions.RETRACTIONS_MAX)
         self._lasting.note("noted.effects", self.clock.position, Effect(retraction))
-        # No vote counts again until its worker has read this record from the log, and rechecked.
-        self.memory.roster.end_sessions()
+        self.shard.recheck_votes(retraction.series)
+        self._output.retractions.append(Retracted(self.clock.position, retraction))
 
     # Edits
 

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from galewatch.evidence.samples import Samples
 from galewatch.gate.actions import Act
 from galewatch.gate.decisions import Decision
+from galewatch.gate.memory import Retracted
 from galewatch.policy.topology import ClosedEpoch, Touched
 from galewatch.policy.world import Edit, Need
 
@@ -41,6 +42,7 @@ class Output:
     needs: set[Need] = field(default_factory=set)
     steps: list[Step] = field(default_factory=list)
     edits: list[Edit] = field(default_factory=list)
+    retractions: list[Retracted] = field(default_factory=list)
     revisions: list[Revision] = field(default_factory=list)
     closed_catalogs: list[ClosedEpoch] = field(default_factory=list)
     paged: bool = False

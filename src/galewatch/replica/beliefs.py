@@ -9,7 +9,7 @@ Invariant: memory grows with the inventory, never with the log.
 
 import weakref
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import takewhile
 
 import numpy as np
@@ -18,7 +18,9 @@ from galewatch.evidence.census import Census
 from galewatch.evidence.facts import Fact
 from galewatch.evidence.observations import Observations, Observed, Reading, State
 from galewatch.evidence.releases import Notice, changes
+from galewatch.evidence.retraction import Retraction, retract
 from galewatch.evidence.samples import Resolver, Samples
+from galewatch.gate.memory import Retracted
 from galewatch.native.layouts import FIRING
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Edit, Need, World
@@ -159,9 +161,11 @@ class Beliefs:
         if self.world.policy.signals[self.world.signal_of(series) or ""].role != "sample":
             self.revised.add(series)
 
-    def absorb(self, runs: Iterable[Samples], edits: Iterable[Edit]) -> Iterator[World | Touched]:
-        """Folds events, and each edit at its place among them. After a policy it yields the world that was
-        replaced, and after a patch what that touched."""
+    def absorb(
+        self, runs: Iterable[Samples], edits: Sequence[Edit | Retracted]
+    ) -> Iterator[World | Touched | Retraction]:
+        """Folds events, and each edit or retraction at its place among them. After a policy it yields the
+        world that was replaced, after a patch what that touched, and after a retraction that."""
         waiting = deque(edits)
         for run in runs:
             resolver = Resolver(run)
@@ -173,14 +177,19 @@ class Beliefs:
             self.surroundings.take(resolver.samples)
         for edit in waiting:
             yield from self._edit(edit)
+        self.surroundings.retract(one for one in edits if isinstance(one, Retracted))
 
     def catch_up(self, time: float, position: int) -> None:
         """Stirs the needs that silence has changed, or that runs in progress may soon."""
         self.seen.expire(time, position)
         self.stirred.update(self.foresight.stirred())
 
-    def _edit(self, edit: Edit) -> Iterator[World | Touched]:
+    def _edit(self, edit: Edit | Retracted) -> Iterator[World | Touched | Retraction]:
         """The gate has accepted it, so it cannot be refused here."""
+        if isinstance(edit, Retracted):
+            retract(self.seen, edit.retraction, edit.position)
+            yield edit.retraction
+            return
         if edit.policy:
             old, self.world = self.world, self.world.with_policy(edit.policy)
             self.seen.follow_policy(self.world, edit.position)

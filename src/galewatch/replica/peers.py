@@ -76,10 +76,9 @@ class Peers:
     # Summaries
 
     async def obey_retractions(self, stances: Stances) -> None:
-        """A retraction ends every session, so this is called at the start of each."""
+        """Those that came between two sessions. The feed brings the rest."""
         known = await self._gates.ask(gate_api.RETRACTIONS, stances.index)
-        folded = [(one.position, one.retraction) for one in known if one.position <= stances.prefix]
-        stances.beliefs.surroundings.retract(folded)
+        stances.beliefs.surroundings.retract(one for one in known if one.position <= stances.prefix)
 
     async def fetch_wanted(self, stances: Stances) -> None:
         """The other workers of its zone have the series that it lacks."""

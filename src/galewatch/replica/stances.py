@@ -13,14 +13,14 @@ Replicas reason ahead of the slot when they can (`foresight.py`), and only as ma
 """
 
 import math
-from collections.abc import Callable, Container, Hashable, Iterable
-from dataclasses import dataclass, field
+from collections.abc import Callable, Container, Iterable
 
 from msgspec.structs import replace
 
 from galewatch.evidence import premises
 from galewatch.evidence.causes import Culprit
 from galewatch.evidence.premises import Plan, Standing
+from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.samples import Samples
 from galewatch.gate import api
 from galewatch.gate.records import Proposal, Recovery, Report, Withdrawal
@@ -37,6 +37,7 @@ from galewatch.replica.load import LoadMeter
 from galewatch.replica.options import Options
 from galewatch.replica.outcomes import Outcomes
 from galewatch.replica.reasoner import Conclusion, Question, Seat
+from galewatch.replica.stance import Stance
 from galewatch.replica.surroundings import NOTHING_SUSPECTED, Pace
 from galewatch.replica.suspects import Survey
 from galewatch.replica.weighing import Suspect
@@ -53,29 +54,6 @@ LOOK_AGAIN_S = 0.5
 BLAME_WITHIN_S = 8.0
 
 _UNTOUCHED, _DEFAULTS = Standing(), Options()
-
-
-@dataclass
-class Stance:
-    """One replica's position on one need, for as long as the action and its episode stay the same."""
-
-    seat: Seat
-    plan: Plan
-    after: int
-    asking: Question | None = None
-    proposal: Proposal | None = None
-    is_held: bool = False
-    """Its proposal has yet to be put in a report."""
-    is_told: bool = False
-    """The gate may have a vote of it, which would have to be withdrawn."""
-    holds: bool = False
-    """Whether the premises held at the last recheck."""
-    survey: Survey | None = None
-    survey_at: float = 0.0
-    """When the next is due."""
-    bearing: Hashable = None
-    """That of the survey behind its call and its proposal."""
-    sampled_at: list[int] = field(default_factory=list)
 
 
 class Stances:
@@ -165,6 +143,16 @@ class Stances:
                     self._drop(need)
         self.on_edit(world, touched)
 
+    def _follow_retraction(self, retraction: Retraction) -> None:
+        world, self._findings = self._world, Findings()
+        for need in sorted(
+            {need for one in retraction.series if world.present[one] for need in world.needs_reading(one)}
+        ):
+            for seat in self._held(need):
+                self._withdraw(seat)
+            self.beliefs.stirred.add(need)
+            self.urgent |= need in self._open
+
     def absorb(self, update: api.Update, events: list[Samples] | None = None) -> None:
         """`events` are the update's, if they came apart from it."""
         stirred, self.beliefs.surroundings.is_summarising = self.beliefs.stirred, self.options.summaries
@@ -172,8 +160,10 @@ class Stances:
         for change in self.beliefs.absorb(runs, update.edits):
             if isinstance(change, World):
                 self._follow_policy(change)
-            else:
+            elif isinstance(change, Touched):
                 self._follow_patch(change)
+            else:
+                self._follow_retraction(change)
         for samples in runs:
             self._load.count(samples)
         if update.groups is not None:

@@ -12,8 +12,8 @@ import numpy as np
 
 from galewatch.evidence.causes import Culprit
 from galewatch.evidence.observations import Observations
-from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.samples import Samples
+from galewatch.gate.memory import Retracted
 from galewatch.native.library import Integers
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need
@@ -100,13 +100,12 @@ class Surroundings:
         self._summaries.follow(touched)
         self._surveyor.follow(touched)
 
-    def retract(self, retractions: Iterable[tuple[int, Retraction]]) -> None:
-        """A summary cannot give one sample back, so it starts again from what the fold still holds."""
-        if new := [(position, one) for position, one in retractions if position > self.retracted_at]:
-            self.retracted_at = max(position for position, _ in new)
-            series = np.array([series for _, one in new for series in one.series], np.int64)
+    def retract(self, retractions: Iterable[Retracted]) -> None:
+        """A summary cannot give one sample back, so it starts again."""
+        if new := [one for one in retractions if one.position > self.retracted_at]:
+            self.retracted_at = max(one.position for one in new)
+            series = np.array([series for one in new for series in one.retraction.series], np.int64)
             self.summaries.forget(series[series < len(self._summaries.rows)])
-            self._summaries.seed_from(self._seen)
             self._surveyor.refresh()
 
     # Questions. Each gives None while other workers' summaries are awaited.

@@ -263,6 +263,14 @@ class Shard:
             ):
                 self.examine(Need(kind, name) for of, name in touched.targets if of == action.target)
 
+    def recheck_votes(self, series: Iterable[int]) -> None:
+        """Some of their evidence has been retracted. No vote on it counts until its worker has heard so."""
+        world = self.seen.world
+        for need in (need for one in series if world.present[one] for need in world.needs_reading(one)):
+            if (partition := self._partition_of(need)) and (watch := partition.watches.get(need)):
+                watch.patched_at = self._clock.position
+                partition.due.add(need)
+
     # The step
 
     def step(self) -> list[Batch]:

@@ -8,11 +8,12 @@ takes its share of them from a feeder (`replica/feeder.py`). Feeds advance toget
     deliver   the gate's thread   adds the updates to what each worker has yet to collect
 
 Invariants:
-- A feed's updates hold each change, event and edit after its opening, once and in order, or it is closed.
+- A feed's updates hold all that follows its opening, once and in order, or it is closed.
 - Packing touches nothing that changes. One round is delivered before the next is cut.
 """
 
 from collections.abc import Callable, Iterable
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -20,6 +21,7 @@ from galewatch.evidence.premises import Standing
 from galewatch.evidence.samples import PackedSamples, Samples
 from galewatch.gate.api import Question, Update
 from galewatch.gate.gate import Gate
+from galewatch.gate.memory import Retracted
 from galewatch.gate.output import Output
 from galewatch.policy.world import Edit, Need, World, split_key
 
@@ -37,7 +39,7 @@ class Feed:
         self.sent_index = self._events = 0
         self._place = 0, 0, 0.0
         self._samples: list[PackedSamples] = []
-        self._edits: list[Edit] = []
+        self._edits: list[Edit | Retracted] = []
         self._groups: list[str] | None = None
         self._standings: dict[str, Standing] = {}
         self._questions: dict[Need, Question] = {}
@@ -123,7 +125,7 @@ class Feeds:
         self._audience = _Audience([], gate.world)
         self._cut_index = gate.clock.index
         self._runs: list[tuple[list[Feed], Samples]] = []
-        self._edits: list[tuple[list[Feed], list[Edit]]] = []
+        self._edits: list[tuple[list[Feed], list[Edit | Retracted]]] = []
         self._placements = gate.memory.roster.placements
         self._targets: set[str] = set()
         self._needs: set[Need] = set()
@@ -151,8 +153,9 @@ class Feeds:
         # An edit may give a target other deciders, and a worker other groups.
         if output.edits or any(feed.closed for feed in self._feeds.values()):
             self._seat({name: feed for name, feed in self._feeds.items() if not feed.closed})
-        if output.edits and self._feeds:
-            self._edits.append((list(self._feeds.values()), output.edits))
+        edits: list[Edit | Retracted] = [*output.edits, *output.retractions]
+        if edits and self._feeds:
+            self._edits.append((list(self._feeds.values()), sorted(edits, key=attrgetter("position"))))
         if self._audience.feeds:
             self._targets |= output.targets
             self._needs |= output.needs
