@@ -27,11 +27,12 @@ from galewatch.replica.turns import Turn
 
 START, STEP_S, SEEDS = 1.8e9, 0.1, range(31, 37)
 VARIANTS = (
-    "eager",
+    "plain",
     "every spike",
     "no head start",
     "all five ahead",
     "second group ahead",
+    "second group just ahead",
     "moderate",
     "thrifty",
 )
@@ -39,7 +40,7 @@ VARIANTS = (
 
 def set_up(variant):
     """Each run has a process of its own, so it may patch modules."""
-    eager = turns.SCHEDULES["eager"]
+    eager = turns.SCHEDULES["eager"]._replace(second_group=Turn())
     if variant == "every spike":
         foresight.FALSE_STARTS_MAX = math.inf
     elif variant == "no head start":

@@ -73,9 +73,9 @@ def test_a_symptom_that_gives_warning_needs_only_the_first_line():
     assert host.calls() == (3, 0)
 
 
-def test_a_sudden_symptom_calls_on_the_second_group_only_once_it_has_fired():
-    host = Host(period_s=0.2)
-    host.reports(BAD, BAD)
+def test_a_sudden_symptom_calls_on_the_second_group_only_just_before_it_fires():
+    host = Host(period_s=0.4)
+    host.reports(BAD)
     assert host.calls() == (5, 0)
     host.reports(BAD)
     assert host.calls() == (5, 5)

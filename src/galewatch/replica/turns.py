@@ -2,7 +2,7 @@
 
 Two votes are usually enough, and every call costs money. So a group's replicas take turns. The first line
 starts as soon as there is cause, and the reserves join if the votes split or time is short. If the symptom
-fires before the votes are in, a second group joins too. A `Schedule` trades calls for speed.
+is about to fire and the votes are not in, a second group joins too. A `Schedule` trades calls for speed.
 `journal/honest-votes.md` and `journal/spikes.md` have the numbers.
 
 Invariant: unless the votes are settled, every replica is called on once a slot has been open for a few
@@ -42,7 +42,7 @@ _AT_ONCE = Turn(math.inf, HOLD_DOWN_LEAD_S)
 _WHEN_IT_HOLDS = Turn(0.0, HOLD_DOWN_LEAD_S)
 
 SCHEDULES = {
-    "eager": Schedule((_AT_ONCE, _AT_ONCE, Turn(math.inf, 11.0), Turn(3.0, 6.0), Turn(1.0, 3.0)), Turn()),
+    "eager": Schedule((_AT_ONCE, _AT_ONCE, Turn(math.inf, 11.0), Turn(3.0, 6.0), Turn(1.0, 3.0)), Turn(0.5)),
     "moderate": Schedule(
         (_AT_ONCE, _AT_ONCE, Turn(math.inf, 6.0), Turn(), Turn(patience_s=1.0)), Turn(patience_s=2.0)
     ),
