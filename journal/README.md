@@ -51,6 +51,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [Instances](instances.md) | A listed instance is a slot, and an unlisted pod a number beside the variant | Versions and readiness for each pod, at 0.4 µs an event | A patch names at most 60,000 subjects |
 | [Pods and their templates](pods-and-templates.md) | Record which template owns each version's name, and log one pod at a time | Every change of a template is a deploy. A wide workload's patch from 342 kB to 1.2 | Two more watches and rights |
 | [What budgets count](budgets-and-readiness.md) | Store a window's end, and count ready hosts | A restored gate reads no clock | The default caps go by the kinds' names |
+| [What an instance runs](what-an-instance-runs.md) | Judge a deploy by the instances on its version, with no news from the arbiter to the fold | A hotfix is not blamed for old pods, and no rollback goes to a version that never served | A wide version that is failing costs a walk of its failing pods at each step |
 
 ## Deciding
 
@@ -66,6 +67,8 @@ services, and the *reference world* is that fleet under the default policy.
 | [A head start](head-start.md) | Reason before the action is admissible | With an instant log, p99 from 3.4 s to 2.1 | Calls an action from 6.8 to 10.7 |
 | [A second group](head-start.md#the-last-1-a-second-group) | Five more replicas join when a symptom fires before the votes are in, and the owner's start later | With an instant log, actions over 1.95 s from 1.44% to 0.48% | 10% more calls in a storm, though 5% fewer otherwise |
 | [Repairing beliefs](repairing-beliefs.md) | Share beliefs about evidence, never conclusions, and let the log decide | With damaged checkpoints, wrong actions from 380 of 791 to 0 of 803 | A 208 KB view every 5 s, and no gain without damage |
+| [Excusing a deploy](excusing-a-deploy.md) | Three noes that name a cause pause a deploy's window, in the target's standing | One page for an outage, and a hidden bad deploy is judged when it ends | Acting takes three ayes once any replica names a cause |
+| [A real model](a-real-model.md) | The model gives a yes or no and one suspect, and nothing else | No declared rule breaks under a random or persuaded model | Only a 135M model was run |
 
 ## Speed and scale
 
@@ -82,6 +85,8 @@ services, and the *reference world* is that fleet under the default policy.
 | [The cost of deciding](cost-of-deciding.md) | Look a need up once, and keep one gate | About a third less time to replay a storm, with the same decisions | A cache of a storm's look-ups, and 5 to 10% more memory in the gate |
 | [Native kernels](native-kernels.md) | Fold, unpack, pack and deal in C, built by a compiler from PyPI | Work other than deciding from 614 ns an event to 236-272 on a busy host, against an aim of 50 | A build step, and 3 µs for each sample of a flapping series |
 | [Placement](placement.md) | Zones move groups in turn, and borrow gates | A group loses one vote at a time, and a zone outlives its log member | Borrowing adds a quarter to the other gates' feeds. In 0.1.0, 100 machines were twice as slow as 25 |
+| [Real partitions](real-partitions.md) | Tell an undo's level when it changes, and forget it | 1, 2 and 64 partitions decide the same; 60,000 new hosts cost 0.9 s, not minutes | Production still runs one, and a storm's profile is flat |
+| [The roofline](roofline.md) | Measure against a skeleton of the data path | The costs are known: passes, rounds and requests, not events | 17 times the skeleton's CPU, and only one small gain so far |
 
 ## In and out
 
@@ -115,6 +120,8 @@ services, and the *reference world* is that fleet under the default policy.
 | [The audit](audit.md) | Test the checker too, offer three times the capacity, and give orders while machines fail | Eight gaps in the checker, a loose memory bound, two bugs that left a need undecided for 27 s, and over 30 more around orders, vetoes, edits and clocks | Retractions, tokens and the rules among shadow actions are judged on no record |
 | [The audit of 0.5.0](audit-0.5.0.md) | Follow every repair in the manual under load, and cut the power, with a second checker | Nothing lost or repeated; a minority that stayed ready too long, and a late page | Repairs ran only at small scale, and the checker keeps some loose allowances |
 | [Earlier fault runs](earlier-fault-runs.md) | Keep only the last audit's figures in the manual | A record of the larger runs before 0.1.0, and of an overload | They were not repeated at that size |
+| [Noise and rollouts](noise-and-rollouts.md) | Hash each sample's noise, and roll out named instances | The benchmark shows 0.5.0 failing | Its figures cannot be compared with earlier ones |
+| [Checking instances](checking-instances.md) | Keep every instance's whole history, and remove three allowances | A second method for every rule on versions | Some answers are left open where the rules can be read two ways |
 
 ## Replaced
 
@@ -125,7 +132,6 @@ These designs are gone. Their entries keep the reasons and the mistakes.
 | [The support rule](support-rule.md), and most of [a head start](head-start.md) | [Honest votes](honest-votes.md) |
 | [Checkpoints](checkpoints.md), [Lost history](lost-history.md) | [Seals](seals.md) |
 | [Rules version 2](rules-version-2.md) | One set of rules, and [a migration](migration.md) |
-| [Changing a threshold](changing-a-threshold.md), [Retraction](retraction.md) | [Every sample in C](conditions-in-c.md) | One state machine, replayed over each row's last four samples | With 5% of samples spiking, an event from 3,200 ns to 80-111 | 312 bytes a series, not 96 |
-| [Reorder buffers](reorder-buffers.md) |
+| [Changing a threshold](changing-a-threshold.md), [Retraction](retraction.md) | [Reorder buffers](reorder-buffers.md) |
 | [The gate's fold](gate-fold.md) | [Every sample in C](conditions-in-c.md) |
 | [Vetoes](vetoes.md) | Holds, in [the arbiter](partition-and-arbiter.md) |

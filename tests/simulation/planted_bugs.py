@@ -298,10 +298,10 @@ BUGS = [
         {"if change.session and change.session != self.memory.controls.following:": "if False:"},
     ),
     Bug(
-        "let the order of partitions' batches decide",
+        "hear only one partition in each step",
         "system",
-        "gate/arbiter/cases.py",
-        {"self.due.clear()": "self.due.clear(); due.sort(key=lambda one: [*self.by_need].index(one[2]))"},
+        "gate/arbiter/arbiter.py",
+        {"for batch in batches for need, level": "for batch in batches[:1] for need, level"},
     ),
     Bug(
         "drop the rest of a share's pass",
