@@ -8,7 +8,7 @@ import pytest
 
 from galewatch.actuators.kubernetes.rollback import LAST_ROLLBACK_LABEL, rollback_label
 from galewatch.discovery.guard import Guard
-from galewatch.discovery.kubernetes.fleet import Fleet
+from galewatch.discovery.kubernetes.fleet import REINSTALLED_WITHIN_S, Fleet
 from galewatch.discovery.kubernetes.labels import LabelKeys
 from galewatch.discovery.kubernetes.objects import Node, Object, Pod, Revision, Workload
 from galewatch.discovery.kubernetes.pods import SUCCESSOR_WAIT_S
@@ -432,6 +432,7 @@ def test_scaling_and_restarts_are_not_progress(scene):
         lambda: scene.pod("d", 2, is_ready=False),
         lambda: scene.pod("d", 2),
     ]
+    scene.status = {"conditions": [{"type": "Progressing", "reason": "ReplicaSetUpdated"}]}
     begun(scene)
     for step in steps:
         step()
@@ -450,7 +451,9 @@ def test_a_deployment_has_stalled_if_it_says_so_of_this_deploy(scene, stalled_at
     scene.deploy(template("web:v2"))
     scene.find()
     scene.status = {
-        "conditions": [{"reason": "ProgressDeadlineExceeded", "lastUpdateTime": stamp(stalled_at)}]
+        "conditions": [
+            {"type": "Progressing", "reason": "ProgressDeadlineExceeded", "lastUpdateTime": stamp(stalled_at)}
+        ]
     }
     scene.edit()
     assert scene.service(600).rollout.stalled == is_stalled
@@ -461,3 +464,23 @@ def test_a_statefulset_stalls_by_the_clock_unless_its_partition_holds_it(partiti
     scene = begun(Scene(kind="StatefulSet"))
     scene.edit(updateStrategy={"rollingUpdate": {"partition": partition}})
     assert [scene.service(after_s).rollout.stalled for after_s in (599, 2)] == [False, is_stalled]
+
+
+def test_a_deployment_that_kubernetes_takes_for_complete_stalls_by_the_clock(scene):
+    scene.status = {"conditions": [{"type": "Progressing", "reason": "NewReplicaSetAvailable"}]}
+    scene.spec["progressDeadlineSeconds"] = 40
+    scene.deploy(template("web:v2"))
+    assert [scene.service(after_s).rollout.stalled for after_s in (0, 39, 2)] == [False, False, True]
+
+
+@pytest.mark.parametrize(("away_s", "versions"), [(1, ["", "v2"]), (REINSTALLED_WITHIN_S + 1, ["v2", "v2"])])
+def test_a_workload_that_is_deleted_and_soon_back_is_a_deploy_with_nothing_to_go_back_to(
+    scene, away_s, versions
+):
+    scene.remove("Deployment", WEB)
+    scene.find()
+    scene.now += away_s
+    scene.deploy(template("web:v2"))
+
+    assert [scene.service(after_s).version for after_s in (0, 1)] == versions
+    assert (scene.service().rollout is None) == (versions[0] == "v2")

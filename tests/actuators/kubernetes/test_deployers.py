@@ -135,6 +135,30 @@ def test_no_pod_is_stopped_first_for_a_version_whose_configuration_may_be_gone(
     assert (answer.outcome, "settings-v1" in answer.note) == (outcome, outcome == Outcome.REFUSED)
 
 
+def test_a_fix_that_overtakes_the_rollback_ends_it_as_done(plane, name):
+    for image in "web:v1", "web:v2":
+        apply(plane, name, image, [])
+        rolled_out(plane, name)
+    execute(plane, rollback := roll_back(name, "v2", "v1"))
+    apply(plane, name, "web:fix", [])
+
+    assert settle(plane, rollback) == Outcome.DONE
+
+
+def test_a_recreation_that_cannot_start_is_blocked_and_fails_at_its_deadline(plane, name):
+    manifest = workload(name, "web", "web:missing", 1)
+    manifest["spec"] |= {"strategy": {"type": "Recreate"}, "progressDeadlineSeconds": 3600}
+    plane.create(manifest)
+    eventually(lambda: pods_in(plane, name), "the first revision")
+    plane.kubectl("set", "image", "deployment/web", "app=web:v2", "-n", name)
+    rolled_out(plane, name)
+    execute(plane, rollback := roll_back(name, "v2", "missing"))
+
+    eventually(lambda: reply(plane, "settle", rollback).note.startswith("blocked: no pod"), "the outage")
+    plane.kubectl("patch", "deployment/web", "-n", name, "-p", '{"spec": {"progressDeadlineSeconds": 1}}')
+    eventually(lambda: settle(plane, rollback) == Outcome.FAILED, "the deadline")
+
+
 def test_a_statefulset_that_is_stuck_on_a_broken_pod_is_rolled_back(plane, name):
     apply(plane, name, "web:v1", [], kind="StatefulSet")
     rolled_out(plane, name, "StatefulSet")

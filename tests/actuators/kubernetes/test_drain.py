@@ -50,7 +50,8 @@ def test_a_drain_waits_for_a_disruption_budget(plane, name):
 
     assert [settle(plane, drain), settle(plane, drain)] == [Outcome.RUNNING] * 2
     assert list(pods(plane, name)) == ["db"]
-    assert "disruption budget db" in reply(plane, "settle", drain).note
+    note = reply(plane, "settle", drain).note
+    assert note.startswith("blocked: ") and "disruption budget db" in note
 
     plane.kubectl("delete", "pdb/db", "-n", name)
     eventually(lambda: settle(plane, drain) == Outcome.DONE, "the drain")

@@ -40,17 +40,16 @@ def test_a_persons_uncordon_ends_the_drain(plane, cluster):
     assert not plane.is_cordoned("h0")
 
 
-def test_an_uncordon_after_the_drain_frees_its_budget_and_pages(plane, cluster):
-    def standing_pages():
-        return [page["key"] for page in cluster.json("GET", "/v1/overview")["pages"] if not page["resolved"]]
+def test_an_uncordon_after_the_drain_frees_its_budget_and_vetoes(plane, cluster):
+    def in_force():
+        return [force["target"] for force in cluster.json("GET", "/v1/overview")["in_force"]]
 
     plane.create_node("h5")
     cluster.send(samples("hw_errors", 25, host="h5"))
     assert cluster.ended(cluster.decided("drain_host", "h5")) == "done"
     plane.kubectl("uncordon", "h5")
 
-    eventually(lambda: "reverted drain_host h5" in standing_pages(), "the page")
-    assert "h5" not in [force["target"] for force in cluster.json("GET", "/v1/overview")["in_force"]]
+    eventually(lambda: "h5" not in in_force(), "the uncordon to be noticed")
     assert "h5" in [hold["target"] for hold in cluster.json("GET", "/v1/controls")["holds"]]
     assert not plane.is_cordoned("h5")
 

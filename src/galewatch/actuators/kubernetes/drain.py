@@ -10,7 +10,7 @@ which shows that the drain still stands.
 import time
 from datetime import UTC, datetime, timedelta
 
-from galewatch.actuators.base import Outcome, Reply
+from galewatch.actuators.base import BLOCKED, Outcome, Reply
 from galewatch.actuators.kubernetes.api import FIELD_MANAGER, ApiError, Object
 from galewatch.actuators.kubernetes.change import (
     LIVE_PODS,
@@ -114,7 +114,8 @@ class Drain(_NodeChange):
                 if error.permanent:
                     return Reply(Outcome.FAILED, f"could not evict {_name(pod)}: {error}")
                 obstacle = obstacle or f"; for {_name(pod)}, {error}"  # Usually a disruption budget.
-        return Reply(Outcome.RUNNING, f"waiting for {some_of([_name(pod) for pod in pods])}{obstacle}")
+        note = f"waiting for {some_of([_name(pod) for pod in pods])}"
+        return Reply(Outcome.RUNNING, f"{BLOCKED}{note}{obstacle}" if obstacle else note)
 
 
 class Undrain(_NodeChange):

@@ -2,7 +2,7 @@
 
 import xxhash
 
-from galewatch.actuators.base import Outcome, Reply
+from galewatch.actuators.base import BLOCKED, Outcome, Reply
 from galewatch.actuators.kubernetes.api import ApiError, Object
 from galewatch.actuators.kubernetes.change import Change, Declined, checked, labels, some_of
 from galewatch.actuators.kubernetes.ownership import hand_back_template, note_as_applied
@@ -73,12 +73,16 @@ class Rollback(Change):
         if ending := self._ending(target):
             return ending
         if workload.has_stalled:
-            return Reply(Outcome.FAILED, f"it passed its progress deadline: {workload.progress}")
+            how = "; ".join(filter(None, [workload.obstacle, workload.progress]))
+            return Reply(Outcome.FAILED, f"it passed its progress deadline: {how}")
         if hand_back_template(target):
             await self.api.write(self.collection, target)
         if headroom := await Headroom.under_throttle(self.api, self._namespace):
             await headroom.lend(await workload.pods_lacking())
-        return Reply(Outcome.RUNNING, workload.progress + await self._unblock(workload))
+        obstacle = await self._unblock(workload) or workload.obstacle
+        return Reply(
+            Outcome.RUNNING, f"{BLOCKED}{obstacle}; {workload.progress}" if obstacle else workload.progress
+        )
 
     def cut_short(self, target: Object, reason: str) -> Reply:
         # Pausing or reverting the rollout here would keep the bad version in service.
@@ -96,18 +100,20 @@ class Rollback(Change):
     def _ending(self, target: Object) -> Reply | None:
         workload = self._workload(target)
         if (version := self._version(target["spec"]["template"])) != self._good:
-            return Reply(Outcome.OVERRULED, f"someone changed the version to {version!r}")
+            is_undone = version in (self._bad, *self.attempt.known_bad)  # Any other is the fix.
+            outcome = Outcome.OVERRULED if is_undone else Outcome.DONE
+            return Reply(outcome, f"someone changed the version to {version!r}")
         if workload.is_rolled_out:
             return Reply(Outcome.DONE)
         return Reply(Outcome.OVERRULED, workload.standstill) if workload.standstill else None
 
     async def _unblock(self, workload: Workload) -> str:
-        """Evicts a pod that holds the rollout up. It serves nothing. Returns what to add to the note."""
+        """Evicts a pod that holds the rollout up. It serves nothing. Returns why it cannot, if so."""
         for pod in (await workload.pods_in_the_way())[:1]:
             try:
                 await self.api.evict(pod["metadata"])
             except ApiError as error:
-                return f"; could not evict {pod['metadata']['name']}, which holds the rollout up: {error}"
+                return f"could not evict {pod['metadata']['name']}, which holds the rollout up: {error}"
         return ""
 
     def _version(self, template: Object) -> str:

@@ -1,6 +1,7 @@
 """How Deployments and StatefulSets each keep their revisions, and how each tells of a rollout."""
 
 import abc
+from datetime import UTC, datetime
 from typing import ClassVar
 
 from galewatch.actuators.kubernetes.api import FIELD_MANAGER, Api, Object
@@ -49,10 +50,15 @@ class Workload(abc.ABC):
 
     @property
     def progress(self) -> str:
+        return f"{self._count('updatedReplicas')} of {self._spec['replicas']} replicas are updated"
+
+    @property
+    def obstacle(self) -> str:
+        """Empty unless a person should hear of it, if it lasts."""
         conditions = self._status.get("conditions", ())
         failures = [each["message"] for each in conditions if each["type"] == "ReplicaFailure"]
-        updated = f"{self._count('updatedReplicas')} of {self._spec['replicas']} replicas are updated"
-        return "; ".join([updated, *failures])
+        is_down = self._spec["replicas"] and not self._count("availableReplicas")
+        return "; ".join(failures) or ("no pod is available" if is_down else "")
 
     @property
     def _is_observed(self) -> bool:
@@ -101,15 +107,21 @@ class Deployment(Workload):
 
     @property
     def has_stalled(self) -> bool:
-        """A stall of the bad deploy stays in the status until there is progress, so ours must be newer."""
+        """A stall of the bad deploy stays in the status until there is progress, so ours must be newer.
+
+        Kubernetes keeps no time for a `Recreate` onto an existing ReplicaSet: it still calls that complete.
+        """
         entries = self._metadata.get("managedFields", ())
         edited = max(
             (each.get("time", "") for each in entries if each.get("manager") == FIELD_MANAGER), default=""
         )
-        return self._is_observed and any(
-            each.get("reason") == "ProgressDeadlineExceeded" and each["lastUpdateTime"] > edited
-            for each in self._status.get("conditions", ())
-        )
+        reasons = {each.get("reason"): each["lastUpdateTime"] for each in self._status.get("conditions", ())}
+        if edited and "NewReplicaSetAvailable" in reasons:
+            waited = datetime.now(UTC) - datetime.fromisoformat(edited)
+            return bool(
+                self._is_observed and waited.total_seconds() > self._spec["progressDeadlineSeconds"] + 1
+            )
+        return bool(self._is_observed and reasons.get("ProgressDeadlineExceeded", "") > edited)
 
 
 class StatefulSet(Workload):

@@ -23,7 +23,9 @@ from galewatch.policy.inventory import Rollout, Service, Tenant
 NAME_CHARACTERS_MAX = 1024
 DEPENDENCIES_MAX = 1000
 REVISIT_EVERY_S = 1.0
-"""A StatefulSet's rollout passes its deadline, and a wait for a successor ends, with no event."""
+"""A rollout may pass its deadline, and a wait for a successor end, with no event."""
+REINSTALLED_WITHIN_S = 300.0
+"""A workload that is deleted and comes back so soon has been deployed."""
 
 K = TypeVar("K")
 V = TypeVar("V")
@@ -66,6 +68,8 @@ class Fleet:
         """Of the services whose rollout has yet to complete."""
         self._timed: set[str] = set()
         """The services that time alone may change."""
+        self._deleted_at: dict[str, float] = {}
+        """Of the services that left lately, oldest first."""
         self._logged: Table | None = None
         self._revisited_at = 0.0
 
@@ -90,7 +94,7 @@ class Fleet:
             self._set_revision(kind, key, found)
         elif isinstance(found, objects.Workload):
             old = self._workloads.get((kind, key))
-            spec = Spec.of(kind, found, old.spec if old else None, now, is_news)
+            spec = Spec.of(found, old.spec if old else None, now, is_news)
             # Many charts let a user label only the pods.
             of_pods = found.spec.template.get("metadata", {}).get("labels", {})
             says = labels.get(PROTECTED_LABEL, of_pods.get(PROTECTED_LABEL))
@@ -158,6 +162,11 @@ class Fleet:
             self._revisited_at = now
             for name in self._timed:
                 self._touch(name)
+        while (
+            self._deleted_at
+            and now - self._deleted_at[oldest := next(iter(self._deleted_at))] > REINSTALLED_WITHIN_S
+        ):
+            del self._deleted_at[oldest]
         self._work_out_hosts()
         self._work_out_tenants()
         deploys = {
@@ -197,6 +206,8 @@ class Fleet:
         self._timed.discard(name)
         key = next(((kind, name) for kind in WORKLOADS if (kind, name) in self._workloads), None)
         if key is None or namespace is None:
+            if name in self._table.services:
+                self._deleted_at[name] = now
             for kept in self._table.services, self._table.instances, self._instances, self._rollouts:
                 kept.pop(name, None)
             return None
@@ -205,19 +216,25 @@ class Fleet:
         census = self._work_out_instances(key, release, now)
         if census.total() >= workload.least_pods:
             self._table.vouched_for.add(name)
+        # It joins with no version. Its own is then a deploy with none to go back to, which pages if it fails.
+        is_reinstalled = self._deleted_at.pop(name, None) is not None and name not in logged.services
         self._table.services[name] = Service(
             name,
             workload.group or name.partition("/")[0],
             namespace.tenant,
             (),
-            release.version,
+            "" if is_reinstalled else release.version,
             workload.depends_on,
             instances=(),
             protected=is_protected(workload.protected, namespace.protected),
             rollout=self._rollout(name, release, census, now),
             templates=release.owners,
         )
-        if self._instances[name].ended or (key[0] == "StatefulSet" and name in self._rollouts):
+        if (
+            is_reinstalled
+            or self._instances[name].ended
+            or (name in self._rollouts and workload.spec.deadline_s is not None)
+        ):
             self._timed.add(name)
         return None if release.deployed_at is None else Deploy(release.version, release.deployed_at)
 

@@ -206,10 +206,13 @@ class _UpdateStrategy(Fields):
 
 class _WorkloadSpec(_TemplateSpec):
     paused: bool = False
+    progress_deadline_seconds: int = 600
+    """A StatefulSet has none, and gets a Deployment's default."""
     update_strategy: _UpdateStrategy = field(default_factory=_UpdateStrategy)
 
 
 class _WorkloadCondition(Fields):
+    type: str = ""
     reason: str = ""
     last_update_time: datetime | None = None
 
@@ -232,6 +235,23 @@ class Workload(Object):
         return max(
             (one.time.timestamp() for one in edits if one.time and one.owned.spec.template), default=None
         )
+
+    @property
+    def deadline_s(self) -> float:
+        seconds = self.metadata.annotations.progress_deadline
+        return float(seconds if seconds.isdecimal() else self.spec.progress_deadline_seconds)
+
+    @property
+    def is_timed(self) -> bool:
+        """Whether Kubernetes is timing a rollout of it.
+
+        It never does for a StatefulSet, nor for a Deployment that it takes for complete. That includes one
+        which it recreates from an existing ReplicaSet.
+        """
+        reasons = {
+            condition.reason for condition in self.status.conditions if condition.type == "Progressing"
+        }
+        return bool(reasons - {"NewReplicaSetAvailable"})
 
     @property
     def stalled_at(self) -> float | None:

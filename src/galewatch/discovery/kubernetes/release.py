@@ -17,8 +17,6 @@ from galewatch.discovery.kubernetes.progress import Progress, Stage
 from galewatch.policy.inventory import Rollout, Service
 
 PLAIN_NAMES_MAX = 100
-PROGRESS_DEADLINE_S = 600.0
-"""For a StatefulSet, which has none of its own. It is a Deployment's default."""
 
 Census = Counter[tuple[str | None, bool]]
 """Instances, by version and readiness."""
@@ -43,10 +41,10 @@ class Spec(NamedTuple):
     last_rollback: str | None
     stalled_at: float | None
     deadline_s: float | None
-    """None for a Deployment, whose controller keeps the time."""
+    """None while its controller keeps the time."""
 
     @classmethod
-    def of(cls, kind: str, found: objects.Workload, old: "Spec | None", now: float, is_news: bool) -> "Spec":
+    def of(cls, found: objects.Workload, old: "Spec | None", now: float, is_news: bool) -> "Spec":
         """`is_news`: it comes from a watch, so that whatever has changed did so just now."""
         spec, template = found.spec, Template.of(found.spec.template)
         if old and old.paused and not spec.paused:
@@ -55,8 +53,6 @@ class Spec(NamedTuple):
             changed_at = old.changed_at
         else:
             changed_at = now if is_news else found.edited_at or now
-        seconds = found.metadata.annotations.progress_deadline
-        deadline_s = float(seconds) if seconds.isdecimal() else PROGRESS_DEADLINE_S
         return cls(
             template,
             changed_at,
@@ -65,7 +61,7 @@ class Spec(NamedTuple):
             spec.paused,
             found.metadata.labels.get(LAST_ROLLBACK_LABEL),
             found.stalled_at,
-            deadline_s if kind == "StatefulSet" else None,
+            None if found.is_timed else found.deadline_s,
         )
 
 
