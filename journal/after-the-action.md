@@ -69,3 +69,14 @@ because their pods ended at once.
 
 A controller that puts the bad version back during the rollback gets a second decision, since its edit is a new deploy
 and ends the veto. The actuator declines that one and changes no template, so I left it.
+
+An independent, model-run week then found what mine had not.
+
+| Found | Now |
+|---|---|
+| A drain waited behind a disruption budget, the pod's only peer died, and the drain then evicted it | A drain notes which pods had a ready peer, and looks again before a delayed eviction. Refusing every last pod would have overridden a policy that allows them |
+| That wait, and a `Recreate` rollback that left no pod, were silent for ten minutes | An actuator's note may begin with `blocked: `, and a minute of the same note pages |
+| Kubernetes does not time a `Recreate` onto an existing ReplicaSet, and scaling or a crash loop renews its deadline | We keep the time too. I had trusted its verdict for every Deployment |
+| Refusals for a paused Deployment used up the three attempts, so it was not rolled back when it was resumed | Discovery marks it as protected while it is paused. Other refusals still count as attempts |
+| A fix that overtook a rollback paged, as did an uncordon just after a repair | The first is done. The second pages only if the host still fails a minute later |
+| A workload that was deleted and applied again failed in silence | It is a deploy with nothing to go back to, which pages |

@@ -436,13 +436,15 @@ def test_scaling_and_restarts_are_not_progress(scene):
     begun(scene)
     for step in steps:
         step()
-        assert scene.service(100).rollout == Rollout(START + 10)
+        assert scene.service(100).rollout.progress == START + 10
+    assert scene.service().rollout.stalled  # Although each step renewed Kubernetes's own deadline.
 
 
-def test_resuming_is_progress(scene):
+def test_a_paused_rollout_is_left_to_a_person_and_resuming_is_progress(scene):
     begun(scene).edit(paused=True)
-    scene.find(5000)
+    assert scene.service(5000).protected and not scene.service().rollout.stalled
     scene.edit(paused=False)
+    assert not scene.service().protected
     assert (scene.find(), scene.service().rollout) == (None, Rollout(scene.now))
 
 

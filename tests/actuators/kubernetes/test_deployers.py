@@ -189,6 +189,28 @@ def test_a_throttle_lets_a_rolling_update_through_but_not_a_scale_up(plane, name
     assert (len(images()), quota(plane, name)["spec"]) == (2, {"hard": {"pods": "2"}})
 
 
+def test_a_drain_that_waited_spares_a_pod_that_has_become_the_last(plane, name):
+    def set_peer_ready(truth):
+        status = {"conditions": [{"type": "Ready", "status": str(truth)}]}
+        plane.call("PATCH", f"api/v1/namespaces/{shop}/pods/{peer}/status", {"status": status})
+
+    plane.kubectl("create", "namespace", shop := f"{name}-shop")
+    with running_pods(plane, shop, [name, "elsewhere"]):
+        apply(plane, shop, "web:v1", [])
+        rolled_out(plane, shop)
+    (peer,) = (pod["metadata"]["name"] for pod in serving(plane, shop) if pod["spec"]["nodeName"] != name)
+    plane.kubectl("create", "pdb", "web", "-n", shop, "--selector=app=web", "--min-available=2")
+    execute(plane, drain := action("drain_host", name))
+    assert settle(plane, drain) == Outcome.RUNNING
+
+    set_peer_ready(False)
+    plane.kubectl("delete", "pdb/web", "-n", shop)
+    assert "last ready pod" in reply(plane, "settle", drain).note
+    assert plane.evictions(shop) == []
+    set_peer_ready(True)
+    eventually(lambda: settle(plane, drain) == Outcome.DONE, "the drain")
+
+
 def test_an_action_that_a_person_undid_is_noticed(plane, name):
     drain, throttle = drained(plane, name), action("throttle_tenant", name)
     execute(plane, throttle)

@@ -86,6 +86,11 @@ def controller(target: Object) -> Object:
     )
 
 
+def is_serving(pod: Object) -> bool:
+    conditions = {(each["type"], each["status"]) for each in pod["status"].get("conditions", ())}
+    return ("Ready", "True") in conditions and "deletionTimestamp" not in pod["metadata"]
+
+
 def some_of(names: Sequence[str]) -> str:
     more = len(names) - NAMES_SHOWN_MAX
     return ", ".join(names[:NAMES_SHOWN_MAX]) + (f" and {more} more" if more > 0 else "")

@@ -8,6 +8,7 @@ which shows that the drain still stands.
 """
 
 import time
+from collections.abc import Container
 from datetime import UTC, datetime, timedelta
 
 from galewatch.actuators.base import BLOCKED, Outcome, Reply
@@ -19,12 +20,15 @@ from galewatch.actuators.kubernetes.change import (
     annotations,
     checked,
     controller,
+    is_serving,
     some_of,
 )
 from galewatch.actuators.kubernetes.mark import Mark
+from galewatch.actuators.kubernetes.workloads import serves_elsewhere
 
 CORDON_ANNOTATION = "galewatch.io/cordoned-by"
 PODS_ANNOTATION = "galewatch.io/evicting"
+COVERED_ANNOTATION = "galewatch.io/covered"  # Those of them that had a ready peer on another node.
 MIRROR_ANNOTATION = "kubernetes.io/config.mirror"
 # A dead kubelet never confirms a deletion, so a drain stops waiting this long after a pod's grace period.
 DELETION_PATIENCE = timedelta(seconds=60)
@@ -44,7 +48,7 @@ class Drain(_NodeChange):
     async def edit(self, target: Object) -> Reply:
         if objection := self._objection(await self._pods()):
             raise Declined(objection)
-        annotations(target).pop(PODS_ANNOTATION, None)
+        _forget_pods(target)
         if not target["spec"].get("unschedulable"):
             target["spec"]["unschedulable"] = True
             annotations(target)[CORDON_ANNOTATION] = self.attempt.id
@@ -67,14 +71,18 @@ class Drain(_NodeChange):
             return Reply(Outcome.DONE, late and f"these pods came after the cordon, and stay: {late}")
         if listed is None:
             annotations(target)[PODS_ANNOTATION] = " ".join(pod["metadata"]["uid"] for pod in remaining)
+            covered = [pod for pod in remaining if is_serving(pod) and await serves_elsewhere(self.api, pod)]
+            annotations(target)[COVERED_ANNOTATION] = " ".join(pod["metadata"]["uid"] for pod in covered)
             await self.api.write(self.collection, target)
-        return await self._evict_all(remaining, Mark.on(target))
+            return await self._evict_all(remaining, Mark.on(target), ())
+        covered_uids = annotations(target).get(COVERED_ANNOTATION, "").split()
+        return await self._evict_all(remaining, Mark.on(target), covered_uids)
 
     def cut_short(self, target: Object, reason: str) -> Reply:
         return _overruled(target) or Reply(Outcome.FAILED, f"aborted, and the node stays cordoned: {reason}")
 
     async def finish(self, target: Object) -> None:
-        annotations(target).pop(PODS_ANNOTATION, None)
+        _forget_pods(target)
         if not _cordon_is_ours(target):
             annotations(target).pop(CORDON_ANNOTATION, None)
 
@@ -97,10 +105,18 @@ class Drain(_NodeChange):
                 objections.append(f'these pods {harm}, and the param {param} is not "yes": {some_of(names)}')
         return "; ".join(objections)
 
-    async def _evict_all(self, pods: list[Object], mark: Mark | None) -> Reply:
+    async def _evict_all(self, pods: list[Object], mark: Mark | None, covered: Container[str]) -> Reply:
+        """The gate let the drain begin because the `covered` pods had peers. Those may since have died."""
         obstacle = ""
         for pod in pods:
             if _is_terminating(pod):
+                continue
+            if (
+                pod["metadata"]["uid"] in covered
+                and is_serving(pod)
+                and not await serves_elsewhere(self.api, pod)
+            ):
+                obstacle = obstacle or f"; {_name(pod)} is now its workload's last ready pod"
                 continue
             asked = time.monotonic()
             node = await self.read()
@@ -124,10 +140,15 @@ class Undrain(_NodeChange):
     async def edit(self, target: Object) -> Reply:
         if _cordon_is_ours(target):
             del target["spec"]["unschedulable"]
-        for name in (CORDON_ANNOTATION, PODS_ANNOTATION):
-            annotations(target).pop(name, None)
+        annotations(target).pop(CORDON_ANNOTATION, None)
+        _forget_pods(target)
         cordoned = target["spec"].get("unschedulable")
         return Reply(Outcome.DONE, "the cordon is someone else's, so it stays" if cordoned else "")
+
+
+def _forget_pods(node: Object) -> None:
+    for name in PODS_ANNOTATION, COVERED_ANNOTATION:
+        annotations(node).pop(name, None)
 
 
 def _overruled(node: Object) -> Reply | None:

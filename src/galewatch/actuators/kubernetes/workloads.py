@@ -4,13 +4,14 @@ import abc
 from datetime import UTC, datetime
 from typing import ClassVar
 
-from galewatch.actuators.kubernetes.api import FIELD_MANAGER, Api, Object
-from galewatch.actuators.kubernetes.change import annotations, controller, labels
+from galewatch.actuators.kubernetes.api import FIELD_MANAGER, Api, ApiError, Object, Page
+from galewatch.actuators.kubernetes.change import annotations, controller, is_serving, labels
 from galewatch.actuators.kubernetes.templates import HASH_LABEL
 
 REVISION_ANNOTATION = "deployment.kubernetes.io/revision"
 EARLIER_REVISIONS_ANNOTATION = "deployment.kubernetes.io/revision-history"
 REVISION_LABEL = "controller-revision-hash"
+PEERS_PAGE_SIZE = 20
 
 
 class Workload(abc.ABC):
@@ -68,10 +69,9 @@ class Workload(abc.ABC):
         return int(self._status.get(name, 0))
 
     async def _owned(self, group: str, plural: str) -> list[Object]:
-        selector = self._spec["selector"].get("matchLabels", {})
         found = await self._api.items(
             f"{group}/namespaces/{self._metadata['namespace']}/{plural}",
-            labelSelector=",".join(f"{name}={value}" for name, value in selector.items()),
+            labelSelector=_selector(self._spec),
         )
         return [each for each in found if controller(each).get("uid") == self._metadata["uid"]]
 
@@ -160,12 +160,39 @@ class StatefulSet(Workload):
             for pod in (await self._owned("api/v1", "pods") if self._is_observed else ())
             if labels(pod).get(REVISION_LABEL) != self._status["updateRevision"]
             and "deletionTimestamp" not in pod["metadata"]
-            and not any(
-                (each["type"], each["status"]) == ("Ready", "True")
-                for each in pod["status"].get("conditions", ())
-            )
+            and not is_serving(pod)
         ]
 
 
 WORKLOADS: dict[str, type[Workload]] = {"Deployment": Deployment, "StatefulSet": StatefulSet}
 """By kind. If one of each has the same name, the first is the service."""
+
+
+async def serves_elsewhere(api: Api, pod: Object) -> bool:
+    """Whether the pod's Deployment or StatefulSet has a ready pod on another node."""
+    owner, namespace = controller(pod), pod["metadata"]["namespace"]
+    kind, name = owner.get("kind", ""), owner.get("name", "")
+    if kind == "ReplicaSet":
+        kind, name = "Deployment", name.removesuffix(f"-{labels(pod).get(HASH_LABEL)}")
+    if kind not in WORKLOADS:
+        return False
+    try:
+        workload = await api.get(f"apis/apps/v1/namespaces/{namespace}/{WORKLOADS[kind].plural}/{name}")
+    except ApiError as error:
+        if not error.permanent:
+            raise
+        return False
+    async for page in api.pages(
+        f"api/v1/namespaces/{namespace}/pods",
+        Page[Object],
+        PEERS_PAGE_SIZE,
+        labelSelector=_selector(workload["spec"]),
+        fieldSelector=f"spec.nodeName!={pod['spec']['nodeName']},status.phase=Running",
+    ):
+        if any(map(is_serving, page.items)):
+            return True
+    return False
+
+
+def _selector(spec: Object) -> str:
+    return ",".join(f"{name}={value}" for name, value in spec["selector"].get("matchLabels", {}).items())

@@ -98,6 +98,10 @@ class Fleet:
             # Many charts let a user label only the pods.
             of_pods = found.spec.template.get("metadata", {}).get("labels", {})
             says = labels.get(PROTECTED_LABEL, of_pods.get(PROTECTED_LABEL))
+            if (
+                found.is_frozen
+            ):  # A rollback would be refused, and so use up the attempts that it needs later.
+                says = "true"
             workload = _Workload(first(self._keys.group, labels), says, _needs(found), found.least_pods, spec)
             if workload != old:
                 self._workloads[kind, key] = workload
@@ -230,11 +234,7 @@ class Fleet:
             rollout=self._rollout(name, release, census, now),
             templates=release.owners,
         )
-        if (
-            is_reinstalled
-            or self._instances[name].ended
-            or (name in self._rollouts and workload.spec.deadline_s is not None)
-        ):
+        if is_reinstalled or self._instances[name].ended or name in self._rollouts:
             self._timed.add(name)
         return None if release.deployed_at is None else Deploy(release.version, release.deployed_at)
 

@@ -9,6 +9,9 @@ from msgspec import field
 from galewatch.actuators.kubernetes.templates import HASH_LABEL, Template
 from galewatch.actuators.kubernetes.workloads import REVISION_LABEL
 
+DEADLINE_MARGIN_S = 30.0
+"""Where Kubernetes keeps the time too, it counts smaller steps as progress, such as an old pod's ending."""
+
 WorkloadKey = tuple[str, str]
 """A kind, and `namespace/name`."""
 
@@ -206,6 +209,7 @@ class _UpdateStrategy(Fields):
 
 class _WorkloadSpec(_TemplateSpec):
     paused: bool = False
+    min_ready_seconds: int = 0
     progress_deadline_seconds: int = 600
     """A StatefulSet has none, and gets a Deployment's default."""
     update_strategy: _UpdateStrategy = field(default_factory=_UpdateStrategy)
@@ -238,20 +242,21 @@ class Workload(Object):
 
     @property
     def deadline_s(self) -> float:
-        seconds = self.metadata.annotations.progress_deadline
-        return float(seconds if seconds.isdecimal() else self.spec.progress_deadline_seconds)
+        """How long its rollout may go without replacing a pod.
+
+        Kubernetes's own verdict is not enough. It gives none for a StatefulSet, nor for a `Recreate` onto an
+        existing ReplicaSet, and scaling or a crash loop renews its deadline for ever.
+        """
+        seconds, spec = self.metadata.annotations.progress_deadline, self.spec
+        reasons = {one.reason for one in self.status.conditions if one.type == "Progressing"}
+        margin_s = DEADLINE_MARGIN_S if reasons - {"NewReplicaSetAvailable"} else 0
+        deadline_s = float(seconds if seconds.isdecimal() else spec.progress_deadline_seconds)
+        return deadline_s + spec.min_ready_seconds + margin_s
 
     @property
-    def is_timed(self) -> bool:
-        """Whether Kubernetes is timing a rollout of it.
-
-        It never does for a StatefulSet, nor for a Deployment that it takes for complete. That includes one
-        which it recreates from an existing ReplicaSet.
-        """
-        reasons = {
-            condition.reason for condition in self.status.conditions if condition.type == "Progressing"
-        }
-        return bool(reasons - {"NewReplicaSetAvailable"})
+    def is_frozen(self) -> bool:
+        """A new template would not be rolled out."""
+        return self.spec.paused or self.spec.update_strategy.type == "OnDelete"
 
     @property
     def stalled_at(self) -> float | None:
@@ -270,7 +275,4 @@ class Workload(Object):
     @property
     def held_back(self) -> int:
         """How many of its pods it is not to update just now."""
-        spec = self.spec
-        if spec.paused or spec.update_strategy.type == "OnDelete":
-            return spec.replicas
-        return spec.update_strategy.rolling_update.partition
+        return self.spec.replicas if self.is_frozen else self.spec.update_strategy.rolling_update.partition

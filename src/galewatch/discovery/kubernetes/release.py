@@ -40,8 +40,7 @@ class Spec(NamedTuple):
     paused: bool
     last_rollback: str | None
     stalled_at: float | None
-    deadline_s: float | None
-    """None while its controller keeps the time."""
+    deadline_s: float
 
     @classmethod
     def of(cls, found: objects.Workload, old: "Spec | None", now: float, is_news: bool) -> "Spec":
@@ -61,7 +60,7 @@ class Spec(NamedTuple):
             spec.paused,
             found.metadata.labels.get(LAST_ROLLBACK_LABEL),
             found.stalled_at,
-            None if found.is_timed else found.deadline_s,
+            found.deadline_s,
         )
 
 
@@ -108,10 +107,9 @@ class Release:
     def advanced(self, rollout: Rollout, progress: Progress, census: Census, now: float) -> Rollout:
         stage, spec = self.stage(census), self._spec
         rollout = progress.rollout(rollout, stage, now)
-        if spec.deadline_s is not None:
-            stalled = not stage.is_waiting and now - rollout.progress > spec.deadline_s
-        else:  # An earlier deploy's stall stays in the status until there is progress.
-            stalled = spec.stalled_at is not None and spec.stalled_at >= rollout.progress
+        is_late = not stage.is_waiting and now - rollout.progress > spec.deadline_s
+        # An earlier deploy's stall stays in the status until there is progress.
+        stalled = is_late or (spec.stalled_at is not None and spec.stalled_at >= rollout.progress)
         return replace(rollout, stalled=stalled and not rollout.complete)
 
 
