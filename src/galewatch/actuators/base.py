@@ -9,6 +9,9 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
+BLOCKED = "blocked: "
+"""Begins the note of a running attempt that something holds up. A minute of the same note pages."""
+
 
 @dataclass(frozen=True, slots=True)
 class Attempt:

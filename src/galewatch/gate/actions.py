@@ -40,6 +40,8 @@ class Act(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """The target has said that it began."""
     abort: str = ""
     """Why it should go no further. If it turns out not to have run, it is cancelled."""
+    blocked_since: float | None = None
+    """Since when its note has said the same of something that holds it up."""
     settling: bool = False
     """Someone other than the claimant may have asked the target to void the attempt."""
     never_ran: Literal["refused", "unsent"] | None = None

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from galewatch.evidence.premises import AGENT
 from galewatch.evidence.releases import current_release
 from galewatch.gate.arbiter.cases import Cases
-from galewatch.gate.arbiter.targets import Force, Targets, TargetState
+from galewatch.gate.arbiter.targets import Force, Targets, TargetState, Undone
 from galewatch.gate.clock import Clock
 from galewatch.gate.pages import Cause
 from galewatch.gate.timers import NEVER
@@ -45,6 +45,13 @@ class Aftercare:
             self._targets.put(key, replace(state, in_force=in_force, past=past))
         time, causes = self._clock.time, list(self._silences(target, in_force))
         wake_at = time + min((left_s for left_s in lefts_s if left_s >= 0), default=NEVER)
+        if undone := self._still_undone(key):
+            # A person who has repaired the target may undo the action before the samples show it.
+            if time < undone.time + SHOULD_HELP_IN_S:
+                wake_at = min(wake_at, undone.time + SHOULD_HELP_IN_S)
+            else:
+                summary = f"{undone.kind} of {target} was undone, and its symptom lasts: {undone.note}"
+                causes.append(Cause(f"reverted {undone.kind} {target}", summary, {"target": target}))
         for kind, (finished, until) in self._remedies(target, state, in_force).items():
             level = self._cases[Need(kind, target)].level
             if not (level.persists if level.notices else level.symptoms):
@@ -61,6 +68,14 @@ class Aftercare:
                     )
                 )
         return causes, wake_at
+
+    def _still_undone(self, key: str) -> Undone | None:
+        state = self._targets[key]
+        if (undone := state.undone) and (
+            undone.kind in state.in_force or self._cases[Need(undone.kind, split_key(key)[1])].level.has_gone
+        ):
+            self._targets.put(key, replace(state, undone=None))
+        return self._targets[key].undone
 
     def _remedies(
         self, target: str, state: TargetState, in_force: dict[str, Force]

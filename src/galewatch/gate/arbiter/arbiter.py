@@ -147,7 +147,7 @@ class Arbiter:
                 self._lifecycle.claim(act, step)
             else:
                 self._lifecycle.result(act, step)
-            if (now := self.targets.live.get(act.id)) and now.state != act.state:
+            if (now := self.targets.live.get(act.id)) and (now.state, now.note) != (act.state, act.note):
                 self._due.add(act.key)
             self.review_targets()
 

@@ -14,13 +14,14 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from galewatch.actuators.base import BLOCKED
 from galewatch.evidence.premises import AGENT, Plan
 from galewatch.evidence.releases import Rollback, current_release
 from galewatch.gate.actions import Act, State
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.sequence import DecisionSequence
-from galewatch.gate.arbiter.targets import Force, Past, Targets
+from galewatch.gate.arbiter.targets import Force, Past, Targets, Undone
 from galewatch.gate.arbiter.vetoes import Vetoes
 from galewatch.gate.decisions import Ordered
 from galewatch.gate.memory import Memory
@@ -31,6 +32,7 @@ from galewatch.policy.schema import COUNT_MAX
 from galewatch.policy.world import Need, World
 
 UNCLAIMED_PAGE_S = 60.0
+BLOCKED_PAGE_S = 60.0
 NOTE_CHARACTERS_MAX = 1000
 ROLLBACKS_KEPT = 8
 OVERDUE = "it has passed its deadline"
@@ -155,6 +157,10 @@ class Lifecycle:
         if act.approve_by is not None:
             return [Cause(f"approve {act.id}", f"Approve {what}", details)], act.approve_by
         if act.state == "claimed":
+            if time < deadline and act.blocked_since is not None:
+                if time < act.blocked_since + BLOCKED_PAGE_S:
+                    return [], min(deadline, act.blocked_since + BLOCKED_PAGE_S)
+                return [Cause(f"held up {act.id}", f"{what} is {act.note}", details)], deadline
             if time < deadline:
                 return [], deadline
             return [Cause(f"overdue {act.id}", f"{what} has not ended" + _quoted(act.note), details)], NEVER
@@ -265,7 +271,11 @@ class Lifecycle:
         is_about_its_claim = result.outcome == "unsent" or (result.outcome == "unknown" and not act.settling)
         if is_about_its_claim and result.incarnation != act.claimant:
             return  # That claim has since been given back.
-        self._learn(replace(act, note=result.note[:NOTE_CHARACTERS_MAX] or act.note), result.outcome)
+        if (note := result.note[:NOTE_CHARACTERS_MAX]) and note != act.note:
+            act = replace(
+                act, note=note, blocked_since=self._clock.time if note.startswith(BLOCKED) else None
+            )
+        self._learn(act, result.outcome)
 
     def reverted(self, news: Reverted) -> None:
         """As if it had been overruled while it ran: its budget is free, and the agent does not try again."""
@@ -281,12 +291,12 @@ class Lifecycle:
         ):
             return
         in_force = {kind: force for kind, force in state.in_force.items() if kind != news.kind}
-        self._targets.put(key, replace(state, in_force=in_force, settled_at=self._clock.position))
         note = news.note[:NOTE_CHARACTERS_MAX]
+        undone = Undone(news.kind, self._clock.time, note) if state.in_force[news.kind].by == AGENT else None
+        self._targets.put(
+            key, replace(state, in_force=in_force, undone=undone, settled_at=self._clock.position)
+        )
         self._vetoes.cast(need, AGENT, note)
-        if state.in_force[news.kind].by == AGENT and not self._cases[need].level.has_gone:
-            summary = f"{news.kind} of {news.target} was undone while its symptom lasts" + _quoted(note)
-            self._pages.notify(Cause(f"reverted {news.kind} {news.target}", summary, {"action": news.action}))
 
     def _learn(self, act: Act, outcome: Learnt) -> None:
         # While another executor may be having the attempt voided, what that one learns decides.

@@ -60,6 +60,14 @@ class Departure(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     returned: Moment | None = None
 
 
+class Undone(msgspec.Struct, frozen=True, gc=False):
+    """An action of the agent's that someone else undid, until its symptom has gone."""
+
+    kind: str
+    time: float
+    note: str
+
+
 class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     unfinished: Act | None = None
     past: tuple[Past, ...] = ()
@@ -75,12 +83,12 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     departures: tuple[Departure, ...] = ()
     """Of earlier subjects of its name, too."""
     excuse: Excuse | None = None
+    undone: Undone | None = None
 
     @property
     def is_blank(self) -> bool:
-        return not (
-            self.unfinished or self.past or self.in_force or self.rollbacks or self.departures or self.excuse
-        )
+        has_actions = self.unfinished or self.past or self.in_force or self.rollbacks
+        return not (has_actions or self.departures or self.excuse or self.undone)
 
 
 UNTOUCHED = TargetState()
