@@ -129,6 +129,22 @@ def test_a_neighbour_that_shares_its_hosts_and_fails_by_itself_is_no_place():
     assert scene.verdict(0) == "the deploy"
 
 
+def test_one_broken_neighbour_excuses_no_service_that_fails_on_other_hosts_too():
+    elsewhere = {n: [10 + (n + step) % 10 for step in range(3)] for n in range(2, 40)}
+    scene = failing(on=elsewhere | {0: range(6), 1: [0]})
+    scene.fail(1)
+    assert scene.verdict(0) == "the deploy"
+
+
+def test_a_series_that_wanders_within_its_usual_range_is_not_elevated():
+    scene = Scene(noise=0)
+    scene.fail(1, errors=0.001)
+    scene.run(100, step_s=1)
+    scene.fail(1, errors=0.0095)
+    scene.run(6)
+    assert not scene.summaries.rows["elevated"][scene.world.series_about("error_rate", "service", "s1")].any()
+
+
 @seeds
 @pytest.mark.parametrize("depends_on", [{}, {n: [n // 2 + 20] for n in range(20)}])
 def test_the_fleet_is_blamed_if_everything_fails(seed, depends_on):

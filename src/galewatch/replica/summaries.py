@@ -30,7 +30,7 @@ BUSY_S, BUSY_GAPS_S = 0.3, (0.05, 0.15)
 """A series that reports more often than the first is sampled at gaps between the other two."""
 LEARNT_MIN, LEARNT_MAX = 6, 64
 """Until it has so many healthy samples a series is judged by its condition. It forgets older than so many."""
-SPREADS, RISE_MIN = 3.5, 0.1
+SPREADS, RISE_MIN = 3.5, 0.2
 """A sample is elevated if it exceeds the usual by so many mean deviations, and by this share of the way from
 there to the firing threshold. One that would fire always is."""
 NEW_USUAL_AFTER_S = 3600.0
@@ -159,6 +159,8 @@ class Summaries:
         self._blips[signal] = self._blips[signal] * math.exp(-counts[1] / NOISE_SAMPLES) + counts
 
         is_usual = ~is_elevated | ((ts - rows["rose_at"] > NEW_USUAL_AFTER_S) & (value <= symptom.fires))
+        # Were every high sample left out, a spread that began too narrow could never widen.
+        is_usual |= (before & 1 == 0) & (value < symptom.clears)
         weight = is_usual / (rows["learnt"] + np.float32(1))
         rows["spread"] += weight * (np.abs(value - usual) * (rows["learnt"] > 0) - rows["spread"])
         rows["usual"] += weight * (value - usual)

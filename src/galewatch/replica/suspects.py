@@ -292,10 +292,10 @@ class _Inquiry:
         yield from (suspect for suspect, _ in found)
         is_mute = all(one.is_deployed for suspect, _ in found for one in suspect.witnesses)
         if place > 2 or (is_mute and place > CLEARED):
-            for rack, _ in Counter(self._topology.racks[host] for host in hosts).most_common(RACKS_MAX):
+            for rack, count in Counter(self._topology.racks[host] for host in hosts).most_common(RACKS_MAX):
                 suspect, due = self._rack(rack, hosts)
                 self._await(odds(suspect), [due])
-                yield suspect
+                yield suspect._replace(share=count / len(hosts))
 
     def _rack(self, rack: str, apart: list[int]) -> tuple[Suspect, float]:
         in_rack = self._draws.hosts_in(rack)

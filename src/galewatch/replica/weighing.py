@@ -23,7 +23,9 @@ DEPENDANTS_STRUCK = 0.2, 0.5, 0.8, 0.95
 """A failing dependency strikes some share of its dependants. These are taken to be equally likely."""
 NEIGHBOURS_STRUCK = 0.95
 HOSTS_STRUCK, HOST_ODDS_MAX = 0.9, 200.0
-"""A place explains a failure only if most of the failing instances are there. One host is not enough."""
+ACCUSED = 4.0
+"""A place explains a failure only if half of the hosts that it is on have such odds. In a large fleet,
+something is always failing beside one of a wide service's instances."""
 ELSEWHERE_MIN = 3
 """So many services must fail with no failing dependency before the whole fleet is named."""
 
@@ -48,6 +50,8 @@ class Suspect(NamedTuple):
     """A dependency's own series. For the fleet, a sample of all of it."""
     depth: int = 0
     """How many dependencies away it is. For the fleet, how many fail with no failing dependency."""
+    share: float = 1.0
+    """For a rack: how many of the hosts that the service fails on are in it."""
     is_implicated: bool = False
     """For sharing a finding among needs. No reasoner reads it."""
 
@@ -76,7 +80,9 @@ def odds(suspect: Suspect) -> float:
 
 def odds_of_hosts(hosts: Iterable[float]) -> float:
     """That the place is the cause, from the odds of each host that the service fails on."""
-    return math.prod([HOSTS_STRUCK * min(one, HOST_ODDS_MAX) + 1 - HOSTS_STRUCK for one in hosts])
+    each = list(hosts)
+    found = math.prod([HOSTS_STRUCK * min(one, HOST_ODDS_MAX) + 1 - HOSTS_STRUCK for one in each])
+    return found if 2 * sum(one >= ACCUSED for one in each) >= len(each) else min(found, ACCUSED)
 
 
 def weigh(suspects: Sequence[Suspect]) -> Culprit | None:
@@ -97,4 +103,5 @@ def weigh(suspects: Sequence[Suspect]) -> Culprit | None:
     if dependency:
         return dependency.cause
     # With nothing else on its hosts, only the rest of the rack can speak.
-    return rack.cause if rack and place >= 1 else None
+    in_racks = sum(one.share for _, one in blamed if one.cause.kind == "rack")
+    return rack.cause if rack and place >= 1 and in_racks >= 0.5 else None
