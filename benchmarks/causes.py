@@ -98,7 +98,8 @@ def run(options, seed):
         UNTIL_S,
     )
     result.calls, result.actions = counted.calls, len(acts)
-    result.examples = [f"seed {seed}: {text}" for text in result.examples]
+    reasons = {each.subject: f"{each.time - START:.1f} s, {each.reason}" for each in cluster.decisions}
+    result.examples = [f"seed {seed}: {text}; {reasons.get(text.split()[1])}" for text in result.examples]
     return result
 
 

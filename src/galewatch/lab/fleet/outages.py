@@ -45,7 +45,8 @@ class Outage:
     healthy_s: float = 0.0
     """When every series that it struck has sent a healthy run, noise apart."""
     exposed: set[int] = field(default_factory=set)
-    """The services that share its dependency or its place, whether or not they fail."""
+    """The services that it struck, and those that depend on one, whether or not they fail."""
+    struck: set[int] = field(default_factory=set)
     failing: set[int] = field(default_factory=set)
     """Those whose errors fire on most of their instances."""
     culprit: int | None = None
@@ -112,18 +113,14 @@ class Outages:
         lead_s = random.choice([0.0, 0.0, 3.0])
         outage.shape += ", seen first in its dependants" * bool(lead_s)
         self._strike_services(outage, struck, lead_s)
-        outage.exposed = set(dependants)
         if self._rare and random.random() < 0.5:
             further = {
                 each for one in struck if one in outage.failing for each in fleet.dependants.get(one, ())
             }
-            outage.exposed |= further - {cause}
             outage.names += [fleet.names[each] for each in struck]
             self._strike_services(
                 outage, [each for each in sorted(further - {cause, *dependants}) if random.random() < 0.6]
             )
-        # Whatever depends on a victim shares a failing dependency with the outage too.
-        outage.exposed |= {each for one in struck for each in fleet.dependants.get(one, ())} - {cause}
 
     def _hosts(self, outage: Outage) -> None:
         """Most of the hosts of a few small services."""
@@ -162,9 +159,6 @@ class Outages:
             self._strike(outage, own, strength, self._lag_s())
             if strength is Strength.OUTRIGHT and 2 * len(own) > len(series.of(service)):
                 outage.failing.add(service)
-        outage.exposed = set(there) | {
-            each for one in outage.failing for each in fleet.dependants.get(one, ())
-        }
 
     def _strike_services(self, outage: Outage, services: list[int], lead_s: float = 0.0) -> None:
         for service in services:
@@ -181,6 +175,10 @@ class Outages:
 
     def _strike(self, outage: Outage, struck: Iterable[int], strength: Strength, lag_s: float = 0.0) -> None:
         for number in struck:
+            service = int(self._series.subject[number])
+            if service not in outage.struck:
+                outage.struck.add(service)
+                outage.exposed.update([service, *self._fleet.dependants.get(service, ())])
             span = self._span(number, (outage.start_s + lag_s, outage.end_s))
             outage.healthy_s = max(outage.healthy_s, self._series.time_of(number, span.stop + RUN - 1))
             if strength is Strength.NOW_AND_THEN:
