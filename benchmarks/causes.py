@@ -94,7 +94,11 @@ def run(options, seed):
     result = score(
         script,
         rollbacks,
-        [(page.time - START, f"{page.key} {page.summary}") for page in cluster.pages if not page.resolved],
+        [
+            (page.time - START, f"{page.key} {page.summary} {page.details}")
+            for page in cluster.pages
+            if not page.resolved
+        ],
         UNTIL_S,
     )
     result.calls, result.actions = counted.calls, len(acts)

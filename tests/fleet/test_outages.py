@@ -44,7 +44,7 @@ def test_the_score_counts_wronged_innocents_missed_culprits_and_pages():
 
     perverse = score(script, {names[each]: 60.0 for each in blame.innocent}, [], 190)
     assert perverse.wronged == perverse.innocent and perverse.wrong_rollbacks == len(blame.innocent)
-    assert perverse.missed == perverse.guilty and perverse.guilty.total() > 5
+    assert perverse.missed == perverse.guilty and len(perverse.guilty) == 2
 
 
 def test_a_deploy_that_shares_an_outage_is_required_once_it_has_fired_afresh():

@@ -137,6 +137,7 @@ class PagerCall(msgspec.Struct, frozen=True, tag="page"):
     key: str
     taken: bool
     summary: str = ""
+    """With its details."""
 
 
 class Execute(msgspec.Struct, frozen=True, tag="execute"):

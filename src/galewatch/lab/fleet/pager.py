@@ -46,7 +46,11 @@ class MockPager:
 
     async def _page(self, request: web.Request) -> web.Response:
         page, taken = await request.json(), self._random.random() >= REFUSED_SHARE
-        write_seen(self._record, "pager", [PagerCall(time.time(), page["key"], taken, page["summary"])])
+        write_seen(
+            self._record,
+            "pager",
+            [PagerCall(time.time(), page["key"], taken, f"{page['summary']} {page['details']}")],
+        )
         if taken:
             self.keys.put_nowait(page["key"])
         return web.Response(status=200 if taken else 503)
