@@ -59,6 +59,7 @@ All were model-run: a checker that shares no code with the gate, a real control 
 | All pods of a served version crashed, and the fix was rolled back to it. With no fix, nobody was paged | Passed over after 30 s unready, and paged for after 60 |
 | Pods that were evicted before their third bad sample never fired | A page, after six in a row |
 | A restart of Prometheus every 70 s kept a failing canary from ever reaching 60 s | Unknown instances no longer break the stretch |
+| A StatefulSet's fix was rolled back, because a recording rule went on averaging the errors of the old pod of the same name | Such samples count only after five minutes, and page meanwhile |
 | 100 notices that alternated between two versions, on 10,000 hosts, took 11.0 s | 0.14 s. A wide service is surveyed three times in 10 s at most |
 | 160,000 notices of the current version took 20.8 s | 4.5 s. A service on which nothing fires is neither surveyed nor read |
 | One deploy each of 50 healthy services on 10,000 hosts took the gate 5.0 s | 0.46 s. It takes no census where nothing fires. A replica still does, in 3.9 s |

@@ -43,7 +43,7 @@ class Web(Rig):
         )
         assert answer.error is None, answer.message
 
-    def scrape(self, good=(), bad=(), times=3, age_s=0.0):
+    def scrape(self, good=(), bad=(), times=3, age_s=0.0, variant=0):
         """A name that is only a host's number is that host's entry."""
         for _ in range(times):
             self.wait(SCRAPE_S)
@@ -52,7 +52,11 @@ class Web(Rig):
                 for names, value in ((good, GOOD), (bad, BAD))
                 for name in names
             ]
-            self.append(Kind.EVENTS, pack_frame([self.index().rows(events)]), len(events))
+            self.append(
+                Kind.EVENTS,
+                pack_frame([self.index().rows(events, None, [variant] * len(events) if variant else ())]),
+                len(events),
+            )
         self.wait(0.01)
 
     def _event(self, name, value, age_s):

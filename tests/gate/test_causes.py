@@ -113,7 +113,7 @@ def test_an_outage_has_one_page_which_names_it_and_covers_its_deploys(shop):
     shop.excuse("a1")
     shop.fail_for(200, *APPS)
     assert (list(shop.pages), shop.gate.memory.pages.raised) == (["outage dependency db"], 1)
-    assert "the dependency db" in shop.pages["outage dependency db"].summary
+    assert "the dependency db for errors in a0" in shop.pages["outage dependency db"].summary
     assert shop.answer("a0", "yyyyy") == ["cause"]
 
 

@@ -3,6 +3,7 @@
 import pytest
 
 from galewatch.evidence.observations import Observations
+from galewatch.evidence.variants import Origin, variant
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.policy.parse import default_policy_text
@@ -117,6 +118,27 @@ def test_a_successor_inherits_a_failure_only_on_the_same_version(web, successors
     hold(web, False)
     assert web.proposed == expected
     assert web.gate.arbiter.cases[ROLLBACK].level.has_gone == (expected is None)
+
+
+@pytest.mark.parametrize(("origin", "at_first"), [(Origin.RULE, None), (Origin.SCRAPE, ("v3", "v1"))])
+def test_a_recording_rule_carries_a_pods_errors_over_to_one_of_the_same_name(origin, at_first):
+    web, series = (
+        Web(6, V1, default_policy_text() + b"scrape_interval_s: 2\n"),
+        variant(origin, {"job": "web"}),
+    )
+    hold(web)
+    rolled_out(web, "v2", V1, V2)
+    web.scrape(bad=V2, times=4, variant=series)
+    web.deploy("v3")
+    instances = [{"id": name, "host": f"h{host}", "version": "v3"} for host, name in enumerate(V2)]
+    web.patch(updates=[{"service": "web", "instances": instances}])
+    hold(web, False)
+    web.scrape(bad=V2, times=4, variant=series)
+    assert web.proposed == at_first
+    if at_first is None:
+        web.scrape(bad=V2, times=150, variant=series)
+        assert web.paged == ["deploy too soon"]
+        assert web.vote(*ROLLBACK, params={"from": "v3", "to": "v1"})[-1] == "act"
 
 
 def test_pods_that_failed_on_the_restored_version_say_nothing_of_a_redeploy():

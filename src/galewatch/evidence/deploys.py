@@ -43,6 +43,7 @@ _OF_THE_ROLLOUT = (
     "unready_since",
     "cut_short",
     "cut_short_since",
+    "counts_from",
 )
 
 
@@ -146,8 +147,8 @@ class Deploys:
         earlier, new, later = history[:at], history[at], history[at + 1 :]
         previous = earlier[-1]
         series, is_repeat = self._symptoms_of(service), new.version == previous.version
-        is_wide = any(len(its) > NARROW_SERIES_MAX for its in series.values())
-        if is_hasty := is_wide and _is_one_of_many(earlier, new):
+        width = max(map(len, series.values()), default=0)
+        if is_hasty := width > NARROW_SERIES_MAX and _is_one_of_many(earlier, new, width):
             new = replace(
                 new, failing=previous.failing, proofs=previous.proofs, headcounts=previous.headcounts
             )
@@ -268,8 +269,10 @@ class Deploys:
         )
 
 
-def _is_one_of_many(earlier: History, new: Notice) -> bool:
-    """Whether the service has had its share of surveys in this stretch of time."""
+def _is_one_of_many(earlier: History, new: Notice, width: int) -> bool:
+    """Whether the service has had its share of surveys in this stretch of time, or of the log."""
+    if len(earlier) > SURVEYS_MAX and 0 < new.position - earlier[-SURVEYS_MAX].position < width:
+        return True
     return (
         len(earlier) > SURVEYS_MAX
         and earlier[-SURVEYS_MAX].ts // SURVEYS_EVERY_S == new.ts // SURVEYS_EVERY_S

@@ -86,6 +86,8 @@ class Notice(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """How many of its instances in a row have left with bad samples that were too few to fire."""
     cut_short_since: float = math.inf
     """When those became too many for chance."""
+    counts_from: float = -math.inf
+    """Earlier samples may still be made of the last version's errors, and do not call for a rollback."""
 
     @property
     def has_served(self) -> bool:
@@ -262,7 +264,13 @@ def with_notice(notices: tuple[Notice, ...], new: Notice) -> tuple[Notice, ...]:
 
 def _with_rollout_of(undated: Notice, new: Notice) -> Notice:
     progress, never_ready = max(undated.progress, new.progress), undated.never_ready and new.never_ready
-    return replace(new, progress=progress, never_ready=never_ready, left_failing=undated.left_failing)
+    return replace(
+        new,
+        progress=progress,
+        never_ready=never_ready,
+        left_failing=undated.left_failing,
+        counts_from=undated.counts_from,
+    )
 
 
 def is_mere_repeat(notices: Sequence[Notice]) -> bool:

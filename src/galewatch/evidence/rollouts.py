@@ -15,12 +15,15 @@ from galewatch.evidence.census import listing
 from galewatch.evidence.conditions import State
 from galewatch.evidence.releases import History, Notice, bounded, failures, resets, version_at
 from galewatch.evidence.serving import count_on, is_mostly_ready
+from galewatch.evidence.variants import Origin, origin_of
 from galewatch.policy.topology import Move, Touched
 
 if TYPE_CHECKING:
     from galewatch.evidence.observations import Observations
 
 VERSIONS_LEFT_MAX = 8
+RULE_WINDOW_S = 300.0
+"""The longest that recording rules usually take a rate over."""
 CUT_SHORT_MIN = 6
 """Even with one healthy sample in five past the threshold, six in a row are no chance."""
 
@@ -75,6 +78,8 @@ class Rollouts:
             version = bounded(self._topology.versions[slot])
             self._deploys.notice(series, Notice(version, self._time, self._position), self._position)
             old = history = histories.by_series[series]
+        if self._carries_errors_over(move, reversioned, history):
+            history = (*history[:-1], replace(history[-1], counts_from=self._time + RULE_WINDOW_S))
         if (history := self._with_unreadiness(self._with_progress(history, slot), slot)) != old:
             self._deploys.store(series, history, self._position)
 
@@ -178,6 +183,23 @@ class Rollouts:
             if count or current.cut_short
             else history
         )
+
+    def _carries_errors_over(self, move: Move, reversioned: list[int], history: History) -> bool:
+        """Whether a failing instance passes to the current version under the same name, as a StatefulSet's
+        does, and its samples come from a recording rule. That goes on averaging the old pod's errors."""
+        ids, version_of = self._world.catalog.instance_ids, self._topology.instance_version
+        successors = {ids[slot]: version_of(slot) for slot in (*move.joined, *reversioned) if ids[slot]}
+        for slot in (*move.left, *reversioned) if successors else ():
+            was, now = self._touched.reversioned.get(slot, version_of(slot)), successors.get(ids[slot])
+            passes_on = now and was != now and bounded(now) == history[-1].version
+            if passes_on and any(self._fires_by_a_rule(slot, name) for name in self._deploys.shares):
+                return True
+        return False
+
+    def _fires_by_a_rule(self, slot: int, condition: str) -> bool:
+        series = self._series(self._world.policy.conditions[condition].signal, [slot])
+        rows = self._seen.tables.by_condition[condition].rows_of(slot) if self._seen.firing(series) else ()
+        return any(origin_of(int(row["variant"])) == Origin.RULE for row in rows)
 
     def _is_fresh(self, notice: Notice) -> bool:
         return (

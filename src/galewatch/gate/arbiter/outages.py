@@ -10,6 +10,7 @@ Both ends of an excuse void the service's votes, so what follows is a new episod
 action, and its end only lets the replicas vote again. So no rule's safety rests on either.
 """
 
+import heapq
 from collections import defaultdict
 from collections.abc import Iterable
 
@@ -37,6 +38,7 @@ IDLE_S = 60.0
 ONE_OUTAGE_S = 60.0
 """One outage shows first under several names. Those that come within this long share a page."""
 REMEDY_HELPS_IN_S = 60.0
+SERVICES_NAMED_MAX = 5
 
 _FLEET = Culprit("fleet")
 
@@ -176,10 +178,15 @@ class Outages:
         first = next(recent, None)
         key, paged_at = (first.page_key, first.paged_at) if first else (f"outage {_name(culprit)}", time)
         self._rows[_name(culprit)] = replace(outage, page_key=key, paged_at=paged_at)
-        summary = f"The replicas blame {culprit} for services' errors, so those deploys are not rolled back"
-        self._pages.give(
-            _source(culprit), [Cause(key, summary, {"cause": culprit.kind, "target": culprit.name})]
+        keys = heapq.nsmallest(
+            SERVICES_NAMED_MAX, (one for one in self._excused[culprit] if self._standing(one, culprit))
         )
+        services = ", ".join(split_key(one)[1] for one in keys)
+        summary = (
+            f"The replicas blame {culprit} for errors in {services}, so no deploy is rolled back for them"
+        )
+        details = {"cause": culprit.kind, "target": culprit.name, "services": services}
+        self._pages.give(_source(culprit), [Cause(key, summary, details)])
 
     def _is_named_already(self, culprit: Culprit) -> bool:
         """By the page of a wider outage."""

@@ -107,6 +107,11 @@ class Unremedied:
             return "dismissed", "the replicas do not blame it"
         if level.failing_since == NEVER:
             return "no errors", "too few of its instances show errors"
+        if level.symptoms and level.symptoms.dated < level.notices[-1].counts_from:
+            return (
+                "too soon",
+                "a recording rule may still be averaging the errors of the pods that it replaced",
+            )
         if self._clock.time > expires:
             return "too old", "the time for a rollback has passed"
         return "too few", "too few instances have failed on it to tell"
