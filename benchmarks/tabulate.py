@@ -24,6 +24,7 @@ def row(run: dict) -> dict[str, object]:
         "promises": ",".join(run["broken"]) or "kept",
         "missed": f"{decided['missed']}/{decided['required']}",
         "wrong": f"{decided['wrong']}/{decided['look_alikes']}",
+        "late": f"{decided['late_share'] or 0:.3f}",
         "no_cause": decided["unscripted"],
         "decision_s": times(decided["time"]),
         "peak_s": times(decided["time_at_peak"]),
@@ -41,6 +42,8 @@ def row(run: dict) -> dict[str, object]:
         "prefix_ms": times(decided["prefix_age"], ".0f", 1000),
         "elections": run["leader_changes"],
         "rss_mb": round(cost["peak_rss_bytes"] / 1e6),
+        "busiest": f"{cost.get('busiest_thread')}:{cost.get('busiest_thread_share', 0):.2f}",
+        "gauge_ms": round(1000 * (cost.get("gauge_s") or 0)),
         "disk_bytes": f"{cost['disk_bytes_per_event']:.1f}",
     }
 

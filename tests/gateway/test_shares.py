@@ -5,15 +5,17 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from aiohttp import web
 
 from galewatch.errors import Unavailable
-from galewatch.evidence.frame import Rows
+from galewatch.evidence.frame import Detail, Rows
 from galewatch.gateway import pace
 from galewatch.gateway.intake import HELD_BYTES_EACH, HELD_BYTES_MAX, HELD_BYTES_RESERVED, Intake
 from galewatch.gateway.shares import RESERVED_EVENTS, Shares
 from galewatch.gateway.unmatched import Unmatched
 from galewatch.log.basis import Basis
 from galewatch.log.entries import Appended, Batch, Stored
+from galewatch.policy.parse import default_policy_text, parse_policy
 
 FLOOD, MODEST = 1, 2
 
@@ -69,6 +71,7 @@ class StuckGates:
     def __init__(self):
         self.unmatched, self.basis = Unmatched(), Basis(0, 0, 0)
         self.names = SimpleNamespace(index=SimpleNamespace(catalog=None))
+        self.settings = SimpleNamespace(policy=parse_policy(default_policy_text()))
         self.let_go = asyncio.Event()
         self.log = SimpleNamespace(append=self._append)
         self.gates = SimpleNamespace(await_majority=self._wait, ask_any=self._wait)
@@ -80,9 +83,11 @@ class StuckGates:
         await self.let_go.wait()
 
 
-def store(intake, sender, count):
-    rows = Rows(np.ones(count, np.int64), np.zeros(count), np.zeros(count), [], 1)
-    return asyncio.create_task(intake.store_rows(sender, rows, Batch(count), count))
+def store(intake, sender, count, named=None, size=0):
+    """With the signal that they are `named` by, if they carry their names."""
+    details = [Detail(row, key=(named, None, "h1", None)) for row in range(count if named else 0)]
+    rows = Rows(np.ones(count, np.int64), np.zeros(count), np.zeros(count), details, 1)
+    return asyncio.create_task(intake.store_rows(sender, rows, Batch(count), size or count))
 
 
 @pytest.fixture
@@ -118,3 +123,51 @@ def test_a_flood_cannot_take_the_room_that_a_modest_sender_needs(one_period):
                 intake.admit(MODEST, HELD_BYTES_RESERVED)
 
     asyncio.run(scene())
+
+
+def test_facts_wait_for_the_gates_by_what_they_cost(one_period):
+    async def scene():
+        backend = StuckGates()
+        intake = Intake(backend)
+        running = asyncio.create_task(intake.run())
+        for _ in range(2):
+            await store(intake, FLOOD, 5000, "hw_errors")
+        await store(intake, FLOOD, 5000, "burn_in")
+        waiting = store(intake, FLOOD, 10)
+        await store(intake, MODEST, 10, "burn_in")
+        assert not waiting.done()
+        backend.let_go.set()
+        await waiting
+        running.cancel()
+
+    asyncio.run(asyncio.wait_for(scene(), 60))
+
+
+def test_a_flood_of_facts_is_rationed_and_a_modest_senders_are_not(one_period, monkeypatch):
+    monkeypatch.setattr("galewatch.gateway.intake.STATEMENTS_PER_S", 1e-3)
+
+    async def scene():
+        (backend := StuckGates()).let_go.set()
+        intake = Intake(backend)
+        running = asyncio.create_task(intake.run())
+        for _ in range(2):
+            await store(intake, FLOOD, 25_000, "deploy")
+        with pytest.raises(Unavailable, match="facts and deploy notices a second"):
+            await store(intake, FLOOD, 10, "deploy")
+        await store(intake, FLOOD, 10, "hw_errors")
+        await store(intake, MODEST, 10, "deploy")
+        running.cancel()
+
+    asyncio.run(asyncio.wait_for(scene(), 60))
+
+
+def test_a_large_body_may_hold_only_so_many_facts(one_period):
+    async def scene():
+        intake = Intake(StuckGates())
+        running = asyncio.create_task(intake.run())
+        with pytest.raises(web.HTTPRequestEntityTooLarge):
+            await store(intake, FLOOD, 50_001, "burn_in", size=(4 << 20) + 1)
+        assert (await store(intake, FLOOD, 50_001, "burn_in", size=4 << 20)).count == 50_001
+        running.cancel()
+
+    asyncio.run(asyncio.wait_for(scene(), 60))

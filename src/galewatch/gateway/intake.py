@@ -8,19 +8,21 @@ senders go first and are not held back.
 
 import asyncio
 import contextlib
+import math
 import time
 from collections import deque
 from collections.abc import Iterator
 from typing import NoReturn
 
 import msgspec
+from aiohttp import web
 
 from galewatch.bell import Bell
 from galewatch.errors import Refusal, Unavailable
 from galewatch.evidence.frame import Rows, pack_frame
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.pace import Pace
-from galewatch.gateway.shares import Shares
+from galewatch.gateway.shares import RESERVED_EVENTS, Shares
 from galewatch.log.basis import Basis, Outdated
 from galewatch.log.entries import Batch, Kind, Refused, Stored
 
@@ -37,11 +39,21 @@ FRAME_EVENTS_MAX = 65_536
 FRAME_BATCHES_MAX = 1024
 FRAME_BYTES_MAX = 8 << 20
 QUEUED_S_MAX = 0.4
+STATEMENT_WEIGHT = 100
+"""A fact or a deploy notice takes the gate through Python, which costs as much as this many samples."""
+STATEMENTS_MAX = 50_000
+"""In one request, since nothing is decided while it is folded. A body of up to 4 MiB may have more."""
+ALWAYS_TAKEN_BYTES = 4 << 20
+STATEMENTS_PER_S = 3000
+"""At one gateway, after a burst of `STATEMENTS_MAX`. Waiting for the gates is not enough: a flood would keep
+them and the replicas just busy enough for no vote to be fresh."""
 
 
 class _Waiting(msgspec.Struct, frozen=True):
     rows: Rows
     batch: Batch
+    weight: int
+    """What it costs the gate, in samples."""
     size: int
     basis: Basis
     since: float
@@ -68,6 +80,8 @@ class Intake:
         self._bell = Bell()
         self._held_bytes = 0
         self._pace, self._shares = Pace(backend, self._bell), Shares()
+        self._statements_paid_at = -math.inf
+        """When those taken so far will have been spread over enough time."""
         self.events_stored = 0
 
     def admit(self, sender: int, size: int = 0) -> None:
@@ -93,10 +107,19 @@ class Intake:
     ) -> Stored:
         """`basis` is the backend's when the rows were numbered, if not just now. It may raise `Outdated`."""
         now, lane = time.monotonic(), self._lanes[batch.producer is not None]
+        if statements := self._statements_in(rows, size):
+            self._ration(sender, statements, now)
+        weight = batch.count + STATEMENT_WEIGHT * statements
         waiting = _Waiting(
-            rows, batch, size, basis or self._backend.basis, now, asyncio.get_running_loop().create_future()
+            rows,
+            batch,
+            weight,
+            size,
+            basis or self._backend.basis,
+            now,
+            asyncio.get_running_loop().create_future(),
         )
-        (lane.modest if self._shares.take(sender, batch.count, now) else lane.others).append(waiting)
+        (lane.modest if self._shares.take(sender, weight, now) else lane.others).append(waiting)
         self._bell.ring()
         verdict = await waiting.answer
         if isinstance(verdict, Refused):
@@ -105,6 +128,25 @@ class Intake:
         self._backend.unmatched.count_matched(self._backend.names.index.catalog, rows.series)
         self._backend.unmatched.suspect(rows.unmatched, rows.unmatched_instances)
         return verdict
+
+    def _ration(self, sender: int, statements: int, now: float) -> None:
+        owed_s = max(0.0, self._statements_paid_at - now)
+        is_few = statements * STATEMENT_WEIGHT < RESERVED_EVENTS and self._shares.is_modest(sender, now)
+        if owed_s and owed_s * STATEMENTS_PER_S + statements > STATEMENTS_MAX and not is_few:
+            self._refuse(sender, f"it takes {STATEMENTS_PER_S:,} facts and deploy notices a second")
+        self._statements_paid_at = now + owed_s + statements / STATEMENTS_PER_S
+
+    def _statements_in(self, rows: Rows, size: int) -> int:
+        """How many are facts or deploy notices, which always carry their names."""
+        signals = self._backend.settings.policy.signals if rows.details else {}
+        stated = {name for name, signal in signals.items() if signal.role != "sample"}
+        count = sum(detail.key[0] in stated for detail in rows.details if detail.key)
+        if count > STATEMENTS_MAX and size > ALWAYS_TAKEN_BYTES:
+            cause = (
+                f"one request may hold {STATEMENTS_MAX:,} facts and deploy notices, not {count:,}: split it"
+            )
+            raise web.HTTPRequestEntityTooLarge(ALWAYS_TAKEN_BYTES, size, text=cause)
+        return count
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -130,7 +172,7 @@ class Intake:
                 await asyncio.sleep(early_s)
             queues = [lane.modest, lane.others] if pace.has_room else [lane.modest]
             if frame := _take_frame(queues):
-                events = sum(waiting.batch.count for waiting in frame)
+                events = sum(waiting.weight for waiting in frame)
                 gap_s = max(FRAME_GAP_S * (events < SMALL_FRAME_EVENTS), pace.frame_gap_s)
                 not_before = time.monotonic() + gap_s
                 lane.flights += 1
@@ -176,5 +218,5 @@ def _take_frame(queues: list[deque[_Waiting]]) -> list[_Waiting]:
             and (not frame or queue[0].footing == frame[0].footing)
         ):
             frame.append(queue.popleft())
-            events, size = events + frame[-1].batch.count, size + frame[-1].size
+            events, size = events + frame[-1].weight, size + frame[-1].size
     return frame
