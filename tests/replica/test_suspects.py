@@ -170,6 +170,22 @@ def test_a_survey_of_a_dense_graph_that_fails_reads_a_bounded_number_of_series()
     assert len(survey.series) < 1500
 
 
+@seeds
+def test_an_outage_that_spreads_over_some_seconds_is_waited_for(seed):
+    scene = failing(services=200, hosts=100, periods=0.1, seed=seed)
+    for wave in range(5):
+        scene.fail(*range(1 + 40 * wave, min(41 + 40 * wave, 200)))
+        scene.run(1)
+        assert not scene.is_due(0) or scene.survey(0).bearing is not None
+    assert scene.verdict(0) == "the whole fleet"
+
+
+def test_a_failing_hub_excuses_nobody_whose_own_dependency_is_well():
+    scene = failing({0: [1], 1: [2]} | {n: [1, 2] for n in range(3, 12)})
+    scene.fail(*range(2, 12))
+    assert scene.verdict(0) == "the deploy"
+
+
 def test_errors_that_outlast_their_cause_by_a_run_are_the_deploys_again():
     scene, culprit = failing(ON_S1, noise=0), Culprit("dependency", "s1")
     scene.fail(1, 2, 3)

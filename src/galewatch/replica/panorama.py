@@ -27,6 +27,7 @@ SHARES = np.array([0.001, 0.004, 0.015, 0.05, 0.15, 0.3, 0.5, 0.7, 0.95])
 CHANCES = np.array([0.6, 0.2, 0.08, 0.04, 0.03, 0.02, 0.01, 0.01, 0.01])
 """What share of the fleet may be failing with no deploy, and how likely each is before any evidence."""
 _IS_MOST = SHARES > 0.5
+SPREADING_SHARE, SPREADING_MIN, SPREADS_WITHIN_S = 0.08, 4, 8.0
 FLEET_RARITY = 8.0
 """An outage of everything is so much rarer than one of a given dependency or place."""
 INDEPENDENTS_SLACK = 100.0
@@ -142,6 +143,10 @@ class Look:
         if not independent.all():  # If none of those fails, one service may have broken all the others.
             slack = INDEPENDENTS_SLACK if alone else 1.0
             self.odds_of_most = min(self.odds_of_most, slack * self._odds_of_most(independent))
+        rose_at = panorama.witnesses.summaries.rows["rose_at"][panorama.witnesses.series[panorama.slots]]
+        new = set(services[fails & self._is_unexplained & (rose_at > onset.ts - SPREADS_WITHIN_S)].tolist())
+        self.is_spreading = self.background >= SPREADING_SHARE and len(new) >= SPREADING_MIN
+        """Much has just begun to fail for no known reason. It may be an outage of everything, half begun."""
         claim = f"of {total} services across the fleet that were not just deployed, {failing} are failing"
         itself = Witness("", self.odds_of_most / FLEET_RARITY)
         self.suspect = Suspect(Culprit("fleet"), claim, self.background, (), itself, alone)

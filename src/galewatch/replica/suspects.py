@@ -19,7 +19,7 @@ from galewatch.policy.catalog import BLANK
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need
 from galewatch.replica.lineage import Belief
-from galewatch.replica.panorama import Panorama
+from galewatch.replica.panorama import SPREADS_WITHIN_S, Panorama
 from galewatch.replica.summaries import Summaries
 from galewatch.replica.weighing import ELSEWHERE_MIN, Suspect, Witness, odds, odds_of_hosts, weigh
 from galewatch.replica.witnesses import FAILING, Draws, Hearing, Onset, Reading, Witnesses
@@ -147,6 +147,8 @@ class _Inquiry:
             suspects += [*self._dependencies(), *self._places(hosts, neighbours)]
         if cause := weigh(suspects):
             suspects = [one._replace(is_implicated=one.cause == cause) for one in suspects]
+        elif self._fleet.is_spreading:
+            self._until = max(self._until, self._onset.ts + SPREADS_WITHIN_S)
         return Survey(
             tuple(suspects),
             max(0.0, self._until - time),
@@ -208,11 +210,11 @@ class _Inquiry:
                 asked.add(dependency)
                 suspect, found = self._dependency(dependency, depth)
                 yield suspect
+                passes_it_on = [dependency] * (hearing.service(dependency).ratio >= FAILING)
                 if found >= CONVICTED:  # All that is left to ask is whether it has a cause in turn.
-                    level = [dependency]
+                    level = passes_it_on
                     break
-                if hearing.service(dependency).ratio >= FAILING:
-                    level.append(dependency)
+                level += passes_it_on
 
     def _dependency(
         self,
@@ -259,8 +261,9 @@ class _Inquiry:
         its, suspects = panorama.dependencies(service), panorama.dependencies(suspect)
         if self._service in its or self._service in suspects:
             return True
+        passed_on = suspects if panorama.fails(suspect) else []
         return service != suspect and any(
-            one != suspect and one not in suspects and suspect not in panorama.dependencies(one)
+            one != suspect and one not in passed_on and suspect not in panorama.dependencies(one)
             for one in filter(panorama.fails, its)
         )
 

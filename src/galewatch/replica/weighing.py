@@ -17,11 +17,13 @@ BLAMED = 15.0
 SHOWS_ITSELF = 0.85
 """How often a dependency that fails shows that in its own series."""
 COINCIDENCE_MAX = 0.02
-"""A dependency that fails breaks its dependants however much else is failing. So its own failure is never
-taken to be more common than this."""
+"""A dependency that fails breaks its dependants however much else is failing. So its failure, and then
+theirs, is never taken to be more common than this."""
 DEPENDANTS_STRUCK = 0.2, 0.5, 0.8, 0.95
 """A failing dependency strikes some share of its dependants. These are taken to be equally likely."""
 NEIGHBOURS_STRUCK = 0.95
+SCATTER_STRUCK, SCATTER_ODDS = 0.05, 0.03
+"""Something that nobody suspects may strike a few witnesses, and be missed by the sample of the fleet."""
 HOSTS_STRUCK, HOST_ODDS_MAX = 0.9, 200.0
 ACCUSED = 4.0
 """A place explains a failure only if half of the hosts that it is on have such odds. In a large fleet,
@@ -65,17 +67,27 @@ def evidence(witness: Witness, struck: float, background: float) -> float:
 
 
 def odds(suspect: Suspect) -> float:
-    heard = [one for one in suspect.witnesses if one.ratio != 1]
+    heard, itself, background = (
+        [one for one in suspect.witnesses if one.ratio != 1],
+        suspect.itself,
+        suspect.background,
+    )
 
     def of_all(struck: float) -> float:
-        return math.prod([evidence(one, struck, suspect.background) for one in heard])
+        return math.prod([evidence(one, struck, background) for one in heard])
 
-    if suspect.itself is None:
-        return of_all(NEIGHBOURS_STRUCK)
+    def of_a_scatter() -> float:
+        return 1 + SCATTER_ODDS * of_all(SCATTER_STRUCK)
+
+    if itself is None:
+        return of_all(NEIGHBOURS_STRUCK) / of_a_scatter()
     if suspect.cause.kind == "fleet":
-        return suspect.itself.ratio
+        return itself.ratio
+    rare = min(background, COINCIDENCE_MAX)
+    if fails := itself.ratio >= 1 / COINCIDENCE_MAX:
+        background = rare
     dependants = sum(map(of_all, DEPENDANTS_STRUCK)) / len(DEPENDANTS_STRUCK)
-    return evidence(suspect.itself, SHOWS_ITSELF, min(suspect.background, COINCIDENCE_MAX)) * dependants
+    return evidence(itself, SHOWS_ITSELF, rare) * dependants / (1 if fails else of_a_scatter())
 
 
 def odds_of_hosts(hosts: Iterable[float]) -> float:
