@@ -12,7 +12,7 @@ Its scripts were not kept.
 | **A wrong action.** A retraction that 0.5.0 took was sent again under its key after the upgrade. It took effect anew, removed a later `burn_in`, and the host was drained under test | 0.5.0 kept no key for it. Such a retraction now gets 409 unless it gives `last`. The trial did not try the fix |
 | A repeated `mode` had no effect, but was answered with the present mode and not its first answer | Reported as fixed, and not tried again |
 | `/v1/events` ignores `Idempotency-Key`, and one key with other content is another order | Both are meant, and the manual now says so |
-| An attempt was sent to an actuator that took connections and never answered. All five machines were killed, and the actuator and pager were changed. No page about that attempt came in the next 60 s | Open. It was rightly not sent again. The trial did not wait for the action's deadline, at which the manual promises a page |
+| An attempt was sent to an actuator that took connections and never answered. All five machines were killed, and the actuator and pager were changed. No page about that attempt came in the next 60 s | Slow, and not silent: in a longer run the page came after 80 s. Three calls must time out before it is a trouble. Left as it is |
 
 ## What held
 
