@@ -86,3 +86,9 @@ def test_a_wide_service_gets_a_head_start_and_its_series_are_read_a_few_times_ea
     fleet.report(4)
     assert [decision.kind for decision in fleet.decisions if decision.action] == ["rollback_deploy"]
     assert len(reads) < 6 * 900 * 15  # The gate and five replicas. Reading all at each batch would be 270.
+
+
+def test_a_worker_that_has_yet_to_see_a_run_break_starts_no_call_on_a_hosts_first_spike():
+    fleet = Fleet()
+    fleet.report(1, spikes=0.01)
+    assert fleet._gate.seen.notable() and not fleet.asked

@@ -31,6 +31,8 @@ FALSE_STARTS_MAX = 1e-3
 """The share of samples on which noise alone may start a need's reasoning."""
 BLIPS_ALLOWED = 10
 """So many broken runs are not taken for noise, however small the fleet."""
+UNTRIED_S, UNTRIED_SAMPLES = 4.0, 200
+"""A run takes a while to break. Until then a condition with so many samples is taken to be a little noisy."""
 LEARN_EVERY_S, REMEMBERED_S = 0.5, 30.0
 SERIES_EXAMINED_MAX = 32
 """Of a wide target, a forecast looks at a sample. It decides only when calls start, and never what counts."""
@@ -52,13 +54,21 @@ class Spikes:
         self.table, self._counted = table, np.array(table.native.runs)
         self._recent = np.zeros(RUNS_COUNTED)
         """Samples, and then broken runs of at least one sample, two and so on."""
+        self._tried_s = 0.0
         self.shortest = 1, 1
         """The shortest run that is worth a call: on one instance, and on two or more at once."""
+
+    @property
+    def is_untried(self) -> bool:
+        return self._tried_s < UNTRIED_S and self.table.native.runs[0] > 0
 
     def learn(self, elapsed_s: float) -> None:
         before, self._counted = self._counted, np.array(self.table.native.runs)
         self._recent = self._recent * np.exp(-elapsed_s / REMEMBERED_S) + (self._counted - before)
         rates = np.maximum(self._recent[1:] - BLIPS_ALLOWED, 0) / max(self._recent[0], 1)
+        self._tried_s += min(elapsed_s, LEARN_EVERY_S) * (self._recent[0] > 0)
+        if self._tried_s < UNTRIED_S and self._recent[0] >= UNTRIED_SAMPLES:
+            rates[0] = max(rates[0], 2 * FALSE_STARTS_MAX)
         together = 3 * rates**2  # A typical service has three instances, and so three pairs of them.
         self.shortest = 1 + int(sum(rates > FALSE_STARTS_MAX)), 1 + int(sum(together > FALSE_STARTS_MAX))
 
@@ -127,7 +137,8 @@ class Foresight:
     def stirred(self) -> set[Need]:
         """The needs whose forecasts may have changed since it was last asked."""
         seen, needs = self._seen, set[Need]()
-        if (elapsed_s := seen.time - self._learned_at) >= LEARN_EVERY_S:
+        elapsed_s = seen.time - self._learned_at
+        if elapsed_s >= LEARN_EVERY_S or any(spikes.is_untried for spikes in self._spikes.values()):
             self._learned_at = seen.time
             for name, spikes in self._spikes.items():
                 spikes.learn(elapsed_s)
