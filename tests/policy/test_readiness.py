@@ -87,6 +87,18 @@ def test_hosts_that_are_not_ready_widen_no_budget():
     assert drain(rig, "h7") == "rack_budget"
 
 
+def test_a_host_that_has_room_does_not_wait_behind_one_that_has_none():
+    rig = Rig(inventory=small_inventory(7))
+    assert drain(rig, "h0") == "act"
+    rig.finish()
+    set_host(rig, 5, ready=False)
+    assert [drain(rig, "h3"), drain(rig, "h5")] == ["fleet_budget"] * 2
+    rig.wait(31)
+    rig.heal("h0")
+    rig.do("undrain_host", "h0")
+    assert rig.vote("drain_host", "h5", "..")[-1] == "act"
+
+
 def test_a_host_that_was_taken_out_still_counts_when_it_is_not_ready():
     rig = Rig(inventory=small_inventory(20))
     assert drain(rig, "h0") == "act"

@@ -49,8 +49,12 @@ class Share(NamedTuple):
 _NO_SHARE = Share()
 
 
-def budget_queue(rule: str, scope: str) -> str:
-    return f"budget {rule} {scope}"
+def _budget_queues(rule: str, scope: str) -> list[str]:
+    """All in one queue have the same room. A host that is not ready widens the budget that it would take,
+    and a target that is counted already takes no more of it."""
+    return [
+        f"budget {rule} {scope}{sort}" for sort in ("", ", unready", ", counted", ", unready and counted")
+    ]
 
 
 def _scope(rule: Budget, rack: str) -> str:
@@ -138,7 +142,7 @@ class Holdings:
             if pool.sort == "budget":
                 scope = _scope(self._budgets[pool.name], share.rack)
                 self._add(pool, scope, change)
-                queues.append(budget_queue(pool.name, scope))
+                queues += _budget_queues(pool.name, scope)
             elif pool.sort == "unready":
                 self._add(pool, _rack_scope(share.rack), change)
                 self._add(pool, FLEET, change)
@@ -172,9 +176,9 @@ class Holdings:
                 queues.append(keep_queue(name))
         for name, rule in self._budgets.items():
             if rule.per == "rack":
-                queues += (budget_queue(name, _scope(rule, rack)) for rack in touched.racks)
+                queues += (one for rack in touched.racks for one in _budget_queues(name, _rack_scope(rack)))
             elif touched.host_readiness or touched.joined[self._world.policy.actions[rule.action].target]:
-                queues.append(budget_queue(name, FLEET))
+                queues += _budget_queues(name, FLEET)
         return queues
 
     def _pools(self, of: Target, target: str, state: TargetState) -> Iterator[Pool]:
@@ -226,6 +230,15 @@ class Holdings:
             size = topology.ready_in_rack[topology.rack_of(target)] if rule.per == "rack" else in_fleet
             size += others_in(Pool("unready", "", with_shadows)) + (target in topology.unready_hosts)
         return others_in(Pool("budget", name, with_shadows)), max(rule.at_least, share_of(rule.share, size))
+
+    def budget_queue(self, name: str, target: str, with_shadows: bool) -> str:
+        rule = self._budgets[name]
+        of = self._world.policy.actions[rule.action].target
+        is_unready = of == "host" and target in self._world.topology.unready_hosts
+        is_counted = (
+            Pool("budget", name, with_shadows) in self._shares.get(target_key(of, target), _NO_SHARE).pools
+        )
+        return _budget_queues(name, self.scope(rule, target))[is_unready + 2 * is_counted]
 
     def service_with_unfinished(self, kind: str, of: Target, target: str) -> str | None:
         services = self._world.topology.services_of(of, target)

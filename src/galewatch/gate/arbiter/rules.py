@@ -4,7 +4,7 @@ import math
 
 import msgspec
 
-from galewatch.gate.arbiter.holdings import Holdings, budget_queue, keep_queue, service_queue
+from galewatch.gate.arbiter.holdings import Holdings, keep_queue, service_queue
 from galewatch.gate.arbiter.targets import Past, Targets
 from galewatch.gate.clock import Clock
 from galewatch.gate.controls import Controls
@@ -120,7 +120,10 @@ class Rules:
             return 0 if block and block.queue == queue else math.inf
         if not (isinstance(declared, Budget) and declared.action == need.kind and self._world.knows(need)):
             return math.inf
-        used, limit = self._holdings.budget(rule, need.target, self.is_shadow(need))
+        is_shadow = self.is_shadow(need)
+        if queue != self._holdings.budget_queue(rule, need.target, is_shadow):
+            return math.inf  # It no longer belongs there, so its room says nothing of the others'.
+        used, limit = self._holdings.budget(rule, need.target, is_shadow)
         return limit - used
 
     def _unread_source(self) -> Block | None:
@@ -173,7 +176,7 @@ class Rules:
         reason = f"{scope} has {taken}, and allows {limit}"
         page_after_s = 0 if rule.page else PAGE_AFTER_S
         page_key = f"{name} {'racks' if rule.per == 'rack' else scope}"  # One alarm can fill every rack's.
-        queue = budget_queue(name, scope)
+        queue = self._holdings.budget_queue(name, need.target, is_shadow)
         return Block(name, reason, queue, math.inf, page_key, page_after_s, is_fleet_wide=rule.per == "fleet")
 
     def _keep(self, name: str, rule: Keep, need: Need, is_shadow: bool) -> Block | None:
