@@ -33,7 +33,8 @@ gone silent is never seen healthy.
 ## Pages
 
 One outage shows first under several names: a host, then its rack, then the fleet. A key for each cause could page dozens of times. One key for all
-would hold back a second, unrelated outage. So causes that appear within a minute share the first one's key.
+would hold back a second, unrelated outage. At first all causes within a minute shared one key, which left unrelated outages unnamed for up to 70 s. Now they share it only
+if one touches a service that the other excuses, or if three have paged already.
 
 ## What failed
 

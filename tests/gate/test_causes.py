@@ -127,6 +127,12 @@ def test_an_outage_under_many_names_pages_three_times_at_most(shop):
     assert len(shop.pages) == 1 and shop.gate.memory.pages.raised <= 3
 
 
+def test_outages_that_have_nothing_in_common_each_have_a_page_at_once(shop):
+    shop.excuse("a0")
+    shop.excuse("other", Culprit("rack", "r4"))
+    assert list(shop.pages) == ["outage dependency db", "outage rack r4"]
+
+
 def test_a_bad_deploy_that_the_outage_does_not_touch_is_rolled_back_as_usual(shop):
     shop.excuse("a0")
     shop.bad_deploy("other", "v2")

@@ -36,7 +36,8 @@ EXCUSE_S_MAX = 3600.0
 """A culprit that has gone silent is never seen healthy, so the replicas are asked again."""
 IDLE_S = 60.0
 ONE_OUTAGE_S = 60.0
-"""One outage shows first under several names. Those that come within this long share a page."""
+"""One outage shows first under several names. Those within this long may share a page."""
+PAGES_AT_ONCE_MAX = 3
 REMEDY_HELPS_IN_S = 60.0
 SERVICES_NAMED_MAX = 5
 
@@ -174,19 +175,40 @@ class Outages:
         culprit, time = outage.culprit, self._clock.time
         if outage.page_key or self._is_being_remedied(culprit) or self._is_named_already(culprit):
             return
-        recent = (one for one in self._rows.values() if one.page_key and time - one.paged_at < ONE_OUTAGE_S)
-        first = next(recent, None)
+        first = self._page_to_share(culprit)
         key, paged_at = (first.page_key, first.paged_at) if first else (f"outage {_name(culprit)}", time)
         self._rows[_name(culprit)] = replace(outage, page_key=key, paged_at=paged_at)
-        keys = heapq.nsmallest(
-            SERVICES_NAMED_MAX, (one for one in self._excused[culprit] if self._standing(one, culprit))
-        )
-        services = ", ".join(split_key(one)[1] for one in keys)
+        services = ", ".join(self._some_services(culprit))
         summary = (
             f"The replicas blame {culprit} for errors in {services}, so no deploy is rolled back for them"
         )
         details = {"cause": culprit.kind, "target": culprit.name, "services": services}
         self._pages.give(_source(culprit), [Cause(key, summary, details)])
+
+    def _page_to_share(self, culprit: Culprit) -> Outage | None:
+        """A recent outage that this may be another name for. Or, if many have come at once, the last."""
+        recent = [
+            one
+            for one in self._rows.values()
+            if one.page_key and self._clock.time - one.paged_at < ONE_OUTAGE_S
+        ]
+        for other in recent[:SERVICES_NAMED_MAX]:
+            are_hosts = other.culprit.kind == culprit.kind == "host"
+            if (
+                are_hosts
+                or self._could_explain(other.culprit, culprit)
+                or self._could_explain(culprit, other.culprit)
+            ):
+                return other
+        return recent[-1] if len({one.page_key for one in recent}) >= PAGES_AT_ONCE_MAX else None
+
+    def _could_explain(self, culprit: Culprit, other: Culprit) -> bool:
+        """Whether it touches a service that the other excuses."""
+        return any(culprit.touches(service, self._world) for service in self._some_services(other))
+
+    def _some_services(self, culprit: Culprit) -> list[str]:
+        keys = (key for key in self._excused.get(culprit, ()) if self._standing(key, culprit))
+        return [split_key(key)[1] for key in heapq.nsmallest(SERVICES_NAMED_MAX, keys)]
 
     def _is_named_already(self, culprit: Culprit) -> bool:
         """By the page of a wider outage."""
