@@ -169,6 +169,14 @@ def test_a_version_of_which_no_sample_speaks_is_passed_over(late_s):
     assert web.last_act().known_bad == ("v2",)
 
 
+def test_a_service_has_reported_though_every_instance_that_did_has_been_replaced(web):
+    web.update(restarted := [name + "1" for name in V1], V1)
+    rolled_out(web, "v2", restarted, V2)
+    rolled_out(web, "v3", V2, V3)
+    web.scrape(bad=V3)
+    assert web.proposed == ("v3", "v1")
+
+
 def test_a_service_that_had_never_reported_may_go_back_to_any_version():
     web = Web(3)
     web.deploy("v2")

@@ -162,7 +162,11 @@ class Deploys:
             is_dated = new.sent_ts is not None
             new = replace(
                 new,
-                never_heard=is_dated and (previous.never_heard or self.serving.had_reported(service, new.ts)),
+                never_heard=is_dated
+                and (
+                    any(one.never_heard or one.had_reported for one in earlier)
+                    or self.serving.had_reported(service, new.ts)
+                ),
             )
         return (*earlier, new, *later)
 

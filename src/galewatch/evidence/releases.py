@@ -86,6 +86,8 @@ class Notice(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """How many of its instances in a row have left with bad samples that were too few to fire."""
     cut_short_since: float = math.inf
     """When those became too many for chance."""
+    had_reported: bool = False
+    """The last instances that had sent samples left while this was the newest notice."""
     counts_from: float = -math.inf
     """Earlier samples may still be made of the last version's errors, and do not call for a rollback."""
 

@@ -102,6 +102,8 @@ class Rollouts:
                 one for signal in deploys.serving.signals for one in self._series(signal, left + reversioned)
             )
             history = deploys.serving.with_heard(history, series, math.inf, self._touched.reversioned)
+        if not history[-1].had_reported and self._take_all_samples_along(service, left):
+            history = (*history[:-1], replace(history[-1], had_reported=True))
         census, last_of = self._topology.census(service), defaultdict[str, list[int]](list)
         for slot in *left, *reversioned:
             version = self._touched.reversioned.get(slot, self._topology.instance_version(slot))
@@ -120,6 +122,15 @@ class Rollouts:
             left_failing = (*others, *found)[-VERSIONS_LEFT_MAX:]
             history = (*history[:-1], replace(history[-1], left_failing=left_failing))
         return history
+
+    def _take_all_samples_along(self, service: int, left: list[int]) -> bool:
+        """Whether some that leave have reported, and none that stays has."""
+        serving, newest = self._deploys.serving, self._seen.newest
+        leaving = (one for signal in serving.signals for one in self._series(signal, left))
+        staying = serving.series_of(self._world.catalog.services[service])
+        return not all(math.isnan(newest(one)) for one in leaving) and all(
+            math.isnan(newest(one)) for one in staying
+        )
 
     def _with_progress(self, history: History, service: int) -> History:
         topology, current = self._topology, history[-1]
