@@ -9,6 +9,7 @@ from galewatch.gate.gate import Gate
 from galewatch.policy.parse import default_policy_text
 from tests.cluster import small_inventory
 from tests.gate.rig import Rig
+from tests.gate.test_rules import hanging
 
 V2_TO_V1 = {"from": "v2", "to": "v1"}
 
@@ -169,6 +170,19 @@ def test_a_host_that_left_under_a_drain_pages_when_it_returns(rig, state):
         assert not rig.gate.arbiter.targets["host:spare"].in_force
         rig.record(records.Resolve(act.id, "done", author="ann"))
         assert "returned drain_host" not in rig.pages
+
+
+@pytest.mark.parametrize(("stays_in_service", "outcome"), [("true", "act"), ("false", "one")])
+def test_only_a_host_that_was_taken_out_keeps_its_budget_when_it_leaves(stays_in_service, outcome):
+    when = "when: [{condition: is_hung, is: firing}]"
+    action = f"mend: {{target: host, stays_in_service: {stays_in_service}, {when}}}"
+    rig = hanging("one: {type: budget, action: mend, per: fleet, share: 0, at_least: 1}", actions=[action])
+    rig.patch(hosts=[{"id": "spare", "rack": "r0"}])
+    for host in "spare", "h20":
+        rig.send("hung", 1, 1, 1, host=host)
+    rig.do("mend", "spare")
+    rig.patch(remove={"hosts": ["spare"]})
+    assert rig.vote("mend", "h20")[-1] == outcome
 
 
 def test_a_gate_that_is_restored_just_after_a_window_has_ended_wakes_who_waited(rig):

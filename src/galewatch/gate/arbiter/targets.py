@@ -128,8 +128,10 @@ class Targets:
             held[act.kind] = act.id, False
         departures = {one.kind: one for one in state.departures}
         for kind, (action, half_done) in held.items():
-            if (needs_undoing := half_done or kind in world.undos) or is_host:
-                departures[kind] = Departure(kind, action, now, needs_undoing, holds_budget=is_host)
+            declared = world.policy.actions.get(kind)
+            is_out = is_host and not (declared and declared.stays_in_service)
+            if (needs_undoing := half_done or kind in world.undos) or is_out:
+                departures[kind] = Departure(kind, action, now, needs_undoing, holds_budget=is_out)
         past = state.past[-1:] if act else ()
         self.put(key, TargetState(act, past, has_left=bool(act), departures=tuple(departures.values())))
 
