@@ -1,27 +1,31 @@
 """A cluster that follows a source of its inventory, while both the cluster and the source fail.
 
 - The inventory passes only through states that the source has had, and never goes back to an earlier one.
+  While the guard doubts a loss, a service may also keep instances that it had, as not serving.
 - Once all is well again, it reaches the source's last.
 """
 
 import asyncio
 import math
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from galewatch.lab.check import api
 from galewatch.lab.simulation.gates import Era
 from galewatch.lab.simulation.host import Host
 from galewatch.lab.simulation.stage import PORT
 from galewatch.lab.simulation.timeline import Broken
-from galewatch.policy.inventory import Inventory, parse_inventory
+from galewatch.policy.inventory import Service, hosts_of, parse_inventory
 
 if TYPE_CHECKING:
     from galewatch.lab.simulation.system_stage import SystemStage
 
 CATCH_UP_S = 120.0
+
+Items = dict[tuple[type, str], Any]
 
 
 class Source:
@@ -70,25 +74,48 @@ class Source:
 
     def check(self, era: Era) -> None:
         gate, states, reached = era.gate(), list(map(_items, self._states)), 0
+        before = states[0]
         for entry in era.entries:
             if era.fold(gate, entry).edits:
                 logged = _items(msgspec.json.encode(gate.world.topology.inventory()))
-                if logged not in states[reached:]:
-                    how = "went back" if logged in states else "took a state that its source never had"
+                shown = [at for at, state in enumerate(states) if _shows(logged, state, before)]
+                if not shown or shown[-1] < reached:
+                    how = "went back" if shown else "took a state that its source never had"
                     raise Broken(f"the inventory {how}, at position {entry.first}")
-                reached = states.index(logged, reached)
+                reached, before = next(at for at in shown if at >= reached), logged
                 self._timeline.marks["inventory: discovery logged a change"] += bool(reached)
+                self._timeline.marks["inventory: a loss was held back"] += logged != states[reached]
 
 
-def _items(text: bytes) -> set[bytes]:
+def _items(text: bytes) -> Items:
     """What an inventory says, in whatever order."""
-    inventory: Inventory = parse_inventory(text)
+    inventory = parse_inventory(text)
     services = (
-        msgspec.structs.replace(
+        replace(
             one,
             hosts=tuple(sorted(one.hosts)),
             instances=one.instances and tuple(sorted(one.instances, key=lambda instance: instance.id)),
         )
         for one in inventory.services
     )
-    return set(map(msgspec.json.encode, [*inventory.hosts, *inventory.tenants, *services]))
+    return {(type(one), one.id): one for one in (*inventory.hosts, *inventory.tenants, *services)}
+
+
+def _shows(logged: Items, state: Items, before: Items) -> bool:
+    return logged.keys() == state.keys() and all(
+        item == state[key] or (key[0] is Service and key in before and _keeps(item, state[key], before[key]))
+        for key, item in logged.items()
+    )
+
+
+def _keeps(logged: Service, listed: Service, before: Service) -> bool:
+    """Whether it is as listed, but for lost instances that make up no more than its former number."""
+    if len(logged.instances or logged.hosts) > len(before.instances or before.hosts):
+        return False
+    if not logged.instances:
+        kept = set(logged.gone).intersection(before.hosts).difference(listed.hosts)
+        hosts, gone = (tuple(one for one in some if one not in kept) for some in (logged.hosts, logged.gone))
+        return replace(logged, hosts=hosts, gone=gone) == listed
+    lost = {one.id for one in before.instances or ()} - {one.id for one in listed.instances or ()}
+    left = tuple(one for one in logged.instances if one.ready or one.id not in lost)
+    return replace(logged, hosts=tuple(sorted(hosts_of(left))), instances=left) == listed
