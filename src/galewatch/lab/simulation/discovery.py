@@ -98,7 +98,8 @@ def _items(text: bytes) -> Items:
         )
         for one in inventory.services
     )
-    return {(type(one), one.id): one for one in (*inventory.hosts, *inventory.tenants, *services)}
+    items: list[Any] = [*inventory.hosts, *inventory.tenants, *services]
+    return {(type(one), one.id): one for one in items}
 
 
 def _shows(logged: Items, state: Items, before: Items) -> bool:
