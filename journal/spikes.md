@@ -44,3 +44,6 @@ and 1.06 with 5%, with 14 calls a second. Both are single runs on a busy host, f
 
 - To keep a small fleet's blips from passing for noise, I first added 10,000 quiet samples to the count. A fleet of 600 series with 20% of spikes then went on calling. Ten broken runs are now forgiven instead.
 - The plain square of the rate let through three times too many pairs, since a service of three instances has three.
+- Virtual runs of two minutes hid a cold start. On real processes (`galewatch bench ordinary --scale 0.5`), 720 of a minute's 3,958 calls came in the first 3 s, before any run had had
+  time to break. A condition with over 200 samples is now taken for noisy in its first 4 s. That left 93 in the first 3 s, and 12.7 calls for each required action over 90 s, with a p99 of 2.09 s.
+  That misses 11.9. Of the 5,402 calls, about 290 were the second group's on blips. Real runs also count calls for needs that end up blocked, and for undos that the end of the run cuts off.
