@@ -69,6 +69,9 @@ services, and the *reference world* is that fleet under the default policy.
 | [Repairing beliefs](repairing-beliefs.md) | Share beliefs about evidence, never conclusions, and let the log decide | With damaged checkpoints, wrong actions from 380 of 791 to 0 of 803 | A 208 KB view every 5 s, and no gain without damage |
 | [Excusing a deploy](excusing-a-deploy.md) | Three noes that name a cause pause a deploy's window, in the target's standing | One page for an outage, and a hidden bad deploy is judged when it ends | Acting takes three ayes once any replica names a cause |
 | [A real model](a-real-model.md) | The model gives a yes or no and one suspect, and nothing else | No declared rule breaks under a random or persuaded model | Only a 135M model was run |
+| [Weighing causes](weighing-causes.md) | Likelihood ratios from eight bits a series, and a sequential test | One rule for 15 services and for 40,000 | The priors were chosen, not learnt, and no rival was built |
+| [Holding and sharing votes](holding-and-sharing-votes.md) | Ask at once, hold the vote until guilt is knowable, and make one call for each culprit | Waiting for witnesses hides the call | A rollback waits for a quiet dependency to report |
+| [Spikes](spikes.md) | Reason ahead from the shortest run that noise rarely makes | With 1% of samples spiking, from 50 calls an action to about 12 | Under noise a host gets less of a head start |
 
 ## Speed and scale
 
@@ -122,6 +125,8 @@ services, and the *reference world* is that fleet under the default policy.
 | [Earlier fault runs](earlier-fault-runs.md) | Keep only the last audit's figures in the manual | A record of the larger runs before 0.1.0, and of an overload | They were not repeated at that size |
 | [Noise and rollouts](noise-and-rollouts.md) | Hash each sample's noise, and roll out named instances | The benchmark shows 0.5.0 failing | Its figures cannot be compared with earlier ones |
 | [Checking instances](checking-instances.md) | Keep every instance's whole history, and remove three allowances | A second method for every rule on versions | Some answers are left open where the rules can be read two ways |
+| [A trial of restarts](trial-of-restarts.md) | Restart, upgrade and repeat as a user would | One wrong action, from a retraction resent across an upgrade | Each scenario ran once or twice |
+| [A trial of stalls](trial-of-stalls.md) | Try to stall a cluster with input under its limits, and review the changed checks | A wrong rollback, a crash and several stalls, fixed | Floods of facts and deploy notices can still delay decisions |
 
 ## Replaced
 

@@ -2,9 +2,6 @@
 
 Each bug goes into its own copy of the source. Seeds run until one fails, and that seed must pass on the
 source as it is. Prints a Markdown table, and exits with 1 if a bug got through.
-
-The seed that last caught each bug is tried first. A change to the code gives a seed another story, so
-`--remember` writes down the new ones, which keeps the hunt short enough for every run of the tests.
 """
 
 import argparse
@@ -22,7 +19,6 @@ from tests.simulation.planted_bugs import BUGS, Bug
 
 SOURCE = Path(__file__).parents[2] / "src"
 SEEDS_MAX = defaultdict(lambda: 100, log=3000)
-CAUGHT_BY = Path(__file__).with_name("caught_by.json")
 
 
 def first_failure(
@@ -46,9 +42,7 @@ def hunt(bug: Bug, workers: int = 1) -> tuple[int, str] | None:
         )
         path = copy / "galewatch" / bug.file
         path.write_text(bug.planted_in(path.read_text()))
-        last = json.loads(CAUGHT_BY.read_text()).get(bug.name)
-        found = first_failure(copy, bug.scope, last, 1) if last else None
-        found = found or first_failure(copy, bug.scope, 0, SEEDS_MAX[bug.scope], workers)
+        found = first_failure(copy, bug.scope, 0, SEEDS_MAX[bug.scope], workers)
     if found and found[1].startswith("a crash"):
         raise RuntimeError(f"{bug.name!r} only made the code crash, which tests no check: {found[1]}")
     if found and first_failure(SOURCE, bug.scope, found[0], 1):
@@ -60,13 +54,12 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", metavar="NAME", help="By default, every bug.")
     parser.add_argument("--workers", type=int, default=os.cpu_count())
-    parser.add_argument("--remember", action="store_true", help="Keep the seeds that caught them.")
     arguments = parser.parse_args()
     if unknown := set(arguments.names) - {bug.name for bug in BUGS}:
         parser.error(f"no bug is named {min(unknown)!r}")
     bugs = [bug for bug in BUGS if bug.name in arguments.names or not arguments.names]
     print("| bug | file | scope | seed | what failed |\n|---|---|---|---|---|")
-    missed, caught_by = 0, json.loads(CAUGHT_BY.read_text())
+    missed = 0
     with ThreadPoolExecutor(arguments.workers) as pool:
         hunts = {pool.submit(hunt, bug, max(1, arguments.workers // len(bugs))): bug for bug in bugs}
         for ended in as_completed(hunts):
@@ -74,11 +67,6 @@ def main() -> int:
             missed += found is None
             seeds, why = (found[0], found[1].partition(":")[0]) if found else ("", "**nothing**")
             print(f"| {bug.name} | `{bug.file}` | {bug.scope} | {seeds} | {why} |", flush=True)
-            caught_by[bug.name] = found[0] if found else 0
-    if arguments.remember:
-        CAUGHT_BY.write_text(
-            json.dumps({bug.name: caught_by.get(bug.name, 0) for bug in BUGS}, indent=1) + "\n"
-        )
     return 1 if missed else 0
 
 

@@ -1,4 +1,6 @@
 import ast
+import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -12,6 +14,9 @@ def test_each_planted_bug_still_fits_the_source(bug):
     assert ast.dump(ast.parse(bug.planted_in(source))) != ast.dump(ast.parse(source))
 
 
-def test_a_planted_bug_is_caught():
-    seed, why = hunt(next(bug for bug in BUGS if bug.name == "acknowledge before fsync"))
-    assert seed < 20 and why.startswith("a commit is not durable")
+def test_every_planted_bug_but_the_rare_ones_is_caught():
+    bugs = [bug for bug in reversed(BUGS) if not bug.is_rare]  # The slow ones first.
+    with ThreadPoolExecutor(max(2, os.cpu_count() // 4)) as pool:
+        found = dict(zip((bug.name for bug in bugs), pool.map(hunt, bugs), strict=True))
+    assert [name for name, failure in found.items() if failure is None] == []
+    assert found["acknowledge before fsync"][1].startswith("a commit is not durable")

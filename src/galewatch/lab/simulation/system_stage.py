@@ -63,8 +63,9 @@ _BLIND_TO_SETTING_ASIDE = _BLIND_TO_RETRACTIONS | {
 """Nor does it know that an entry was skipped, or of the stop that follows."""
 
 
-def _is_patch(entry: Entry) -> bool:
-    return entry.kind is Kind.RECORD and isinstance(records.unpack_record(entry.payload), records.Change)
+def _patches_in(entries: list[Entry]) -> list[records.Change]:
+    logged = (records.unpack_record(entry.payload) for entry in entries if entry.kind is Kind.RECORD)
+    return [record for record in logged if isinstance(record, records.Change)]
 
 
 @contextlib.contextmanager
@@ -271,10 +272,10 @@ class SystemStage(Stage):
             if faults.retracts_premises
             else set()
         )
-        if any(map(_is_patch, set_aside)):  # If it is sent again, it is the copy that takes effect.
-            blind = blind | {Check.CHANGE_KEPT.name}
+        # If a patch that was set aside is sent again, it is the copy that takes effect.
+        resent = tuple(f"change {one.seq} of {one.producer} got " for one in _patches_in(set_aside))
         for violation in verdict.violations:
-            if violation.check not in blind:
+            if violation.check not in blind and not violation.evidence.startswith(resent):
                 raise Broken(f"{violation.promise} {violation.check}: {violation.evidence}")
         if verdict.wrong and not (self.cluster.reasoner.error or blind):
             raise Broken(f"a faultless reasoner acted on a look-alike: decision {verdict.wrong[0]}")
