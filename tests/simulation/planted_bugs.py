@@ -8,6 +8,8 @@ class Bug(NamedTuple):
     scope: str
     file: str
     edits: dict[str, str]
+    is_rare: bool = False
+    """It takes over about ten seeds of the whole system to show."""
 
     def planted_in(self, source: str) -> str:
         for right, wrong in self.edits.items():
@@ -205,6 +207,7 @@ BUGS = [
         "system",
         "wire/server.py",
         {'elif caller is None or hello.instance in ("", site.instance):': "elif True:"},
+        is_rare=True,
     ),
     Bug(
         "settle at the new actuator",
@@ -229,6 +232,7 @@ BUGS = [
         "disasters",
         "gate/gate.py",
         {"if entry.kind is Kind.TICK and entry.payload:": "if False:"},
+        is_rare=True,
     ),
     Bug(
         "recover only the sealed part of a log",
@@ -247,6 +251,7 @@ BUGS = [
         "disasters",
         "gate/server/fold.py",
         {"self.history.total - len(unreleased)": "self.history.total"},
+        is_rare=True,
     ),
     Bug(
         "never set an entry aside",
@@ -296,6 +301,7 @@ BUGS = [
         "discovery",
         "gate/gate.py",
         {"if change.session and change.session != self.memory.controls.following:": "if False:"},
+        is_rare=True,
     ),
     Bug(
         "hear only one partition in each step",
@@ -308,23 +314,27 @@ BUGS = [
         "changes",
         "replica/subscriber.py",
         {"[late] if len(late.series) else []": "[]"},
+        is_rare=True,
     ),
     Bug(
         "keep the session of a worker whose groups moved",
         "changes",
         "gate/roster.py",
         {"worker.session = new, None": "worker.session = new, None if new else worker.session"},
+        is_rare=True,
     ),
     Bug(
         "never give up on a silent worker",
         "changes",
         "gate/roster.py",
         {"self.heard_steady >= GONE_AFTER_S": "self.heard_steady == math.inf"},
+        is_rare=True,
     ),
     Bug(
         "end on SIGTERM without handing over",
         "changes",
         "log/server.py",
         {"            await self._on_hand_over(None)\n": ""},
+        is_rare=True,
     ),
 ]
