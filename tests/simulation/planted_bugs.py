@@ -314,27 +314,23 @@ BUGS = [
         "changes",
         "replica/subscriber.py",
         {"[late] if len(late.series) else []": "[]"},
-        is_rare=True,
     ),
     Bug(
         "keep the session of a worker whose groups moved",
         "changes",
         "gate/roster.py",
         {"worker.session = new, None": "worker.session = new, None if new else worker.session"},
-        is_rare=True,
     ),
     Bug(
         "never give up on a silent worker",
         "changes",
         "gate/roster.py",
         {"self.heard_steady >= GONE_AFTER_S": "self.heard_steady == math.inf"},
-        is_rare=True,
     ),
     Bug(
         "end on SIGTERM without handing over",
         "changes",
         "log/server.py",
         {"            await self._on_hand_over(None)\n": ""},
-        is_rare=True,
     ),
 ]

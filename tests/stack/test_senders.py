@@ -221,10 +221,11 @@ def test_the_opentelemetry_sdk_reports_a_deploy_and_the_errors_that_roll_it_back
     provider = MeterProvider([PeriodicExportingMetricReader(exporter, float("inf"))], resource)
     errors = provider.get_meter("shop").create_gauge("error_rate")
     provider.get_meter("shop").create_histogram("wait").record(0.25)
-    for _ in range(3):
+    for _ in range(5):
         for host in ("h20", "h21"):
             errors.set(0.4, {"host.name": host})
         provider.force_flush(60_000)
+        time.sleep(0.5)  # At very uneven gaps, samples pass for copies of one reading.
     provider.shutdown()
 
     assert cluster.decided("rollback_deploy", "s20")["action"]["params"] == {"from": "v2", "to": "v1"}
