@@ -80,3 +80,8 @@ An independent, model-run week then found what mine had not.
 | Refusals for a paused Deployment used up the three attempts, so it was not rolled back when it was resumed | Discovery marks it as protected while it is paused. Other refusals still count as attempts |
 | A fix that overtook a rollback paged, as did an uncordon just after a repair | The first is done. The second pages only if the host still fails a minute later |
 | A workload that was deleted and applied again failed in silence | It is a deploy with nothing to go back to, which pages |
+
+My own week ran twice more after those changes. In the first, at `fc9d277`, the host's load passed 77 and thousands of
+scrapes timed out. Three bad deploys then got no rollback and no page in 150 s, and a canary got no page. In the second, a few
+commits later and with no scrape lost, all 19 stories were right. Lost scrapes are the likely cause, but that is not shown:
+the script did not yet keep what the agent saw. It now prints `galewatch why` for a missed action.

@@ -20,7 +20,7 @@ from pathlib import Path
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.policy.parse import default_policy_text
 from tests.cluster import running_cluster
-from tests.discovery.scene import follower, listed
+from tests.discovery.scene import follower, galewatch, listed
 from tests.kubelet import images_of, pods_in, repeating, running_pods, serving, workload
 from tests.kubernetes import control_plane
 from tests.monitoring import prometheus
@@ -109,7 +109,11 @@ class Story:
         self.runs("v1", replicas)
 
     def acted(self, count=1):
-        eventually(lambda: len(self.week.acts(self.name)) >= count, f"an action on {self.name}", 150)
+        try:
+            eventually(lambda: len(self.week.acts(self.name)) >= count, f"an action on {self.name}", 70)
+        except AssertionError:
+            print(galewatch("why", f"{self.name}/web", "-c", self.week.cluster.folder).stdout)
+            raise
 
     def order(self, path):
         self.week.cluster.json("POST", path, {"target": f"{self.name}/web"}, on=self.week.survivor)
@@ -339,6 +343,7 @@ def exporter(week):
 
     server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
     server.socket.listen(1024)
+    server.handle_error = lambda *_: print("A scrape timed out")
     threading.Thread(target=server.serve_forever, daemon=True).start()
     return f"127.0.0.1:{server.server_port}"
 
