@@ -2,7 +2,7 @@
 
 - The inventory passes only through states that the source has had, and never goes back to an earlier one.
   While the guard doubts a loss, a service may also keep instances that it had, as not serving.
-- Once all is well again, it reaches the source's last.
+- Once all is well again, it reaches the source's last, if need be once a person accepts a loss.
 """
 
 import asyncio
@@ -68,8 +68,10 @@ class Source:
         async def follow() -> None:
             while _items(msgspec.json.encode(await self._stage.clients.order("GET", "inventory"))) != last:
                 await asyncio.sleep(1)
+                if self._timeline.now > accept_at:  # This is refused unless the guard holds a loss back.
+                    await self._stage.clients.order("POST", "inventory/accept", may_refuse=True)
 
-        last = _items(self._states[-1])
+        last, accept_at = _items(self._states[-1]), self._timeline.now + CATCH_UP_S / 2
         await self._stage.demand_end("the source's last state", follow(), self._timeline.now + CATCH_UP_S)
 
     def check(self, era: Era) -> None:
