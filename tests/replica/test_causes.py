@@ -30,7 +30,7 @@ OTHERS = [f"other{number}" for number in range(48)]
 class Shop(Rehearsal):
     """Each user depends on `db`, which is in another group. Every service has two hosts to itself."""
 
-    def __init__(self, db_period_s=1, calls="eager"):
+    def __init__(self, db_period_s=1, calls="eager", unknown_after_s=120):
         self.names, self.db_period_s, self.asked, self.second = ["db", *USERS, *OTHERS], db_period_s, [], 0
         services = [
             Service(name, "shop" if name in USERS else "rest", "t", (f"{name}-a", f"{name}-b"), "v1",
@@ -38,7 +38,8 @@ class Shop(Rehearsal):
             for name in self.names
         ]  # fmt: skip
         hosts = [Host(host, host) for service in services for host in service.hosts]
-        policy = parse_policy(default_policy_text().replace(b"at_least: 4", b"at_least: 40"))
+        text = default_policy_text().replace(b"at_least: 4", b"at_least: 40")
+        policy = parse_policy(text.replace(b"unknown_after_s: 120", b"unknown_after_s: %d" % unknown_after_s))
         super().__init__(policy, Inventory(hosts, [Tenant("t")], services), 1.8e9, ReasonerSettings(1, 1, 0))
         think, self._random = self._reasoner.think, np.random.default_rng(1)
         self._reasoner.think = lambda question: self.asked.append(question) or think(question)
@@ -226,3 +227,15 @@ def test_a_retraction_voids_only_the_votes_that_read_its_series_and_ends_no_sess
     assert bytes(shop.stances().beliefs.seen.save().records) == bytes(shop._gate.seen.save().records)
     shop.run(4, failing=["other0"])
     assert shop.rolled_back() == ["other1", "other0"]
+
+
+@pytest.mark.parametrize("failing", [["user0"], ["db", *USERS]])
+@pytest.mark.parametrize("seconds", [2, 9])
+def test_a_quiet_hour_takes_few_steps_whatever_was_in_question(failing, seconds):
+    shop, steps = Shop(unknown_after_s=10**6), []
+    shop.deploy("user0")
+    shop.run(seconds, failing)
+    step = shop._step
+    shop._step = lambda: steps.append(step())
+    shop.run_until(shop.time + 3600)
+    assert len(steps) < 1000

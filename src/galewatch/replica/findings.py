@@ -7,11 +7,12 @@ Invariant: a finding is reused only to hold an action back, never to take one.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from galewatch.evidence.causes import Culprit, Excuse
 from galewatch.gate.records import Proposal, Recovery
 from galewatch.replica.reasoner import Seat
+from galewatch.replica.weighing import Suspect
 
 SHARED_FOR_S = 40.0
 """From when its call began. The vote that reuses it must last long enough to be counted."""
@@ -20,6 +21,10 @@ DISAGREEMENTS_MAX = 2
 REVISIT_EVERY_S, REPEAT_EVERY_S = 0.25, 1.0
 REVISITED_MAX = 16
 """At a time. The others wait their turn."""
+
+
+def implicated(suspects: Iterable[Suspect]) -> Culprit | None:
+    return next((suspect.cause for suspect in suspects if suspect.is_implicated), None)
 
 
 class Findings:

@@ -13,7 +13,7 @@ Replicas reason ahead of the slot when they can (`foresight.py`), and only as ma
 """
 
 import math
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Container
 
 from msgspec.structs import replace
 
@@ -31,7 +31,7 @@ from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World, split_key, target_key
 from galewatch.replica import turns
 from galewatch.replica.beliefs import Beliefs
-from galewatch.replica.findings import Findings, Vigil
+from galewatch.replica.findings import Findings, Vigil, implicated
 from galewatch.replica.lineage import Recent
 from galewatch.replica.load import LoadMeter
 from galewatch.replica.options import Options
@@ -40,7 +40,6 @@ from galewatch.replica.reasoner import Conclusion, Question, Seat
 from galewatch.replica.stance import Stance
 from galewatch.replica.surroundings import NOTHING_SUSPECTED, Pace
 from galewatch.replica.suspects import Survey
-from galewatch.replica.weighing import Suspect
 
 REPORT_BUSY_S = 0.1
 """Between reports while one of this worker's slots is open."""
@@ -52,6 +51,8 @@ ALARM_GRAIN_S = 0.1
 LOOK_AGAIN_S = 0.5
 """For a need that waits only for more samples of the same, of which the fold says nothing."""
 BLAME_WITHIN_S = 8.0
+QUIET_AFTER_S = 120.0
+"""Longer than a slow scrape. After so long with no event at all, no run is about to finish."""
 
 _UNTOUCHED, _DEFAULTS = Standing(), Options()
 
@@ -67,7 +68,7 @@ class Stances:
         self._recoveries: dict[Culprit, Recovery] = {}
         self._awaiting: set[Need] = set()
         """Needs whose surveys wait for other workers' summaries."""
-        self._pace = Pace()
+        self._pace, self._evidence_at, self._dormant = Pace(), 0.0, set[Need]()
         self._stances: dict[Seat, Stance] = {}
         self._seconds: dict[Need, str] = {}
         """The group of each stance that is not the need's owner's."""
@@ -93,7 +94,13 @@ class Stances:
     @property
     def wakes_at(self) -> float:
         """The log time at which a replica's turn next comes, even if nothing else happens."""
-        return self._time if self._pace.queued else min([self._vigil.wakes_at, *self._alarms.values()])
+        if self._pace.queued:
+            return self._time
+        return min([math.inf if self._is_quiet else self._vigil.wakes_at, *self._alarms.values()])
+
+    @property
+    def _is_quiet(self) -> bool:
+        return self._time > self._evidence_at + QUIET_AFTER_S
 
     @property
     def _world(self) -> World:
@@ -173,6 +180,9 @@ class Stances:
         )
         self.index = update.index
         self.prefix, self._time = update.position, update.time
+        if runs or update.edits:
+            stirred.update(self._dormant)
+            self._evidence_at, self._dormant = update.time, set()
         self.beliefs.catch_up(update.time, update.position)
         for key, standing in update.standings.items():
             self._vigil.follow(key, standing.excuse)
@@ -266,13 +276,13 @@ class Stances:
         found = premises.Premises(need, seen, time)
         if symptoms := found.symptoms():
             if not plan.is_shown_by(symptoms):
-                self._is_time(need, LOOK_AGAIN_S)
+                self._look_again(need, LOOK_AGAIN_S)
                 return None
             due_s, began = 0.0, symptoms.began
         elif found.awaits_proof():
-            self._is_time(need, LOOK_AGAIN_S)
+            self._look_again(need, LOOK_AGAIN_S)
             return None
-        elif expected := self.beliefs.foresight.forecast(found):
+        elif not self._is_quiet and (expected := self.beliefs.foresight.forecast(found)):
             due_s, began = expected
         else:
             return None
@@ -310,6 +320,13 @@ class Stances:
             self._alarms[need] = min(self._time + wait_s, self._alarms.get(need, math.inf))
         return wait_s is not None and wait_s <= 0
 
+    def _look_again(self, need: Need, wait_s: float) -> None:
+        """For what only new events can change. If none has come for long, it waits for the next."""
+        if self._is_quiet:
+            self._dormant.add(need)
+        else:
+            self._is_time(need, wait_s)
+
     def _withdraw(self, seat: Seat) -> None:
         if (old := self._stances.pop(seat, None)) is None:
             return
@@ -338,7 +355,9 @@ class Stances:
                 self._awaiting.add(need)
                 return None
             stance.survey, stance.survey_at = survey, self._pace.next_at(survey, stance.holds, self._time)
-        self._is_time(need, stance.survey_at - self._time)
+        self._look_again(need, stance.survey_at - self._time)
+        if stance.survey.awaits_s and self._is_quiet:
+            self._is_time(need, max(stance.survey.awaits_s, stance.survey_at - self._time))
         return stance.survey
 
     def _review(self, stance: Stance, is_urgent: bool) -> None:
@@ -387,7 +406,7 @@ class Stances:
         if (survey := self._survey(stance)) is None:
             return
         stance.bearing = survey.bearing
-        if culprit := _implicated(survey.suspects):
+        if culprit := implicated(survey.suspects):
             if finding := self._findings.shared(culprit, self._time):
                 lineage = self.beliefs.weigher.reasons(self.beliefs.about(need) + survey.beliefs)
                 self._propose(
@@ -443,7 +462,7 @@ class Stances:
             lineage=self.beliefs.weigher.reasons(question.beliefs),
             cause=conclusion.cause,
         )
-        if culprit := _implicated(question.suspects):
+        if culprit := implicated(question.suspects):
             self._findings.answered(culprit, proposal)
         self._propose(stance, proposal)
 
@@ -477,7 +496,3 @@ class Stances:
             self._load.take(self._world, self.groups, self._time),
             recoveries=recoveries,
         )
-
-
-def _implicated(suspects: Iterable[Suspect]) -> Culprit | None:
-    return next((suspect.cause for suspect in suspects if suspect.is_implicated), None)
