@@ -29,7 +29,7 @@ nodes that fail, reboot, vanish, return or are uncordoned. Each waits 135 s at i
 | `635df9d` | 5 s | 82 | 66 | Two of the other 16 were the stories' own mistakes |
 | `c77dcfd` | 5 s | 21 | 14 | Mostly new stories. Eight more had not ended when it was stopped |
 | `bcb8725` | 15 s | 108 | at least 83 | 17 were not, and it was stopped before the last few ended |
-| `b553956` | 5 s | 108 | 104 | Two of the other four were stories that were too strict, and were loosened |
+| `b553956` | 5 s | 107 | 103 | One more had not ended. Two of the other four were stories that were too strict, and were loosened |
 | `82b396f` | 5 s | 107 | 101 | One more had not ended |
 
 The host's 32 cores were shared, at a load of 35 to 97, so nothing here is a measure of speed. A run at `c1d3daa` was stopped early.
