@@ -338,7 +338,7 @@ def main():
     parser.add_argument("stories", nargs="*")
     parser.add_argument("--scrape", type=int, default=5)
     parser.add_argument("--window", type=int, default=900, help="how long a deploy can be rolled back")
-    parser.add_argument("--base-port", type=int, default=2500)
+    parser.add_argument("--base-port", type=int, default=6000)
     options = parser.parse_intermixed_args()
     with ExitStack() as stack:
         week = Week(options, stack)
