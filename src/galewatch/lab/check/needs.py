@@ -128,6 +128,13 @@ class Needs:
         for name in world.policy.kinds_on(subject.type) if world.epoch.fleet.knows(subject) else ():
             kind, case = world.policy.actions[name], self._cases.setdefault((name, subject), _Case())
             self._follow_episode(case, world.evidence.onsets(kind, subject), position)
+            if (
+                case.episode
+                and case.episode.dismissed
+                and world.evidence.is_gone(kind, subject, surely=False)
+            ):
+                # Under one reading of its doubts the symptom has gone, so what follows may be a new episode.
+                case.episode = case.episode._replace(dismissed=False)
             admissible = case.episode is not None and not world.objection(name, subject, time, surely=True)
             if admissible and world.too_soon(name, subject, surely=True):
                 admissible = False
