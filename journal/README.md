@@ -128,6 +128,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [A trial of restarts](trial-of-restarts.md) | Restart, upgrade and repeat as a user would | One wrong action, from a retraction resent across an upgrade | Each scenario ran once or twice |
 | [A trial of stalls](trial-of-stalls.md) | Try to stall a cluster with input under its limits, and review the changed checks | A wrong rollback, a crash and several stalls, fixed | Floods of facts and deploy notices can still delay decisions |
 | [A trial of instances](trial-of-instances.md) | Live a compressed week on a real control plane, with 108 stories side by side | Twenty faults, most of them fixed | No run was clean |
+| [Scoring outages](scoring-outages.md) | Judge guilt by the checker, on shapes that were held back | Rates of innocent rollbacks and of misses, with each part turned off | Most of it runs in one process, in virtual time |
 
 ## Replaced
 
