@@ -23,7 +23,7 @@ The figures below use other seeds.
 ## Figures
 
 All are from `benchmarks/causes.py --rare`: the real gate and replicas in one process, on a simulated clock, with no churn or rollouts, and with the budget for rollbacks lifted.
-The first two rows are from the code about ten minutes before the release's, and the rest from ten minutes before that.
+The first two rows are from a few commits before 0.6.0. The rest are from before unrelated outages got a page each.
 
 | run | innocents rolled back | guilty missed | precision | calls an action |
 |---|---|---|---|---|
