@@ -121,7 +121,8 @@ def test_a_successor_inherits_a_failure_only_on_the_same_version(web, successors
 
 
 @pytest.mark.parametrize(("origin", "at_first"), [(Origin.RULE, None), (Origin.SCRAPE, ("v3", "v1"))])
-def test_a_recording_rule_carries_a_pods_errors_over_to_one_of_the_same_name(origin, at_first):
+@pytest.mark.parametrize("leaves", ["never", "before the deploy", "after the deploy"])
+def test_a_recording_rule_carries_a_pods_errors_over_to_one_of_the_same_name(origin, at_first, leaves):
     web, series = (
         Web(6, V1, default_policy_text() + b"scrape_interval_s: 2\n"),
         variant(origin, {"job": "web"}),
@@ -129,7 +130,12 @@ def test_a_recording_rule_carries_a_pods_errors_over_to_one_of_the_same_name(ori
     hold(web)
     rolled_out(web, "v2", V1, V2)
     web.scrape(bad=V2, times=4, variant=series)
+    if leaves == "before the deploy":
+        web.update(remove=V2)
     web.deploy("v3")
+    if leaves == "after the deploy":
+        web.update(remove=V2)
+    web.wait(3)
     instances = [{"id": name, "host": f"h{host}", "version": "v3"} for host, name in enumerate(V2)]
     web.patch(updates=[{"service": "web", "instances": instances}])
     hold(web, False)
@@ -480,3 +486,21 @@ def test_a_wide_service_is_read_in_proportion_to_what_changes(monkeypatch):
         twin.apply([entry])
         twin = Gate(twin.checkpoint()) if entry.index % 7 == 0 else twin
     assert twin.checkpoint() == web.gate.checkpoint()
+
+
+@pytest.mark.parametrize("hosts_first", [True, False])
+def test_instances_that_go_down_with_their_hosts_are_no_failing_deploy(web, hosts_first):
+    rolled_out(web, "v2", V1, V2)
+    web.scrape(V2)
+    down = [{"id": f"h{host}", "rack": "r", "ready": False} for host in range(4)]
+    for is_of_hosts in hosts_first, not hosts_first:
+        web.wait(2)
+        if is_of_hosts:
+            web.patch(hosts=down)
+        else:
+            web.update(V2[:4], ready=False)
+    web.scrape(V2[4:], times=40)
+    assert not [key for key in web.paged if key.startswith("deploy")]
+    web.update(V2[4:], ready=False)
+    web.wait(65)
+    assert "deploy not ready" in web.paged

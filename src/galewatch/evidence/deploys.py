@@ -44,6 +44,7 @@ _OF_THE_ROLLOUT = (
     "cut_short",
     "cut_short_since",
     "counts_from",
+    "lingering",
 )
 
 

@@ -90,6 +90,9 @@ class Notice(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """The last instances that had sent samples left while this was the newest notice."""
     counts_from: float = -math.inf
     """Earlier samples may still be made of the last version's errors, and do not call for a rollback."""
+    lingering: tuple[tuple[str, str, float], ...] = ()
+    """The last few instances that left while a recording rule showed them failing: each one's name and
+    version, and until when the rule may go on averaging its errors."""
 
     @property
     def has_served(self) -> bool:
@@ -272,6 +275,7 @@ def _with_rollout_of(undated: Notice, new: Notice) -> Notice:
         never_ready=never_ready,
         left_failing=undated.left_failing,
         counts_from=undated.counts_from,
+        lingering=undated.lingering,
     )
 
 

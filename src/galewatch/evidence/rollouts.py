@@ -9,6 +9,7 @@ import math
 from collections import defaultdict
 from typing import TYPE_CHECKING
 
+import numpy as np
 from msgspec.structs import replace
 
 from galewatch.evidence.census import listing
@@ -24,6 +25,7 @@ if TYPE_CHECKING:
 VERSIONS_LEFT_MAX = 8
 RULE_WINDOW_S = 300.0
 """The longest that recording rules usually take a rate over."""
+LINGERING_MAX = 16
 CUT_SHORT_MIN = 6
 """Even with one healthy sample in five past the threshold, six in a row are no chance."""
 
@@ -51,6 +53,32 @@ class Rollouts:
                     self._follow_history(move, reversioned[service])
                 self._reset(move, reversioned[service])
                 self._pass_on_failures(move)
+        if signal:
+            self._follow_unready_hosts()
+
+    def _follow_unready_hosts(self) -> None:
+        """The patch that says a host is down may come after the one that says so of its instances."""
+        topology, catalog, histories = self._topology, self._world.catalog, self._seen.histories
+        down = (
+            self._world.targets["host"][one]
+            for one in self._touched.host_readiness
+            if one in topology.unready_hosts
+        )
+        services = {
+            catalog.instance_services[one]
+            for host in down
+            for one in topology.instances_of("host", host).tolist()
+        }
+        for service in sorted(services):
+            history = histories.by_series.get(series := histories.series_of(catalog.services[service]) or 0)
+            if (
+                history
+                and history[-1].unready_since < math.inf
+                and self._are_most_ready(service, history[-1].version)
+            ):
+                self._deploys.store(
+                    series, (*history[:-1], replace(history[-1], unready_since=math.inf)), self._position
+                )
 
     def _series(self, signal: str, slots: list[int]) -> list[int]:
         """Of some instances. None if the signal is of something else."""
@@ -78,8 +106,7 @@ class Rollouts:
             version = bounded(self._topology.versions[slot])
             self._deploys.notice(series, Notice(version, self._time, self._position), self._position)
             old = history = histories.by_series[series]
-        if self._carries_errors_over(move, reversioned, history):
-            history = (*history[:-1], replace(history[-1], counts_from=self._time + RULE_WINDOW_S))
+        history = self._with_lingering_errors(history, move, reversioned)
         if (history := self._with_unreadiness(self._with_progress(history, slot), slot)) != old:
             self._deploys.store(series, history, self._position)
 
@@ -155,7 +182,7 @@ class Rollouts:
         if before is None or not self._topology.lists_instances(service):
             return history
         now, was = (count_on(census, current.version) for census in (self._topology.census(service), before))
-        if 2 * now.ready >= now.total:
+        if self._are_most_ready(service, current.version):
             since = math.inf
         elif now.ready < was.ready and not current.never_ready and self._is_fresh(current):
             since = min(current.unready_since, self._time)
@@ -166,6 +193,19 @@ class Rollouts:
             if since == current.unready_since
             else (*history[:-1], replace(current, unready_since=since))
         )
+
+    def _are_most_ready(self, service: int, version: str) -> bool:
+        """Of its instances on a version. Those on a host that is not ready say nothing of the version."""
+        topology, catalog = self._topology, self._world.catalog
+        total, ready = count_on(topology.census(service), version)
+        if 2 * ready >= total or not topology.unready_hosts:
+            return 2 * ready >= total
+        slots = topology.instances_of("service", service)
+        down = [self._world.targets["host"][name] for name in topology.unready_hosts]
+        for slot in slots[np.isin(catalog.instances["host"][slots], down)].tolist():
+            if bounded(topology.instance_version(slot) or version) == version:
+                total, ready = total - 1, ready - topology.is_ready(slot)
+        return 2 * ready >= total
 
     def _with_cut_short(self, history: History, service: int, left: list[int]) -> History:
         """A version whose instances never live for a whole run cannot fire, however bad their samples are."""
@@ -195,17 +235,34 @@ class Rollouts:
             else history
         )
 
-    def _carries_errors_over(self, move: Move, reversioned: list[int], history: History) -> bool:
-        """Whether a failing instance passes to the current version under the same name, as a StatefulSet's
-        does, and its samples come from a recording rule. That goes on averaging the old pod's errors."""
+    def _with_lingering_errors(self, history: History, move: Move, reversioned: list[int]) -> History:
+        """A failing instance may pass to the current version under the same name, as a StatefulSet's does,
+        in one patch or in two. A recording rule goes on averaging the old pod's errors."""
         ids, version_of = self._world.catalog.instance_ids, self._topology.instance_version
-        successors = {ids[slot]: version_of(slot) for slot in (*move.joined, *reversioned) if ids[slot]}
-        for slot in (*move.left, *reversioned) if successors else ():
-            was, now = self._touched.reversioned.get(slot, version_of(slot)), successors.get(ids[slot])
-            passes_on = now and was != now and bounded(now) == history[-1].version
-            if passes_on and any(self._fires_by_a_rule(slot, name) for name in self._deploys.shares):
-                return True
-        return False
+        current = history[-1]
+        new = [
+            (
+                ids[slot],
+                bounded(self._touched.reversioned.get(slot, version_of(slot)) or ""),
+                self._time + RULE_WINDOW_S,
+            )
+            for slot in (*move.left, *reversioned)
+            if ids[slot] and any(self._fires_by_a_rule(slot, name) for name in self._deploys.shares)
+        ]
+        lingering = [*(one for notice in history for one in notice.lingering), *new]
+        if not lingering:
+            return history
+        arrived = {
+            ids[slot]
+            for slot in (*move.joined, *reversioned)
+            if bounded(version_of(slot) or "") == current.version
+        }
+        carried = (
+            until for name, version, until in lingering if name in arrived and version != current.version
+        )
+        counts_from = max([current.counts_from, *(until for until in carried if until > self._time)])
+        kept = tuple(one for one in (*current.lingering, *new) if one[2] > self._time)[-LINGERING_MAX:]
+        return (*history[:-1], replace(current, counts_from=counts_from, lingering=kept))
 
     def _fires_by_a_rule(self, slot: int, condition: str) -> bool:
         series = self._series(self._world.policy.conditions[condition].signal, [slot])
