@@ -304,6 +304,12 @@ BUGS = [
         is_rare=True,
     ),
     Bug(
+        "doubt every loss",
+        "discovery",
+        "discovery/guard.py",
+        {"LOSS_SHARE_MAX = 0.25": "LOSS_SHARE_MAX = 0.0", "SMALL_LOSS = 2": "SMALL_LOSS = 0"},
+    ),
+    Bug(
         "hear only one partition in each step",
         "system",
         "gate/arbiter/arbiter.py",

@@ -76,11 +76,12 @@ class Source:
 
     def check(self, era: Era) -> None:
         gate, states, reached = era.gate(), list(map(_items, self._states)), 0
-        before = states[0]
+        before, peak = states[0], 0
         for entry in era.entries:
             if era.fold(gate, entry).edits:
                 logged = _items(msgspec.json.encode(gate.world.topology.inventory()))
-                shown = [at for at, state in enumerate(states) if _shows(logged, state, before)]
+                peak = max(peak, sum(_widths(before).values()))
+                shown = [at for at, state in enumerate(states) if _shows(logged, state, before, peak)]
                 if not shown or shown[-1] < reached:
                     how = "went back" if shown else "took a state that its source never had"
                     raise Broken(f"the inventory {how}, at position {entry.first}")
@@ -104,7 +105,16 @@ def _items(text: bytes) -> Items:
     return {(type(one), one.id): one for one in items}
 
 
-def _shows(logged: Items, state: Items, before: Items) -> bool:
+def _widths(items: Items) -> dict[str, int]:
+    return {name: len(one.instances or one.hosts) for (kind, name), one in items.items() if kind is Service}
+
+
+def _shows(logged: Items, state: Items, before: Items, peak: int) -> bool:
+    """`peak` is the most instances that the inventory has had."""
+    listed = _widths(state)
+    left = sum(min(width, listed.get(name, 0)) for name, width in _widths(before).items())
+    if peak - left <= max(2, peak / 4):  # Too small a loss to doubt.
+        return logged == state
     return logged.keys() == state.keys() and all(
         item == state[key] or (key[0] is Service and key in before and _keeps(item, state[key], before[key]))
         for key, item in logged.items()

@@ -6,6 +6,7 @@ Clients see it only through HTTP, and what they saw goes to the same checker tha
 import asyncio
 import contextlib
 import importlib
+import re
 import secrets
 import tempfile
 import time
@@ -63,9 +64,10 @@ _BLIND_TO_SETTING_ASIDE = _BLIND_TO_RETRACTIONS | {
 """Nor does it know that an entry was skipped, or of the stop that follows."""
 
 
-def _patches_in(entries: list[Entry]) -> list[records.Change]:
-    logged = (records.unpack_record(entry.payload) for entry in entries if entry.kind is Kind.RECORD)
-    return [record for record in logged if isinstance(record, records.Change)]
+def _patches_in(entries: list[Entry]) -> dict[int, records.Change]:
+    """By position."""
+    logged = {one.first: records.unpack_record(one.payload) for one in entries if one.kind is Kind.RECORD}
+    return {position: record for position, record in logged.items() if isinstance(record, records.Change)}
 
 
 @contextlib.contextmanager
@@ -273,9 +275,14 @@ class SystemStage(Stage):
             else set()
         )
         # If a patch that was set aside is sent again, it is the copy that takes effect.
-        resent = tuple(f"change {one.seq} of {one.producer} got " for one in _patches_in(set_aside))
+        resent = [
+            f"change {patch.seq} of {patch.producer} got .*first={position},"
+            for skipped in _patches_in(set_aside).values()
+            for position, patch in _patches_in(self.audit.entries).items()
+            if (patch.producer, patch.seq) == (skipped.producer, skipped.seq)
+        ]
         for violation in verdict.violations:
-            if violation.check not in blind and not violation.evidence.startswith(resent):
+            if violation.check not in blind and not any(re.match(one, violation.evidence) for one in resent):
                 raise Broken(f"{violation.promise} {violation.check}: {violation.evidence}")
         if verdict.wrong and not (self.cluster.reasoner.error or blind):
             raise Broken(f"a faultless reasoner acted on a look-alike: decision {verdict.wrong[0]}")
