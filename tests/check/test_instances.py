@@ -85,6 +85,18 @@ def test_only_a_successor_of_the_same_version_counts_as_failing(successors, is_r
     assert (scene.rolled_back("v2" if is_right else "v3", "v1") == []) == is_right
 
 
+def test_a_pod_that_may_not_have_inherited_an_old_failure_passes_on_its_new_one():
+    """Only one of x, y and z succeeds a. The other two fail on v2, and so then do their successors."""
+    scene = Pods("a: b: c: d:")
+    scene.report("b c d", value=0)
+    scene.report("a")
+    scene.runs("x: y: z:")
+    scene.deploy("v2")
+    scene.report("x y z")
+    scene.runs("p: q: r:")
+    assert scene.rolled_back("v2", "v1") == []
+
+
 @pytest.mark.parametrize("to", ["v1", "v2"])
 @pytest.mark.parametrize(
     ("pods", "heard", "last_good"),

@@ -132,10 +132,14 @@ class Deploys:
         is_old = possible == State.FIRING and fired.is_sure and versions.at(fired.date) != release.version
         return frozenset({False}) if is_old else EITHER
 
-    def version_of(self, service: str, member: Member, fold: Fold) -> str:
+    def versions_of(self, service: str, member: Member, fold: Fold) -> set[str]:
+        """Two, if it is in doubt whether a pod was firing before the latest deploy."""
+        versions = self.versions(service)
         if member.version is None and member.is_named and fold.state is State.FIRING:
-            return self.versions(service).at(fold.fired.date)
-        return member.version or self.versions(service).latest.version
+            return {versions.at(fold.fired.date)} | (
+                set() if fold.fired.is_sure else {versions.latest.version}
+            )
+        return {member.version or versions.latest.version}
 
     # The last good version
 

@@ -178,9 +178,14 @@ class Evidence:
             ):
                 continue
             gone: dict[str, list[Fold]] = defaultdict(list)
+            of_either_version: set[Fold] = set()
             for member in left:
                 if (fold := member.histories[condition.signal][condition]).possible & State.FIRING:
-                    gone[deploys.version_of(service, member, fold)].append(fold)
+                    versions = deploys.versions_of(service, member, fold)
+                    if len(versions) > 1:
+                        of_either_version.add(fold)
+                    for version in sorted(versions):
+                        gone[version].append(fold)
             for version, folds in gone.items():
                 heirs = [
                     deploys.history(service, condition.signal, member)[condition]
@@ -190,7 +195,11 @@ class Evidence:
                 for heir, fold in zip(heirs, itertools.cycle(folds)):
                     heir.succeed(fold)
                     is_plain = len(heirs) <= len(folds) and condition.samples == 3 and name not in of_hosts
-                    if not (is_plain and keeps_version) or fold.possible != State.FIRING:
+                    if (
+                        not (is_plain and keeps_version)
+                        or fold.possible != State.FIRING
+                        or fold in of_either_version
+                    ):
                         heir.doubt(State.CLEAR | State.FIRING, position)
 
     def versions(self, service: str) -> Versions:
