@@ -205,6 +205,18 @@ def test_errors_that_outlast_their_cause_by_a_run_are_the_deploys_again():
     )
 
 
+@pytest.mark.parametrize(("stragglers", "is_over"), [(1, True), (2, False)])
+def test_a_dependency_is_over_once_half_of_its_instances_have_recovered(stragglers, is_over):
+    scene, culprit = failing(ON_S1, noise=0), Culprit("dependency", "s1")
+    scene.fail(1, 2, 3)
+    since = scene.time
+    scene.run(5)
+    scene.fail(1, 2, 3, errors=0)
+    scene.errors[(scene.service == 1).nonzero()[0][:stragglers]] = 0.3
+    scene.run(5)
+    assert scene.surveyor.revisit(culprit, since, scene.time).is_over == is_over
+
+
 WITH_A_SILENT_SIGNAL_OF_SERVICES = policy_with(
     signals=["losses: {of: service}"],
     conditions=["losing: {signal: losses, fires: {above: 1}, clears: {below: 1}}"],

@@ -169,6 +169,7 @@ class _Inquiry:
             if (slot := self._topology.targets["service"].get(culprit.name)) is None:
                 return 0
             self._hearing.fetch([slot])
+            self._hearing.overlook_stragglers(slot)
             return math.inf if self._hearing.service(slot).ratio >= FAILING else self._dependency(slot, 1)[1]
         host = self._topology.targets["host"].get(culprit.name)
         if culprit.kind == "rack":

@@ -216,6 +216,16 @@ class Hearing:
             found = self._services[service] = together([self.readings[slot] for slot in slots])
         return found
 
+    def overlook_stragglers(self, service: int) -> None:
+        """Takes a service for well once half of its instances have recovered.
+
+        One spike among an instance's first healthy samples makes it look ill for three periods more.
+        """
+        readings = [self.readings[slot] for slot in self._witnesses.slots_of(service)]
+        recovered = [one for one in readings if one.ratio < 1 and one.calm_at > self.onset.ts]
+        if recovered and 2 * len(recovered) >= len(readings):
+            self._services[service] = together(recovered)
+
 
 def together(instances: list[Reading]) -> Reading:
     """What some of a service's instances say of the service."""
