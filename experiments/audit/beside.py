@@ -40,6 +40,8 @@ async def main(client, theirs, seconds, own):
         if call["type"] == "execute":  # What counts is the effect, whatever the mock answered.
             call["status"] = 202 if call["runs_until"] else 409
         recorder.note(call.pop("type"), at=call.pop("time"), actuator="a", **call)
+    for fault in map(json.loads, (theirs / "seen" / "faults.jsonl").read_text().splitlines()):
+        recorder.note(fault.pop("type"), **fault)
     return report(recorder.rows)
 
 

@@ -123,9 +123,38 @@ def live(of):
     yield from (("P5 server error", row) for row in of["refusal"] if row["status"] >= 500)
 
 
+def under_faults(of):
+    """Only for a record that lists its faults. One that takes three machines excuses slowness."""
+    if not of["fault"]:
+        return
+    outages = [fault for fault in of["fault"] if len(fault["machines"]) > 2]
+
+    def longest_with_majority(start, end):
+        edges = [(o["start"], o["end"]) for o in outages if o["start"] < end and start < o["end"]]
+        return max(b[0] - a[1] for a, b in pairwise([(start, start), *sorted(edges), (end, end)]))
+
+    for d in (row["decision"] for row in of["final decision"]):
+        if longest_with_majority(d["opened"], d["time"]) > 15:
+            yield "P5 slot over 15 s", d["number"]
+    for before, after in pairwise(of["batch"]):
+        if longest_with_majority(before["at"], after["at"]) > 15:
+            yield "P5 no acknowledgement for 15 s", before["at"]
+    answers = [(r["machine"], r["sent"], r["at"]) for r in of["head"] + of["log"] + of["decisions"]]
+    answers += [batch["tries"][-1][:3] for batch in of["batch"]]
+    for fault in (fault for fault in of["fault"] if fault.get("cut_off")):
+        start, end = fault["cut_off"]
+        for machine, sent, at in answers:
+            if machine in fault["machines"] and start < sent and at < end:
+                yield "P5 a minority answered", (machine, sent)
+    for fault in of["fault"]:
+        for machine in fault["machines"]:
+            if not any(name == machine and 0 < sent - fault["end"] < 60 for name, sent, _ in answers):
+                yield "P6 not back in 60 s", (machine, fault)
+
+
 def judge(rows):
     of, broken = by_type(rows), defaultdict(list)
-    for promise in saved, once, fresh, one_history, live:
+    for promise in saved, once, fresh, one_history, live, under_faults:
         for check, evidence in promise(of):
             broken[check].append(evidence)
     return broken
@@ -152,6 +181,9 @@ def doctor(rows):
     def again(of, **changes):
         of["execute"].append(of["execute"][-1] | {"status": 200, "at": 1} | changes)
 
+    def fault(of, **fields):
+        of["fault"].append({"type": "fault", "start": 0, "end": 0, "machines": []} | fields)
+
     ban = {"type": "ban", "start": 0, "end": 1e99, "actuator": None, "why": ""}
     plants = {
         "P1 lost or moved": lambda of: last(of, "final log", "marks")["marks"].pop(),
@@ -173,7 +205,11 @@ def doctor(rows):
         "P4 decision differs": lambda of: last(of, "decisions", "seen")["seen"][0].__setitem__(2, ""),
         "P4 log went back": lambda of: of["head"][-1].update(head=1),
         "P4 decisions went back": lambda of: last(of, "decisions", "seen").update(after=-999),
-        "P5 never drained": lambda of: of["execute"].clear(),
+        "P5 never drained": lambda of: of["incident"].append({"type": "incident", "target": "", "heals": 0}),
+        "P5 slot over 15 s": lambda of: (fault(of), of["final decision"][0]["decision"].update(opened=0)),
+        "P5 no acknowledgement for 15 s": lambda of: (fault(of), of["batch"][0].update(at=1)),
+        "P5 a minority answered": lambda of: fault(of, machines=["n1"], cut_off=[0, 1e99]),
+        "P6 not back in 60 s": lambda of: fault(of, machines=["n1"]),
     }
     assert not judge(rows)
     for check, plant in plants.items():

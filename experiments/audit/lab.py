@@ -63,12 +63,12 @@ class Lab:
         assert not (check and process.returncode), command
         return process.returncode, output
 
-    async def init(self, prefix=""):
+    async def init(self, prefix="", options=""):
         (self.root / "inventory.json").write_text(json.dumps(inventory()))
         await self.sh(
             f"{prefix} galewatch init DIR --inventory inventory.json {self.nodes(FIVE, 0)} "
             f"--actuator '{self.actuator()}' --pager http://127.0.0.1:{self.port + 199}/page "
-            "--reasoner-median 0.5 --reasoner-error 0",
+            f"--reasoner-median 0.5 --reasoner-error 0 {options}",
             quiet=True,
         )
 

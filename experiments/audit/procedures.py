@@ -5,6 +5,7 @@ python experiments/audit/procedures.py FOLDER HOST PORT PROCEDURE...
 
 import asyncio
 import os
+import re
 import signal
 import sys
 import time
@@ -15,6 +16,7 @@ from checker import report
 from lab import FIVE, GALEWATCH, Lab
 
 NEW = ["n6", "n7", "n8", "n9"]
+STOP = '{"key": "audit", "reason": "audit"}'
 
 
 async def usual(lab, megabytes=0):
@@ -320,23 +322,83 @@ async def full_disks(lab):
     await lab.resume(since, "stopped on full disks")
 
 
-async def upgrade(lab):
-    """From 0.4.0, killed in mid-action, with a hold."""
-    lab.program, lab.recorder.action_s = os.environ["OLD_GALEWATCH"], 6
-    lab.actuator = lambda: f"http://127.0.0.1:{lab.port + 199}/a"
-    await lab.init()
-    await lab.sh("for n in n1 n2 n3 n4 n5; do cp -r DIR $n; done")
+async def give_orders(lab):
+    """A hold that stands, a token that is revoked, and a stop that was lifted."""
+    await lab.sh("galewatch hold h9999 -c DIR && galewatch token create old --role read -c DIR", quiet=True)
+    await lab.sh("galewatch token revoke old -c DIR", quiet=True)
+    lab.expect((await lab.recorder.call("/v1/stop", STOP))[0] == 200, "a stop is taken")
+    await lab.sh("galewatch resume -c DIR", quiet=True)
+
+
+async def orders_stand(lab):
+    _, said = await lab.sh("galewatch status -c DIR && galewatch token list -c DIR")
+    lab.expect("h9999" in said, "the hold is kept")
+    lab.expect(not re.search(r"^old\b", said, re.M), "the token stays revoked")
+    lab.expect((await lab.recorder.call("/v1/stop", STOP))[0] == 200, "the stop, sent again, is answered")
+    await asyncio.sleep(1.5)
+    await lab.acts()
+
+
+async def restarts(lab):
+    """All five restart, cleanly and not, and then in turn, while a budget's windows keep ending."""
+    await lab.sh("galewatch policy show --default > policy.yaml")
+    await lab.sh("sed -i '/fleet_budget:/s/share: 0.15,/share: 0.15, within_s: 5,/' policy.yaml")
+    await lab.sh("grep 'within_s: 5,' policy.yaml")
+    await lab.init(options="--policy policy.yaml")
+    await lab.install(*FIVE)
     await lab.begin()
-    await lab.sh("galewatch hold h9999 -c DIR")
+    await give_orders(lab)
+    for kill in False, True, False, True:
+        await lab.recorder.pad(40)
+        await lab.stop(*FIVE, kill=kill)
+        lab.start(*FIVE)
+        await lab.ready()
+        await lab.acts()
+    await lab.restart_in_turn()
+    await orders_stand(lab)
+
+
+async def on_last_release(lab):
+    lab.program, lab.recorder.action_s = os.environ["OLD_GALEWATCH"], 6
+    await usual(lab)
+    await give_orders(lab)
     await lab.recorder.pad(40)
-    await asyncio.sleep(35)
+    await asyncio.sleep(30)
+
+
+async def upgrade(lab):
+    """From 0.5.0, killed in mid-action, and killed again once it is upgraded."""
+    await on_last_release(lab)
+    lab.program = GALEWATCH
+    for _ in range(2):
+        await lab.stop(*FIVE, kill=True)
+        lab.start(*FIVE)
+        await lab.ready()
+        await orders_stand(lab)
+
+
+async def upgrade_in_turn(lab):
+    """From 0.5.0: two machines and back again, and then all five, one at a time."""
+    await on_last_release(lab)
+    for program, names in (GALEWATCH, FIVE[:2]), (lab.program, FIVE[:2]), (GALEWATCH, FIVE):
+        lab.program = program
+        for name in names:
+            await lab.stop(name)
+            lab.start(name)
+            await asyncio.sleep(4)
+        await lab.acts()
+    await lab.ready()
+    await orders_stand(lab)
+
+
+async def old_backup(lab):
+    """Recovering from a backup of 0.5.0."""
+    await on_last_release(lab)
+    await take_backup(lab, "n2")
     await lab.stop(*FIVE, kill=True)
     lab.program = GALEWATCH
-    lab.start(*FIVE)
-    await lab.ready()
-    _, said = await lab.sh("galewatch status -c DIR")
-    lab.expect("h9999" in said, "the hold is kept")
-    await lab.acts()
+    await lab.resume(await lab.recover("--data BACKUP"), "restored")
+    await orders_stand(lab)
 
 
 async def follow(name, root, host, port):
