@@ -178,8 +178,14 @@ def doctor(rows):
     def last(of, kind, field):
         return [row for row in of[kind] if row[field]][-1]
 
+    def last_short_read(of):
+        """A full page does not say where the decisions end."""
+        return [read for read in of["decisions"] if 0 < len(read["seen"]) < 100][-1]
+
     def again(of, **changes):
-        of["execute"].append(of["execute"][-1] | {"status": 200, "at": 1} | changes)
+        """Repeats the last call that ran before the decisions were read back."""
+        ran = [call for call in of["execute"] if call["status"] < 300 and call["at"] < of["end"][0]["at"]]
+        of["execute"].append(ran[-1] | {"status": 200, "at": 1} | changes)
 
     def fault(of, **fields):
         of["fault"].append({"type": "fault", "start": 0, "end": 0, "machines": []} | fields)
@@ -204,7 +210,7 @@ def doctor(rows):
         "P4 log differs": lambda of: last(of, "log", "lines")["lines"][0].__setitem__(1, ""),
         "P4 decision differs": lambda of: last(of, "decisions", "seen")["seen"][0].__setitem__(2, ""),
         "P4 log went back": lambda of: of["head"][-1].update(head=1),
-        "P4 decisions went back": lambda of: last(of, "decisions", "seen").update(after=-999),
+        "P4 decisions went back": lambda of: last_short_read(of).update(after=-999),
         "P5 never drained": lambda of: of["incident"].append({"type": "incident", "target": "", "heals": 0}),
         "P5 slot over 15 s": lambda of: (fault(of), of["final decision"][0]["decision"].update(opened=0)),
         "P5 no acknowledgement for 15 s": lambda of: (fault(of), of["batch"][0].update(at=1)),
