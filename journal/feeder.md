@@ -57,7 +57,7 @@ The last needs a preloaded library, for 1 to 4%.
 ## The result
 
 On 25 separate machines, p99 was 2.3 to 2.6 s, and 2.8 to 3.0 s with the leader losing power. Acknowledgement p99 in a
-storm fell from seconds to under 0.1 s. [Scale](../docs/scale.md) has every run. Those machines were a little faster than
+storm fell from seconds to under 0.1 s. `git show 8f0fb9d:docs/scale.md` has every run. Those machines were a little faster than
 the earlier fast set (a gauge of 21 to 27 ms against 25 to 27), so some of that gain may be theirs.
 
 The two commits then ran alternately on one 32-core host, with 15 machines, the load and the leader killed in the storm.

@@ -38,7 +38,7 @@ Together, 56 of 6,071 innocents were rolled back (0.9%), but 43 of 2,635 in stor
 missed (1.9%), against a goal of 0.2%. Six outages on 2,000 services within 30 s overlap far more than real ones would.
 
 - Most innocents are lost in the first seconds of an outage that begins in a burst, on two votes to none.
-- Most misses are deploys that outlast an outage: the replicas never say that the dependency is over, or blame it again.
+- Most misses are deploys that outlast an outage: the replicas never say that the dependency is over, or blame it again. That was [mended afterwards](weighing-causes.md#seeing-that-an-outage-is-over).
 - With no outage, 7 outage pages were sent in eight storms.
 
 With parts turned off, on 400 services (`--size small --seeds 1151-1168`). These are 384 innocent and 92 guilty deploys, so only large differences mean anything:

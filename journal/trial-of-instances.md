@@ -64,6 +64,8 @@ The host's 32 cores were shared, at a load of 35 to 97, so nothing here is a mea
 | Blocked | `scratch_space`, `no_history` | A refusal is tried three times, which uses up the hour's attempts. Paused and `OnDelete` workloads were fixed |
 | Two pages | `dies_drained` | A drained node that dies pages both as lost and as silent |
 
+The first and the fourth were fixed afterwards, in `2d40816`, and tested in process only.
+
 In the last run `rebooted` with `flaky` also paged that its node was silent, 5 s before its undrain. That was not traced: the node's reboot and
 Prometheus's restarts may really have made 120 s.
 

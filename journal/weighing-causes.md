@@ -32,6 +32,23 @@ its held-back seeds (1008 and 1011), which the final figures therefore leave out
 
 The first three are one mistake: choosing which evidence to count by what it says.
 
+## Seeing that an outage is over
+
+Most guilty deploys that were missed had outlasted an outage. I guessed that the dependency's other dependants kept accusing it. Printing its instances'
+bits showed otherwise: two had recovered, and the third had one spike among its first healthy samples (`11111101`). Recovery took three calm samples in a row,
+so that instance kept a ratio of 10,000 for 30 s more.
+
+| on a second look | guilty missed, of 438 | those that outlasted an outage, of 158 | innocents rolled back, of 1,925 |
+|---|---|---|---|
+| All of the dependency's instances count | 7 | 6 | 4 |
+| **Once half have recovered, only those count** | 1 | 0 | 4 |
+| The same, and the recovery is dated back to its first calm sample | 6 | 5 | 4 |
+
+That is `benchmarks/causes.py --rare --size middling --seeds 1401-1432`. With `--storm`, on 24 of those seeds, the misses were 5, 4 and 5 of 424, with 16 of 1,488 innocents in each.
+
+I expected backdating to win, since a deploy then need not fail for another whole run. It gave back nearly all of the gain. Probably the deploy is judged again while its dependency
+still counts as having failed lately, and is excused anew. I did not confirm that. It is in `experiments/backdated_recovery`.
+
 ## Real incidents
 
 On 90 injected faults it names the cause in 45% and rolls back 36% of innocent services ([the table](../docs/replays.md)). The best simple rule
