@@ -122,6 +122,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [Membership](membership.md) | Change machines with the operator's commands while they crash, and rotate keys to shut one out | Five bugs fixed, among them a stall every 2 s after a replacement, and a replacement that hung | A rotation takes three rolling restarts |
 | [The audit](audit.md) | Test the checker too, offer three times the capacity, and give orders while machines fail | Eight gaps in the checker, a loose memory bound, two bugs that left a need undecided for 27 s, and over 30 more around orders, vetoes, edits and clocks | Retractions, tokens and the rules among shadow actions are judged on no record |
 | [The audit of 0.5.0](audit-0.5.0.md) | Follow every repair in the manual under load, and cut the power, with a second checker | Nothing lost or repeated; a minority that stayed ready too long, and a late page | Repairs ran only at small scale, and the checker keeps some loose allowances |
+| [The audit of 0.6.0](audit-0.6.0.md) | Cut the power of one machine and of all five at the Today row, and follow the repairs and upgrades | P1 to P6 kept | One wrong rollback, from telemetry that lagged the inventory, which neither checker saw |
 | [Earlier fault runs](earlier-fault-runs.md) | Keep only the last audit's figures in the manual | A record of the larger runs before 0.1.0, and of an overload | They were not repeated at that size |
 | [Noise and rollouts](noise-and-rollouts.md) | Hash each sample's noise, and roll out named instances | The benchmark shows 0.5.0 failing | Its figures cannot be compared with earlier ones |
 | [Checking instances](checking-instances.md) | Keep every instance's whole history, and remove three allowances | A second method for every rule on versions | Some answers are left open where the rules can be read two ways |
