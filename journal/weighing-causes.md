@@ -46,6 +46,9 @@ so that instance kept a ratio of 10,000 for 30 s more.
 
 That is `benchmarks/causes.py --rare --size middling --seeds 1401-1432`. With `--storm`, on 24 of those seeds, the misses were 5, 4 and 5 of 424, with 16 of 1,488 innocents in each.
 
+On 32 seeds that played no part in the choice (1501-1532), the chosen row missed 7 of 440, and 6 of 512 with a storm. I did not run the old code on those, so
+the gain may be smaller than the table suggests, and the goal of 0.2% is still far off.
+
 I expected backdating to win, since a deploy then need not fail for another whole run. It gave back nearly all of the gain. Probably the deploy is judged again while its dependency
 still counts as having failed lately, and is excused anew. I did not confirm that. It is in `experiments/backdated_recovery`.
 
