@@ -1,6 +1,6 @@
 # The audit of 0.6.0
 
-A model-run audit of `ca81acd`, by a model that wrote none of the product. Later commits were not run.
+A model-run audit of `ca81acd`, by a model that wrote none of the product. Part was [repeated](#after-the-last-fixes) at `181242e`.
 [`experiments/audit`](../experiments/audit/README.md) has its recorder and checker, which share no code with the product.
 That checker now also judges P5's 15 s, a minority's refusal and a machine's return. It caught all of 24 planted faults.
 
@@ -42,6 +42,15 @@ Seventeen ran on one busy host, over TLS, with two incidents a second. All passe
 | Orders last, and take effect once | After each of those, a hold stood, a token stayed revoked, and a lifted stop that was sent again did not stop it |
 | The repairs work as written | All of [the last audit's](audit-0.5.0.md), but full disks and expired certificates |
 
+## After the last fixes
+
+At `181242e`, the restarts, both upgrades and both recoveries from a backup passed again. So did A, with seed 7003 and both power losses
+inside storms: 24.0 M events, P1 to P6 kept by both checkers, none of 489 look-alikes acted on, and no action against the script.
+
+Losing all five in a storm costs much more. Of 5,733 required actions, 77 were escalated and 5 missed, so p99 was infinite, and 3.9% came
+later than 15 s. Acknowledgements stopped for 12.6 s, and a slot escalates after 13 s even if the cluster was down meanwhile. All 77 slots
+opened between 2.6 s before the loss and 6.5 s after it, and each action followed its escalation within 9.4 s. The five misses were not traced.
+
 ## The wrong rollback
 
 It came in a rehearsal at `89a6a14` (as A, but 110 s and seed 7000), just after all five had lost power. Only the fleet's script noticed.
@@ -55,7 +64,7 @@ It came in a rehearsal at `89a6a14` (as A, but 110 s and seed 7000), just after 
 
 The log showed that v54 was failing when it was replaced, which [forbids the rollback](../docs/rollbacks.md#when-a-rollback-is-admissible).
 A sample is matched against the inventory at its position, so those nine presumably counted for nothing. Any telemetry that lags
-discovery could do the same. It did not recur in A, and `chaos` does not compare with the script. It was reported, and no fix was audited.
+discovery could do the same. It did not recur in A or the repeat, and `chaos` does not compare with the script. It is still open.
 
 ## Checks that their own authors changed
 
