@@ -122,6 +122,7 @@ def test_after_an_upgrade_that_cannot_finish_0_5_0_serves_again(folder, target, 
     released(COMMIT)  # Skips the test, if it must, before anything has started.
     try:
         with hindrance(cluster, monkeypatch):
+            eventually(lambda: cluster.http("GET", "/v1/status")[0], "the gateway to listen")
             assert cluster.http("GET", "/v1/decisions")[0] == 503
             kill_all(cluster)
     finally:

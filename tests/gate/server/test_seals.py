@@ -206,8 +206,10 @@ def test_a_later_release_takes_over_without_folding_any_entry_of_the_old_rules(c
     old_rules = gate_of(cluster, "n1")["newest_rules"]
     upgrade("n1")
     upgrade("n2")
-    under_old = decide(cluster, "h37", kind="undrain_host", on="n5")
+    decide(cluster, "h35", kind="undrain_host", on="n5")
+    # What no marks cover yet is rightly folded anew. The next decision's marks cover all that is read here.
     folded_under_old = gate_of(cluster, "n5")["index"]
+    under_old = decide(cluster, "h37", kind="undrain_host", on="n5")
     upgrade("n3")
     for name in ALL[:3]:
         eventually(lambda on=name: cluster.status(on)["ready"], "the new gates to take over")
