@@ -207,25 +207,26 @@ def test_pods_that_prometheus_names_are_the_listed_instances(cluster):
     ]
 
 
-def test_the_opentelemetry_sdk_reports_a_deploy_and_the_errors_that_roll_it_back(cluster):
+def test_the_opentelemetry_sdk_reports_a_deploy_and_the_errors_that_roll_it_back(cluster, monkeypatch):
     url = cluster.access["urls"]["n3"]
     options = {"headers": {"Authorization": f"Bearer {cluster.access['token']}"}, "timeout": 60}
-    resource = Resource({"service.name": "s20"})
+    resource, deployed_ns = Resource({"service.name": "s20"}), time.time_ns() - 4 * 10**9
 
     logs = LoggerProvider(resource=resource)
     logs.add_log_record_processor(SimpleLogRecordProcessor(OTLPLogExporter(f"{url}/v1/logs", **options)))
-    logs.get_logger("deployer").emit(event_name="deploy", body="v2")
+    logs.get_logger("deployer").emit(event_name="deploy", body="v2", timestamp=deployed_ns)
     logs.shutdown()
 
     exporter = OTLPMetricExporter(f"{url}/v1/metrics", compression=Compression.Gzip, **options)
     provider = MeterProvider([PeriodicExportingMetricReader(exporter, float("inf"))], resource)
     errors = provider.get_meter("shop").create_gauge("error_rate")
     provider.get_meter("shop").create_histogram("wait").record(0.25)
-    for _ in range(5):
+    for second in 1, 2, 3:  # At very uneven gaps, samples would pass for copies of one reading.
+        clock = "opentelemetry.sdk.metrics._internal.metric_reader_storage.time_ns"
+        monkeypatch.setattr(clock, lambda second=second: deployed_ns + second * 10**9)
         for host in ("h20", "h21"):
             errors.set(0.4, {"host.name": host})
         provider.force_flush(60_000)
-        time.sleep(0.5)  # At very uneven gaps, samples pass for copies of one reading.
     provider.shutdown()
 
     assert cluster.decided("rollback_deploy", "s20")["action"]["params"] == {"from": "v2", "to": "v1"}

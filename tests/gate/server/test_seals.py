@@ -7,6 +7,7 @@ import pytest
 
 from tests.cluster import samples
 from tests.gate.server.conftest import ALL, await_seal, decide, gate_of, order, stopped
+from tests.gate.server.test_names import on_gate
 from tests.programs import eventually
 
 
@@ -203,13 +204,14 @@ def test_a_later_release_takes_over_without_folding_any_entry_of_the_old_rules(c
         (cluster.plants / f"upgraded-{name}").touch()
         cluster.start(name)
 
+    async def confirmed(_gates, log):
+        return (await log.attested((await log.barrier()).index)).confirmed
+
     old_rules = gate_of(cluster, "n1")["newest_rules"]
     upgrade("n1")
     upgrade("n2")
-    decide(cluster, "h35", kind="undrain_host", on="n5")
-    # What no marks cover yet is rightly folded anew. The next decision's marks cover all that is read here.
-    folded_under_old = gate_of(cluster, "n5")["index"]
     under_old = decide(cluster, "h37", kind="undrain_host", on="n5")
+    folded_under_old = on_gate(cluster, "n5", confirmed)  # What no marks cover yet is rightly folded anew.
     upgrade("n3")
     for name in ALL[:3]:
         eventually(lambda on=name: cluster.status(on)["ready"], "the new gates to take over")
