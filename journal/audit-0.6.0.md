@@ -49,7 +49,8 @@ inside storms: 24.0 M events, P1 to P6 kept by both checkers, none of 489 look-a
 
 Losing all five in a storm costs much more. Of 5,733 required actions, 77 were escalated and 5 missed, so p99 was infinite, and 3.9% came
 later than 15 s. Acknowledgements stopped for 12.6 s, and a slot escalates after 13 s even if the cluster was down meanwhile. All 77 slots
-opened between 2.6 s before the loss and 6.5 s after it, and each action followed its escalation within 9.4 s. The five misses were not traced.
+opened between 2.6 s before the loss and 6.5 s after it, and each action followed its escalation within 9.4 s. The audit did not trace the five misses.
+A later look at its record, by an author of the product, found that each became right at most 2.3 s before the loss and was escalated, so a person was paged.
 
 ## The wrong rollback
 

@@ -55,3 +55,14 @@ These three were found by reading, and none was seen to fail for that reason.
 
 `uv pip compile --resolution lowest-direct` and about 900 of the tests showed two more bounds to be wrong. Before 0.21, msgspec's errors are
 no `ValueError`, so bad input escaped its handlers. Before 3.13.4, aiohttp does not bound the number of headers.
+
+## Three more races, all in tests
+
+They showed only while two or three whole test runs shared the host. A model-run review found my first repairs of the first and the last
+weaker than the originals, and the table has the repairs that it asked for.
+
+| test | cause | repair |
+|---|---|---|
+| A later release folds no entry of the old rules | It took a gate's index for what was settled. An unconfirmed tail is rightly folded anew | Ask the log what marks have confirmed |
+| An upgrade that cannot finish | It asked a gateway that was not yet listening | Wait until it listens, and then demand 503 |
+| The OpenTelemetry SDK's errors | Three exports 51 and 22 ms apart passed for copies of one reading | Stamp them a second apart |
