@@ -11,7 +11,8 @@ def test_replaced_beliefs_and_listed_reasons_leave_no_cycle():
     scribe = Scribe()
     scribe.failing_deploy()
     memory = scribe.replica()
-    gc.collect()
+    while gc.collect():  # Earlier tests' finalizers can leave garbage for a further pass.
+        pass
     gc.disable()
     try:
         assert memory.beliefs.weigher.reasons(memory.beliefs.about(Need("rollback_deploy", "s0")))
