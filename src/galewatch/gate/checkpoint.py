@@ -18,12 +18,12 @@ from galewatch.gate.partition.shard import ShardState
 from galewatch.gate.timers import NEVER
 from galewatch.policy.slots import Numbering
 
-FORMAT: Final = 3
+FORMAT: Final = 4
 """A release that changes this layout raises it, and adds a step to `upgrades.py`."""
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
-    format: Literal[3]
+    format: Literal[4]
     world: bytes
     memory: Memory
     partition: ShardState

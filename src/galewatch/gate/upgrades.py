@@ -30,7 +30,7 @@ def upgrade(state: Plain) -> None:
 
 
 def drop_working_state(state: Plain) -> None:
-    """Of format 3, or of one that has been brought that far."""
+    """Of format 3 or later, or of one that has been brought that far."""
     state["partition"] = {name: state["partition"][name] for name in ("observed", "dismissals")}
     state["arbiter"] = {
         name: state["arbiter"].get(name, {}) for name in ("targets", "cases", "bad_deploys", "outages")
@@ -54,5 +54,9 @@ def _from_0_5_0(state: Plain) -> None:
     state["memory"] = memory_from_0_5_0(state["memory"])
 
 
-STEPS: dict[int, Callable[[Plain], None]] = {2: _from_0_5_0}
+def _from_0_6_0(state: Plain) -> None:
+    drop_working_state(state)
+
+
+STEPS: dict[int, Callable[[Plain], None]] = {2: _from_0_5_0, 3: _from_0_6_0}
 """By the format that each starts from."""
