@@ -3,7 +3,7 @@
 import asyncio
 import gzip
 import zlib
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 
 import cramjam
 import pytest
@@ -20,6 +20,7 @@ MIB = 1 << 20
 TEXT = b"".join(b"line %d\n" % number for number in range(500))
 COMPRESS = {"gzip": gzip.compress, "deflate": zlib.compress, "zstd": zstandard.compress}
 COMPRESS["snappy"] = lambda plain: bytes(cramjam.snappy.compress_raw(plain))
+COMPRESS["lz4"] = lambda plain: bytes(cramjam.lz4.compress(plain))
 
 
 @pytest.mark.parametrize("encoding", COMPRESS)
@@ -33,12 +34,21 @@ def test_a_body_that_ends_at_any_other_byte_than_its_last_is_refused(encoding):
         bodies.inflate(whole, encoding, len(TEXT) - 1)
 
 
-@pytest.mark.parametrize("encoding", ["gzip", "zstd"])
+@pytest.mark.parametrize("encoding", ["gzip", "zstd", "lz4"])
 def test_every_member_is_read_and_every_member_must_be_whole(encoding):
     member = COMPRESS[encoding](TEXT)
     assert bodies.inflate(member * 3, encoding, MIB) == TEXT * 3
     with pytest.raises(InvalidInput):
         bodies.inflate(member + member[:-1], encoding, MIB)
+
+
+@pytest.mark.parametrize("encoding", COMPRESS)
+def test_nothing_after_the_end_of_a_stream_is_dropped_in_silence(encoding):
+    whole = COMPRESS[encoding](TEXT)
+    with suppress(InvalidInput):
+        assert bodies.inflate(whole * 2, encoding, MIB) == TEXT * 2
+    with pytest.raises(InvalidInput):
+        bodies.inflate(whole + TEXT, encoding, MIB)
 
 
 def test_the_stalled_go_first_then_the_newest_large_one_and_never_a_small_one():

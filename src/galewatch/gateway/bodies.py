@@ -2,6 +2,8 @@
 
 import asyncio
 import mmap
+import zlib
+from collections.abc import Callable
 
 import cramjam
 from aiohttp import web
@@ -26,11 +28,25 @@ INFLATE_IN_LINE_BYTES_MAX = 256 << 10
 
 _SNAPPY_STREAM = b"\xff\x06\x00\x00sNaPpY"
 """How snappy's framed format begins. No valid block does."""
-_CODECS = {
+
+
+def _zlib_into(body: bytes, plain: mmap.mmap) -> int:
+    """The format has one stream. cramjam would ignore whatever follows it."""
+    stream = zlib.decompressobj()
+    inflated = stream.decompress(body, len(plain) + 1)
+    if len(inflated) > len(plain):
+        raise _too_large(len(plain))
+    if stream.unused_data or not stream.eof:
+        raise zlib.error("more follows the end of its stream" if stream.eof else "it lacks its end")
+    return plain.write(inflated)
+
+
+_CODECS: dict[str, Callable[[bytes, mmap.mmap], int]] = {
     "gzip": cramjam.gzip.decompress_into,
     "x-gzip": cramjam.gzip.decompress_into,
-    "deflate": cramjam.zlib.decompress_into,
-    "zlib": cramjam.zlib.decompress_into,
+    "deflate": _zlib_into,
+    "zlib": _zlib_into,
+    "lz4": cramjam.lz4.decompress_into,
     "zstd": cramjam.zstd.decompress_into,
     "snappy": cramjam.snappy.decompress_raw_into,
     "x-snappy-framed": cramjam.snappy.decompress_into,
@@ -45,12 +61,17 @@ def encoding_of(request: web.Request) -> str:
     return request.headers.get("Content-Encoding", "").strip().lower() or "identity"
 
 
+def media_type_of(request: web.Request) -> str:
+    """Without its parameters, which no route needs. The server's own parser fails on some broken ones."""
+    return request.headers.get("Content-Type", "").partition(";")[0].strip().lower()
+
+
 async def read_body(request: web.Request, limit: int) -> bytes:
     """The whole body, decompressed. The limit holds both before and after."""
     encoding = encoding_of(request)
     if encoding != "identity" and encoding not in _CODECS:
         raise web.HTTPUnsupportedMediaType(
-            text=f"Content-Encoding {encoding!r}: send gzip, deflate, zstd or snappy"
+            text=f"Content-Encoding {encoding!r}: send gzip, deflate, zstd, lz4 or snappy"
         )
     if (request.content_length or 0) > limit:
         raise _too_large(limit)
@@ -99,7 +120,7 @@ def inflate(body: bytes, encoding: str, limit: int) -> bytes:
     with mmap.mmap(-1, limit) as plain:  # Only the pages that are written take memory.
         try:
             return plain[: _CODECS[encoding](body, plain)]
-        except cramjam.DecompressionError as error:
+        except (cramjam.DecompressionError, zlib.error) as error:
             if any(words in str(error) for words in _OUT_OF_ROOM):
                 raise _too_large(limit) from None
             raise InvalidInput(f"the body is not whole, valid {encoding}: {error}") from None

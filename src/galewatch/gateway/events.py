@@ -15,6 +15,7 @@ from galewatch.evidence.event import Event
 from galewatch.evidence.frame import Frame
 from galewatch.gate.records import FORMAT, unpack_patch
 from galewatch.gateway.backend import Backend
+from galewatch.gateway.bodies import media_type_of
 from galewatch.gateway.columns import Columns, numbers_of
 from galewatch.gateway.http import (
     BACKEND,
@@ -54,7 +55,7 @@ async def post_events(request: web.Request) -> web.Response:
     backend, intake, (producer, seq) = request.app[BACKEND], request.app[INTAKE], numbering(request)
     intake.admit(sender, min(request.content_length or 0, BODY_BYTES_MAX))
     body = await read_body(request, BODY_BYTES_MAX)
-    bits, digest = NUMBER_BITS.get(request.content_type), xxhash.xxh3_64_intdigest(body) if producer else 0
+    bits, digest = NUMBER_BITS.get(media_type_of(request)), xxhash.xxh3_64_intdigest(body) if producer else 0
 
     async def store(columns: Columns | None) -> Stored:
         authorize(request, "send")  # Again, by the copy that the basis speaks of.

@@ -8,10 +8,11 @@ senders go first and are not held back.
 
 import asyncio
 import contextlib
+import logging
 import math
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NoReturn
 
 import msgspec
@@ -48,6 +49,15 @@ STATEMENTS_PER_S = 3000
 """At one gateway, after a burst of `STATEMENTS_MAX`. Waiting for the gates is not enough: a flood would keep
 them and the replicas just busy enough for no vote to be fresh."""
 
+log = logging.getLogger(__name__)
+
+
+class _Failure(msgspec.Struct, frozen=True):
+    """An exception in a future would make a cycle through its traceback, and keep the request's body."""
+
+    kind: type[Unavailable]
+    message: str
+
 
 class _Waiting(msgspec.Struct, frozen=True):
     rows: Rows
@@ -57,7 +67,7 @@ class _Waiting(msgspec.Struct, frozen=True):
     size: int
     basis: Basis
     since: float
-    answer: asyncio.Future[Stored | Refused]
+    answer: asyncio.Future[Stored | Refused | _Failure]
 
     @property
     def footing(self) -> tuple[int, int, int]:
@@ -122,6 +132,8 @@ class Intake:
         (lane.modest if self._shares.take(sender, weight, now) else lane.others).append(waiting)
         self._bell.ring()
         verdict = await waiting.answer
+        if isinstance(verdict, _Failure):
+            raise verdict.kind(verdict.message)
         if isinstance(verdict, Refused):
             raise Refusal(verdict.code, verdict.message)
         self.events_stored += verdict.count
@@ -180,9 +192,11 @@ class Intake:
                 tasks.create_task(self._send(frame, events, lane))
 
     async def _send(self, frame: list[_Waiting], events: int, lane: _Lane) -> None:
-        payload, batches, index = pack_frame([w.rows for w in frame]), [w.batch for w in frame], None
+        answers: Sequence[Stored | Refused | _Failure]
+        batches, index = [waiting.batch for waiting in frame], None
         basis = min((waiting.basis for waiting in frame), key=lambda basis: basis.names_index or 0)
         try:
+            payload = pack_frame([waiting.rows for waiting in frame])
             appended = await self._backend.log.append(
                 Kind.EVENTS, payload, batches, resend=lane.resend, basis=basis
             )
@@ -192,17 +206,19 @@ class Intake:
             for queue in () if isinstance(error, Outdated) else (lane.modest, lane.others):
                 while queue and queue[0].since < stale:
                     frame.append(queue.popleft())
-            for waiting in frame:
-                if not waiting.answer.done():
-                    waiting.answer.set_exception(type(error)(str(error)))
+            answers = [_Failure(type(error), str(error))] * len(frame)
+        except Exception as error:
+            # Whichever request is to blame, the others' senders must try again, and the gateway must live.
+            log.exception("a frame of %d batches could not be appended", len(frame))
+            answers = [_Failure(Unavailable, f"its frame could not be appended: {error}")] * len(frame)
         else:
-            index = appended.index
-            for waiting, verdict in zip(frame, appended.verdicts, strict=True):
-                if not waiting.answer.done():
-                    waiting.answer.set_result(verdict)
+            index, answers = appended.index, appended.verdicts
         finally:
             lane.flights -= 1
             self._pace.sent(events, index)
+        for waiting, answer in zip(frame, answers, strict=True):
+            if not waiting.answer.done():
+                waiting.answer.set_result(answer)
 
 
 def _take_frame(queues: list[deque[_Waiting]]) -> list[_Waiting]:
@@ -213,7 +229,7 @@ def _take_frame(queues: list[deque[_Waiting]]) -> list[_Waiting]:
         while (
             queue
             and events < FRAME_EVENTS_MAX
-            and size < FRAME_BYTES_MAX
+            and (not frame or size + queue[0].size <= FRAME_BYTES_MAX)
             and len(frame) < FRAME_BATCHES_MAX
             and (not frame or queue[0].footing == frame[0].footing)
         ):

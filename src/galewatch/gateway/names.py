@@ -59,8 +59,10 @@ class Names:
         latest, cursor = self._follow_generation(head), self.cursor
         if self._pull is None and cursor.numbers >= latest.edit and self.settings:
             # Nothing has changed, so a gate that has restarted meanwhile need not send everything again.
-            index = max(cursor.aliases, head.index)
-            self.cursor = replace(cursor, aliases=index, numbers=index)
+            # A head may come late, and says nothing of the entries after it, however far the aliases go.
+            self.cursor = replace(
+                cursor, aliases=max(cursor.aliases, head.index), numbers=max(cursor.numbers, head.index)
+            )
         await asyncio.shield(self._start_pull())
 
     def _follow_generation(self, head: Head) -> Latest:

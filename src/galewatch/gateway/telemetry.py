@@ -20,7 +20,7 @@ from opentelemetry.proto.collector.metrics.v1.metrics_service_pb2 import ExportM
 
 from galewatch.errors import InvalidInput
 from galewatch.gateway.backend import Backend
-from galewatch.gateway.bodies import encoding_of, read_body
+from galewatch.gateway.bodies import encoding_of, media_type_of, read_body
 from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors, authorize_sender, current_names
 from galewatch.ingest.alertmanager import decode_alerts
 from galewatch.ingest.collector import Collected
@@ -80,22 +80,23 @@ async def _otlp(
     request: web.Request, decode: Callable[..., Collected], answer: Any, rejected_field: str
 ) -> web.StreamResponse:
     """OTLP answers in the request's own encoding, errors included."""
-    as_json = request.content_type == JSON
+    media_type = media_type_of(request)
+    as_json = media_type == JSON
 
     async def export(request: web.Request) -> web.Response:
         sender = authorize_sender(request)
-        if request.content_type not in (PROTOBUF, JSON):
+        if media_type not in (PROTOBUF, JSON):
             raise web.HTTPUnsupportedMediaType(text=f"send {PROTOBUF} or {JSON}")
         collected = await _take(request, sender, OTLP_BYTES_MAX, partial(decode, as_json=as_json))
         if complaint := collected.complaint:  # With none rejected, it is a warning.
             answer.partial_success.error_message = complaint
             setattr(answer.partial_success, rejected_field, collected.rejected)
         body = json_format.MessageToJson(answer).encode() if as_json else answer.SerializeToString()
-        return web.Response(body=body, content_type=request.content_type)
+        return web.Response(body=body, content_type=media_type)
 
     response = await as_json_errors(request, export)
     assert isinstance(response, web.Response)
-    if response.status != 200 and request.content_type == PROTOBUF:
+    if response.status != 200 and media_type == PROTOBUF:
         message = msgspec.json.decode(response.text or "")["message"]
         response.body = Status(message=message).SerializeToString()
         response.content_type, response.charset = PROTOBUF, None

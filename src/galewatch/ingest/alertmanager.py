@@ -14,6 +14,7 @@ from galewatch.errors import InvalidInput
 from galewatch.evidence.variants import Origin
 from galewatch.ingest.collector import Collected, Collector
 from galewatch.ingest.limits import ALERTS_BYTES_MAX, check_size
+from galewatch.ingest.nesting import prune
 from galewatch.ingest.series import SeriesReader
 from galewatch.ingest.unicode import parse_json
 
@@ -43,11 +44,18 @@ class _Notification(msgspec.Struct, rename="camel"):
 _notification, _alert = msgspec.json.Decoder(_Notification), msgspec.json.Decoder(_Alert)
 
 
+def _parse(body: bytes) -> _Notification:
+    try:
+        return parse_json(_notification, body)
+    except RecursionError:
+        return parse_json(_notification, prune(body))
+
+
 def decode_alerts(body: bytes, reader: SeriesReader) -> Collected:
     check_size(len(body), ALERTS_BYTES_MAX)
     try:
-        notification = parse_json(_notification, body)
-    except (ValueError, RecursionError) as error:
+        notification = _parse(body)
+    except ValueError as error:
         raise InvalidInput(f"the body is not an Alertmanager notification: {error}") from None
 
     collector = Collector("alertmanager", reader)

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from galewatch.errors import InvalidInput
 from galewatch.evidence.event import FINER_THAN_SECONDS, Event
 from galewatch.evidence.frame import Rows
 from galewatch.evidence.index import SeriesIndex
@@ -24,6 +25,7 @@ BYTES_AN_EVENT = 150
 """Besides its names, labels and text."""
 _ROOM_IF_DECLARED = limits.EXPANDED_BYTES_MAX + limits.RESERVED_BYTES
 _PAST_THE_ROOM = f"is past {limits.EXPANDED_BYTES_MAX >> 20} MiB of text and labels: send smaller batches"
+_TOO_MUCH_TO_READ = f"is past {limits.UNUSUAL_LABEL_BYTES_MAX >> 20} MiB of long labels: send smaller batches"
 
 
 @dataclass
@@ -61,7 +63,7 @@ class Collector:
         self._source, self._reader = source, reader
         self.notices: dict[str, str] = {}
         self._added: list[tuple[Series, float, float]] = []
-        self._read_bytes = self._rejected = 0
+        self._copied_bytes = self._unusual_bytes = self._rejected = 0
         self._first_rejection = ""
 
     def read(
@@ -73,6 +75,12 @@ class Collector:
         is_total: bool = False,
     ) -> Series:
         """A running total gets another name. One that rests at 11 would be over 10 for ever."""
+        # Counting characters reads none of them.
+        length = len(name) + sum(map(len, labels)) + sum(map(len, labels.values()))
+        if length > limits.USUAL_LABEL_BYTES:
+            if self._unusual_bytes + length > limits.UNUSUAL_LABEL_BYTES_MAX:
+                return wrong(name, _TOO_MUCH_TO_READ)
+            self._unusual_bytes += length
         if is_noticed := is_total and self._reader.declared(name) is not None:
             self.notices[f"{self._source}_totals"] = (
                 f"The metric {name[:100]!r} is a running total or a change, not a level, so no condition"
@@ -82,10 +90,9 @@ class Collector:
         series = self._reader.read(name, labels, origin, text, not is_noticed)
         # Each has its own copy of what records share, so this limit cannot wait for `collect`.
         if series.labels:
-            self._read_bytes += (size := sum(map(len, labels)) + sum(map(len, labels.values())))
-            if self._read_bytes > limits.EXPANDED_BYTES_MAX:
-                self._read_bytes -= size
+            if self._copied_bytes + length > limits.EXPANDED_BYTES_MAX:
                 return wrong(name, _PAST_THE_ROOM)
+            self._copied_bytes += length
         return series
 
     def add(self, series: Series, ts: float, value: float | None) -> None:
@@ -133,6 +140,11 @@ class Collector:
             self._first_rejection = f"{which} {cause}"
         self._rejected += count
         self._check_count(self._rejected)
+
+    def check_readable(self, sound: int = 0) -> None:
+        """Raises if records were rejected and none was read. An empty success is too easily overlooked."""
+        if self._rejected and not (sound or self._added):
+            raise InvalidInput(f"no record can be read. The first: {self._first_rejection}")
 
     def _check_count(self, count: int) -> None:
         if count > limits.EVENTS_MAX:

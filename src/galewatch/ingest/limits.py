@@ -1,5 +1,7 @@
 """How much one telemetry request may hold. A small body can expand greatly, so each stage has a limit."""
 
+from collections.abc import Iterable
+
 from galewatch.errors import InvalidInput
 
 # Prometheus sends 2,000 samples a request, and vmagent up to 8 MiB of them. The OpenTelemetry Collector
@@ -14,10 +16,18 @@ LABELS_MAX = 256  # For one series.
 EVENT_BYTES_MAX = 4 << 20
 EXPANDED_BYTES_MAX = 48 << 20  # Text and labels, counted again for each event that shares them.
 RESERVED_BYTES = 8 << 20  # More, for declared signals only, so that log lines cannot crowd out a deploy.
+# Labels take time to read even if they are not stored, and a small body can give long ones to every record.
+USUAL_LABEL_BYTES = 2 << 10
+UNUSUAL_LABEL_BYTES_MAX = 256 << 20  # In all of a request's series that have more than is usual.
 
 
 class TooLarge(InvalidInput):
     """The request is past a limit. Smaller requests with the same content would be taken."""
+
+
+def bytes_in(texts: Iterable[str | None]) -> int:
+    """As they are stored. A character takes up to four."""
+    return sum(len(text if text.isascii() else text.encode(errors="replace")) for text in texts if text)
 
 
 def too_many_events() -> TooLarge:

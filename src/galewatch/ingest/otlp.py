@@ -4,7 +4,7 @@ import base64
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import lru_cache, partial
-from typing import Any, TypeVar, cast
+from typing import Any, cast
 
 import msgspec
 import numpy as np
@@ -17,7 +17,6 @@ from opentelemetry.proto.resource.v1.resource_pb2 import Resource
 
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.evidence.variants import ENDED, GAP, Origin
-from galewatch.ingest import mirror
 from galewatch.ingest.collector import Collected, Collector
 from galewatch.ingest.limits import (
     EVENTS_MAX,
@@ -27,16 +26,13 @@ from galewatch.ingest.limits import (
     check_structure,
     too_many_events,
 )
-from galewatch.ingest.series import SAMPLED, Series, SeriesReader
+from galewatch.ingest.otlp_records import UNREADABLE, Data, from_json, logs_in
+from galewatch.ingest.series import SAMPLED, Series, SeriesReader, wrong
 from galewatch.ingest.subjects import EXPORTED, first
-from galewatch.ingest.unicode import parse_json, parse_protobuf
+from galewatch.ingest.unicode import parse_protobuf
 from galewatch.native.library import Integers
 from galewatch.native.protobuf import POINT, Points, labels_of, scan
 
-Data = TypeVar("Data", MetricsData, LogsData)
-"""These have the same wire form as the export requests, whose modules would bring in gRPC's."""
-_JSON = {shape: mirror.decoder(shape) for shape in (MetricsData, LogsData)}
-_ANY_JSON: msgspec.json.Decoder[Any] = msgspec.json.Decoder(float_hook=float)
 _DELTA = metrics_pb2.AGGREGATION_TEMPORALITY_DELTA, "AGGREGATION_TEMPORALITY_DELTA"
 _KINDS = {field.name: field.number for field in Metric.DESCRIPTOR.oneofs_by_name["data"].fields}
 _GAUGE, _SUM = _KINDS["gauge"], _KINDS["sum"]
@@ -47,6 +43,8 @@ _POINT_CLASSES: dict[int, Any] = {
     _KINDS["exponential_histogram"]: metrics_pb2.ExponentialHistogramDataPoint,
     _KINDS["summary"]: metrics_pb2.SummaryDataPoint,
 }
+_WRONG_RECORD = InvalidInput, RecursionError
+"""What reading a parsed value raises, if it has two types at once or is nested too deeply."""
 _SUFFIXES = "", "_count", "_sum"
 _JSON_FIELDS = (
     "key",
@@ -62,8 +60,8 @@ _JSON_FIELDS = (
 )
 
 Attributes = dict[str, str]
-Description = tuple[str, Attributes, Attributes]
-"""A point's metric's name, its resource's attributes, and its own."""
+Description = tuple[str, Attributes | None, Attributes | None]
+"""A point's metric's name, its resource's attributes, and its own. None stands for unreadable ones."""
 Describe = Callable[[Integers], Iterator[Description]]
 """Describes the points that have these numbers."""
 
@@ -71,12 +69,16 @@ Describe = Callable[[Integers], Iterator[Description]]
 def decode_metrics(body: bytes, reader: SeriesReader, *, as_json: bool) -> Collected:
     """Gauges and sums keep their names. A histogram or summary becomes `NAME_count` and `NAME_sum`."""
     collector, scrape = Collector("otlp", reader), Origin.SCRAPE
+    suffixed = lru_cache(len(_SUFFIXES))(lambda name, suffix: name + _SUFFIXES[suffix])  # It may be long.
 
     def read(rows: Integers) -> Iterator[Series]:
         columns = describe(numbers[rows]), suffixes[rows].tolist(), is_level[rows].tolist()
         for (name, shared, own), suffix, level in zip(*columns, strict=True):
-            name = name and name + _SUFFIXES[suffix]
-            yield collector.read(name, _merged(name, shared, own, reader), scrape, None, not level)
+            name = name and suffixed(name, suffix)
+            if shared is None or own is None:
+                yield wrong(name, UNREADABLE)
+            else:
+                yield collector.read(name, _merged(name, shared, own, reader), scrape, None, not level)
 
     check_size(len(body), OTLP_BYTES_MAX)
     with _refusing(MetricsData):
@@ -109,9 +111,12 @@ def _points_in_protobuf(body: bytes) -> tuple[Points, Describe]:
     if (points := scan(body, EVENTS_MAX, is_otlp=True)) is None:
         raise too_many_events()
 
-    def attributes(shape: Any, start: int, stop: int) -> Attributes:
+    def attributes(shape: Any, start: int, stop: int) -> Attributes | None:
         check_structure(part := body[start:stop], as_json=False)
-        return _attributes(parse_protobuf(shape, part).attributes)
+        try:
+            return _attributes(parse_protobuf(shape, part).attributes)
+        except message.DecodeError:
+            return None
 
     # Neighbours share these two.
     name_at = lru_cache(1)(lambda start, stop: body[start:stop].decode(errors="replace"))
@@ -132,21 +137,36 @@ def _points_in_protobuf(body: bytes) -> tuple[Points, Describe]:
 
 
 def _points_in_json(body: bytes, collector: Collector) -> tuple[Points, Describe]:
-    found, described = list[object](), []
-    for resource in _parse(MetricsData, body, True, collector).resource_metrics:
-        shared = _attributes(resource.resource.attributes)
-        shared_key = hash(tuple(shared.items()))
+    check_structure(body, as_json=True)
+    found, described = list[object](), list[Description]()
+    for resource in from_json(MetricsData, body, partial(collector.reject, "")).resource_metrics:
+        shared = _attributes_or_cause(resource.resource.attributes)
+        shared_key = 0 if isinstance(shared, str) else hash(tuple(shared.items()))
         for metric in (metric for scope in resource.scope_metrics for metric in scope.metrics):
-            if not (kind := metric.WhichOneof("data")):
+            try:
+                kind = metric.WhichOneof("data")
+            except InvalidInput as error:
+                count = sum(
+                    len(getattr(metric, its).data_points) for its in _KINDS if metric.HasField(cast(Any, its))
+                )
+                collector.reject(metric.name, _cause(error), count)
+                continue
+            if not kind:
                 continue
             data, is_number = getattr(metric, kind), kind in ("gauge", "sum")
+            if isinstance(shared, str):
+                collector.reject(metric.name, shared, len(data.data_points))
+                continue
             is_delta = getattr(data, "aggregation_temporality", None) in _DELTA
             sort = _KINDS[kind], is_delta, getattr(data, "is_monotonic", False)
             for point in data.data_points:
-                own = _attributes(point.attributes)
+                try:
+                    own, field = _attributes(point.attributes), is_number and point.WhichOneof("value")
+                except _WRONG_RECORD as error:
+                    collector.reject(metric.name, _cause(error))
+                    continue
                 if is_number:
-                    field, has_sum = point.WhichOneof("value"), False
-                    value = getattr(point, field) if field else np.nan
+                    value, has_sum = getattr(point, field) if field else np.nan, False
                 else:
                     value, has_sum = point.count, kind == "summary" or point.HasField("sum")
                 key = hash((shared_key, metric.name, *own.items()))
@@ -155,6 +175,7 @@ def _points_in_json(body: bytes, collector: Collector) -> tuple[Points, Describe
                 found += key, ts, start, value, has_sum and point.sum, has_sum, has_ended
                 found += sort
                 described.append((metric.name, shared, own))
+    collector.check_readable(len(described))
     points = np.zeros(len(described), POINT)
     for at, field in enumerate(_JSON_FIELDS):
         points[field] = found[at :: len(_JSON_FIELDS)]
@@ -165,26 +186,31 @@ def decode_logs(body: bytes, reader: SeriesReader, *, as_json: bool, now: float)
     """A record's signal is its event name, or `log`. A numeric body is its value, and any other its text."""
     collector = Collector("otlp", reader)
     check_size(len(body), OTLP_BYTES_MAX)
+    check_structure(body, as_json)
     with _refusing(LogsData):
-        for resource in _parse(LogsData, body, as_json, collector).resource_logs:
-            shared = _attributes(resource.resource.attributes)
-            for record in (record for scope in resource.scope_logs for record in scope.log_records):
-                own = _attributes(record.attributes)
+        for resource, records in logs_in(body, as_json, partial(collector.reject, "")):
+            if isinstance(shared := _attributes_or_cause(resource.attributes), str):
+                collector.reject("", shared, len(records))
+                continue
+            for record in records:
+                try:
+                    own, content = _attributes(record.attributes), _plain(record.body)
+                    text = None if isinstance(content, int | float) else _text(content) or None
+                except _WRONG_RECORD as error:
+                    collector.reject(record.event_name, _cause(error))
+                    continue
                 name = record.event_name or own.get("event.name") or shared.get("event.name") or "log"
                 signal, labels = reader.declared(name), _merged(name, shared, own, reader)
                 # A series' severity changes with its value, and must not make it another series.
                 if record.severity_text and not signal:
                     labels.setdefault("severity", record.severity_text)
                 ts = (record.time_unix_nano or record.observed_time_unix_nano) / 1e9 or now
-                content, value, text = _plain(record.body), None, None
-                if not isinstance(content, int | float):
-                    text = _text(record.body) or None
-                elif signal and signal.role == "deploy":
-                    text = str(content).removesuffix(".0")  # A build number.
-                else:
-                    value = float(content)
+                value = float(content) if isinstance(content, int | float) else None
+                if value is not None and signal and signal.role == "deploy":
+                    value, text = None, str(content).removesuffix(".0")  # A build number.
                 # A record is no copy of a scrape, and comes when it likes.
                 collector.add(collector.read(name, labels, Origin.PLAIN, text), ts, value)
+    collector.check_readable()
     return collector.collect_added()
 
 
@@ -196,24 +222,23 @@ def _refusing(shape: type[Data]) -> Iterator[None]:
         raise InvalidInput(f"the body is not OTLP {shape.__name__}: {str(error)[:500]}") from None
 
 
-def _parse(shape: type[Data], body: bytes, as_json: bool, collector: Collector) -> Data:
-    check_structure(body, as_json)
-    return cast(Data, _parse_json(shape, body, collector)) if as_json else parse_protobuf(shape, body)
-
-
-def _parse_json(shape: type[Data], body: bytes, collector: Collector) -> object:
-    try:
-        return parse_json(_JSON[shape], body)
-    except msgspec.ValidationError:
-        tree = parse_json(_ANY_JSON, body)
-        if not mirror.sift(shape.DESCRIPTOR, tree, partial(collector.reject, "")):
-            raise  # A success in which nothing was stored is too easily overlooked.
-        return mirror.convert(shape.DESCRIPTOR, tree)
-
-
 def _attributes(pairs: Sequence[KeyValue]) -> Attributes:
     """One past the limit is enough to have the record left out, and keeps the copies small."""
-    return {pair.key: pair.value.string_value or _text(pair.value) for pair in pairs[: LABELS_MAX + 1]}
+    return {
+        pair.key: pair.value.string_value or _text(_plain(pair.value)) for pair in pairs[: LABELS_MAX + 1]
+    }
+
+
+def _attributes_or_cause(pairs: Sequence[KeyValue]) -> Attributes | str:
+    """A resource's attributes, or why its records are left out."""
+    try:
+        return _attributes(pairs)
+    except _WRONG_RECORD as error:
+        return f"has a resource that {_cause(error)}"
+
+
+def _cause(error: Exception) -> str:
+    return "is nested too deeply" if isinstance(error, RecursionError) else f"is wrong: {error}"
 
 
 def _merged(name: str, shared: Attributes, own: Attributes, reader: SeriesReader) -> dict[str, str]:
@@ -226,8 +251,7 @@ def _merged(name: str, shared: Attributes, own: Attributes, reader: SeriesReader
     return labels
 
 
-def _text(value: AnyValue) -> str:
-    plain = _plain(value)
+def _text(plain: object) -> str:
     if plain is None:
         return ""
     return plain if isinstance(plain, str) else msgspec.json.encode(plain).decode()

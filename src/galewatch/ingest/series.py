@@ -143,14 +143,14 @@ class SeriesReader:
                 instance,
             )
             flags = PLACED | SAMPLED if declared.role == "sample" else PLACED
-            size = len(service or "") + len(host or "") + len(tenant or "") + len(instance or "")
+            size = limits.bytes_in((*named, text))
         else:
             # The policy cannot place this event, so keep all that a person or a later policy would need to.
             service, host = first(names.service, labels), first(names.host, labels)
             series = Series(0, signal, service, host, first(names.tenant, labels), None, text, labels or None)
             which, flags = int(origin), 0
-            size = len(signal) + sum(map(len, labels)) + sum(map(len, labels.values()))
-        if (size := size + len(text or "")) > limits.EVENT_BYTES_MAX:
+            size = limits.bytes_in((signal, text, *labels, *labels.values()))
+        if size > limits.EVENT_BYTES_MAX:
             return wrong(name, f"has over {limits.EVENT_BYTES_MAX >> 20} MiB of text and labels")
         buckets = buckets_of(reading.consulted if reading else ())
         if len(buckets) > NAMES_MAX:

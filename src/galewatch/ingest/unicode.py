@@ -33,14 +33,14 @@ def parse_protobuf(shape: type[M], body: bytes) -> M:
     try:
         return shape.FromString(body)
     except DecodeError:
-        loose = _with_bytes_for_strings(shape.DESCRIPTOR).FromString(body)
+        loose = with_bytes_for(shape.DESCRIPTOR).FromString(body)
         _mend(loose, shape.DESCRIPTOR)
         return shape.FromString(loose.SerializeToString())
 
 
 @functools.cache
-def _with_bytes_for_strings(strict: Any) -> Any:
-    """The two have the same wire form."""
+def with_bytes_for(strict: Any, unparsed: tuple[str, ...] = ()) -> Any:
+    """A message of the same wire form, with bytes for its strings and for the messages in these fields."""
     pool, added = descriptor_pool.DescriptorPool(), set()
 
     def add(file: Any) -> None:
@@ -51,7 +51,8 @@ def _with_bytes_for_strings(strict: Any) -> Any:
             copy = descriptor_pb2.FileDescriptorProto.FromString(file.serialized_pb)
             for message in copy.message_type:
                 for field in message.field:
-                    if field.type == _Field.TYPE_STRING:
+                    if field.type == _Field.TYPE_STRING or field.name in unparsed:
+                        field.ClearField("type_name")
                         field.type = _Field.TYPE_BYTES
             pool.Add(copy)
 

@@ -115,6 +115,22 @@ def test_aliases_are_told_before_marks_confirm_them_and_numbers_only_after(rig, 
     assert [bool(told.whole) for told in gates.told] == [True, False, False]
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_copy_skips_no_patch_however_late_the_heads_and_marks_come(rig, monkeypatch, seed):
+    rng, gates = random.Random(seed), OneGate(rig, monkeypatch)
+    copy, heads = Names(gates), [gates.head()]
+    copy.settings = object()  # The stand-in tells none.
+    for step in range(60):
+        rig.patch(hosts=hosts(f"x{step}-", 1))
+        heads.append(gates.head())
+        gates.unconfirmed = rng.randrange(3)
+        for follow in rng.choices([copy.reach, copy.keep_up_with], k=3):
+            asyncio.run(follow(rng.choice(heads[-3:])))
+        if rng.random() < 0.5:
+            asyncio.run(copy.reach(gates.head(), numbers=True))
+            assert copy.index.catalog == rig.gate.world.catalog
+
+
 def test_a_copy_starts_afresh_in_a_new_generation_of_the_log_or_epoch_of_the_marks(rig, monkeypatch):
     gates = OneGate(rig, monkeypatch)
     copy = Names(gates)
