@@ -57,7 +57,7 @@ class Scene:
     def show(self, zone):
         if self._seen.get(zone) != (index := len(self.rig.entries)):
             self._seen[zone], settings = index, {"actuator": self.setting}
-            work = Work(index, index, False, [self.act], settings, 0, [0, 1, 2], 3)
+            work = Work(index, index, False, [self.rig.acts[self.act.id]], settings, 0, [0, 1, 2], 3)
             self.executors[zone].see(work, self._now)
 
     def _step(self, zone, executor, now):
@@ -205,6 +205,61 @@ def test_a_running_action_is_aborted_and_never_settled_again(claimant_dies):
     scene.run(lambda _, call, __: call.verb == "abort" and Reply(Outcome.FAILED, "2 pods are left"), 15)
     assert {(call.verb, call.reason) for _, call in scene.made[before:]} == {("abort", scene.act.abort)}
     assert (scene.act.state, "2 pods are left" in scene.act.note) == ("failed", True)
+
+
+def test_an_abort_reaches_the_target_though_the_claimant_never_hears_of_it():
+    scene = Scene().run(answers(None, Outcome.RUNNING), 5)
+    deaf, show = scene.claimant, scene.show
+    scene.show = lambda zone: zone == deaf or show(zone)
+    scene.rig.record(records.Hold("host", "h5", True, author="ann"))
+    scene.run(lambda _, call, __: {"abort": Outcome.FAILED, "settle": Outcome.RUNNING}.get(call.verb), 12)
+    assert scene.act.state == "failed"
+
+
+def test_only_the_claimant_repeats_an_abort_that_the_target_ignores():
+    scene = Scene().run(answers(Outcome.RUNNING, Outcome.RUNNING), 5)
+    scene.rig.record(records.Hold("host", "h5", True, author="ann"))
+    scene.run(answers(None, Outcome.RUNNING), 60)
+    others = [zone for zone, call in scene.made if call.verb == "abort" and zone != scene.claimant]
+    assert sorted(others) == sorted(scene.executors.keys() - {scene.claimant})
+
+
+def test_a_machine_whose_calls_all_hang_does_not_keep_the_action():
+    def answer(zone, call, now):
+        if zone != sick:
+            return Outcome.DONE if call.verb == "execute" else Outcome.VOID
+        return call.verb == "settle" and now - asked.setdefault(id(call), now) > 13 and Outcome.LOST
+
+    scene, asked = Scene().run(answers(None, None), 1), {}
+    sick = scene.claimant
+    assert scene.run(answer, 44).act.state == "done"
+
+
+def restored(began):
+    scene = Scene().run(answers(Outcome.RUNNING, Outcome.RUNNING), 3 * began)
+    scene.rig.record(records.NewGeneration(7, "it is a copy"))
+    scene.executors, scene.made = {zone: scene.executor(zone) for zone in scene.executors}, []
+    scene._waiting.clear()
+    return scene
+
+
+@pytest.mark.parametrize("began", [False, True])
+def test_a_restored_cluster_calls_no_target_until_it_is_resumed(began):
+    scene = restored(began)
+    scene.rig.record(records.Stop(True, author="ann"))
+    assert scene.run(answers(None, Outcome.DONE)).made == []
+    scene.set_actuator(f"{OLD}#credentials=new")
+    scene.rig.record(records.Stop(False))
+    assert (scene.run(answers(None, Outcome.DONE), 15).act.state, scene.calls("execute")) == ("done", [])
+
+
+@pytest.mark.parametrize("actuator", [NEW, None])
+def test_a_copy_that_is_resumed_with_another_actuator_never_calls_the_originals(actuator):
+    scene = restored(began=True)
+    scene.set_actuator(actuator)
+    scene.rig.record(records.Stop(False))
+    assert (scene.run(answers(None, Outcome.DONE)).made, scene.act.state) == ([], "unknown")
+    assert f"unknown {scene.act.id}" in scene.rig.pages
 
 
 def test_an_abort_does_not_wait_for_a_settle_that_hangs():

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from galewatch.actuators.base import Attempt, Outcome
+from galewatch.actuators.base import Attempt, Outcome, unconditionally
 from galewatch.executor import targets
 from galewatch.executor.core import Call
 
@@ -17,7 +17,7 @@ class Surprising:
         if self.probes == 1:
             raise KeyError("hunter2")
 
-    async def execute(self, attempt):
+    async def execute(self, attempt, permit):
         raise RuntimeError("hunter2")
 
     async def close(self):
@@ -36,7 +36,9 @@ def test_an_unforeseen_failure_is_a_trouble_or_a_lost_answer(tmp_path, monkeypat
                 await asyncio.sleep(0)
             while not kept.usable:
                 await asyncio.sleep(0.01)
-            reply = await kept.call(Call("execute", Attempt("a", 1, 1, "drain_host", "h1", {}), SETTING, 1))
+            reply = await kept.call(
+                Call("execute", Attempt("a", 1, 1, "drain_host", "h1", {}), SETTING, 1), unconditionally
+            )
             kept.keep(set(), "")
         return troubles[0].summary, reply
 

@@ -2,15 +2,31 @@
 
 An actuator sends each attempt at most once, and reports a target's trouble as an outcome, never by raising.
 Only `VOID` allows another attempt, and only `UNSENT` allows the same one to be sent again.
+
+Just before each effect, with nothing left to wait for, an actuator awaits its caller's `Permit`.
 """
 
 import enum
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
 BLOCKED = "blocked: "
 """Begins the note of a running attempt that something holds up. A minute of the same note pages."""
+
+Permit = Callable[[], Awaitable[None]]
+"""Returns if an effect is allowed at this moment, and raises `Withheld` if not."""
+
+
+class Withheld(Exception):
+    """An effect is no longer allowed, or that cannot be told. It says nothing of the target.
+
+    It leaves an actuator only if the call has changed nothing.
+    """
+
+
+async def unconditionally() -> None:
+    """The permit of a caller that has no orders to obey."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,10 +79,10 @@ class Reply:
 class Actuator(Protocol):
     """Making one connects to nothing. It reads its credentials when it uses them."""
 
-    async def execute(self, attempt: Attempt) -> Reply:
+    async def execute(self, attempt: Attempt, permit: Permit) -> Reply:
         """Send the attempt, once. Never answers `VOID` or `CANNOT_SETTLE`."""
 
-    async def settle(self, attempt: Attempt) -> Reply:
+    async def settle(self, attempt: Attempt, permit: Permit) -> Reply:
         """Ask what became of an attempt. Safe to repeat, from any machine, and from several at once.
 
         Never answers `REFUSED` or `DEFERRED`. With `RUNNING`, the note says what the attempt waits for.
@@ -75,10 +91,13 @@ class Actuator(Protocol):
     async def abort(self, attempt: Attempt, reason: str) -> Reply:
         """Like `settle`, but first stop whatever the attempt has yet to do. It undoes nothing.
 
+        It is how a stop reaches the target, so it needs no permit.
         An attempt that was cut short has `FAILED`. One that cannot be stopped is still `RUNNING`.
         """
 
-    async def tend(self, in_force: Sequence[Standing]) -> dict[str, str]:
+    async def tend(
+        self, in_force: Sequence[Standing], permit: Callable[[Standing], Awaitable[None]]
+    ) -> dict[str, str]:
         """Look after these. Returns the id of each that someone else has undone, with a note of how."""
 
     async def probe(self) -> str | None:

@@ -1,13 +1,15 @@
 """HTTP calls that are sent at most once, and that tell "never left" from "no answer"."""
 
+import json
 import ssl
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 import aiohttp
+from aiohttp.abc import AbstractStreamWriter
 from yarl import URL
 
-from galewatch.actuators.base import Outcome, Reply
+from galewatch.actuators.base import Outcome, Permit, Reply, Withheld
 from galewatch.errors import InvalidInput
 
 CONNECT_TIMEOUT_S = 3.0
@@ -49,6 +51,27 @@ class NoAnswer(Exception):
         self.outcome, self.reply = outcome, Reply(outcome, why)
 
 
+class _PermittedBody(aiohttp.BytesPayload):
+    """Asks its permit once the connection is open. aiohttp keeps the headers back until the body comes."""
+
+    def __init__(self, body: object, permit: Permit) -> None:
+        super().__init__(json.dumps(body).encode(), content_type="application/json")
+        self._permit = permit
+        self.is_kept_back = False
+        self.refusal: Withheld | None = None
+        """aiohttp turns it into an error of the connection."""
+
+    async def write_with_length(self, writer: AbstractStreamWriter, content_length: int | None) -> None:
+        self.is_kept_back = True
+        try:
+            await self._permit()
+        except Withheld as refusal:
+            self.refusal = refusal
+            raise
+        self.is_kept_back = False
+        await super().write_with_length(writer, content_length)
+
+
 def parse_http_url(text: str, role: str) -> URL:
     """Parse the address of an HTTP service. `role` names it in the error."""
     try:
@@ -85,8 +108,13 @@ class Caller:
         headers: Mapping[str, str] | None = None,
         *,
         address: str | None = None,
+        permit: Permit | None = None,
     ) -> Answer:
-        """Send `body` as JSON. `address` chooses among those of the URL's host. Raises `NoAnswer`."""
+        """Send `body` as JSON. `address` chooses among those of the URL's host. Raises `NoAnswer`.
+
+        With a `permit`, no byte is sent until that has returned, and its `Withheld` is passed on.
+        """
+        permitted = _PermittedBody(body, permit) if permit else None
         where, tls_name = url, None
         if address:
             where, tls_name = url.with_host(address), url.raw_host if url.scheme == "https" else None
@@ -96,7 +124,13 @@ class Caller:
             self._session = aiohttp.ClientSession(connector=connector, timeout=self._timeout)
         try:
             async with self._session.request(
-                method, where, json=body, headers=headers, allow_redirects=False, server_hostname=tls_name
+                method,
+                where,
+                json=None if permitted else body,
+                data=permitted,
+                headers=headers,
+                allow_redirects=False,
+                server_hostname=tls_name,
             ) as response:
                 wait = response.headers.get("Retry-After", "")
                 wait_s = float(wait) if wait.isascii() and wait.isdigit() else 0
@@ -108,7 +142,10 @@ class Caller:
             raise NoAnswer(Outcome.UNSENT, f"cannot connect to {url.origin()}: timed out") from error
         # A `ValueError` is a URL that cannot go on the wire, such as one with a password outside Latin-1.
         except (aiohttp.ClientError, OSError, ValueError) as error:
-            raise NoAnswer(Outcome.LOST, f"no answer from {url.origin()}: {type(error).__name__}") from error
+            if permitted and permitted.refusal:
+                raise permitted.refusal from None
+            outcome = Outcome.UNSENT if permitted and permitted.is_kept_back else Outcome.LOST
+            raise NoAnswer(outcome, f"no answer from {url.origin()}: {type(error).__name__}") from error
 
     async def close(self) -> None:
         if self._session is not None:

@@ -1,13 +1,13 @@
 """The webhook actuator: `POST URL/execute` and `POST URL/settle`."""
 
 import contextlib
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Literal
 
 import msgspec
 from yarl import URL
 
-from galewatch.actuators.base import Attempt, Outcome, Reply, Standing
+from galewatch.actuators.base import Attempt, Outcome, Permit, Reply, Standing, unconditionally
 from galewatch.actuators.http import Answer, Caller, NoAnswer
 from galewatch.errors import InvalidInput
 
@@ -32,10 +32,12 @@ class Webhook:
         self._rejected: Attempt | None = None
         """One that this machine was not allowed to settle."""
 
-    async def execute(self, attempt: Attempt) -> Reply:
+    async def execute(self, attempt: Attempt, permit: Permit = unconditionally) -> Reply:
         fields = "id", "attempt", "fence", "kind", "target", "params"
         try:
-            answer = await self._call("POST", "execute", {name: getattr(attempt, name) for name in fields})
+            answer = await self._call(
+                "POST", "execute", {name: getattr(attempt, name) for name in fields}, permit
+            )
         except NoAnswer as error:
             return error.reply
         if answer.status in (200, 202):
@@ -44,8 +46,8 @@ class Webhook:
             return _quoting(Outcome.DEFERRED, answer)
         return _quoting(Outcome.REFUSED if 400 <= answer.status < 500 else Outcome.LOST, answer)
 
-    async def settle(self, attempt: Attempt) -> Reply:
-        return await self._settle(attempt)
+    async def settle(self, attempt: Attempt, permit: Permit = unconditionally) -> Reply:
+        return await self._settle(attempt, permit)
 
     async def abort(self, attempt: Attempt, reason: str) -> Reply:
         """It rides on `settle`, so a target that cannot abort needs no new route, and simply answers."""
@@ -53,7 +55,9 @@ class Webhook:
         # A target that allows no unknown field turns the question down.
         return await self._settle(attempt) if reply.outcome is Outcome.CANNOT_SETTLE else reply
 
-    async def tend(self, in_force: Sequence[Standing]) -> dict[str, str]:
+    async def tend(
+        self, in_force: Sequence[Standing], permit: Callable[[Standing], Awaitable[None]]
+    ) -> dict[str, str]:
         """The contract has no route for this."""
         return {}
 
@@ -76,9 +80,11 @@ class Webhook:
         await self._patient.close()
         await self._prompt.close()
 
-    async def _settle(self, attempt: Attempt, **more: str) -> Reply:
+    async def _settle(self, attempt: Attempt, permit: Permit | None = None, **more: str) -> Reply:
         try:
-            answer = await self._call("POST", "settle", {"id": attempt.id, "attempt": attempt.attempt} | more)
+            answer = await self._call(
+                "POST", "settle", {"id": attempt.id, "attempt": attempt.attempt} | more, permit
+            )
         except NoAnswer as error:
             return error.reply
         self._rejected = attempt if answer.status in _CALLER_REJECTED else None
@@ -95,14 +101,16 @@ class Webhook:
         # A redirect or a login page will be the same next time, so a person must look.
         return _quoting(Outcome.CANNOT_SETTLE, answer)
 
-    async def _call(self, method: str, route: str, body: object = None) -> Answer:
+    async def _call(
+        self, method: str, route: str, body: object = None, permit: Permit | None = None
+    ) -> Answer:
         try:
             url = self._url()
         except InvalidInput as error:
             raise NoAnswer(Outcome.UNSENT, str(error)) from None
         caller = self._patient if route == "execute" else self._prompt
         try:
-            answer = await caller.call(method, (url / route).with_query(url.query), body)
+            answer = await caller.call(method, (url / route).with_query(url.query), body, permit=permit)
         except NoAnswer as error:
             self._connects = error.outcome is not Outcome.UNSENT
             raise

@@ -23,16 +23,22 @@ def stop_locally(cluster: Path, reason: str) -> None:
             if answer.outcome == "stopped":
                 return
             if answer.outcome == "halted":
-                halted[machine.name] = answer.detail
+                halted[machine.name] = answer
             else:
                 refusal = f"{machine.name} refuses: {answer.detail}"
     if not halted:
         raise Unavailable(refusal or f"no machine of {folder} is running on this one")
     typer.echo(
         f"Halted {', '.join(halted)}, but the other machines may still act: run this on each of them.\n"
-        f"The stop will be logged as soon as it can be. Just now, {next(iter(halted.values()))}.",
+        f"The stop will be logged as soon as it can be. Just now, {next(iter(halted.values())).detail}.",
         err=True,
     )
+    for name, answer in halted.items():
+        if answer.unsaved:
+            typer.echo(
+                f"Do not restart {name}, which would lift its halt. It is not saved yet ({answer.unsaved}).",
+                err=True,
+            )
     raise typer.Exit(1)
 
 

@@ -27,6 +27,8 @@ class Answer(msgspec.Struct, frozen=True):
     outcome: Literal["stopped", "halted", "refused"]
     """`halted`: the log has not taken the stop yet, so only this machine has stopped acting."""
     detail: str = ""
+    unsaved: str = ""
+    """Why the halt is not on the disk yet, if it is not. Until it is, a restart would lift it."""
 
 
 def address(cluster: Cluster, machine: Machine) -> str:

@@ -7,8 +7,11 @@ Invariants:
   that intent has committed.
 - Every call about an attempt goes to the actuator that its claim names, whatever the setting is by then.
 - It neither takes nor keeps work for an actuator that it cannot use, so that work falls to another machine.
+- An abort does not depend on the claimant, which may never hear of it. If the action goes on, each executor
+  tells the target itself.
 """
 
+import math
 from collections.abc import Container
 from dataclasses import dataclass
 from typing import Literal
@@ -73,6 +76,9 @@ class Job:
     """What the target last said of its progress, until that has been sent to the log."""
     last_note: str = ""
     renewed: float = 0
+    abort_heard: float = math.inf
+    abort_answered: bool = False
+    """The target has answered an abort from this executor."""
 
 
 class Executor:
@@ -139,9 +145,9 @@ class Executor:
         return records, calls
 
     def still_wants(self, call: Call) -> bool:
-        """The last check before a call is made. If it fails, learn `UNSENT` instead."""
+        """Asked before a call, and again before each of its effects. A call that had none is `UNSENT`."""
         job = self._jobs.get(call.attempt.id)
-        if job is None or job.ticket != call.ticket:
+        if job is None or job.ticket != call.ticket or job.act.off_limits:
             return False
         # Whoever is settling it has been told that it may void this attempt, or give it up as unknown.
         if call.verb == "execute" and job.act.settling:
@@ -161,6 +167,7 @@ class Executor:
             job.asking = None if job.asking == call.verb else job.asking
             job.answer_lost = outcome in (Outcome.LOST, Outcome.UNSENT)
             outcome = Outcome.LOST if job.answer_lost else outcome  # `UNSENT` was only about the question.
+            job.abort_answered |= call.verb == "abort" and not job.answer_lost
         job.due = max(job.due, now + min(reply.wait_s, TARGET_WAIT_MAX_S))
         job.started |= outcome is Outcome.RUNNING
         # Each note looks like a sign of life, so a machine that is getting no answers must not repeat one.
@@ -175,6 +182,10 @@ class Executor:
 
     def _next(self, job: Job, now: float, usable: bool) -> Claim | Result | Call | None:
         act, ours = job.act, job.act.claimant == self._claimant(job)
+        if act.off_limits:
+            return None
+        if act.abort:
+            job.abort_heard = min(job.abort_heard, now)
         if ours and not job.executed:
             job.executed, job.renewed = True, now
             return self._call(job, "execute")
@@ -184,7 +195,9 @@ class Executor:
             job.due = now + RESEND_S
             return job.result
         executing = job.executing_since is not None
-        at_work = ours and (executing or (usable and not job.answer_lost))
+        awaits_answer = executing and now - (job.executing_since or 0) < EXECUTE_PATIENCE_S
+        # A call that stays open may be hanging, so after a while only answers to questions show progress.
+        at_work = ours and (awaits_answer or (usable and not job.answer_lost))
         if act.state == "claimed" and (at_work or job.note) and now - job.renewed >= RENEW_S:
             job.renewed, note, job.note = now, job.note, ""
             return Result(act.id, act.attempt, self._claimant(job), "running", note)
@@ -194,9 +207,10 @@ class Executor:
             may_claim = act.approve_by is None and self._calling < CALLS_IN_FLIGHT_MAX
             return self._claim(job, now) if may_claim else None
         verb: Verb = "abort" if act.abort else "settle"
-        if job.asking == verb or (executing and now - (job.executing_since or 0) < EXECUTE_PATIENCE_S):
+        if job.asking == verb or awaits_answer:
             return None
-        if not ours and now - job.heard < ABANDONED_AFTER_S + self._turn_s(act):
+        left_alone_since = job.heard if job.abort_answered else min(job.heard, job.abort_heard)
+        if not ours and now - left_alone_since < ABANDONED_AFTER_S + self._turn_s(act):
             return None
         if act.state == "claimed" and (executing or not ours) and not act.settling:
             return self._claim(job, now, to_settle=True)

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import secrets
 import time
+from functools import partial
 from typing import NoReturn
 
 from galewatch.actuators import api as executor_api
@@ -17,7 +18,8 @@ from galewatch.executor.health import Health
 from galewatch.executor.paging import Paging
 from galewatch.executor.settings import Settings
 from galewatch.executor.targets import Targets
-from galewatch.executor.tending import keep_tending
+from galewatch.executor.tending import Tending
+from galewatch.executor.view import View
 from galewatch.gate import api, work
 from galewatch.gate.client import GateClient
 from galewatch.gate.records import Claim, Result, Steps
@@ -27,10 +29,7 @@ from galewatch.wire.rpc import Server
 
 log = logging.getLogger(__name__)
 
-STEP_GAP_S = 0.004
-"""For each machine, so that all executors together append at most 250 records a second."""
 STEP_EVERY_S = 0.1
-RETRY_S = 0.2
 
 
 async def serve(site: Site) -> None:
@@ -48,10 +47,9 @@ class ExecutorServer:
         self._settings = Settings(site, self._log)
         self._health = Health(site, self._log, self._gates)
         self._paging = Paging(site, self._log, self._gates, self._settings)
-        self._index = 0
-        """How far the gate had applied the log when it last told us of our actions."""
+        self._view = View(site.machine.name, self._log, self._gates)
+        self._tending = Tending(self._log, self._gates, self._view, self._settings, self._targets)
         self._bell, self._news = Bell(), False
-        self._gap_s = STEP_GAP_S
         self._posted = Bell()
         self._outbox: dict[str, Claim | Result] = {}
 
@@ -63,10 +61,10 @@ class ExecutorServer:
         async with self._tasks:
             for job in (
                 server.serve(Port.EXECUTOR),
-                self._follow(),
+                self._view.follow(lambda: self._core.actions, self._see),
                 self._keep_stepping(),
                 self._keep_posting(),
-                keep_tending(self._log, self._gates, self._settings, self._targets, self._core.turn),
+                self._tending.run(self._core.turn),
                 self._settings.keep_applied(),
                 self._paging.follow_gate(self._core.turn),
                 self._paging.follow_machine(self._troubles),
@@ -75,26 +73,12 @@ class ExecutorServer:
             ):
                 self._tasks.create_task(job)
 
-    async def _follow(self) -> NoReturn:
-        """It starts from the head, so that a gate that is catching up cannot bring back old settings."""
-        head = None
-        while True:
-            try:
-                if not self._index:
-                    head = head or await self._log.barrier()
-                    await self._gates.ask(api.REACH, head.index)
-                wanted = work.WorkWanted(self._site.machine.name, self._index, self._core.actions)
-                told = await self._gates.ask(work.WORK, wanted)
-            except Unavailable:
-                await asyncio.sleep(RETRY_S)
-                continue
-            self._index, self._gap_s = told.index, STEP_GAP_S * max(told.machines, 1)
-            self._core.see(told, time.monotonic())
-            self._settings.see(told)
-            self._targets.keep(self._core.actuators, self._settings.actuator)
-            self._paging.paged_index = told.paged_index
-            self._tell()
-            await asyncio.sleep(self._gap_s)
+    def _see(self, told: work.Work) -> None:
+        self._core.see(told, time.monotonic())
+        self._settings.see(told)
+        self._targets.keep(self._core.actuators, self._settings.actuator)
+        self._paging.paged_index = told.paged_index
+        self._tell()
 
     def _tell(self) -> None:
         self._news = True
@@ -109,7 +93,7 @@ class ExecutorServer:
             self._posted.ring()
             for call in calls:
                 self._tasks.create_task(self._call(call))
-            await asyncio.sleep(self._gap_s)
+            await asyncio.sleep(self._view.gap_s)
 
     async def _keep_posting(self) -> NoReturn:
         """One entry at a time, and at the gate's pace: records sent again must not bury a gate that lags."""
@@ -121,11 +105,11 @@ class ExecutorServer:
                     await self._gates.ask(api.REACH, appended.index)
 
     async def _call(self, call: Call) -> None:
-        # Settling can carry an action forward, as it does a drain, so it too must not outrun a stop.
-        may_call = (call.verb == "abort" or await self._has_seen_every_stop()) and self._core.still_wants(
-            call
+        # Settling can carry an action forward, as it does a drain, so it too needs the permit.
+        permit = partial(self._view.confirm, partial(self._objection, call))
+        reply = (
+            await self._targets.call(call, permit) if self._core.still_wants(call) else Reply(Outcome.UNSENT)
         )
-        reply = await self._targets.call(call) if may_call else Reply(Outcome.UNSENT)
         if call.verb == "execute":
             attempt = call.attempt
             what = f"{attempt.kind} {attempt.target} ({attempt.id}, attempt {attempt.attempt})"
@@ -133,13 +117,8 @@ class ExecutorServer:
         self._core.learn(call, reply, time.monotonic())
         self._tell()
 
-    async def _has_seen_every_stop(self) -> bool:
-        """A stop is acknowledged once it is in the log, however far behind this machine's gate is."""
-        try:
-            head = await self._log.barrier()
-        except Unavailable:
-            return False
-        return await self._bell.wait(lambda: self._index >= head.stop_index, 2 * api.WAIT_S)
+    async def _objection(self, call: Call) -> str | None:
+        return None if self._core.still_wants(call) else "the action has been aborted, taken over or ended"
 
     async def _troubles(self) -> list[Trouble]:
         of_others = await self._health.troubles(self._settings.discovers)

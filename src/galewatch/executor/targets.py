@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -12,7 +12,7 @@ from pathlib import Path
 from yarl import URL
 
 from galewatch.actuators import credentials
-from galewatch.actuators.base import Actuator, Outcome, Reply, Standing
+from galewatch.actuators.base import Actuator, Outcome, Permit, Reply, Standing, Withheld
 from galewatch.actuators.open import open_actuator
 from galewatch.errors import InvalidInput
 from galewatch.executor.core import Call
@@ -80,7 +80,7 @@ class Targets:
             self._targets[setting] = target = Target(setting)
             self._tasks.create_task(self._tend(target))
 
-    async def call(self, call: Call) -> Reply:
+    async def call(self, call: Call, permit: Permit) -> Reply:
         target = self._targets.get(call.actuator)
         if target is None or target.actuator is None:
             return Reply(Outcome.UNSENT)
@@ -89,18 +89,23 @@ class Targets:
             if call.verb == "abort":
                 reply = await target.actuator.abort(call.attempt, call.reason)
             elif call.verb == "settle":
-                reply = await target.actuator.settle(call.attempt)
+                reply = await target.actuator.settle(call.attempt, permit)
             else:
-                reply = await target.actuator.execute(call.attempt)
+                reply = await target.actuator.execute(call.attempt, permit)
+        except Withheld:
+            return Reply(Outcome.UNSENT)  # Which is no fault of the target's.
         except Exception as error:
             reply = Reply(Outcome.LOST, target.surprised_by(error))
-        target.calls -= 1
+        finally:
+            target.calls -= 1
         target.note(reply, time.monotonic())
         return reply
 
-    async def tend(self, setting: str, in_force: list[Standing]) -> dict[str, str]:
+    async def tend(
+        self, setting: str, in_force: list[Standing], permit: Callable[[Standing], Awaitable[None]]
+    ) -> dict[str, str]:
         target = self._targets.get(setting)
-        return await target.actuator.tend(in_force) if target and target.actuator else {}
+        return await target.actuator.tend(in_force, permit) if target and target.actuator else {}
 
     def troubles(self) -> Iterator[Trouble]:
         for setting, target in self._targets.items():

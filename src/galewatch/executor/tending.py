@@ -1,8 +1,12 @@
-"""Has the actuator look after the actions that are in force, and logs those that someone has undone."""
+"""Has the actuator look after the actions that are in force, and logs those that someone has undone.
+
+Under a stop or a hold the actuator may still read, so a person's undo is noticed. It may write nothing.
+"""
 
 import asyncio
 import contextlib
 from collections.abc import Callable
+from functools import partial
 from typing import NoReturn
 
 from galewatch.actuators import kubernetes
@@ -10,6 +14,7 @@ from galewatch.actuators.base import Standing
 from galewatch.errors import Unavailable
 from galewatch.executor.settings import Settings
 from galewatch.executor.targets import Targets
+from galewatch.executor.view import View
 from galewatch.gate import api
 from galewatch.gate.client import GateClient
 from galewatch.gate.records import Reverted
@@ -18,25 +23,55 @@ from galewatch.log.client import LogClient
 TEND_EVERY_S = 3.0
 
 
-async def keep_tending(
-    log: LogClient, gates: GateClient, settings: Settings, targets: Targets, turn: Callable[[str], int]
-) -> NoReturn:
-    """`turn` says how many other zones come before this one for a piece of work.
+class Tending:
+    def __init__(
+        self, log: LogClient, gates: GateClient, view: View, settings: Settings, targets: Targets
+    ) -> None:
+        self._log, self._gates, self._view = log, gates, view
+        self._settings, self._targets = settings, targets
 
-    Each action has two machines, so that one which cannot reach the target leaves none untended.
-    """
-    while True:
-        await asyncio.sleep(TEND_EVERY_S)
-        if not settings.actuator.startswith(kubernetes.PREFIX):
-            continue  # A webhook has no way to say, so its gate is spared the question.
-        with contextlib.suppress(Unavailable):
-            overview = await gates.ask(api.OVERVIEW, (await log.barrier()).index)
-            busy = {act.target for act in overview.unfinished}
-            ours = {
-                force.action: Standing(force.action, force.kind, force.target)
-                for force in overview.in_force
-                if not force.shadow and force.target not in busy and turn(force.action) < 2
-            }
-            undone = await targets.tend(settings.actuator, list(ours.values())) if ours else {}
-            for action, note in undone.items():
-                await gates.append(Reverted(action, ours[action].kind, ours[action].target, note))
+    async def run(self, turn: Callable[[str], int]) -> NoReturn:
+        """`turn` says how many other zones come before this one for a piece of work.
+
+        Each action has two machines, so that one which cannot reach the target leaves none untended.
+        """
+        while True:
+            await asyncio.sleep(TEND_EVERY_S)
+            # A webhook has no way to say, so its gate is spared the question.
+            if self._settings.actuator.startswith(kubernetes.PREFIX):
+                with contextlib.suppress(Unavailable):
+                    await self.tend(lambda action: turn(action) < 2)
+
+    async def tend(self, is_ours: Callable[[str], bool]) -> None:
+        actuator = self._settings.actuator
+        overview = await self._gates.ask(api.OVERVIEW, (await self._log.barrier()).index)
+        # A pending action has not touched its target, and may wait long for approval.
+        busy = {act.target for act in overview.unfinished if act.state != "pending"}
+        ours = [
+            Standing(force.action, force.kind, force.target)
+            for force in overview.in_force
+            if not force.shadow and force.target not in busy and is_ours(force.action)
+        ]
+        undone = await self._targets.tend(actuator, ours, partial(self._permit, actuator)) if ours else {}
+        unfinished = {act.target for act in overview.unfinished}  # The gate takes no such news of these.
+        for standing in ours:
+            if standing.id in undone and standing.target not in unfinished:
+                await self._gates.append(
+                    Reverted(standing.id, standing.kind, standing.target, undone[standing.id])
+                )
+
+    async def _permit(self, actuator: str, standing: Standing) -> None:
+        await self._view.confirm(partial(self._objection, actuator, standing))
+
+    async def _objection(self, actuator: str, standing: Standing) -> str | None:
+        settings = await self._gates.ask(api.SETTINGS, api.Known(self._view.index, version=-1))
+        if settings is None or settings.controls.setting("actuator") != actuator:
+            return "the actuator has changed"
+        controls, declared = settings.controls, settings.policy.actions.get(standing.kind)
+        if declared is None:
+            return "the policy no longer has its kind"
+        of, target = declared.target, standing.target
+        on_kind = controls.hold_on(of, target, standing.kind)
+        # A veto only keeps the action from being taken again.
+        is_held = controls.hold_on(of, target) or (on_kind and on_kind.until == "release")
+        return "a stop or a hold covers it" if controls.stop or is_held else None

@@ -44,6 +44,8 @@ class Act(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """Since when its note has said the same of something that holds it up."""
     settling: bool = False
     """Someone other than the claimant may have asked the target to void the attempt."""
+    off_limits: bool = False
+    """It comes from a restored log, so it may be another cluster's. Nobody may call its target about it."""
     never_ran: Literal["refused", "unsent"] | None = None
     approve_by: float | None = None
     approved: bool = False

@@ -13,6 +13,8 @@ class WorkWanted(msgspec.Struct, frozen=True):
     after: int
     held: list[str]
     """The unfinished actions that this executor already follows."""
+    through: int = 0
+    """Unless 0, the gate answers as soon as it has applied this entry, though it may have no news."""
 
 
 class Work(msgspec.Struct, frozen=True):

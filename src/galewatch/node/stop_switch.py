@@ -8,7 +8,9 @@ import asyncio
 import contextlib
 import hmac
 import logging
+import os
 import secrets
+from pathlib import Path
 from typing import NoReturn
 
 import msgspec
@@ -27,6 +29,8 @@ log = logging.getLogger(__name__)
 RETRY_S = 0.2
 LOGGED_WITHIN_S = 4.0
 KEEP_OPEN_EVERY_S = 10.0
+NOTE_BYTES = 8192
+"""Room for a stop with the longest reason."""
 
 
 class _Stop(msgspec.Struct, frozen=True, tag="stop"):
@@ -38,16 +42,50 @@ class _Stop(msgspec.Struct, frozen=True, tag="stop"):
     key: str
 
 
+class HaltNote:
+    """Holds a stop while it is not logged, so that a restart does not lift the halt.
+
+    A full disk is a likely reason for the log to be down, so a spare file keeps the room for the note.
+    Writing over it and renaming it take no more.
+    """
+
+    def __init__(self, path: Path) -> None:
+        self._path, self._spare = path, path.with_name(f"{path.name}.spare")
+
+    def read(self) -> bytes:
+        """A record ends with its key, which is text, so the zeros after it are the spare's."""
+        return self._path.read_bytes().rstrip(b"\0") if self._path.exists() else b""
+
+    def reserve(self) -> None:
+        if not self._spare.exists():
+            self._spare.parent.mkdir(exist_ok=True)
+            write_file(self._spare, bytes(NOTE_BYTES))
+
+    def write(self, record: bytes) -> None:
+        self.reserve()
+        with self._spare.open("r+b") as spare:
+            spare.write(record.ljust(NOTE_BYTES, b"\0"))
+            spare.flush()
+            os.fsync(spare.fileno())
+        self._spare.replace(self._path)
+        sync(self._path.parent)
+
+    def erase(self) -> None:
+        self._path.replace(self._spare)
+        sync(self._path.parent)
+
+
 class StopSwitch:
     def __init__(self, site: Site) -> None:
         self._site = site
         self._log = LogClient(site)
-        self._note = site.witness.with_name(f"{site.machine.name}.halted")
-        """Holds the stop while it is not logged, so that a restart does not lift the halt."""
+        self._note = HaltNote(site.witness.with_name(f"{site.machine.name}.halted"))
+        self._unsaved = ""
+        """Why the note could not be written."""
         self._record, self._obstacle = b"", "the log has not answered"
         self.halted, self.clear = asyncio.Event(), asyncio.Event()
         """Exactly one of the two is set."""
-        self._hold(self._note.read_bytes() if self._note.exists() else b"")
+        self._hold(self._note.read())
 
     @property
     def trouble(self) -> Trouble | None:
@@ -63,7 +101,7 @@ class StopSwitch:
         address = local_stop.address(self._site.cluster, self._site.machine)
         listener = await asyncio.start_unix_server(self._converse, address, limit=local_stop.LINE_BYTES_MAX)
         with contextlib.closing(listener), contextlib.closing(self._log):
-            await asyncio.gather(self._keep_logging(), self._keep_connections_open())
+            await asyncio.gather(self._reserve_note(), self._keep_logging(), self._keep_connections_open())
 
     async def _converse(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         challenge = secrets.token_hex(16).encode() + b"\n"
@@ -86,16 +124,21 @@ class StopSwitch:
         if self.clear.is_set():
             author = f"the owner of {self._site.machine.name}"
             self._hold(pack_record(_Stop(True, author, reason, key=secrets.token_hex(16))))
-            try:
-                self._note.parent.mkdir(exist_ok=True)
-                write_file(self._note, self._record)
-            except OSError as error:
-                log.error("a restart of this machine would lift its halt: %s", error)
+            self._save()
+            if self._unsaved:
+                log.error("a restart of this machine would lift its halt: %s", self._unsaved)
         try:
             await asyncio.wait_for(self.clear.wait(), LOGGED_WITHIN_S)
         except TimeoutError:
-            return local_stop.Answer("halted", self._obstacle)
+            return local_stop.Answer("halted", self._obstacle, self._unsaved)
         return local_stop.Answer("stopped")
+
+    def _save(self) -> None:
+        try:
+            self._note.write(self._record)
+            self._unsaved = ""
+        except OSError as error:
+            self._unsaved = str(error)
 
     def _hold(self, record: bytes) -> None:
         self._record = record
@@ -109,13 +152,20 @@ class StopSwitch:
                 await self._log.append(Kind.STOP, self._record, resend=True)
             except Unavailable as error:
                 self._obstacle = str(error)
+                if self._unsaved:
+                    self._save()
                 await asyncio.sleep(RETRY_S)
                 continue
             log.warning("all actions were stopped from this machine")
             with contextlib.suppress(OSError):  # If it stays, its key keeps it from taking effect twice.
-                self._note.unlink()
-                sync(self._note.parent)
+                self._note.erase()
             self._hold(b"")
+
+    async def _reserve_note(self) -> None:
+        while True:
+            with contextlib.suppress(OSError):  # The disk is full already, and may not stay so.
+                return self._note.reserve()
+            await asyncio.sleep(KEEP_OPEN_EVERY_S)
 
     async def _keep_connections_open(self) -> NoReturn:
         """Once certificates have expired no connection can be made, but the agent goes on over old ones."""

@@ -41,9 +41,13 @@ def settle(plane, attempt):
     return reply(plane, "settle", attempt).outcome
 
 
-def tend(plane, attempt):
+async def allow(_):
+    pass
+
+
+def tend(plane, attempt, permit=allow):
     """How someone has undone it, if anyone has."""
-    return reply(plane, "tend", [Standing(attempt.id, attempt.kind, attempt.target)]).get(attempt.id)
+    return reply(plane, "tend", [Standing(attempt.id, attempt.kind, attempt.target)], permit).get(attempt.id)
 
 
 def drained(plane, node):

@@ -7,6 +7,7 @@ Each object carries a mark: the latest attempt on it, and how that attempt stand
 2. An attempt is made only over an earlier mark, so marks only move forward.
 3. Settling an attempt that has left no mark writes a `void` mark in its place. By 1 and 2 it can never run.
 4. Work that follows an edit is done only under a `running` mark. An abort ends that mark, for every machine.
+5. Every write but an abort's waits for the caller's permit.
 """
 
 import contextlib
@@ -15,7 +16,7 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from galewatch.actuators.base import Attempt, Outcome, Reply, Standing
+from galewatch.actuators.base import Attempt, Outcome, Permit, Reply, Standing, Withheld, unconditionally
 from galewatch.actuators.kubernetes.api import Api, ApiError, Connector, Object, Unreachable
 from galewatch.actuators.kubernetes.change import Change, Declined, annotations, labels
 from galewatch.actuators.kubernetes.drain import Drain, Undrain
@@ -45,21 +46,24 @@ class Kubernetes:
     def __init__(self, kubeconfig_path: Path) -> None:
         self._connector = Connector(kubeconfig_path)
 
-    async def execute(self, attempt: Attempt) -> Reply:
-        return await self._call(partial(_execute, attempt))
+    async def execute(self, attempt: Attempt, permit: Permit = unconditionally) -> Reply:
+        return await self._call(partial(_execute, attempt), permit)
 
-    async def settle(self, attempt: Attempt) -> Reply:
-        return await self._call(partial(_settle, attempt, None))
+    async def settle(self, attempt: Attempt, permit: Permit = unconditionally) -> Reply:
+        return await self._call(partial(_settle, attempt, None), permit)
 
     async def abort(self, attempt: Attempt, reason: str) -> Reply:
-        return await self._call(partial(_settle, attempt, reason))
+        return await self._call(partial(_settle, attempt, reason), unconditionally)
 
-    async def tend(self, in_force: Sequence[Standing]) -> dict[str, str]:
+    async def tend(
+        self, in_force: Sequence[Standing], permit: Callable[[Standing], Awaitable[None]]
+    ) -> dict[str, str]:
         undone = {}
         with contextlib.suppress(Unreachable):
             async with self._connector.session() as api:
                 for standing in in_force:
-                    with contextlib.suppress(ApiError, Declined):  # It is looked at again soon.
+                    api.permit = partial(permit, standing)
+                    with contextlib.suppress(ApiError, Declined, Withheld):  # It is looked at again soon.
                         if note := await _tend(standing, api):
                             undone[standing.id] = note
         return undone
@@ -75,11 +79,16 @@ class Kubernetes:
     async def close(self) -> None:
         self._connector.log_out()
 
-    async def _call(self, work: Callable[[Api], Awaitable[Reply]]) -> Reply:
+    async def _call(self, work: Callable[[Api], Awaitable[Reply]], permit: Permit) -> Reply:
         api = None
         try:
             async with self._connector.session() as api:
+                api.permit = permit
                 reply = await work(api)
+        except Withheld:
+            if not (api and api.may_have_written):
+                raise
+            reply = Reply(Outcome.LOST)
         except Unreachable as error:
             reply = Reply(Outcome.LOST if api and api.may_have_written else Outcome.UNSENT, str(error))
         return Reply(reply.outcome, reply.note[:NOTE_CHARS_MAX])
@@ -117,9 +126,10 @@ async def _tend(standing: Standing, api: Api) -> str | None:
     change = _change_for(attempt, api)
     target = await change.read()
     mark = Mark.on(target)
-    is_ours = mark is not None and mark.action == Mark.of(attempt, mark.state).action
-    was_deleted = "resourceVersion" not in target["metadata"]  # A quota is read as a new one then.
-    return await change.tend(target) if is_ours or was_deleted else None
+    # An object that was made anew has no mark, and an attempt that never ran has changed nothing else.
+    if mark and mark.state is not Outcome.VOID and mark.action != Mark.of(attempt, mark.state).action:
+        return None  # A later action, such as the undo, has had its effect.
+    return await change.tend(target)
 
 
 def _change_for(attempt: Attempt, api: Api) -> Change:
@@ -144,7 +154,7 @@ async def _make_edit(change: Change) -> Reply:
     mark = Mark.on(target)
     if mark is None or mark.precedes(change.attempt):
         reply = await _record(change, target, await change.edit(target))
-        with contextlib.suppress(ApiError, Unreachable):
+        with contextlib.suppress(ApiError, Unreachable, Withheld):
             await _despite_conflicts(change.tidy)
         return reply
     if mark.state is not Outcome.VOID and mark == Mark.of(change.attempt, mark.state):

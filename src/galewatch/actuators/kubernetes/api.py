@@ -14,6 +14,7 @@ import aiohttp
 import msgspec
 from kubernetes_asyncio.client import ApiClient
 
+from galewatch.actuators.base import Permit, unconditionally
 from galewatch.actuators.http import read_bounded
 from galewatch.actuators.kubernetes.kubeconfig import Login, read_kubeconfig
 from galewatch.errors import InvalidInput
@@ -100,6 +101,8 @@ class Api:
         self._client = client
         self.default_namespace = default_namespace
         self.may_have_written = False
+        self.permit: Permit = unconditionally
+        """Asked just before each request that changes anything."""
 
     async def get(self, path: str) -> Object:
         return await self._call("GET", path, {})
@@ -178,8 +181,10 @@ class Api:
         timeout: aiohttp.ClientTimeout = TIMEOUT,
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         """A successful one. Failing to read or decode it within the block raises `Unreachable`."""
-        # Not even a failed connect disproves a write: aiohttp sends a PUT again if its connection drops.
-        self.may_have_written |= method != "GET"
+        if method != "GET":
+            await self.permit()
+            # Not even a failed connect disproves a write: aiohttp sends a PUT again if its connection drops.
+            self.may_have_written = True
         try:
             response = await self._client.call_api(
                 f"/{path}",

@@ -15,6 +15,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from galewatch.actuators.base import BLOCKED
+from galewatch.actuators.credentials import address_of
 from galewatch.evidence.premises import AGENT, Plan
 from galewatch.evidence.releases import Rollback, current_release
 from galewatch.gate.actions import Act, State
@@ -143,6 +144,9 @@ class Lifecycle:
                 self.end(act, "cancelled", "none", "no executor could start it in time")
             elif (changed := self._with_approval(act)) != act:
                 self._targets.put_act(changed)
+        elif act.off_limits:
+            if (adopted := self._adopted(act)) != act:
+                self._targets.put_act(adopted)
         elif not act.abort and (reason := self._why_abort(act)):
             self._targets.put_act(replace(act, abort=reason))
         left = self._targets.live.get(act.id)
@@ -238,7 +242,20 @@ class Lifecycle:
         actuator = act.actuator or self._controls.setting("actuator") or ""
         state: State = "claimed" if act.state == "pending" else act.state
         doubted = replace(act, state=state, actuator=actuator, settling=True, abort=reason, approve_by=None)
-        self._targets.put_act(replace(doubted, claimant=None, never_ran=None))
+        self._targets.put_act(replace(doubted, claimant=None, never_ran=None, off_limits=True))
+
+    def _adopted(self, act: Act) -> Act:
+        """A doubted action is this cluster's once a person has resumed it with the same actuator.
+
+        Until then this may be a copy, and the original may still be at work on the action.
+        """
+        if self._controls.stop:
+            return act
+        if address_of(act.actuator) == address_of(self._controls.setting("actuator") or ""):
+            return replace(act, off_limits=False)
+        return replace(
+            act, state="unknown", note="it is from before the restore, and went to another actuator"
+        )
 
     # Executors
 

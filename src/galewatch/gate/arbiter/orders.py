@@ -78,9 +78,9 @@ class Orders:
 
     def _stop(self, order: records.Stop) -> None:
         self._controls.set_stop(order, self._clock.position)
+        self._targets.changed.update(act.key for act in self._targets.live.values())
         if order.stopped:
             self._cases.due |= self._cases.open
-            self._targets.changed.update(act.key for act in self._targets.live.values())
         else:
             self._cases.wake([STOP_QUEUE])
             self._pages.give(STOP_SOURCE, [])

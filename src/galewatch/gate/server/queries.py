@@ -121,7 +121,12 @@ class Queries:
 
     async def _work(self, wanted: work.WorkWanted) -> work.Work:
         await self._reach(wanted.after)
-        await self._wait(lambda: self._dispatcher.newest_index > wanted.after)
+        self._follower.hurry_to(wanted.through)
+        await self._wait(
+            lambda: (
+                self._dispatcher.newest_index > wanted.after or 0 < wanted.through <= self._gate.clock.index
+            )
+        )
         return self._dispatcher.work(wanted)
 
     async def _pages(self, wanted: work.PagesWanted) -> work.Pages:

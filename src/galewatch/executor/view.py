@@ -1,0 +1,103 @@
+"""Follows the gate for an executor, and checks, just before an effect, that the executor has missed no order.
+
+What an executor knows can be old: its gate may hang or lag, it may have been paused, and a call may have
+waited for a connection. So an effect is allowed only by a view that includes the log's head.
+"""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+from typing import NoReturn
+
+from galewatch.actuators.base import Withheld
+from galewatch.bell import Bell
+from galewatch.errors import Unavailable
+from galewatch.gate import api, work
+from galewatch.gate.client import GateClient
+from galewatch.log.client import LogClient
+
+STEP_GAP_S = 0.004
+"""For each machine, so that all executors together append at most 250 records a second."""
+RETRY_S = 0.2
+STALL_S = 3.0
+"""A gate that lags is waited for while it advances this often. A pause of this process is a stall too."""
+CHECK_LIFETIME_S = 1.0
+CHECK_TRIES = 3
+
+
+class View:
+    def __init__(self, machine: str, log: LogClient, gates: GateClient) -> None:
+        self._machine, self._log, self._gates = machine, log, gates
+        self.index = 0
+        """How far the gate had applied the log when it last told us of our actions."""
+        self.gap_s = STEP_GAP_S
+        self._needed = 0
+        """The highest index that a check has waited for."""
+        self._advanced, self._hurried = Bell(), Bell()
+
+    async def follow(self, held: Callable[[], list[str]], see: Callable[[work.Work], None]) -> NoReturn:
+        """It starts from the head, so that a gate that is catching up cannot bring back old settings."""
+        head = None
+        while True:
+            try:
+                if not self.index:
+                    head = head or await self._log.barrier()
+                    await self._gates.ask(api.REACH, head.index)
+                told = await self._next_work(held())
+            except Unavailable:
+                await asyncio.sleep(RETRY_S)
+                continue
+            if told:
+                self.index, self.gap_s = told.index, STEP_GAP_S * max(told.machines, 1)
+                see(told)
+                self._advanced.ring()
+                await asyncio.sleep(self.gap_s)
+
+    async def confirm(self, objection: Callable[[], Awaitable[str | None]]) -> None:
+        """Raises `Withheld`, unless `objection` finds nothing once the view includes every order so far.
+
+        Waiting for the gate takes time, and a stop is acknowledged without any gate. So the last step asks
+        the log for its newest stop.
+        """
+        try:
+            for _ in range(CHECK_TRIES):
+                await self._catch_up()
+                seen, asked = self.index, time.monotonic()
+                if reason := await objection():
+                    raise Withheld(reason)
+                head = await self._log.barrier()
+                if head.stop_index <= seen and time.monotonic() - asked < CHECK_LIFETIME_S:
+                    return
+        except Unavailable as error:
+            raise Withheld(str(error)) from error
+        raise Withheld("its checks for a stop took too long")
+
+    async def _catch_up(self) -> None:
+        stepped = time.monotonic()
+        head = await self._log.barrier()
+        self._needed = max(self._needed, head.index)
+        self._hurried.ring()
+        while time.monotonic() - stepped < STALL_S:
+            if self.index >= head.index:
+                return
+            stepped = time.monotonic()
+            await self._advance_from(self.index)
+        raise Unavailable("this machine has not heard the latest orders")
+
+    async def _advance_from(self, index: int) -> None:
+        await self._advanced.wait(lambda: self.index > index, STALL_S + RETRY_S)
+
+    async def _next_work(self, held: list[str]) -> work.Work | None:
+        """None if the poll, which waits for news, was given up because a check needs an answer sooner."""
+        through = self._needed if self._needed > self.index else 0
+        ask = self._gates.ask(work.WORK, work.WorkWanted(self._machine, self.index, held, through))
+        if through:
+            return await ask
+        poll = asyncio.create_task(ask)
+        poll.add_done_callback(lambda _: self._hurried.ring())
+        try:
+            while not await self._hurried.wait(lambda: poll.done() or self._needed > self.index, STALL_S):
+                pass
+            return poll.result() if poll.done() else None
+        finally:
+            poll.cancel()

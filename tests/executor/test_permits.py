@@ -1,0 +1,224 @@
+"""What allowed an effect is checked just before it: against the log's head, with the connection open."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+from yarl import URL
+
+from galewatch.actuators import http
+from galewatch.actuators.base import Attempt, Outcome, Withheld
+from galewatch.actuators.webhook import Webhook
+from galewatch.executor import view as viewing
+from galewatch.executor.tending import Tending
+from galewatch.executor.view import View
+from galewatch.gate import api, records, work
+from galewatch.gate.overview import overview
+from galewatch.log.entries import Head
+from tests.actuators.test_webhook import respond, serving
+from tests.gate.rig import ACTUATOR, Rig
+
+ATTEMPT = Attempt("a-1", 1, 17, "drain_host", "h1", {})
+
+
+@pytest.mark.parametrize("verb", ["execute", "settle"])
+def test_a_call_that_is_withheld_sends_no_byte(verb):
+    async def scenario():
+        connected, received = asyncio.Event(), asyncio.Queue()
+
+        async def accept(reader, writer):
+            connected.set()
+            received.put_nowait(await reader.read())
+            writer.close()
+
+        async def refuse():
+            await connected.wait()
+            raise Withheld("stopped")
+
+        async with await asyncio.start_server(accept, "127.0.0.1", 0) as server:
+            actuator = Webhook(lambda: URL(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"))
+            with pytest.raises(Withheld):
+                await getattr(actuator, verb)(ATTEMPT, refuse)
+            await actuator.close()
+            return await received.get()
+
+    assert asyncio.run(scenario()) == b""
+
+
+def test_a_call_that_waited_for_a_connection_obeys_a_stop_from_meanwhile(monkeypatch):
+    monkeypatch.setattr(http, "CONNECTIONS_MAX", 1)
+    monkeypatch.setattr(http, "CONNECT_TIMEOUT_S", 60)
+    stops = []
+
+    async def stop_and_answer(request):
+        stops.append("stop")
+        return await respond(200)(request)
+
+    async def permit():
+        if stops:
+            raise Withheld("stopped")
+
+    async def scenario():
+        async with serving(stop_and_answer) as (url, received):
+            actuator = Webhook(lambda: URL(url))
+            calls = [actuator.execute(ATTEMPT, permit) for _ in range(3)]
+            ended = await asyncio.gather(*calls, return_exceptions=True)
+            await actuator.close()
+            return ended, received
+
+    (first, *others), received = asyncio.run(scenario())
+    assert (first.outcome, list(map(type, others)), len(received)) == (Outcome.DONE, [Withheld] * 2, 1)
+
+
+class Machine:
+    """An executor's view, with the log and the gate that it asks. The test moves them, and the clock."""
+
+    def __init__(self, monkeypatch):
+        self.head, self.applied, self.now, self.seen = Head(1, 1), 1, 0.0, []
+        self.at_barrier = self.at_poll = lambda: None
+        monkeypatch.setattr(viewing, "time", SimpleNamespace(monotonic=lambda: self.now))
+        self.view = View("n1", self, self)
+
+    async def barrier(self):
+        head = self.head
+        self.at_barrier()
+        return head
+
+    async def ask(self, method, wanted):
+        if method is not work.WORK:
+            return None
+        if wanted.after and not wanted.through:
+            await asyncio.Event().wait()  # There is no news of any action.
+        self.at_poll()
+        return work.Work(self.applied, self.applied, False, [], {}, 0, [], 1)
+
+    def confirm(self):
+        """How far the view had come each time that it was asked for objections."""
+
+        async def objection():
+            self.seen.append(self.view.index)
+
+        async def scenario():
+            following = asyncio.create_task(self.view.follow(list, lambda _: None))
+            try:
+                while not self.view.index:
+                    await asyncio.sleep(0)
+                await asyncio.sleep(5 * viewing.STEP_GAP_S)
+                self.begin()
+                await asyncio.wait_for(self.view.confirm(objection), 60)
+            finally:
+                following.cancel()
+
+        asyncio.run(scenario())
+        return self.seen
+
+
+def test_an_effect_waits_for_a_gate_that_lags_however_long_it_takes(monkeypatch):
+    def creep():
+        machine.applied, machine.now = machine.applied + 1, machine.now + 2
+
+    def begin():
+        machine.head, machine.at_poll = Head(20, 20), creep
+
+    machine = Machine(monkeypatch)
+    machine.begin = begin
+    assert machine.confirm() == [20]
+
+
+def test_a_stop_that_comes_while_it_waits_for_the_gate_is_seen(monkeypatch):
+    def stop():
+        machine.applied, machine.head = machine.head.index, Head(9, 9, stop_index=9)
+
+    def begin():
+        machine.head, machine.at_poll = Head(5, 5), stop
+
+    machine = Machine(monkeypatch)
+    machine.begin = begin
+    assert machine.confirm()[-1] == 9
+
+
+@pytest.mark.parametrize("barriers_before", [0, 1])
+def test_a_check_that_was_interrupted_by_a_pause_allows_nothing_by_itself(monkeypatch, barriers_before):
+    def pause():
+        if next(count) == barriers_before:
+            machine.now, machine.head, machine.applied = 100, Head(7, 7), 7
+
+    machine, count = Machine(monkeypatch), iter(range(100))
+    machine.begin = lambda: setattr(machine, "at_barrier", pause)
+    if barriers_before:
+        assert machine.confirm() == [1, 7]
+    else:
+        with pytest.raises(Withheld):
+            machine.confirm()
+
+
+def test_a_gate_that_has_stopped_short_of_the_head_allows_nothing(monkeypatch):
+    def begin():
+        machine.head, machine.at_poll = Head(5, 5), lambda: setattr(machine, "now", machine.now + 5)
+
+    monkeypatch.setattr(viewing, "STALL_S", 0.05)
+    machine = Machine(monkeypatch)
+    machine.begin = begin
+    with pytest.raises(Withheld):
+        machine.confirm()
+    assert machine.seen == []
+
+
+class Tended:
+    """A drain that is in force at a real gate, and an actuator that wants to write for it."""
+
+    actuator, index = ACTUATOR, 0
+
+    def __init__(self):
+        self.rig, self.looked, self.wrote = Rig(), [], []
+        self.rig.fail("h5")
+        self.rig.do("drain_host", "h5")
+
+    async def barrier(self):
+        return Head(0, 0)
+
+    async def ask(self, method, _):
+        gate = self.rig.gate
+        if method is api.OVERVIEW:
+            return overview(gate)
+        return api.Settings(0, gate.memory.controls, [], 0, gate.world.policy, "")
+
+    async def confirm(self, objection):
+        if reason := await objection():
+            raise Withheld(reason)
+
+    async def tend(self, _, in_force, permit):
+        for standing in in_force:
+            self.looked.append(standing.target)
+            if not any(await asyncio.gather(permit(standing), return_exceptions=True)):
+                self.wrote.append(standing.target)
+        return {}
+
+    def once(self):
+        asyncio.run(Tending(self, self, self, self, self).tend(lambda _: True))
+        return self.looked, self.wrote
+
+
+@pytest.mark.parametrize(
+    ("order", "wrote"),
+    [
+        (records.Stop(True), []),
+        (records.Hold("host", "h5", True), []),
+        (records.Hold("host", "h5", True, kind="drain_host"), []),
+        (records.Hold("host", "h6", True), ["h5"]),
+    ],
+)
+def test_an_action_under_a_stop_or_a_hold_is_looked_at_and_not_written_for(order, wrote):
+    tended = Tended()
+    tended.rig.record(order)
+    assert tended.once() == (["h5"], wrote)
+
+
+@pytest.mark.parametrize("claimed", [False, True])
+def test_an_action_is_tended_until_its_undo_is_claimed(claimed):
+    tended = Tended()
+    tended.rig.request("undrain_host", "h5", override_hold_down=True, reason="repaired")
+    if claimed:
+        tended.rig.claim(tended.rig.last_act())
+    assert tended.rig.last_act().state == ("claimed" if claimed else "pending")
+    assert tended.once()[1] == ["h5"] * (not claimed)
