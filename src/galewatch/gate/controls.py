@@ -40,6 +40,10 @@ class Controls(msgspec.Struct):
     set_at: dict[str, int] = {}
     """The position of the stop, and of each hold and mode."""
     founded_with: dict[SettingName, str] = {}
+    set_aside_at: tuple[float, ...] = ()
+    """The steady times of the last few entries that were set aside."""
+    is_halted: bool = False
+    """Deciding has failed again and again, so none is tried until the stop is lifted."""
 
     def setting(self, name: SettingName) -> str | None:
         return self.settings[name].value if name in self.settings else None

@@ -5,6 +5,9 @@ checkpoint. So members agree without talking, and a failover loses nothing.
 
 Each control record is one *step*. The partition says which levels the events and votes since the last step
 have changed, and the arbiter hears that, then the record, and then decides whatever has fallen due.
+
+A gate that keeps failing is *halted*: it folds evidence and obeys orders, and runs none of the deciding code.
+So no state can keep it from taking the policy that mends it. Lifting the stop works everything out afresh.
 """
 
 from collections.abc import Iterable
@@ -37,6 +40,7 @@ from galewatch.policy.world import Edit, Need, World
 
 PAGES_EVERY_S = 1.0
 PLACE_EVERY_S = 5.0
+FAILURES_TO_HALT, FAILURES_WITHIN_S = 3, 3600.0
 WHOLE = Layout()
 
 
@@ -60,6 +64,7 @@ class Gate:
         self.shard = Shard(
             self.world, self.clock, self.memory.roster, saved.partition if saved else None, layout
         )
+        self.shard.is_halted = self.memory.controls.is_halted
         self.shard.dismissals = self._lasting.table("partition.dismissals", self.shard.dismissals)
         self.arbiter = Arbiter(self.world, self.memory, arbiter_state)
 
@@ -103,16 +108,25 @@ class Gate:
         """Passes an entry that gates have failed to fold, and assumes the worst of it.
 
         A report may have withdrawn a vote, so its session ends. Anything else stops all actions, since nobody
-        knows what was missed. Nothing is decided at this entry, because deciding may be what failed.
+        knows what was missed. So does a second failure, and a third halts the gate: the fault is then more
+        likely in its state than in the entries. Nothing is decided here, because that may be what failed.
         """
         self._advance(entry)
+        controls, now = self.memory.controls, self.clock.steady
+        earlier = [then for then in controls.set_aside_at if now - then < FAILURES_WITHIN_S]
+        controls.set_aside_at = (*earlier, now)[-FAILURES_TO_HALT:]
         cause = f"the entry at position {entry.first} could not be handled, and was set aside"
         if worker := self.memory.roster.workers.get(records.reporter(entry) or ""):
             worker.session = None
+        if worker and not earlier:
             self.arbiter.pages.notify(Cause(f"set aside {entry.first}", f"A report was lost: {cause}", {}))
         else:
+            if controls.is_halted or len(controls.set_aside_at) == FAILURES_TO_HALT:
+                controls.is_halted = self.shard.is_halted = True
+                self.shard.forget_levels()
+                cause += ". The gates keep failing, so they decide nothing. Undo any recent edit first"
             self.arbiter.orders.stop_unasked(f"set aside {entry.first}", cause)
-            self.arbiter.postpone()
+            self.arbiter.wind_down("the gates failed on an entry, and stopped all actions")
         self._output.ordered = True
         self._collect()
         output, self._output = self._output, Output()
@@ -120,15 +134,20 @@ class Gate:
 
     def take_over(self) -> Output:
         """For a gate that was rebuilt with no levels, at a change of rules. It decides nothing."""
-        self.shard.examine_all()
-        self.shard.examine(self.arbiter.needs_in_play(self.world.policy))
-        self.arbiter.review_all()
-        self.arbiter.hear(self._batches())
-        self.arbiter.drop_leftovers()
-        self.arbiter.postpone()
+        if not self.memory.controls.is_halted:
+            self._begin_afresh()
+            self.arbiter.postpone()
         self._collect()
         output, self._output = self._output, Output()
         return output
+
+    def _begin_afresh(self) -> None:
+        """For a shard with no watches."""
+        self.shard.examine_all()
+        self.shard.retell(self.arbiter.needs_in_play(self.world.policy))
+        self.arbiter.review_all()
+        self.arbiter.hear(self._batches())
+        self.arbiter.drop_leftovers()
 
     def _advance(self, entry: Entry) -> None:
         if entry.index != self.clock.index + 1 or entry.first != self.clock.position + 1:
@@ -145,14 +164,31 @@ class Gate:
         if is_catching_up and isinstance(record, records.Join | records.Report):
             record = None  # Those votes were cast under other rules.
         self._do_chores()
-        self._tell_shard(record)
-        self.arbiter.hear(self._batches())
-        self._tell_arbiter(record)
-        if is_catching_up:
-            self.arbiter.postpone()
+        if self.memory.controls.is_halted:
+            self._obey_while_halted(record)
         else:
-            self.arbiter.settle()
+            self._tell_shard(record)
+            self.arbiter.hear(self._batches())
+            self._tell_arbiter(record)
+        if not self.memory.controls.is_halted:
+            (self.arbiter.postpone if is_catching_up else self.arbiter.settle)()
         self._collect()
+
+    def _obey_while_halted(self, record: records.Record | None) -> None:
+        if isinstance(record, records.Report):
+            self.memory.roster.hear(record, self.clock)
+        elif isinstance(record, records.Request):
+            self._answers.once(record, _refuse_while_halted)
+        else:
+            self._tell_shard(record)
+            self._tell_arbiter(record)
+        self.shard.idle()
+        self.shard.forget_levels()
+        self.arbiter.review_targets()
+        if self.memory.controls.stop is None:
+            self.memory.controls.is_halted = self.shard.is_halted = False
+            self.memory.roster.end_sessions()  # Each worker then gives its votes again.
+            self._begin_afresh()
 
     def _batches(self) -> list[Batch]:
         return self.shard.step()
@@ -234,7 +270,8 @@ class Gate:
         if before // PLACE_EVERY_S != now // PLACE_EVERY_S:
             self.memory.roster.place(self.world.groups, self.clock)
         if before // PAGES_EVERY_S != now // PAGES_EVERY_S:
-            self.arbiter.outages.review()
+            if not self.memory.controls.is_halted:
+                self.arbiter.outages.review()
             self.arbiter.pages.review()
         self.world.topology.former.expire(self.clock.time)
 
@@ -275,7 +312,7 @@ class Gate:
         in_play = self._vet(policy) if policy else []
         world.check(policy or world.policy, patch or Patch())
         self._edit(policy, patch, is_founding=bool(configure.founders))
-        self.shard.examine(in_play)
+        self.shard.retell(in_play)
         self.world.version += 1
         memory.cluster, memory.policy_text = configure.cluster, configure.policy_text or memory.policy_text
         for name, value in configure.settings.items():
@@ -322,3 +359,7 @@ class Gate:
             output.closed_catalogs += filter(None, [touched.closed])
         self._lasting.note("noted.effects", self.clock.position, Effect(numbering=numbering))
         output.edits.append(Edit(self.clock.position, self.clock.time, policy, patch))
+
+
+def _refuse_while_halted() -> None:
+    raise Refusal("conflict", "the gates kept failing, so all actions are stopped until you resume")

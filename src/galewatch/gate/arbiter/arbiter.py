@@ -41,7 +41,7 @@ class ArbiterState(msgspec.Struct):
 class Arbiter:
     def __init__(self, world: World, memory: Memory, state: ArbiterState) -> None:
         clock, controls = memory.clock, memory.controls
-        self._world, self._clock, self.state = world, clock, state
+        self._world, self._clock, self._controls, self.state = world, clock, controls, state
         self.targets = targets = Targets(state.targets, world)
         self.cases = cases = Cases(state.cases)
         self.holdings = Holdings(world, targets, state.silent_hosts)
@@ -182,7 +182,7 @@ class Arbiter:
         ]
 
     def review_all(self) -> None:
-        """After a new policy."""
+        """After a new policy, or a time in which nothing was decided."""
         self.targets.changed.update(self.state.targets)
         self.cases.due.update(self.state.cases)
         for need in [need for need in self.state.bad_deploys if not self._world.knows(need)]:
@@ -214,9 +214,29 @@ class Arbiter:
         for need in self.cases.take_due(self._rules.room):
             self.cases.put(need, msgspec.structs.replace(self.cases[need], wake_at=self._clock.time))
 
+    def wind_down(self, reason: str) -> None:
+        """After a stop for an entry that was set aside. It runs no rule, since any of them may be what
+        failed. The timers leave the rest to the next step."""
+        targets, cases, time = self.targets, self.cases, self._clock.time
+        for act in sorted(targets.live.values(), key=lambda act: act.number):
+            targets.put_act(msgspec.structs.replace(act, abort=act.abort or reason))
+            targets.wake(act.key, time)
+        for need in sorted(cases.open):
+            case = msgspec.structs.replace(cases[need], wake_at=time)
+            is_dropped = self._controls.is_halted  # Its votes are, too.
+            cases.put(need, msgspec.structs.replace(case, slot=None, awaits={}) if is_dropped else case)
+        targets.changed.clear()
+        cases.due.clear()
+
     def review_targets(self) -> None:
         """It puts the counts right, so it must follow each change before any rule is asked."""
         targets = self.targets
+        if self._controls.is_halted:  # Only the counts, which the overview shows.
+            for key in targets.changed:
+                self.holdings.update(key)
+            self.retitled |= targets.changed
+            targets.changed.clear()
+            return
         while self._due or targets.changed:
             changed, due = targets.changed, self._due
             targets.changed, self._due = set(), set()

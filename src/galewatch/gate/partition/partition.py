@@ -50,6 +50,8 @@ class Partition:
         """Needs whose evidence must be read again."""
         self._voted: set[Need] = set()
         """Needs whose votes must be counted again in this step."""
+        self._retold: set[Need] = set()
+        """Needs whose levels go to the arbiter in this step, whether or not they seem to have changed."""
 
     # Inputs
 
@@ -64,6 +66,11 @@ class Partition:
         is_news = not told.has_gone and (watch is None or watch.went_at == told.went_at)
         if may_have_gone and is_news and Premises(need, shard.seen, shard.time).has_recovered():
             self._watch(need).went_at = position
+
+    def retell(self, need: Need) -> None:
+        """With no watch, only the policy implies what the arbiter was told. So a new policy needs this."""
+        self.due.add(need)
+        self._retold.add(need)
 
     def patched(self, need: Need, position: int) -> None:
         """A patch has touched the target of a need that has a watch."""
@@ -101,7 +108,9 @@ class Partition:
         due.update([Need(undos[kind], target) for kind, target in due if kind in undos])
         self.due, self._voted = set(), set()
         reviewed = ((need, self._review(need, position, need in due)) for need in sorted(due | voted))
-        return {need: level for need, level in reviewed if level}
+        levels = {need: level for need, level in reviewed if level}
+        self._retold.clear()
+        return levels
 
     def _review(self, need: Need, position: int, reads: bool) -> Level | None:
         shard = self._shard
@@ -132,7 +141,8 @@ class Partition:
         else:
             self._wake(need, watch, min(counts_at, reads_at))
         # The arbiter may have dropped an undo's level, when there was nothing to undo.
-        return level if level != told or (reads and not level.is_quiet and self._is_undo(need)) else None
+        may_be_dropped = reads and not level.is_quiet and self._is_undo(need)
+        return level if level != told or may_be_dropped or need in self._retold else None
 
     def _count(self, need: Need, poll: Poll, level: Level, reads: bool) -> tuple[Tally | None, float]:
         """The tally for the level, and when time alone could change it."""

@@ -76,6 +76,8 @@ class Shard:
         self.asked: set[Need] = set()
         """Needs whose round or mood the replicas have yet to hear of."""
         self._is_patching = False
+        self.is_halted = False
+        """It folds the evidence, and works out no levels."""
         self.awaited = _awaited_states(world)
         self.seen = Observations(world, self)
         if saved:
@@ -138,6 +140,8 @@ class Shard:
     # Evidence
 
     def moved(self, series: int, position: int) -> None:
+        if self.is_halted:
+            return
         seen, world = self.seen, self.seen.world
         role = world.policy.signals[world.signal_of(series) or ""].role
         state = "firing" if role == "sample" and seen.fires(series) else "clear"
@@ -161,8 +165,18 @@ class Shard:
             if partition := self._partition_of(need):
                 partition.due.add(need)
 
+    def retell(self, needs: Iterable[Need]) -> None:
+        """Tells their levels in this step, even those that seem not to have changed."""
+        for need in needs:
+            if partition := self._partition_of(need):
+                partition.retell(need)
+
+    def forget_levels(self) -> None:
+        """With the votes. `examine_all` and `retell` work them out again."""
+        self._partitions = {number: Partition(self, {}) for number in self._partitions}
+
     def examine_all(self) -> None:
-        """Whatever the evidence shows to be unwell. An undo's level takes `examine`."""
+        """Whatever the evidence shows to be unwell. An undo's level takes `retell`."""
         self.examine(self.dismissals)
         for partition in self._partitions.values():
             partition.due.update(partition.watches)
@@ -272,6 +286,11 @@ class Shard:
                 partition.due.add(need)
 
     # The step
+
+    def idle(self) -> None:
+        """In place of `step`, while it is halted."""
+        self.time = self._clock.time
+        self.seen.expire(self.time, self._clock.position)
 
     def step(self) -> list[Batch]:
         """A batch for each partition that has news."""

@@ -1,0 +1,105 @@
+"""No state keeps the gates down: a person can always read, put a policy back, and resume."""
+
+import pytest
+
+from galewatch.gate import records
+from galewatch.gate.arbiter.aftercare import Aftercare
+from galewatch.gate.arbiter.slots import Slots
+from galewatch.gate.gate import Gate
+from galewatch.gate.partition.watches import Watch
+from galewatch.policy.parse import default_policy_text
+from tests.gate.rig import WORKERS, Rig, policy_with
+
+STRICTER_UNDO = policy_with(
+    signals=["self_test: {of: host}"],
+    conditions=["passes: {signal: self_test, fires: {above: 0.5}, clears: {below: 0.5}}"],
+).replace(b"host_faulty, is: clear}", b"host_faulty, is: clear}, {condition: passes, is: firing}")
+
+
+@pytest.mark.parametrize("is_pending", [False, True])
+def test_an_undo_that_an_edit_makes_stricter_waits_for_its_new_premise(rig, is_pending):
+    rig.fail("h5")
+    rig.do("drain_host", "h5")
+    rig.heal("h5")
+    rig.wait(1)
+    if is_pending:
+        rig.wait(31)
+        assert rig.vote("undrain_host", "h5") == ["act"]
+    assert rig.configure(STRICTER_UNDO).error is None
+    assert not rig.live
+    rig.wait(31)
+    rig.vote("undrain_host", "h5")
+    assert not rig.live
+    rig.send("self_test", 1, 1, 1, host="h5")
+    assert rig.vote("undrain_host", "h5")[-1] == "act"
+
+
+class Members(Rig):
+    """As five gates do together: an entry that raises is set aside, and they start over from before it."""
+
+    set_aside = 0
+
+    def append(self, kind, payload=b"", count=1):
+        before, entry = self.gate.checkpoint(), self.entry(kind, payload, count)
+        try:
+            self.take(self.gate.apply([entry]))
+        except OverflowError:
+            self.gate, self.set_aside = Gate(before), self.set_aside + 1
+            self.take(self.gate.set_aside(entry))
+
+    def rejoin(self):
+        for name in WORKERS:
+            self.record(records.Join(name, "s"))
+
+
+@pytest.mark.parametrize(
+    ("owner", "name"), [(Slots, "consider"), (Slots, "_voters"), (Aftercare, "review"), (Watch, "read")]
+)
+def test_a_person_gets_the_gates_out_of_any_error_while_deciding(monkeypatch, owner, name):
+    rig, sound = Members(), getattr(owner, name)
+
+    def faulty(*arguments):
+        if "odd" in rig.gate.world.policy.signals:
+            raise OverflowError("planted")
+        return sound(*arguments)
+
+    monkeypatch.setattr(owner, name, faulty)
+    assert rig.configure(policy_with(signals=["odd: {of: host}"])).error is None
+    for _ in range(20):
+        rig.fail("h5")
+        rig.rejoin()
+        rig.vote("drain_host", "h5")
+        rig.wait(1)
+    assert rig.set_aside <= 3
+    assert rig.gate.memory.controls.stop
+    assert any("stopped until you resume" in page.summary for page in rig.pages.values())
+
+    hold = records.Hold("host", "h15", True)
+    assert (rig.record(hold) or rig.record(hold)).error is None  # The first may be the entry that halts it.
+    assert rig.configure(default_policy_text()).error is None
+    assert rig.record(records.Stop(False)).error is None
+    rig.rejoin()
+    assert rig.vote("drain_host", "h5")[-1] == "act"
+    assert rig.set_aside <= 3
+
+
+def test_a_halted_gate_aborts_what_runs_and_keeps_its_result(monkeypatch):
+    rig = Members()
+    rig.fail("h5")
+    rig.vote("drain_host", "h5")
+    rig.claim(act := rig.last_act())
+    with monkeypatch.context() as patch:
+        patch.setattr(Aftercare, "review", lambda *_: 10.0**1000)
+        rig.heal("h5")
+        for _ in range(5):
+            rig.wait(1)
+        assert act.abort
+        rig.result(act, "done")
+        assert act.state == "done"
+        assert rig.record(records.Request("drain_host", "h15", rig.head, key="k")).error == "conflict"
+        rig.record(records.Stop(False))  # Too soon: it fails again, and stays as it was.
+        rig.wait(31)
+        assert (rig.set_aside, bool(rig.gate.memory.controls.stop)) == (4, True)
+    rig.record(records.Stop(False))
+    rig.rejoin()
+    assert rig.vote("undrain_host", "h5") == ["act"]
