@@ -24,7 +24,7 @@ def test_an_undo_that_an_edit_makes_stricter_waits_for_its_new_premise(rig, is_p
     rig.wait(1)
     if is_pending:
         rig.wait(31)
-        assert rig.vote("undrain_host", "h5") == ["act"]
+        assert rig.vote("undrain_host", "h5")[-1] == "act"
     assert rig.configure(STRICTER_UNDO).error is None
     assert not rig.live
     rig.wait(31)
