@@ -25,11 +25,12 @@ def test_an_undo_that_an_edit_makes_stricter_waits_for_its_new_premise(rig, is_p
     if is_pending:
         rig.wait(31)
         assert rig.vote("undrain_host", "h5")[-1] == "act"
+        rig.wait(61)  # Its votes lapse, and the partition forgets it.
     assert rig.configure(STRICTER_UNDO).error is None
     assert not rig.live
     rig.wait(31)
-    rig.vote("undrain_host", "h5")
-    assert not rig.live
+    rig.wait(14)
+    assert not (rig.live or rig.pages)
     rig.send("self_test", 1, 1, 1, host="h5")
     assert rig.vote("undrain_host", "h5")[-1] == "act"
 
