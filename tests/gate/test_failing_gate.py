@@ -28,6 +28,7 @@ def test_an_undo_that_an_edit_makes_stricter_waits_for_its_new_premise(rig, is_p
         rig.wait(61)  # Its votes lapse, and the partition forgets it.
     assert rig.configure(STRICTER_UNDO).error is None
     assert not rig.live
+    rig.heal("h5")
     rig.wait(31)
     rig.wait(14)
     assert not (rig.live or rig.pages)
