@@ -9,7 +9,7 @@ from unittest import mock
 
 import msgspec
 
-from galewatch.actuators.base import Attempt, Reply
+from galewatch.actuators.base import Attempt, Permit, Reply
 from galewatch.actuators.webhook import Webhook
 from galewatch.cluster.config import ZONES, Machine
 from galewatch.lab.simulation.clients import INVENTORY
@@ -144,15 +144,18 @@ class SystemFaults:
         """Freezes or kills executors between the claim and the call, and between the call and the result."""
         execute = Webhook.execute
 
-        async def ambushed(webhook: Webhook, attempt: Attempt) -> Reply:
+        async def ambushed(webhook: Webhook, attempt: Attempt, permit: Permit) -> Reply:
+            async def permitted_and_ambushed() -> None:
+                await permit()
+                await self._ambush("before")  # After the last check, where it does the most harm.
+
             process = current()
             if process.host.outsider:
                 self._timeline.after(0, _fail, f"an outsider acted: {process.host} sent {attempt.id}")
             self.calls_begun += 1
-            await self._ambush("before")
             self._callers.append(process)
             try:
-                reply = await execute(webhook, attempt)
+                reply = await execute(webhook, attempt, permitted_and_ambushed)
             finally:
                 self._callers.remove(process)
             await self._ambush("after")
