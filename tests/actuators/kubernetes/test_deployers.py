@@ -87,6 +87,30 @@ def test_the_whole_template_is_restored_and_the_fix_then_applies_exactly(plane, 
     assert (container["image"], container["env"]) == ("web:v3", [{"name": "FIX", "value": "1"}])
 
 
+@pytest.mark.parametrize(
+    ("good", "bad", "fix"), [([], [], []), (["OLD"], ["BAD"], ["FIX"]), ([], ["BAD"], [])]
+)
+def test_the_apply_after_a_rollback_keeps_what_people_set_by_other_means(plane, name, good, bad, fix):
+    def release(image, names):
+        manifest = workload(name, "web", image, 0)
+        if names:
+            (container,) = manifest["spec"]["template"]["spec"]["containers"]
+            container["env"] = [{"name": each, "value": "1"} for each in names]
+        plane.kubectl("apply", "--filename=-", stdin=json.dumps(manifest))
+        return rolled_out(plane, name)["spec"]["containers"][0]
+
+    release("web:v1", good)
+    plane.kubectl("set", "env", "deployment/web", "DB_HOST=standby", "-n", name)
+    plane.kubectl("set", "resources", "deployment/web", "--limits=memory=2Gi", "-n", name)
+    rolled_out(plane, name)
+    release("web:v2", bad)
+    assert finished(plane, roll_back(name, "v2", "v1")) == Outcome.DONE
+
+    container = release("web:v3", fix)
+    assert sorted(each["name"] for each in container.get("env", ())) == ["DB_HOST", *fix]
+    assert (container["image"], container["resources"]) == ("web:v3", {"limits": {"memory": "2Gi"}})
+
+
 def test_the_fix_applies_at_once_by_a_second_manager_that_sets_only_the_image(plane, name):
     def set_image(image, *options):
         manifest = {key: value for key, value in workload(name, "web", image, 1).items() if key != "spec"}
@@ -221,6 +245,22 @@ def test_an_action_that_a_person_undid_is_noticed(plane, name):
     assert "uncordoned" in tend(plane, drain) and "removed the quota" in tend(plane, throttle)
     plane.kubectl("delete", "namespace", name, "--wait=false")
     assert tend(plane, throttle) is None
+
+
+def test_a_drained_node_that_registers_again_is_noticed(plane, name):
+    drain = drained(plane, name)
+    plane.kubectl("delete", "node", name)
+    assert tend(plane, drain) is None
+    plane.create_node(name)
+    assert "uncordoned" in (tend(plane, drain) or "")
+
+
+def test_an_action_is_still_tended_after_an_undo_that_never_ran(plane, name):
+    drain = drained(plane, name)
+    assert settle(plane, action("undrain_host", name)) == Outcome.VOID
+    assert tend(plane, drain) is None
+    plane.kubectl("uncordon", name)
+    assert "uncordoned" in (tend(plane, drain) or "")
 
 
 def test_the_agents_own_undo_is_not_taken_for_a_persons(plane, name):

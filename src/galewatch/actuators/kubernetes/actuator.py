@@ -174,7 +174,9 @@ async def _follow_up(change: Change, abort_reason: str | None) -> Reply:
         return Reply(Outcome.VOID)  # Nothing else allows a later attempt at the same action.
     if mark.state is not Outcome.RUNNING:
         return _recorded(mark, target)
-    reply = await change.advance(target) if abort_reason is None else change.cut_short(target, abort_reason)
+    reply = (
+        await change.advance(target) if abort_reason is None else await change.cut_short(target, abort_reason)
+    )
     if reply.outcome is Outcome.RUNNING:
         return reply
     await change.finish(target)

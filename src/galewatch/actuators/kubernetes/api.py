@@ -5,8 +5,9 @@ The library's typed models would drop the fields that they do not know, and writ
 
 import asyncio
 import contextlib
+import math
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
@@ -35,6 +36,10 @@ WATCH_TIMEOUT = aiohttp.ClientTimeout(total=WATCH_S + 10, connect=3)
 
 class Unreachable(Exception):
     """This machine got no usable answer, or has no credentials that the server takes."""
+
+
+class TooLate(Exception):
+    """A write was not sent, since the reads that allowed it had grown old."""
 
 
 class ApiError(Exception):
@@ -103,6 +108,16 @@ class Api:
         self.may_have_written = False
         self.permit: Permit = unconditionally
         """Asked just before each request that changes anything."""
+        self._deadline = math.inf
+
+    @contextlib.contextmanager
+    def writing_until(self, deadline: float) -> Iterator[None]:
+        """For a write that no condition can tie to what was read. `deadline` is by the monotonic clock."""
+        self._deadline = deadline
+        try:
+            yield
+        finally:
+            self._deadline = math.inf
 
     async def get(self, path: str) -> Object:
         return await self._call("GET", path, {})
@@ -146,13 +161,14 @@ class Api:
     async def create(self, collection: str, body: Object) -> Object:
         return await self._call("POST", collection, {"fieldManager": FIELD_MANAGER}, body)
 
-    async def evict(self, pod: Object) -> None:
-        """`pod` is its metadata."""
+    async def evict(self, pod: Object, *, if_unchanged: bool = False) -> None:
+        """`pod` is its metadata. Fails with 409 if it was replaced or, with `if_unchanged`, has changed."""
+        conditions = ("uid", "resourceVersion") if if_unchanged else ("uid",)
         eviction = {
             "apiVersion": "policy/v1",
             "kind": "Eviction",
             "metadata": {"name": pod["name"], "namespace": pod["namespace"]},
-            "deleteOptions": {"preconditions": {"uid": pod["uid"]}},  # Spares a replacement of the same name.
+            "deleteOptions": {"preconditions": {name: pod[name] for name in conditions}},
         }
         await self.create(f"api/v1/namespaces/{pod['namespace']}/pods/{pod['name']}/eviction", eviction)
 
@@ -183,6 +199,8 @@ class Api:
         """A successful one. Failing to read or decode it within the block raises `Unreachable`."""
         if method != "GET":
             await self.permit()
+            if time.monotonic() > self._deadline:
+                raise TooLate
             # Not even a failed connect disproves a write: aiohttp sends a PUT again if its connection drops.
             self.may_have_written = True
         try:

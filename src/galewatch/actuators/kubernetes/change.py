@@ -49,7 +49,7 @@ class Change(abc.ABC):
         """Carry on after an edit that left the attempt running. Any machine may call this, at any time."""
         return Reply(Outcome.DONE)
 
-    def cut_short(self, target: Object, reason: str) -> Reply:
+    async def cut_short(self, target: Object, reason: str) -> Reply:
         """How a running attempt ends if it is never advanced again."""
         return Reply(Outcome.FAILED, f"aborted: {reason}")
 
@@ -88,7 +88,11 @@ def controller(target: Object) -> Object:
 
 def is_serving(pod: Object) -> bool:
     conditions = {(each["type"], each["status"]) for each in pod["status"].get("conditions", ())}
-    return ("Ready", "True") in conditions and "deletionTimestamp" not in pod["metadata"]
+    return ("Ready", "True") in conditions and not is_terminating(pod)
+
+
+def is_terminating(pod: Object) -> bool:
+    return "deletionTimestamp" in pod["metadata"]
 
 
 def some_of(names: Sequence[str]) -> str:

@@ -3,16 +3,16 @@
 `edit` only cordons. The first `advance` then lists the pods, and stores that list on the node, so that all
 machines use the same one. A pod that tolerates the cordon and comes back has a new UID, and is left alone.
 
-An eviction cannot be made conditional on the node. So evictions go one at a time, each straight after a read
-which shows that the drain still stands.
+An eviction cannot be made conditional on the node or on another pod. So evictions go one at a time, each
+straight after reads which show that the drain still stands, and that the pod's workload serves elsewhere.
 """
 
+import asyncio
 import time
-from collections.abc import Container
 from datetime import UTC, datetime, timedelta
 
 from galewatch.actuators.base import BLOCKED, Outcome, Reply
-from galewatch.actuators.kubernetes.api import FIELD_MANAGER, ApiError, Object
+from galewatch.actuators.kubernetes.api import FIELD_MANAGER, ApiError, Object, TooLate
 from galewatch.actuators.kubernetes.change import (
     LIVE_PODS,
     Change,
@@ -21,18 +21,18 @@ from galewatch.actuators.kubernetes.change import (
     checked,
     controller,
     is_serving,
+    is_terminating,
     some_of,
 )
 from galewatch.actuators.kubernetes.mark import Mark
-from galewatch.actuators.kubernetes.workloads import serves_elsewhere
+from galewatch.actuators.kubernetes.owners import Peers
 
 CORDON_ANNOTATION = "galewatch.io/cordoned-by"
 PODS_ANNOTATION = "galewatch.io/evicting"
-COVERED_ANNOTATION = "galewatch.io/covered"  # Those of them that had a ready peer on another node.
 MIRROR_ANNOTATION = "kubernetes.io/config.mirror"
 # A dead kubelet never confirms a deletion, so a drain stops waiting this long after a pod's grace period.
 DELETION_PATIENCE = timedelta(seconds=60)
-# A read of the node that took longer than this licenses no eviction: the process may have been paused.
+# Reads that took longer than this license no eviction: the process may have been paused.
 CHECK_LIFETIME_S = 3.0
 
 
@@ -71,14 +71,10 @@ class Drain(_NodeChange):
             return Reply(Outcome.DONE, late and f"these pods came after the cordon, and stay: {late}")
         if listed is None:
             annotations(target)[PODS_ANNOTATION] = " ".join(pod["metadata"]["uid"] for pod in remaining)
-            covered = [pod for pod in remaining if is_serving(pod) and await serves_elsewhere(self.api, pod)]
-            annotations(target)[COVERED_ANNOTATION] = " ".join(pod["metadata"]["uid"] for pod in covered)
             await self.api.write(self.collection, target)
-            return await self._evict_all(remaining, Mark.on(target), ())
-        covered_uids = annotations(target).get(COVERED_ANNOTATION, "").split()
-        return await self._evict_all(remaining, Mark.on(target), covered_uids)
+        return await self._evict_all(remaining, Mark.on(target))
 
-    def cut_short(self, target: Object, reason: str) -> Reply:
+    async def cut_short(self, target: Object, reason: str) -> Reply:
         return _overruled(target) or Reply(Outcome.FAILED, f"aborted, and the node stays cordoned: {reason}")
 
     async def finish(self, target: Object) -> None:
@@ -100,32 +96,34 @@ class Drain(_NodeChange):
             ("force", "have no controller to recreate them", _is_unmanaged),
             ("delete_emptydir_data", "would lose the data in an emptyDir", _has_empty_dir),
         ):
-            names = [_name(pod) for pod in pods if applies(pod) and not _is_terminating(pod)]
+            names = [_name(pod) for pod in pods if applies(pod) and not is_terminating(pod)]
             if names and self.attempt.params.get(param) not in ("yes", "true", 1):
                 objections.append(f'these pods {harm}, and the param {param} is not "yes": {some_of(names)}')
         return "; ".join(objections)
 
-    async def _evict_all(self, pods: list[Object], mark: Mark | None, covered: Container[str]) -> Reply:
-        """The gate let the drain begin because the `covered` pods had peers. Those may since have died."""
-        obstacle = ""
+    async def _evict_all(self, pods: list[Object], mark: Mark | None) -> Reply:
+        peers, obstacle = Peers(self.api, self.name), ""
         for pod in pods:
-            if _is_terminating(pod):
+            if is_terminating(pod):
                 continue
-            if (
-                pod["metadata"]["uid"] in covered
-                and is_serving(pod)
-                and not await serves_elsewhere(self.api, pod)
-            ):
-                obstacle = obstacle or f"; {_name(pod)} is now its workload's last ready pod"
-                continue
+            family = await peers.family_of(pod) if is_serving(pod) else None
+            peer = await peers.peer_in(family) if family else None
             asked = time.monotonic()
-            node = await self.read()
-            if Mark.on(node) != mark or _overruled(node) or time.monotonic() - asked > CHECK_LIFETIME_S:
+            node, is_covered = await asyncio.gather(self.read(), peers.still_serves(peer))
+            if Mark.on(node) != mark or _overruled(node):
                 break  # The next call finds out how the drain stands.
+            if family and not is_covered:
+                obstacle = obstacle or f"; evicting {_name(pod)} could take its workload's last ready pod"
+                continue
             try:
-                await self.api.evict(pod["metadata"])
+                with self.api.writing_until(asked + CHECK_LIFETIME_S):
+                    # A pod that was not ready needs no peer, as long as it is still not ready.
+                    await self.api.evict(pod["metadata"], if_unchanged=not is_serving(pod))
+            except TooLate:
+                obstacle = obstacle or f"; the checks before an eviction take over {CHECK_LIFETIME_S:g} s"
+                break
             except ApiError as error:
-                if error.gone or error.status == 409:  # 409: another pod has taken its name.
+                if error.gone or error.status == 409:
                     continue
                 if error.permanent:
                     return Reply(Outcome.FAILED, f"could not evict {_name(pod)}: {error}")
@@ -147,8 +145,7 @@ class Undrain(_NodeChange):
 
 
 def _forget_pods(node: Object) -> None:
-    for name in PODS_ANNOTATION, COVERED_ANNOTATION:
-        annotations(node).pop(name, None)
+    annotations(node).pop(PODS_ANNOTATION, None)
 
 
 def _overruled(node: Object) -> Reply | None:
@@ -182,10 +179,6 @@ def _must_leave(pod: Object) -> bool:
         return False
     deadline = pod["metadata"].get("deletionTimestamp")
     return deadline is None or datetime.now(UTC) < datetime.fromisoformat(deadline) + DELETION_PATIENCE
-
-
-def _is_terminating(pod: Object) -> bool:
-    return "deletionTimestamp" in pod["metadata"]
 
 
 def _is_unmanaged(pod: Object) -> bool:

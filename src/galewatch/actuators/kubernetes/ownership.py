@@ -8,11 +8,22 @@ That takes a second write: the server gives the fields that a write changes to t
 """
 
 import json
+from typing import Any
 
 from galewatch.actuators.kubernetes.api import FIELD_MANAGER, Object
 from galewatch.actuators.kubernetes.change import annotations
 
 LAST_APPLIED_ANNOTATION = "kubectl.kubernetes.io/last-applied-configuration"
+MERGE_KEYS = {
+    **dict.fromkeys(("containers", "initContainers", "env", "volumes", "imagePullSecrets"), "name"),
+    **dict.fromkeys(("resourceClaims", "schedulingGates"), "name"),
+    "ports": "containerPort",
+    "volumeMounts": "mountPath",
+    "volumeDevices": "devicePath",
+    "hostAliases": "ip",
+    "topologySpreadConstraints": "topologyKey",
+}
+"""The lists of a pod template that kubectl merges item by item, and the field that names an item."""
 
 
 def hand_back_template(workload: Object) -> bool:
@@ -30,14 +41,39 @@ def hand_back_template(workload: Object) -> bool:
     return bool(ours)
 
 
-def note_as_applied(workload: Object) -> None:
-    """Has the next client-side `kubectl apply` remove what the restored template has and the fix lacks."""
+def note_as_applied(workload: Object, restored: Object) -> None:
+    """Has the next client-side `kubectl apply` remove what the rollback brings back and the fix lacks.
+
+    kubectl removes whatever its record has and the new manifest lacks. So the record gets only the rollback's
+    own difference, and never a field that someone has set by other means.
+    """
     try:
         applied = json.loads(annotations(workload)[LAST_APPLIED_ANNOTATION])
-        applied["spec"]["template"] = workload["spec"]["template"]
-    except (KeyError, TypeError, ValueError, RecursionError):
+        spec = applied["spec"]
+        spec["template"] = _amended(spec["template"], workload["spec"]["template"], restored)
+    except (AttributeError, KeyError, TypeError, ValueError, RecursionError):
         return  # kubectl does not manage it.
     annotations(workload)[LAST_APPLIED_ANNOTATION] = json.dumps(applied, separators=(",", ":")) + "\n"
+
+
+def _amended(record: Any, bad: Any, restored: Any, field: str = "") -> Any:
+    """One part of the record, after the change from `bad` to `restored`. None for a part that it lacks."""
+    if bad == restored:
+        return record
+    if restored is None or bad in (None, {}, []):
+        return restored
+    if record is None:
+        return None  # The manifest did not set it, and recording any of it would have all of it removed.
+    if isinstance(restored, dict):
+        parts = {
+            name: _amended(record.get(name), bad.get(name), restored.get(name), name)
+            for name in {**record, **restored}
+        }
+        return {name: part for name, part in parts.items() if part is not None} or None
+    if isinstance(restored, list) and (key := MERGE_KEYS.get(field)):
+        record, bad, restored = ({item[key]: item for item in items} for items in (record, bad, restored))
+        return list((_amended(record, bad, restored) or {}).values()) or None
+    return restored
 
 
 def _template_fields(entry: Object) -> Object:

@@ -4,13 +4,22 @@ import xxhash
 
 from galewatch.actuators.base import BLOCKED, Outcome, Reply
 from galewatch.actuators.kubernetes.api import ApiError, Object
-from galewatch.actuators.kubernetes.change import Change, Declined, checked, labels, some_of
+from galewatch.actuators.kubernetes.change import (
+    Change,
+    Declined,
+    annotations,
+    checked,
+    is_terminating,
+    labels,
+    some_of,
+)
 from galewatch.actuators.kubernetes.ownership import hand_back_template, note_as_applied
 from galewatch.actuators.kubernetes.templates import Template
 from galewatch.actuators.kubernetes.throttle import Headroom
-from galewatch.actuators.kubernetes.workloads import WORKLOADS, Workload
+from galewatch.actuators.kubernetes.workloads import WORKLOADS, Leftover, Workload
 
 LAST_ROLLBACK_LABEL = "galewatch.io/last-rollback"
+EVICTED_ANNOTATION = "galewatch.io/evicted"  # Such as "db-2=UID db-1=UID", while a rollback runs.
 REFERENCE_FIELDS = {"configMap", "configMapRef", "configMapKeyRef", "secret", "secretRef", "secretKeyRef"}
 
 
@@ -59,8 +68,9 @@ class Rollback(Change):
                 f"it would stop every pod first, and version {self._good!r} needs {some_of(doubtful)},"
                 " which may have been deleted"
             )
+        note_as_applied(target, template)
         target["spec"]["template"] = template
-        note_as_applied(target)
+        annotations(target).pop(EVICTED_ANNOTATION, None)
         labels(target)[LAST_ROLLBACK_LABEL] = this_rollback
         return Reply(Outcome.RUNNING)
 
@@ -70,51 +80,77 @@ class Rollback(Change):
 
     async def advance(self, target: Object) -> Reply:
         workload = self._workload(target)
-        if ending := self._ending(target):
+        leftovers = await workload.leftovers(self._is_bad)
+        if ending := self._ending(target, leftovers):
             return ending
         if workload.has_stalled:
             how = "; ".join(filter(None, [workload.obstacle, workload.progress]))
             return Reply(Outcome.FAILED, f"it passed its progress deadline: {how}")
         if hand_back_template(target):
             await self.api.write(self.collection, target)
+            return Reply(Outcome.RUNNING, workload.progress)  # What was read is out of date now.
         if headroom := await Headroom.under_throttle(self.api, self._namespace):
             await headroom.lend(await workload.pods_lacking())
-        obstacle = await self._unblock(workload) or workload.obstacle
+        obstacle = await self._unblock(target, leftovers) or workload.obstacle
         return Reply(
             Outcome.RUNNING, f"{BLOCKED}{obstacle}; {workload.progress}" if obstacle else workload.progress
         )
 
-    def cut_short(self, target: Object, reason: str) -> Reply:
+    async def cut_short(self, target: Object, reason: str) -> Reply:
         # Pausing or reverting the rollout here would keep the bad version in service.
-        note = f"aborted, and the rollout is left to Kubernetes: {reason}; {self._workload(target).progress}"
-        return self._ending(target) or Reply(Outcome.FAILED, note)
+        workload = self._workload(target)
+        note = f"aborted, and the rollout is left to Kubernetes: {reason}; {workload.progress}"
+        return self._ending(target, await workload.leftovers(self._is_bad)) or Reply(Outcome.FAILED, note)
 
     async def finish(self, target: Object) -> None:
         hand_back_template(target)
+        annotations(target).pop(EVICTED_ANNOTATION, None)
         if headroom := await Headroom.under_throttle(self.api, self._namespace):
             await headroom.take_back()
 
     def _workload(self, target: Object) -> Workload:
         return WORKLOADS[target["kind"]](self.api, target)
 
-    def _ending(self, target: Object) -> Reply | None:
+    def _ending(self, target: Object, leftovers: list[Leftover]) -> Reply | None:
         workload = self._workload(target)
         if (version := self._version(target["spec"]["template"])) != self._good:
             is_undone = version in (self._bad, *self.attempt.known_bad)  # Any other is the fix.
             outcome = Outcome.OVERRULED if is_undone else Outcome.DONE
             return Reply(outcome, f"someone changed the version to {version!r}")
-        if workload.is_rolled_out:
+        if workload.is_rolled_out and not leftovers:
             return Reply(Outcome.DONE)
         return Reply(Outcome.OVERRULED, workload.standstill) if workload.standstill else None
 
-    async def _unblock(self, workload: Workload) -> str:
-        """Evicts a pod that holds the rollout up. It serves nothing. Returns why it cannot, if so."""
-        for pod in (await workload.pods_in_the_way())[:1]:
-            try:
-                await self.api.evict(pod["metadata"])
-            except ApiError as error:
-                return f"could not evict {pod['metadata']['name']}, which holds the rollout up: {error}"
+    async def _unblock(self, target: Object, leftovers: list[Leftover]) -> str:
+        """A StatefulSet replaces no pod while any is broken, so this evicts one. Returns why not, if so.
+
+        Each name is evicted once, whatever comes back. Noting that first fails if the rollback has ended.
+        """
+        evicted = dict(
+            pair.partition("=")[::2] for pair in annotations(target).get(EVICTED_ANNOTATION, "").split()
+        )
+        if any(is_terminating(one.pod) and one.pod["metadata"]["name"] in evicted for one in leftovers):
+            return ""
+        broken = next((one for one in leftovers if one.is_broken and not one.obstacle), None)
+        if broken is None:
+            return next((one.obstacle for one in leftovers if one.obstacle), "")
+        pod = broken.pod["metadata"]
+        if pod["name"] not in evicted:
+            annotations(target)[EVICTED_ANNOTATION] = " ".join(
+                f"{name}={uid}" for name, uid in (evicted | {pod["name"]: pod["uid"]}).items()
+            )
+            await self.api.write(self.collection, target)
+        elif evicted[pod["name"]] != pod["uid"]:
+            return f"{pod['name']} was evicted, came back on the same version, and is not ready"
+        try:
+            await self.api.evict(pod, if_unchanged=True)  # It may have become ready.
+        except ApiError as error:
+            if not error.gone and error.status != 409:
+                return f"could not evict {pod['name']}, which holds the rollout up: {error}"
         return ""
+
+    def _is_bad(self, template: Object) -> bool:
+        return self._version(template) in (self._bad, *self.attempt.known_bad)
 
     def _version(self, template: Object) -> str:
         found, attempt = Template.of(template), self.attempt

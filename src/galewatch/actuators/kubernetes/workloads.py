@@ -1,17 +1,30 @@
 """How Deployments and StatefulSets each keep their revisions, and how each tells of a rollout."""
 
 import abc
+from collections.abc import Callable
 from datetime import UTC, datetime
-from typing import ClassVar
+from typing import ClassVar, NamedTuple
 
-from galewatch.actuators.kubernetes.api import FIELD_MANAGER, Api, ApiError, Object, Page
-from galewatch.actuators.kubernetes.change import annotations, controller, is_serving, labels
+from galewatch.actuators.kubernetes.api import FIELD_MANAGER, Api, Object
+from galewatch.actuators.kubernetes.change import annotations, controller, is_serving, is_terminating, labels
+from galewatch.actuators.kubernetes.owners import selector_of
 from galewatch.actuators.kubernetes.templates import HASH_LABEL
 
 REVISION_ANNOTATION = "deployment.kubernetes.io/revision"
 EARLIER_REVISIONS_ANNOTATION = "deployment.kubernetes.io/revision-history"
 REVISION_LABEL = "controller-revision-hash"
-PEERS_PAGE_SIZE = 20
+
+
+class Leftover(NamedTuple):
+    """A pod that a rollback has yet to replace."""
+
+    pod: Object
+    obstacle: str = ""
+    """Why it stays, if neither its controller nor an eviction would replace it."""
+
+    @property
+    def is_broken(self) -> bool:
+        return not is_serving(self.pod) and not is_terminating(self.pod)
 
 
 class Workload(abc.ABC):
@@ -22,6 +35,7 @@ class Workload(abc.ABC):
     def __init__(self, api: Api, found: Object) -> None:
         self._api, self._metadata = api, found["metadata"]
         self._spec, self._status = found["spec"], found.get("status", {})
+        self._found = found
         self.kind: str = found["kind"]
 
     @abc.abstractmethod
@@ -39,14 +53,15 @@ class Workload(abc.ABC):
 
     @property
     @abc.abstractmethod
-    def is_rolled_out(self) -> bool: ...
+    def is_rolled_out(self) -> bool:
+        """By its status. Its `leftovers` may still say otherwise."""
 
     @property
     def has_stalled(self) -> bool:
         return False
 
-    async def pods_in_the_way(self) -> list[Object]:
-        """Those that its controller waits for, although they are of a revision that it is to replace."""
+    async def leftovers(self, is_bad: Callable[[Object], bool]) -> list[Leftover]:
+        """Those that its status does not tell of, in the order of replacing. `is_bad` judges a template."""
         return []
 
     @property
@@ -71,7 +86,7 @@ class Workload(abc.ABC):
     async def _owned(self, group: str, plural: str) -> list[Object]:
         found = await self._api.items(
             f"{group}/namespaces/{self._metadata['namespace']}/{plural}",
-            labelSelector=_selector(self._spec),
+            labelSelector=selector_of(self._found),
         )
         return [each for each in found if controller(each).get("uid") == self._metadata["uid"]]
 
@@ -145,54 +160,53 @@ class StatefulSet(Workload):
 
     @property
     def is_rolled_out(self) -> bool:
-        replicas = self._spec["replicas"]
-        held_back = self._spec["updateStrategy"].get("rollingUpdate", {}).get("partition", 0)
-        return (
-            self._is_observed
-            and self._count("updatedReplicas") >= replicas - held_back
-            and self._count("availableReplicas") == self._count("replicas") == replicas
-        )
+        counts = set(map(self._count, ("replicas", "availableReplicas")))
+        return self._is_observed and counts == {self._spec["replicas"]}
 
-    async def pods_in_the_way(self) -> list[Object]:
-        """Kubernetes calls this a forced rollback: it replaces no pod while any is not Ready."""
-        return [
-            pod
-            for pod in (await self._owned("api/v1", "pods") if self._is_observed else ())
-            if labels(pod).get(REVISION_LABEL) != self._status["updateRevision"]
-            and "deletionTimestamp" not in pod["metadata"]
-            and not is_serving(pod)
-        ]
+    async def leftovers(self, is_bad: Callable[[Object], bool]) -> list[Leftover]:
+        """Counts cannot tell: after a canary's rollback, the pods below the partition count as updated."""
+        if not self._is_observed:
+            return []
+        pods = sorted(await self._owned("api/v1", "pods"), key=self._ordinal, reverse=True)
+        stale = [pod for pod in pods if labels(pod).get(REVISION_LABEL) != self._status["updateRevision"]]
+        partition = self._spec["updateStrategy"].get("rollingUpdate", {}).get("partition", 0)
+        below = [pod for pod in stale if self._ordinal(pod) < partition]
+        bad = await self._revisions(is_bad) if below else set()
+        found = []
+        for pod in stale:
+            is_below, name = self._ordinal(pod) < partition, pod["metadata"]["name"]
+            if is_below and labels(pod).get(REVISION_LABEL) not in bad:
+                continue
+            if is_below and (is_serving(pod) or not self._comes_back_updated(pod, pods)):
+                found.append(Leftover(pod, f"the partition keeps {name} on the bad version"))
+            elif not is_serving(pod) and not self._comes_back_updated(pod, pods):
+                found.append(Leftover(pod, f"{name} is not ready, and would come back on the same version"))
+            else:
+                found.append(Leftover(pod))
+        return found
+
+    async def _revisions(self, is_wanted: Callable[[Object], bool]) -> set[str]:
+        revisions = await self._owned("apis/apps/v1", "controllerrevisions")
+        return {each["metadata"]["name"] for each in revisions if is_wanted(each["data"]["spec"]["template"])}
+
+    def _comes_back_updated(self, pod: Object, pods: list[Object]) -> bool:
+        """The controller makes a pod on `currentRevision` if its ordinal is below the partition.
+
+        With no `rollingUpdate` at all, the number of pods that are on that revision stands in for it.
+        """
+        current = self._status.get("currentRevision")
+        if current == self._status["updateRevision"]:
+            return True
+        if (rolling := self._spec["updateStrategy"].get("rollingUpdate")) is not None:
+            return bool(self._ordinal(pod) >= rolling.get("partition", 0))
+        others = [each for each in pods if each is not pod and not is_terminating(each)]
+        return self._ordinal(pod) >= sum(labels(each).get(REVISION_LABEL) == current for each in others)
+
+    def _ordinal(self, pod: Object) -> int:
+        """Counted from the first."""
+        number = pod["metadata"]["name"].rpartition("-")[2]
+        return int(number) - int(self._spec.get("ordinals", {}).get("start", 0)) if number.isdecimal() else 0
 
 
 WORKLOADS: dict[str, type[Workload]] = {"Deployment": Deployment, "StatefulSet": StatefulSet}
 """By kind. If one of each has the same name, the first is the service."""
-
-
-async def serves_elsewhere(api: Api, pod: Object) -> bool:
-    """Whether the pod's Deployment or StatefulSet has a ready pod on another node."""
-    owner, namespace = controller(pod), pod["metadata"]["namespace"]
-    kind, name = owner.get("kind", ""), owner.get("name", "")
-    if kind == "ReplicaSet":
-        kind, name = "Deployment", name.removesuffix(f"-{labels(pod).get(HASH_LABEL)}")
-    if kind not in WORKLOADS:
-        return False
-    try:
-        workload = await api.get(f"apis/apps/v1/namespaces/{namespace}/{WORKLOADS[kind].plural}/{name}")
-    except ApiError as error:
-        if not error.permanent:
-            raise
-        return False
-    async for page in api.pages(
-        f"api/v1/namespaces/{namespace}/pods",
-        Page[Object],
-        PEERS_PAGE_SIZE,
-        labelSelector=_selector(workload["spec"]),
-        fieldSelector=f"spec.nodeName!={pod['spec']['nodeName']},status.phase=Running",
-    ):
-        if any(map(is_serving, page.items)):
-            return True
-    return False
-
-
-def _selector(spec: Object) -> str:
-    return ",".join(f"{name}={value}" for name, value in spec["selector"].get("matchLabels", {}).items())

@@ -1,0 +1,122 @@
+"""Which pods are a workload's. Owners' UIDs decide: anyone's pod may match a selector."""
+
+from typing import NamedTuple
+
+from galewatch.actuators.base import Outcome
+from galewatch.actuators.kubernetes.api import Api, ApiError, Object, Page
+from galewatch.actuators.kubernetes.change import controller, is_serving, labels
+from galewatch.actuators.kubernetes.mark import MARK_LABEL
+
+PEERS_PAGE_SIZE = 20
+
+
+def selector_of(workload: Object) -> str:
+    """It only shortens lists, so it may match more than the workload's own selector does."""
+    selector = workload["spec"]["selector"]
+    terms = [f"{name}={value}" for name, value in selector.get("matchLabels", {}).items()]
+    terms += [
+        f"{term['key']} in ({','.join(term['values'])})"
+        for term in selector.get("matchExpressions", ())
+        if term["operator"] == "In"
+    ]
+    return ",".join(terms)
+
+
+class Family(NamedTuple):
+    """The pods of one workload."""
+
+    namespace: str
+    selector: str
+    owners: frozenset[str]
+    """The UIDs of their controllers. A Deployment has a ReplicaSet for each revision."""
+
+
+class Peers:
+    """Finds the pods that go on serving when a drain evicts others. It remembers, so it lasts one round."""
+
+    def __init__(self, api: Api, node: str) -> None:
+        self._api, self._node = api, node
+        self._families: dict[str, Family | None] = {}
+        self._found: dict[Family, Object | None] = {}
+        self._is_draining: dict[str, bool] = {}
+
+    async def family_of(self, pod: Object) -> Family | None:
+        """None for a pod that has no owner, or that runs to an end, as a Job's does."""
+        owner = controller(pod)
+        if not owner or pod["spec"].get("restartPolicy") != "Always":
+            return None
+        if owner["uid"] not in self._families:
+            self._families[owner["uid"]] = await self._family(pod["metadata"]["namespace"], owner)
+        return self._families[owner["uid"]]
+
+    async def peer_in(self, family: Family) -> Object | None:
+        """A ready pod on a node that is not being drained.
+
+        A drain marks its node before it looks for peers, so two drains never rely on each other's pods.
+        """
+        if family not in self._found:
+            self._found[family] = await self._search(family)
+        return self._found[family]
+
+    async def still_serves(self, peer: Object | None) -> bool:
+        if peer is None:
+            return False
+        metadata = peer["metadata"]
+        found = await self._named(f"api/v1/namespaces/{metadata['namespace']}/pods", metadata)
+        return found is not None and is_serving(found)
+
+    async def _search(self, family: Family) -> Object | None:
+        async for page in self._api.pages(
+            f"api/v1/namespaces/{family.namespace}/pods",
+            Page[Object],
+            PEERS_PAGE_SIZE,
+            labelSelector=family.selector,
+            fieldSelector=f"spec.nodeName!={self._node},status.phase=Running",
+        ):
+            for pod in page.items:
+                is_ready_kin = controller(pod).get("uid") in family.owners and is_serving(pod)
+                if is_ready_kin and not await self._is_being_drained(pod["spec"]["nodeName"]):
+                    return pod
+        return None
+
+    async def _is_being_drained(self, name: str) -> bool:
+        if name not in self._is_draining:
+            try:
+                node = await self._api.get(f"api/v1/nodes/{name}")
+            except ApiError as error:
+                if not error.gone:
+                    raise
+                return False
+            is_running = labels(node).get(MARK_LABEL, "").endswith(f".{Outcome.RUNNING}")
+            self._is_draining[name] = is_running and node["spec"].get("unschedulable", False)
+        return self._is_draining[name]
+
+    async def _family(self, namespace: str, owner: Object) -> Family | None:
+        """None if the owner is known to have been deleted."""
+        apps, alone = f"apis/apps/v1/namespaces/{namespace}", frozenset([owner["uid"]])
+        if owner["apiVersion"] != "apps/v1" or owner["kind"] not in ("ReplicaSet", "StatefulSet"):
+            return Family(namespace, "", alone)  # An operator's own kind, which the agent may not read.
+        found = await self._named(f"{apps}/{owner['kind'].lower()}s", owner)
+        if found is None:
+            return None
+        parent = controller(found)
+        if owner["kind"] == "StatefulSet" or not parent:
+            return Family(namespace, selector_of(found), alone)
+        deployment = parent["kind"] == "Deployment" and await self._deployment(apps, parent)
+        selector = selector_of(deployment) if deployment else ""
+        revisions = await self._api.items(f"{apps}/replicasets", labelSelector=selector)
+        kin = {each["metadata"]["uid"] for each in revisions if controller(each).get("uid") == parent["uid"]}
+        return Family(namespace, selector, alone | kin)
+
+    async def _deployment(self, apps: str, reference: Object) -> Object | None:
+        try:
+            return await self._api.get(f"{apps}/deployments/{reference['name']}")
+        except ApiError as error:
+            if not error.gone:
+                raise
+            return None
+
+    async def _named(self, collection: str, reference: Object) -> Object | None:
+        """By a list, since the agent may not `get` every kind."""
+        found = await self._api.items(collection, fieldSelector=f"metadata.name={reference['name']}")
+        return next((each for each in found if each["metadata"]["uid"] == reference["uid"]), None)
