@@ -32,9 +32,9 @@ class Access(msgspec.Struct, frozen=True):
         except (OSError, ValueError) as error:
             raise InvalidInput(f"{self.ca}: {error}") from None
 
-    def session(self, timeout_s: float) -> aiohttp.ClientSession:
+    def session(self, timeout_s: float, *, keep_alive: bool = True) -> aiohttp.ClientSession:
         return aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, ssl=self.tls()),
+            connector=aiohttp.TCPConnector(limit=0, ssl=self.tls(), force_close=not keep_alive),
             headers={"Authorization": f"Bearer {self.token}"},
             timeout=aiohttp.ClientTimeout(total=timeout_s),
         )

@@ -6,7 +6,7 @@ import math
 import random
 import secrets
 from collections import deque
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self
 from urllib.parse import quote
@@ -25,6 +25,7 @@ HEDGE_AFTER_S = 0.3
 PAUSE_S, PAUSE_MAX_S = 0.02, 1.0
 FOLLOW_WAIT_S = 2.0
 GENERATION_HEADER = "Galewatch-Generation"
+_IN_DOUBT = "The request may or may not have taken effect"
 _IDENTITY = "number", "position", "time"
 """What tells a decision from one that took its number after a restore."""
 
@@ -37,6 +38,11 @@ class Rejected(InvalidInput):
     def __init__(self, status: int, code: str, message: str) -> None:
         super().__init__(message)
         self.status, self.code = status, code
+
+    @property
+    def is_unread(self) -> bool:
+        """Its token was refused, or a proxy turned it away. That says nothing of the request's other copies."""
+        return self.status in (401, 403) or (self.code == "http" and self.status != 413)
 
 
 class HistoryChanged(Exception):
@@ -52,6 +58,10 @@ class HistoryChanged(Exception):
 
 class _NotSent(Unavailable):
     pass
+
+
+class _NoConnection(_NotSent):
+    """The machine neither took the connection in time nor refused it."""
 
 
 class _Problem(msgspec.Struct):
@@ -76,11 +86,14 @@ class Client:
         """The highest that any answer has named."""
 
     async def __aenter__(self) -> Self:
-        self._session = self.access.session(timeout_s=self._patience_s + FOLLOW_WAIT_S)
+        self._session = self.access.session(self._patience_s)
+        self._single_use = self.access.session(self._patience_s, keep_alive=False)
+        """For requests that cannot be repeated. Only a new connection shows whether a machine was reached."""
         return self
 
     async def __aexit__(self, *_: object) -> None:
         await self._session.close()
+        await self._single_use.close()
 
     @property
     def access(self) -> Access:
@@ -95,7 +108,11 @@ class Client:
 
     async def status(self, machine: str) -> Json:
         """One machine's own view."""
-        status: Json = msgspec.json.decode(await self._try(machine, "GET", "/v1/status"))
+        try:
+            async with asyncio.timeout(self._patience_s + FOLLOW_WAIT_S):
+                status: Json = msgspec.json.decode(await self._try(machine, "GET", "/v1/status"))
+        except TimeoutError:
+            raise Unavailable(f"{machine}: no answer") from None
         return status
 
     async def log(self, start: int = 1, limit: int = 1000) -> list[Json]:
@@ -215,29 +232,38 @@ class Client:
     ) -> bytes:
         """Unless it is a GET or `repeatable`, it moves on only from a machine that it never reached."""
         repeatable, loop = repeatable or method == "GET", asyncio.get_running_loop()
-        hedge_s = expect_s + max(HEDGE_AFTER_S, 4 * self._usual_wait_s) if repeatable else None
+        silence_s = max(HEDGE_AFTER_S, 4 * self._usual_wait_s)
         headers = {"Content-Type": content_type}
         if method != "GET":  # So that an order which reaches several machines takes effect once.
             headers["Idempotency-Key"] = secrets.token_hex(16)
         flying: dict[asyncio.Task[bytes], tuple[str, float]] = {}
-        trouble, pause_s = "no machine answered", PAUSE_S
+        trouble, pause_s, in_doubt = "no machine answered", PAUSE_S, False
         try:
             async with asyncio.timeout(self._patience_s + expect_s):
                 while True:
                     if (machine := self.machine) not in [name for name, _ in flying.values()]:
-                        attempt = self._try(machine, method, path, query, body, headers)
+                        connect_s = None if repeatable else silence_s
+                        attempt = self._try(machine, method, path, query, body, headers, connect_s)
                         flying[asyncio.create_task(attempt)] = machine, loop.time()
+                    hedge_s = expect_s + silence_s if repeatable else None
                     done, _ = await asyncio.wait(flying, timeout=hedge_s, return_when=asyncio.FIRST_COMPLETED)
                     for task in done:
                         answered, sent = flying.pop(task)
                         try:
                             answer = task.result()
-                        except Unavailable as error:
+                        except _NotSent as error:
                             trouble = str(error)
-                            if not (repeatable or isinstance(error, _NotSent)):
-                                raise Unavailable(
-                                    f"{trouble}. The request may or may not have taken effect"
-                                ) from None
+                            silence_s *= 1.5 if isinstance(error, _NoConnection) else 1
+                        except Unavailable as error:
+                            trouble, in_doubt = str(error), True
+                            if not repeatable:
+                                self._leave(machine)
+                                raise Unavailable(f"{trouble}. {_IN_DOUBT}") from None
+                        except Rejected as error:
+                            if method == "GET" or not error.is_unread:
+                                raise
+                            trouble = f"{error}. {_IN_DOUBT}"
+                            return await _answer_to_another_copy(error, flying, in_doubt)
                         else:
                             if answered in self._machines:
                                 self._machines.rotate(-self._machines.index(answered))
@@ -247,16 +273,23 @@ class Client:
                     if done:
                         await asyncio.sleep(pause_s * random.uniform(0.5, 1))
                         pause_s = min(pause_s * 1.5, PAUSE_MAX_S)
-                    elif hedge_s:
-                        hedge_s *= 1.5
-                    if self._machines[0] == machine:
-                        self._machines.rotate(-1)
+                    else:
+                        silence_s *= 1.5
+                    self._leave(machine)
         except TimeoutError:
+            self._leave(machine)
             raise Unavailable(f"gave up after {self._patience_s:g} s: {trouble}") from None
+        except asyncio.CancelledError:
+            self._leave(machine)  # The caller's own patience has ended.
+            raise
         finally:
             for task in flying:
                 task.cancel()
             await asyncio.gather(*flying, return_exceptions=True)
+
+    def _leave(self, machine: str) -> None:
+        if self._machines[0] == machine:
+            self._machines.rotate(-1)
 
     async def _try(
         self,
@@ -266,15 +299,19 @@ class Client:
         query: Query | None = None,
         body: bytes | None = None,
         headers: Mapping[str, str] | None = None,
+        connect_s: float | None = None,
     ) -> bytes:
+        """The caller limits the whole time. With `connect_s` it makes a new connection, within that time."""
         self._files.refresh()
         if machine not in self.access.urls:
             raise _NotSent(f"client.json names no machine {machine}")
         url = self.access.urls[machine] + path
         headers = {"Authorization": f"Bearer {self.access.token}", **(headers or {})}
+        session = self._single_use if connect_s else self._session
+        timeout = aiohttp.ClientTimeout(connect=connect_s)
         try:
-            async with self._session.request(
-                method, url, params=query, data=body, headers=headers, ssl=self._files.tls
+            async with session.request(
+                method, url, params=query, data=body, headers=headers, ssl=self._files.tls, timeout=timeout
             ) as response:
                 answer = await response.read()
         except aiohttp.ClientConnectorCertificateError as error:
@@ -286,6 +323,8 @@ class Client:
                 log.warning("%s", trouble)
             self._distrusted = True
             raise _NotSent(trouble) from None
+        except aiohttp.ConnectionTimeoutError:
+            raise _NoConnection(f"{machine}: no answer to a new connection") from None
         except (aiohttp.ClientError, TimeoutError) as error:
             kind = _NotSent if isinstance(error, aiohttp.ClientConnectorError) else Unavailable
             raise kind(f"{machine}: {str(error) or 'no answer'}") from None
@@ -306,6 +345,21 @@ class Client:
             if self.generation is not None and int(header) > self.generation:
                 log.warning("the cluster was restored or recovered, and is now in generation %s", header)
             self.generation = max(self.generation or 0, int(header))
+
+
+async def _answer_to_another_copy(
+    unread: Rejected, copies: Iterable[asyncio.Task[bytes]], in_doubt: bool
+) -> bytes:
+    """One copy of a request was turned away unread. That is the answer only if no other can take effect."""
+    for copy in asyncio.as_completed(list(copies)):
+        try:
+            return await copy
+        except Unavailable as error:
+            in_doubt |= not isinstance(error, _NotSent)
+        except Rejected as error:
+            if not error.is_unread:
+                raise
+    raise Unavailable(f"{unread}. {_IN_DOUBT}") if in_doubt else unread
 
 
 def _lines(body: bytes) -> list[Json]:

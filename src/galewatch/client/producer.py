@@ -6,7 +6,7 @@ import secrets
 from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import Self
+from typing import Self, cast
 
 import msgspec
 import numpy as np
@@ -44,12 +44,16 @@ class BatchRejected(Rejected):
         self.batches = batches
 
 
+class _StaysQueued(BatchRejected, Unavailable):
+    """The token was refused, but an earlier copy of the batch may be stored. So `batches` is empty."""
+
+
 @dataclass
 class _Queued:
     batch: Batch
     awaited: bool = False
     """Whether a call to `send` is waiting to report its outcome."""
-    outcome: Stored | BatchRejected | None = None
+    outcome: Stored | Rejected | None = None
 
 
 class Producer:
@@ -64,7 +68,11 @@ class Producer:
         self._client = client
         self.name, self.next_seq = name or f"python-{secrets.token_hex(8)}", next_seq
         self._queue: deque[_Queued] = deque()
-        self._unreported: list[BatchRejected] = []
+        self._unreported: list[Rejected] = []
+        self._is_resumed = name is not None
+        """An earlier run may have got any way ahead under that name."""
+        self._in_doubt = self._is_resumed
+        """Whether the next batch may be stored already."""
         self._turn = asyncio.Lock()
         self._buffer = bytearray()
         self._flusher: asyncio.Task[None] | None = None
@@ -92,7 +100,7 @@ class Producer:
 
         A wrong event is rejected here, alone. Whatever else this raises, the event has been taken.
         """
-        line = self._encoder.encode(event) + b"\n"
+        line = self._encode([event])
         try:
             parse_lines(line)
         except InvalidInput as error:
@@ -109,7 +117,10 @@ class Producer:
     async def flush(self) -> None:
         """Returns once everything given to this producer is stored."""
         await self._deliver()
-        if rejections := self._unreported:
+        for number, rejection in enumerate(self._unreported):
+            if not isinstance(rejection, BatchRejected):
+                raise self._unreported.pop(number)
+        if rejections := cast(list[BatchRejected], self._unreported):
             self._unreported, first = [], rejections[0]
             more = f" (and {len(rejections) - 1} later batches)" if len(rejections) > 1 else ""
             batches = [batch for rejection in rejections for batch in rejection.batches]
@@ -117,7 +128,7 @@ class Producer:
 
     async def send(self, events: Iterable[object]) -> Stored:
         """Stores dictionaries or structs as one batch."""
-        return await self.send_lines(self._encoder.encode_lines(events))
+        return await self.send_lines(self._encode(list(events)))
 
     async def send_lines(self, body: bytes) -> Stored:
         return await self.send_batch(Batch(body))
@@ -129,7 +140,8 @@ class Producer:
                 np.asarray(ts, "<f8"), np.asarray(value, "<f8"), np.asarray(series, "<u8")
             )
         except (ValueError, TypeError, OverflowError) as error:
-            raise InvalidInput(f"the columns must be numbers, and equally long: {error}") from None
+            cause = f"the columns must be numbers, and equally long: {error}"
+            raise BatchRejected(400, "invalid", cause, []) from None
         *doubles, numbers = columns
         is_wide = numbers.max(initial=0) >= 2**32
         body = b"".join(
@@ -142,12 +154,20 @@ class Producer:
         self._queue.append(own := _Queued(batch, awaited=True))
         try:
             await self._deliver(own)
+        except _StaysQueued as error:  # From here, a rejection would tell the caller to send its batch again.
+            raise Unavailable(str(error)) from None
         finally:
             own.awaited = False
-        if isinstance(own.outcome, BatchRejected):
+        if isinstance(own.outcome, Rejected):
             raise own.outcome
         assert own.outcome
         return own.outcome
+
+    def _encode(self, events: list[object]) -> bytes:
+        try:
+            return self._encoder.encode_lines(events)
+        except (TypeError, ValueError, OverflowError, RecursionError, msgspec.EncodeError) as error:
+            raise BatchRejected(400, "invalid", f"an event cannot be written as JSON: {error}", []) from None
 
     async def _flush_soon(self) -> None:
         await asyncio.sleep(LINGER_S)
@@ -169,11 +189,12 @@ class Producer:
                 queued = self._queue[0]
                 queued.outcome = await self._store(queued.batch)
                 self._queue.popleft()
-                if isinstance(queued.outcome, BatchRejected) and not queued.awaited:
+                if isinstance(queued.outcome, Rejected) and not queued.awaited:
                     self._unreported.append(queued.outcome)
 
-    async def _store(self, batch: Batch) -> Stored | BatchRejected:
+    async def _store(self, batch: Batch) -> Stored | Rejected:
         which = f"batch {self.next_seq} of producer {self.name}"
+        was_in_doubt, self._in_doubt = self._in_doubt, True
         try:
             answer = await self._client.request(
                 "POST",
@@ -189,23 +210,24 @@ class Producer:
             if error.code == "gap" and self.next_seq > 1:
                 self._start_afresh(error)
                 return await self._store(batch)
-            if error.code == "stale":  # An earlier copy may have used up this `seq`, before it expired.
-                self._rename()
+            if error.is_unread and was_in_doubt:
+                cause = f"{which} stays queued, and may be stored already: {error}"
+                raise _StaysQueued(error.status, error.code, cause, []) from None
+            self._in_doubt = self._is_resumed
+            if error.code == "too_old":
+                return Rejected(error.status, error.code, f"{error}. It may have been stored long ago")
             return BatchRejected(error.status, error.code, f"{which}: {error}", [batch])
-        self.next_seq += 1
+        self.next_seq, self._in_doubt = self.next_seq + 1, self._is_resumed
         return msgspec.json.decode(answer, type=Stored)
 
     def _start_afresh(self, gap: Rejected) -> None:
         """With one batch in flight, a gap means that the log was restored or has forgotten this producer.
 
-        Going back to the number that the log expects could meet a delayed copy of an old batch.
+        Going back to the number that the log expects could meet a delayed copy of an old batch. The new name
+        follows from the old name and number, so resuming from those repeats nothing.
         """
-        self._rename()
+        suffix = hashlib.sha256(f"{self.name}/{self.next_seq}".encode()).hexdigest()[:16]
+        self.name, self.next_seq = f"{self.name.partition('~')[0][:180]}~{suffix}", 1
         log.warning(
             "%s. If the cluster was restored, earlier batches are lost. Going on as %s", gap, self.name
         )
-
-    def _rename(self) -> None:
-        """The new name follows from the old name and number, so resuming from those repeats nothing."""
-        suffix = hashlib.sha256(f"{self.name}/{self.next_seq}".encode()).hexdigest()[:16]
-        self.name, self.next_seq = f"{self.name.partition('~')[0][:180]}~{suffix}", 1

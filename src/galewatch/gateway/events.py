@@ -10,7 +10,7 @@ import zstandard
 from aiohttp import web
 
 from galewatch.client.producer import COLUMNS, WIDE_COLUMNS
-from galewatch.errors import InvalidInput
+from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import Frame
 from galewatch.gate.records import FORMAT, unpack_patch
@@ -35,9 +35,9 @@ from galewatch.gateway.http import (
     read_json,
 )
 from galewatch.gateway.intake import BODY_BYTES_MAX
-from galewatch.log.basis import Outdated
-from galewatch.log.entries import Batch, Entry, Kind, Stored
-from galewatch.log.ledger import members_in
+from galewatch.log.basis import Basis, Outdated
+from galewatch.log.entries import Batch, Entry, Kind, Refused, Stored
+from galewatch.log.ledger import bar, members_in
 
 NUMBER_BITS = {COLUMNS: 32, WIDE_COLUMNS: 64}
 LOG_LIMIT_MAX = 100_000
@@ -65,12 +65,28 @@ async def post_events(request: web.Request) -> web.Response:
         except InvalidInput as error:
             if columns and not is_current:  # Another machine may have given out a number that is news here.
                 raise Outdated(str(error)) from None
+            if isinstance(error, Refusal) and (stored := await first_answer(basis)):
+                return stored
             raise
         if not len(rows.series):
             raise InvalidInput("the body holds no event")
-        return await intake.store_rows(
-            sender, rows, Batch(len(rows.series), producer, seq, digest), len(body)
-        )
+        batch = Batch(len(rows.series), producer, seq, digest)
+        try:
+            return await intake.store_rows(sender, rows, batch, len(body))
+        except web.HTTPRequestEntityTooLarge:  # The policy says which events count as facts.
+            if stored := await first_answer(basis):
+                return stored
+            raise
+
+    async def first_answer(basis: Basis) -> Stored | None:
+        """For a batch that earlier names may have let in. None means that no copy is stored, or will be."""
+        if producer is None:
+            return None
+        bars = [bar(producer, seq, digest)]
+        (verdict,) = (await backend.log.append(Kind.EVENTS, b"", bars, resend=True, basis=basis)).verdicts
+        if isinstance(verdict, Refused) and verdict.code == "too_old":
+            raise Refusal(verdict.code, verdict.message)
+        return verdict if isinstance(verdict, Stored) and verdict.count else None
 
     with intake.room_for(sender, len(body)):
         columns, is_current = Columns(body, bits) if bits else None, False

@@ -20,6 +20,8 @@ from galewatch.log.tokens import Tokens
 from galewatch.wire.frames import unpack
 
 BATCHES_REMEMBERED = 64
+_BARS_REMEMBERED = 8
+"""For one number. A bar matters only for the seconds in which a gateway's older names are still taken."""
 _TERMS_REMEMBERED = 1024
 _SEQ = struct.Struct("<Q")
 _BATCH = struct.Struct("<QIQ")
@@ -59,20 +61,38 @@ def members_in(entry: Entry) -> Members:
     return unpack(_MEMBERS, entry.payload)
 
 
-# A producer's history is one bytes object: its last number, then its last batches, oldest first. That is at
-# most 1,288 bytes, and nothing for the garbage collector to walk.
+# A producer's history is one bytes object: its last number, then its last batches, oldest first, then those
+# that are barred from its next number. That is under 1,500 bytes, and nothing for the collector to walk.
+#
+# A batch with a count of 0 is a *bar*. A gateway appends one before it refuses a batch that another gateway
+# may have taken. If a batch with that digest is stored, the bar gets its answer. If not, none ever will be
+# under that number, which stays free for other content.
+
+
+def bar(producer: str, seq: int, digest: int) -> Batch:
+    return Batch(0, producer, seq, digest)
+
+
+def _bars_start(history: bytes) -> int:
+    start = len(history)
+    while start > _SEQ.size and not _BATCH.unpack_from(history, start - _BATCH.size)[1]:
+        start -= _BATCH.size
+    return start
 
 
 def judge(history: bytes | None, batch: Batch) -> Stored | Refused | None:
     """The answer to a batch that must not be stored, or None if it is the producer's next."""
-    last = _SEQ.unpack_from(history)[0] if history else 0
+    history = history or _SEQ.pack(0)
+    (last,), bars, own_digest = _SEQ.unpack_from(history), _bars_start(history), batch.digest & _DIGEST_MASK
     if batch.seq == last + 1:
+        if any(digest == own_digest for _, _, digest in _BATCH.iter_unpack(history[bars:])):
+            return Refused("stale", f"batch {batch.seq} of producer {batch.producer!r} was refused before")
         return None
-    offset = len(history or b"") - (last - batch.seq + 1) * _BATCH.size
-    if history is None or batch.seq > last or offset < _SEQ.size:
+    offset = bars - (last - batch.seq + 1) * _BATCH.size
+    if batch.seq > last or offset < _SEQ.size:
         return out_of_turn(batch.producer or "", batch.seq, last)
     first, count, digest = _BATCH.unpack_from(history, offset)
-    if (count, digest) != (batch.count, batch.digest & _DIGEST_MASK):
+    if digest != own_digest or batch.count not in (0, count):
         return Refused("conflict", f"batch {batch.seq} of producer {batch.producer!r} had other content")
     return Stored(first, count)
 
@@ -90,20 +110,22 @@ def out_of_turn(producer: str, seq: int, last: int) -> Refused:
 
 def batches_in(history: bytes) -> Iterator[tuple[int, int, int]]:
     """Each one's number, first position and digest, oldest first."""
-    batches = list(_BATCH.iter_unpack(history[_SEQ.size :]))
+    batches = list(_BATCH.iter_unpack(history[_SEQ.size : _bars_start(history)]))
     for seq, (first, _, digest) in enumerate(batches, _SEQ.unpack_from(history)[0] - len(batches) + 1):
         yield seq, first, digest
 
 
 def extend(history: bytes | None, batch: Batch, first: int) -> bytes:
-    kept = (
-        history[_SEQ.size :][-(BATCHES_REMEMBERED - 1) * _BATCH.size :] if history and batch.seq > 1 else b""
-    )
-    return _SEQ.pack(batch.seq) + kept + _BATCH.pack(first, batch.count, batch.digest & _DIGEST_MASK)
+    history = history or _SEQ.pack(0)
+    bars, own = _bars_start(history), _BATCH.pack(first, batch.count, batch.digest & _DIGEST_MASK)
+    stored = history[_SEQ.size : bars] if batch.seq > 1 else b""
+    if not batch.count:
+        return _SEQ.pack(batch.seq - 1) + stored + (history[bars:] + own)[-_BARS_REMEMBERED * _BATCH.size :]
+    return _SEQ.pack(batch.seq) + (stored + own)[-BATCHES_REMEMBERED * _BATCH.size :]
 
 
 def numbered_batches(entry: Entry) -> Iterator[tuple[str, Batch, int]]:
-    """The producer and first position of each batch that `entry` stores under a number."""
+    """The producer and first position of each batch that `entry` stores or bars under a number."""
     skipped = set(entry.skipped)
     first = entry.first
     for number, batch in enumerate(entry.batches):
