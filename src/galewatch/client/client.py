@@ -41,7 +41,7 @@ class Rejected(InvalidInput):
 
     @property
     def is_unread(self) -> bool:
-        """Its token was refused, or a proxy turned it away. That says nothing of the request's other copies."""
+        """Its token was refused, or a proxy turned it away. That says nothing of any other copy."""
         return self.status in (401, 403) or (self.code == "http" and self.status != 413)
 
 

@@ -11,6 +11,8 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
 from galewatch.errors import InvalidInput, Unavailable
+from galewatch.gateway.connections import reading_body
+from galewatch.gateway.garbage import Garbage
 from galewatch.gateway.transfers import STEP_BYTES, Room, Transfers
 
 UPLOADS = web.AppKey("uploads", Transfers)
@@ -53,6 +55,8 @@ _CODECS: dict[str, Callable[[bytes, mmap.mmap], int]] = {
 }
 _OUT_OF_ROOM = "failed to write whole buffer", "is smaller than required"
 """cramjam has one exception for everything, so only its words tell a body that is too large."""
+garbage = Garbage()
+"""One for the process, as the collector is."""
 _threads = asyncio.Semaphore(2)
 _compressed = Room(COMPRESSED_ROOM_BYTES, "compressed bodies")
 
@@ -84,14 +88,18 @@ async def read_body(request: web.Request, limit: int) -> bytes:
     if encoding == "identity":
         return body
     if len(body) <= INFLATE_IN_LINE_BYTES_MAX:
-        return inflate(body, encoding, limit)
-    with _compressed.hold(len(body)):
-        async with _threads:
-            return await asyncio.to_thread(inflate, body, encoding, limit)
+        body = inflate(body, encoding, limit)
+    else:
+        with _compressed.hold(len(body)):
+            async with _threads:
+                body = await asyncio.to_thread(inflate, body, encoding, limit)
+    garbage.note(len(body))
+    return body
 
 
 async def _receive(request: web.Request, limit: int) -> bytes:
     stream, uploads, size = request.content, request.app[UPLOADS], 0
+    reading_body(request)
     if stream.is_eof() and stream.total_bytes <= limit:
         return stream.read_nowait()  # A small body comes with its headers, and needs no timer.
     chunks: list[bytes] = []
@@ -100,17 +108,20 @@ async def _receive(request: web.Request, limit: int) -> bytes:
         chunks.clear()
         stream.set_exception(Unavailable("overloaded: too many bodies are arriving, or this one stalled"))
 
-    with uploads.open(cut_off) as upload:
-        async with asyncio.timeout(UPLOAD_PATIENCE_S):
-            while chunk := await stream.readany():
-                chunks.append(chunk)
-                if (size := size + len(chunk)) > limit:
-                    raise _too_large(limit)
-                uploads.moved(upload, len(chunk))
-                uploads.hold(upload, size)
-    if error := stream.exception():  # It was cut off just as its last bytes came.
-        raise error
-    return b"".join(chunks)
+    try:
+        with uploads.open(cut_off) as upload:
+            async with asyncio.timeout(UPLOAD_PATIENCE_S):
+                while chunk := await stream.readany():
+                    chunks.append(chunk)
+                    if (size := size + len(chunk)) > limit:
+                        raise _too_large(limit)
+                    uploads.moved(upload, len(chunk))
+                    uploads.hold(upload, size)
+        if error := stream.exception():  # It was cut off just as its last bytes came.
+            raise error
+        return b"".join(chunks)
+    finally:
+        chunks.clear()  # A stream keeps its exception, and that keeps this frame.
 
 
 def inflate(body: bytes, encoding: str, limit: int) -> bytes:

@@ -36,7 +36,7 @@ _CHECK_FOR_THEMSELVES = frozenset(
 )
 """The first two come too often for a barrier each, and the others need no quorum."""
 _NEED_ONLY_THE_LOG = frozenset({"/v1/stop", "/v1/tokens", "/v1/tokens/revoke", "/v1/status"})
-_HEAD = web.RequestKey[Head | Unavailable]("head")
+_HEAD = web.RequestKey[Head | str]("head")
 
 log = logging.getLogger(__name__)
 
@@ -56,7 +56,7 @@ async def check_tokens(request: web.Request) -> None:
         request[_HEAD] = head = await backend.log.barrier()
         await backend.tokens.reach(head)
     except Unavailable as error:
-        request[_HEAD] = error
+        request[_HEAD] = str(error)  # The error itself refers to the request, which would make a cycle.
 
 
 async def check_tokens_if_able(request: web.Request) -> None:
@@ -69,8 +69,8 @@ async def check_tokens_if_able(request: web.Request) -> None:
 def head_of(request: web.Request) -> Head:
     """A head of the log from after the request came. It saves a route its own barrier."""
     head = request[_HEAD]
-    if isinstance(head, Unavailable):
-        raise head
+    if isinstance(head, str):
+        raise Unavailable(head)
     return head
 
 

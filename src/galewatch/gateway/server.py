@@ -10,6 +10,7 @@ from galewatch.cluster.config import Port, Site
 from galewatch.gateway import (
     bodies,
     configuration,
+    connections,
     console,
     controls,
     decisions,
@@ -48,7 +49,13 @@ ROUTES = [
 
 async def serve(site: Site) -> None:
     app = web.Application(
-        middlewares=[metrics.measured, as_json_errors, with_current_tokens, bodies.bounded_answers]
+        middlewares=[
+            connections.counted,
+            metrics.measured,
+            as_json_errors,
+            with_current_tokens,
+            bodies.bounded_answers,
+        ]
     )
     app.on_response_prepare.append(name_generation)
     app[bodies.UPLOADS] = Transfers(bodies.UPLOAD_ROOM_BYTES)
@@ -65,12 +72,15 @@ async def serve(site: Site) -> None:
         tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         tls.load_cert_chain(site.identity)
     # The server's own decompression takes a body that was cut short for a whole one.
-    runner = web.AppRunner(app, access_log=None, read_bufsize=1 << 20, auto_decompress=False)
+    runner = web.AppRunner(
+        app, access_log=None, read_bufsize=connections.READ_AHEAD_BYTES, auto_decompress=False
+    )
     await runner.setup()
-    await web.TCPSite(
-        runner, site.machine.host, site.machine.port + Port.HTTP, ssl_context=tls, backlog=4096
-    ).start()
+    assert runner.server
+    bounded = connections.Connections(connections.connections_allowed(), bodies.garbage.note)
+    bounded.listen(runner.server, site.machine.host, site.machine.port + Port.HTTP, tls)
     async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(bodies.garbage.keep_collecting())
         tasks.create_task(backend.watch_unmatched())
         for job in backend.keep_current(), backend.found(), machines.keep_roster(backend), intake.run():
             tasks.create_task(job)

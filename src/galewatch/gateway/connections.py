@@ -1,0 +1,219 @@
+"""Bounds what connections hold, with or without a token: descriptors, and bytes that nothing has read.
+
+The HTTP server limits each request, but not their sum, and waits an hour for one that never ends. So each
+connection passes through a `_Connection` on its way there. A body that a route is reading is not counted
+here: see `transfers.py`.
+"""
+
+import asyncio
+import contextlib
+import resource
+import socket
+import ssl
+from collections.abc import Callable
+from typing import cast
+
+from aiohttp import EMPTY_PAYLOAD, StreamReader, web
+from aiohttp.typedefs import Handler
+
+CONNECTIONS_MAX = 10_000
+UNREAD_BYTES_MAX = 64 << 20
+"""Of headers, and of the starts of bodies that no route is reading yet."""
+HEADERS_PATIENCE_S = 60.0
+"""From a request's first byte, or from a new connection's start."""
+READ_AHEAD_BYTES = 64 << 10
+"""The server stops reading a body at twice this, until its route takes some."""
+_ACCEPTED_AT_ONCE = 64
+_FRAMING_BYTES = 16
+"""Allowed for each line of a request's head, besides its words."""
+
+
+def connections_allowed() -> int:
+    """The other half of the descriptors is for links to the cluster, and for a burst of new connections."""
+    return min(CONNECTIONS_MAX, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
+
+
+class Connections:
+    def __init__(
+        self, most: int, on_bytes: Callable[[int], None], unread_bytes_max: int = UNREAD_BYTES_MAX
+    ) -> None:
+        """`on_bytes` is told the size of all that arrives."""
+        self._most, self.on_bytes, self._unread_bytes_max = most, on_bytes, unread_bytes_max
+        self._idle: dict[_Connection, None] = {}
+        self._busy: dict[_Connection, None] = {}
+        """Those whose request is with its route. In each, the one that has been there longest comes first."""
+        self._holding: dict[_Connection, int] = {}
+        self.unread_bytes = 0
+
+    def __len__(self) -> int:
+        return len(self._idle) + len(self._busy)
+
+    def listen(
+        self, http: Callable[[], asyncio.Protocol], host: str, port: int, tls: ssl.SSLContext | None
+    ) -> list[socket.socket]:
+        """The loop's own server would hide each connection until its TLS handshake ended, if it ever did."""
+        loop, listeners = asyncio.get_running_loop(), []
+
+        def accept(listener: socket.socket) -> None:
+            with contextlib.suppress(OSError):  # No more are waiting, or one has gone already.
+                for _ in range(_ACCEPTED_AT_ONCE):
+                    self.add(_Connection(self, listener.accept()[0], http(), tls))
+
+        for family, *_, address in set(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)):
+            listeners.append(listener := socket.create_server(address, family=family, backlog=4096))
+            listener.setblocking(False)
+            loop.add_reader(listener, accept, listener)
+        return listeners
+
+    def add(self, connection: "_Connection") -> None:
+        """A new one always gets in, since it may bring a stop. The larger crowd gives up its oldest."""
+        if len(self) >= self._most:
+            crowd = self._idle if len(self._idle) >= len(self._busy) else self._busy
+            next(iter(crowd)).cut_off()
+        self._idle[connection] = None
+
+    def mark(self, connection: "_Connection", *, busy: bool) -> None:
+        old, new = (self._idle, self._busy) if busy else (self._busy, self._idle)
+        if connection in old:
+            new[connection] = old.pop(connection)
+
+    def charge(self, connection: "_Connection", size: int) -> int:
+        """Adds to its unread bytes, and returns them. When there are too many, the largest holders go."""
+        if connection not in self._idle and connection not in self._busy:
+            return 0
+        before = self._holding.pop(connection, 0)
+        if held := max(0, before + size):
+            self._holding[connection] = held
+        self.unread_bytes += held - before
+        if self.unread_bytes > self._unread_bytes_max:
+            # Several at once, or a flood would cost a sort for each packet.
+            for largest in sorted(self._holding, key=self._holding.__getitem__, reverse=True):
+                if self.unread_bytes > self._unread_bytes_max * 7 // 8:
+                    largest.cut_off()
+        return held
+
+    def remove(self, connection: "_Connection") -> None:
+        self._idle.pop(connection, None)
+        self._busy.pop(connection, None)
+        self.unread_bytes -= self._holding.pop(connection, 0)
+
+
+class _Connection(asyncio.Protocol):
+    def __init__(
+        self,
+        connections: Connections,
+        accepted: socket.socket,
+        http: asyncio.Protocol,
+        tls: ssl.SSLContext | None,
+    ) -> None:
+        self._connections, self._http = connections, http
+        self._transport: asyncio.Transport | None = None
+        self._deadline: asyncio.TimerHandle | None = None
+        self._is_busy = self._is_lost = False
+        self._body: StreamReader = EMPTY_PAYLOAD
+        """The latest that is being read, by its route or to be thrown away."""
+        self._chunk_framing = 0
+        """Charged for that body's chunk sizes and trailers."""
+        self._accepted = accepted
+        self._opening = asyncio.create_task(self._open(tls))
+        self._await_headers()
+
+    async def _open(self, tls: ssl.SSLContext | None) -> None:
+        try:
+            await asyncio.get_running_loop().connect_accepted_socket(lambda: self, self._accepted, ssl=tls)
+        except OSError:
+            self._forget()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._http.connection_made(transport)
+
+    def data_received(self, data: bytes) -> None:
+        body = self._body
+        is_in_body, body_bytes = not body.is_eof(), body.total_bytes
+        self._connections.on_bytes(len(data))
+        self._http.data_received(data)
+        unread = len(data) - (body.total_bytes - body_bytes)
+        if not body.is_eof():
+            self._chunk_framing += unread
+        if unread and self._connections.charge(self, unread) and not (is_in_body or self._is_busy):
+            self._await_headers()
+
+    def pause_writing(self) -> None:
+        self._http.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._http.resume_writing()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._forget()
+        self._transport, self._body = None, EMPTY_PAYLOAD
+        self._http.connection_lost(exc)
+
+    def cut_off(self) -> None:
+        self._forget()
+        if self._transport:
+            self._transport.abort()
+        else:  # Whoever has the socket by now sees its end, and closes it.
+            with contextlib.suppress(OSError):
+                self._accepted.shutdown(socket.SHUT_RDWR)
+
+    def _forget(self) -> None:
+        self._is_lost = True
+        self._connections.remove(self)
+        self._end_deadline()
+
+    def _await_headers(self) -> None:
+        if not (self._deadline or self._is_lost):
+            self._deadline = asyncio.get_running_loop().call_later(HEADERS_PATIENCE_S, self.cut_off)
+
+    def _end_deadline(self) -> None:
+        if self._deadline:
+            self._deadline.cancel()
+            self._deadline = None
+
+    def begin(self) -> None:
+        self._is_busy = True
+        self._connections.mark(self, busy=True)
+        self._release(0)
+        self._end_deadline()
+
+    def read(self, body: StreamReader) -> None:
+        if body is not self._body:
+            self._body = body
+            self._connections.charge(self, -body.total_bytes)
+
+    def end(self, request: web.Request) -> None:
+        """Whatever is still charged afterwards is the start of a later request."""
+        self._is_busy = False
+        self.read(request.content)
+        lines = [(request.method, request.raw_path), *request.raw_headers, ("", "")]
+        self._connections.mark(self, busy=False)
+        if self._release(sum(len(name) + len(value) + _FRAMING_BYTES for name, value in lines)):
+            self._await_headers()
+
+    def _release(self, size: int) -> int:
+        size, self._chunk_framing = size + self._chunk_framing, 0
+        return self._connections.charge(self, -size)
+
+
+def _connection_of(request: web.Request) -> _Connection | None:
+    protocol = request.transport and request.transport.get_protocol()
+    return protocol if isinstance(protocol, _Connection) else None
+
+
+def reading_body(request: web.Request) -> None:
+    """From here on the route answers for the body's bytes."""
+    if connection := _connection_of(request):
+        connection.read(request.content)
+
+
+@web.middleware
+async def counted(request: web.Request, handler: Handler) -> web.StreamResponse:
+    if not (connection := _connection_of(request)):
+        return await handler(request)  # Its sender has gone.
+    connection.begin()
+    try:
+        return await handler(request)
+    finally:
+        connection.end(request)

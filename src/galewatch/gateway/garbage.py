@@ -1,0 +1,35 @@
+"""Frees what requests leave in reference cycles, at the pace of their bytes.
+
+Python's collector counts objects, and a body of 16 MiB is one. An exception that is kept in a future, a
+stream or a request refers to its own frames, which hold the body. Libraries make such cycles too.
+"""
+
+import asyncio
+import gc
+import time
+from typing import NoReturn
+
+from galewatch.bell import Bell
+
+BYTES_BETWEEN = 64 << 20
+SECONDS_BETWEEN_MAX = 60.0
+"""For what no body paid for, such as a table of names that a failed request referred to."""
+TIME_SHARE_MAX = 0.02
+
+
+class Garbage:
+    def __init__(self) -> None:
+        self._bytes, self._bell = 0, Bell()
+
+    def note(self, size: int) -> None:
+        """So many bytes have arrived."""
+        self._bytes += size
+        if self._bytes >= BYTES_BETWEEN:
+            self._bell.ring()
+
+    async def keep_collecting(self) -> NoReturn:
+        while True:
+            await self._bell.wait(lambda: self._bytes >= BYTES_BETWEEN, SECONDS_BETWEEN_MAX)
+            self._bytes, began = 0, time.thread_time()
+            gc.collect()
+            await asyncio.sleep((time.thread_time() - began) / TIME_SHARE_MAX)
