@@ -28,7 +28,10 @@ class Disk(Protocol):
         """The bytes that are free, and the size of the whole disk."""
 
     def identity(self, name: str) -> str:
-        """Something that stays the same while the file is left alone, and that a copy does not share."""
+        """Something that stays the same while the file is left alone, and that a copy does not share.
+
+        It keeps to the file that first had the name, even if another has taken its place since.
+        """
 
     def read(self, name: str, offset: int, length: int) -> bytes: ...
 
@@ -85,7 +88,7 @@ class Folder:
         return usage.free, usage.total
 
     def identity(self, name: str) -> str:
-        status = (self._path / name).stat()
+        status = os.fstat(self._open(name))
         return f"{status.st_ino}:{status.st_ctime_ns}"
 
     def read(self, name: str, offset: int, length: int) -> bytes:

@@ -7,6 +7,9 @@ Invariants:
 - A candidate that learns of a restart drops the votes that it has. One of them may come from a disk that has
   since been lost, whose member went on to ask its peers what it had promised before they heard of this
   election.
+
+A member is silent while it saves a term or a vote, which takes several syncs. So the time that it gives an
+election grows with the time that its own writes take, and doubles with each term that elects nobody.
 """
 
 import math
@@ -14,6 +17,11 @@ import math
 from galewatch.log.messages import Canvass, Vote
 from galewatch.log.rejoin import Rejoin
 from galewatch.log.state import State
+
+_WRITES_PER_ELECTION = 6
+_WRITE_S_MAX = 1.0
+"""One write that hung says little about the next, so only failed terms take the wait further."""
+_DOUBLINGS_MAX = 8
 
 
 class Election:
@@ -23,6 +31,8 @@ class Election:
         self._trial_votes: set[str] = set()
         self._votes: set[str] = set()
         self._deadline, self._stood_at = 0.0, -math.inf
+        self._led_term = state.term
+        """The last in which it knew of a leader."""
         self.restored = False
         """One of the votes of this election came from a member that was restored."""
         self._back_off()
@@ -40,6 +50,7 @@ class Election:
         """Followers time out one after another, the leader's neighbour first, so votes seldom split."""
         state, settings = self._state, self._state.settings
         self.withdraw()
+        self._led_term = state.term
         names = [voter.name for voter in state.members.voters]
         turn = 0
         if state.name in names and state.leader in names:
@@ -83,7 +94,9 @@ class Election:
             and self._rejoin.may_vote_for(canvass.end)
         )
         if canvass.trial:
-            granted = granted and not state.hears_leader and not state.store.stalled(state.now)
+            # While its last vote is still on the way to its disk, that election has not had its chance.
+            able = state.store.promises_saved and not state.store.stuck(state.now)
+            granted = granted and able and not state.hears_leader
         else:
             granted = granted and state.store.promises.vote in (None, canvass.sender)
             if granted:
@@ -108,7 +121,7 @@ class Election:
 
     def _may_stand(self) -> bool:
         state = self._state
-        able = state.members.votes(state.name) and not state.store.stalled(state.now)
+        able = state.members.votes(state.name) and not state.store.stuck(state.now)
         return able and self._rejoin.may_vote_for(state.store.tail.end)
 
     def _count_trial(self) -> None:
@@ -121,7 +134,8 @@ class Election:
             state.send(name, Canvass(state.name, state.term, trial, state.store.tail.end))
 
     def _back_off(self) -> None:
-        state = self._state
-        self._deadline = max(
-            self._deadline, state.now + state.settings.election_s * state.rng.uniform(0.4, 0.8)
-        )
+        state, settings = self._state, self._state.settings
+        write_s = min(state.store.write_s, _WRITE_S_MAX)
+        doublings = min(max(0, state.term - self._led_term - 1), _DOUBLINGS_MAX)
+        wait_s = settings.election_s + _WRITES_PER_ELECTION * write_s * 2**doublings
+        self._deadline = max(self._deadline, state.now + wait_s * state.rng.uniform(0.4, 0.8))

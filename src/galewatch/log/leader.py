@@ -161,7 +161,7 @@ class Leader:
         """A majority must answer. If too few of them can write, we stay only if nobody could do better."""
         state, majority = self._state, self._state.members.majority
         heard = [s for s in self._by_speed if state.now - s.heard_at < state.settings.quorum_silence_s]
-        stalled = sum(stream.stalled for stream in heard) + state.store.stalled(state.now)
+        stalled = sum(stream.stalled for stream in heard) + state.store.stuck(state.now)
         answering, may_write = len(heard) + 1, len(state.members.voters) - stalled
         return answering >= majority and (answering - stalled >= majority or may_write < majority)
 

@@ -197,7 +197,7 @@ class Member:
 
     def job_done(self) -> None:
         self._read_clock()
-        self.store.job_done()
+        self.store.job_done(self.state.now)
         self._settle_role()
         if isinstance(self._role, Follower) and self._rejoin.admitted:
             self._role.acknowledge()
@@ -268,16 +268,15 @@ class Member:
 
     def _reply_to_heartbeat(self, to: str, answered: int) -> None:
         state = self.state
-        stalled = self.store.stalled(state.now)
-        short = self.store.short_of_room
-        fit = self._rejoin.done and not stalled and not short
+        stuck, short = self.store.stuck(state.now), self.store.short_of_room
+        fit = self._rejoin.done and not self.store.stalled(state.now) and not short
         # This matters only once nothing commits, so it is not worked out for every heartbeat.
         reaches_room = not state.keeping_up and self.census.reaches_room
         whole = fit and self.ready and self.census.whole
         state.send(
             to,
             messages.HeartbeatReply(
-                state.name, state.term, answered, state.clock.time(), stalled, fit, whole, short, reaches_room
+                state.name, state.term, answered, state.clock.time(), stuck, fit, whole, short, reaches_room
             ),
         )
 

@@ -110,7 +110,8 @@ class Report(_Message, frozen=True):
     end: LogEnd
     leads: bool
     intact: bool
-    holds_entries: bool
+    may_have_held_entries: bool
+    """Its disk holds some, or its witness does not rule that out."""
     remembers: bool
     """Its disk or its witness says something of its past."""
     seen: LogEnd
@@ -119,6 +120,8 @@ class Report(_Message, frozen=True):
     starts: list[int]
     witnessed: bool = True
     """It knows how far it had got, from a sound disk or from its witness."""
+    testified: LogEnd = LogEnd(0, 0)
+    """How far that was, if its disk is in doubt."""
 
 
 class Stamp(NamedTuple):

@@ -7,8 +7,9 @@ Every start begins with an inquiry. Until the reports admit it, the member neith
   only for logs as complete as theirs, in case the whole machine was rolled back, witness and all.
 - A disk *in doubt* needs reports from a majority of intact peers, among them the leader of the highest term
   reported (as in Viewstamped Replication's recovery). It votes again once it holds all that the leader held.
-- If too few are intact for that, *every* member must report. With no entry anywhere, that founds the cluster.
-  Otherwise each votes only for logs as complete as all those reported, and as its own witness remembers.
+- If too few are intact for that, *every* member must report. If no disk holds an entry and no witness
+  remembers one, that founds the cluster. Otherwise each votes only for logs as complete as all those
+  reported, and as its own witness remembers. One that has lost its witness goes by all the others'.
 
 In each case the member takes the highest term reported, and counts its vote in that term as spent.
 """
@@ -89,6 +90,12 @@ class Rejoin:
         doubt = self._state.store.promises.doubt
         if self.done or (self.admitted and doubt is None):
             return None
+        is_new = self._seems_new()
+        if not is_new and self._reports and self._all_seem_empty():
+            return (
+                "a member whose data folder holds the log: those that have answered are empty, but a witness "
+                "file remembers more. Are their volumes mounted? If they are lost, run `galewatch recover`"
+            )
         if self.admitted:
             return (
                 f"a leader to bring it up to entry {self._goal.last_index}, because {doubt}. "
@@ -97,7 +104,7 @@ class Rejoin:
         silent = ", ".join(name for name in self._voting_peers() if name not in self._reports)
         if doubt is None:
             return f"a report from {silent}"
-        if not self._state.store.holds_entries and not any(r.holds_entries for r in self._reports.values()):
+        if is_new:
             return f"{silent}: the first start needs every log machine, and {doubt}"
         intact = sum(report.intact for report in self._reports.values())
         return (
@@ -126,12 +133,13 @@ class Rejoin:
             store.tail.end,
             leads=state.leader == state.name,
             intact=intact,
-            holds_entries=store.holds_entries,
+            may_have_held_entries=store.may_have_held_entries,
             remembers=intact or self._remembers(),
             seen=self._seen.get(inquiry.sender, _NOTHING),
             members=state.members,
             starts=self.starts.witnessed,
             witnessed=intact or store.testimony is not None,
+            testified=store.testimony.end if store.testimony and not intact else _NOTHING,
         )
         state.send(inquiry.sender, report)
 
@@ -170,6 +178,13 @@ class Rejoin:
     def _remembers(self) -> bool:
         return self._state.store.holds_entries or self._state.store.testimony is not None
 
+    def _seems_new(self) -> bool:
+        peers = (report.may_have_held_entries for report in self._reports.values())
+        return not self._state.store.may_have_held_entries and not any(peers)
+
+    def _all_seem_empty(self) -> bool:
+        return not self._state.store.holds_entries and all(r.end == _NOTHING for r in self._reports.values())
+
     def _start_over(self) -> None:
         self.admitted = self._votes_in_doubt = False
         self._reports.clear()
@@ -192,7 +207,7 @@ class Rejoin:
             waited = bool(reports) and state.now - self._since >= state.settings.inquiry_s
             if len(intact) >= majority or everyone or waited:
                 self._admit(term, end)
-        elif everyone and not store.holds_entries and not any(report.holds_entries for report in reports):
+        elif everyone and self._seems_new():
             store.trust()
             self._admit(term, _NOTHING)
         elif len(intact) >= majority:
@@ -207,6 +222,8 @@ class Rejoin:
             self._unwitnessed = sum(not r.witnessed for r in reports) + (store.testimony is None) >= majority
             if store.testimony is not None:
                 term, end = max(term, store.testimony.term), max(end, store.testimony.end)
+            elif not self._unwitnessed:
+                end = max([end, *(report.testified for report in reports)])
             self._admit(term, max(end, LogEnd(0, store.shelf.last_index)))
 
     def _admit(self, term: int, goal: LogEnd) -> None:

@@ -47,6 +47,8 @@ class Job:
     promises: Promises | None = None
     last_index: int = 0
     started_at: float = 0.0
+    writes: bool = False
+    """Otherwise it only looks at the disk."""
 
     def step(self) -> None:
         self.reserve.cover(self.steps[0])
@@ -67,7 +69,10 @@ class Store:
         self.shelf = Shelf(found.sealed)
         self.durable_index = found.tail.base_index
         self.testimony = witness.found
+        self._witness_may_know_entries = witness.may_know_entries
         self.running: Job | None = None
+        self.write_s = 0.0
+        """How long the last job that wrote anything took."""
         self.reserve = Reserve(disk, settings)
         self.full = False
         """Even the reserve is spent, and a job waits for room."""
@@ -102,6 +107,10 @@ class Store:
         return bool(self.tail.last.index or self.shelf.last_index or self._damaged)
 
     @property
+    def may_have_held_entries(self) -> bool:
+        return self.holds_entries or self._witness_may_know_entries
+
+    @property
     def backlogged(self) -> bool:
         return self._next.size >= self._settings.unsynced_bytes_max
 
@@ -114,6 +123,11 @@ class Store:
             self.running is not None and now - self.running.started_at > self._settings.disk_stall_s
         )
 
+    def stuck(self, now: float) -> bool:
+        """Stalled, and not merely as slow as it was before. One job can have thrice the syncs of another."""
+        took_s = now - self.running.started_at if self.running else 0.0
+        return self.full or took_s > max(self._settings.disk_stall_s, 4 * self.write_s)
+
     def promise(self, term: int, vote: str | None) -> None:
         if (term, vote) != (self.promises.term, self.promises.vote):
             self.promises = msgspec.structs.replace(self.promises, term=term, vote=vote)
@@ -124,7 +138,7 @@ class Store:
     def trust(self) -> None:
         """Everything that this member may ever have acknowledged is on its disk again."""
         self.promises = msgspec.structs.replace(self.promises, doubt=None)
-        self.testimony = None
+        self.testimony, self._witness_may_know_entries = None, False
         self._next.steps += [partial(self._disk.remove, name) for name in sorted(self._damaged)]
         self._damaged.clear()
 
@@ -181,22 +195,27 @@ class Store:
         if not job.steps and not due:
             return None
         sync = due or not self.promises_saved
-        if job.steps or self._witness_unsynced:
+        job.writes = bool(job.steps) or self._witness_unsynced
+        if job.writes:
             self._queue_testimony(self.tail.end, sync)
         self._witness_unsynced = not sync
         if sync:
             self._witness_due_at = now + self._settings.witness_sync_s
+            if self.promises.doubt is None:
+                job.steps.append(partial(self._renew_identity, self.promises, self.tail.end))
         if sync or job.size >= self._settings.message_bytes:
             job.steps.append(self.reserve.top_up)
         job.promises, job.last_index, job.started_at = self.promises, self.tail.last.index, now
         self.running, self._next = job, Job(self.reserve)
         return job
 
-    def job_done(self) -> None:
+    def job_done(self, now: float) -> None:
         job, self.running, self.full = self.running, None, False
         if job is None or job.steps:
             raise AssertionError("no job has finished")
         self._saved_promises = job.promises
+        if job.writes:
+            self.write_s = now - job.started_at
         self.durable_index = job.last_index
         for sealed in job.sealed:
             self.shelf.add(sealed)
@@ -247,6 +266,12 @@ class Store:
         """While the disk is in doubt, the witness keeps what it knew of the time before."""
         if self.promises.doubt is None:
             self._next.steps.append(partial(self._testify, self.promises, end, sync))
+
+    def _renew_identity(self, promises: Promises, end: LogEnd) -> None:
+        """`chown` and `chmod` change a file's identity. Only the process that holds it open knows better."""
+        if self._identity is not None and (identity := self._disk.identity(IDENTITY)) != self._identity:
+            self._witness.record(identity, promises.term, promises.vote is not None, end, sync=True)
+            self._identity = identity
 
     def _testify(self, promises: Promises, end: LogEnd, sync: bool) -> None:
         if self._identity is None:

@@ -11,7 +11,7 @@ import msgspec
 
 from galewatch.errors import Malformed
 from galewatch.log import records
-from galewatch.log.disk import Disk, DiskFull, replace_file
+from galewatch.log.disk import Disk, DiskFull, read_file, replace_file
 from galewatch.log.messages import LogEnd
 
 _SLOT_BYTES = 4096
@@ -41,12 +41,19 @@ class Witness:
         self._synced = False
         self.found: Testimony | None = None
         """What it said when this process started."""
+        data = b""
+        with contextlib.suppress(FileNotFoundError):
+            data = read_file(disk, name)
         for slot in (0, 1):
-            with contextlib.suppress(FileNotFoundError, Malformed):
-                testimony, _ = records.decode(_TESTIMONY, disk.read(name, slot * _SLOT_BYTES, _SLOT_BYTES))
+            with contextlib.suppress(Malformed):
+                testimony, _ = records.decode(_TESTIMONY, data, slot * _SLOT_BYTES)
                 if testimony.serial > self._serial:
                     self._serial = testimony.serial
                     self.found = testimony if testimony.cluster == cluster else None
+        self.may_know_entries = (
+            self.found.end.last_index > 0 if self.found else bool(data) and not self._serial
+        )
+        """It said that the folder had held entries, or it was there and could not be made out."""
 
     def record(self, identity: str, term: int, voted: bool, end: LogEnd, sync: bool) -> None:
         self._serial += 1

@@ -1,0 +1,87 @@
+"""What a starting member makes of a data folder that is empty, touched or unreadable."""
+
+import os
+
+import pytest
+
+from galewatch.log.disk import Folder
+from galewatch.log.entries import Kind
+from galewatch.log.messages import Append
+from tests.log.stage import MemoryDisk, Stage, records
+from tests.log.test_lying_disks import wipe, wipe_witness_too, with_history
+
+
+def wipe_and_garble_witness(stage, name, _):
+    wipe(stage, name, None)
+    for slot in (0, 4096):
+        stage.witnesses[name].flip(name, slot + 20)
+
+
+@pytest.mark.parametrize("witnesses_left", [1, 2, 3, 4, 5])
+@pytest.mark.parametrize("harm", [wipe, wipe_and_garble_witness])
+def test_empty_folders_found_nothing_while_any_witness_remembers_a_log(harm, witnesses_left):
+    stage = with_history()
+    stage.run(1)
+    stage.kill(*stage.names)
+    volumes = dict(stage.disks)
+    for number, name in enumerate(stage.names):
+        (harm if number < witnesses_left else wipe_witness_too)(stage, name, None)
+    for _ in range(2):
+        stage.start(*stage.names)
+        stage.run(8)
+        assert not any(member.store.holds_entries for member in stage.members.values())
+        assert all("mounted" in member.status().waiting_for for member in stage.members.values())
+        stage.lose_power(*stage.names)
+    stage.disks = volumes
+    stage.start(*stage.names)
+    assert len(records(stage.converge())) == 121
+
+
+def test_a_member_with_no_witness_holds_candidates_to_the_witnesses_of_the_others():
+    stage = with_history()
+    a, b, c, d, e = stage.cast
+    stage.partition([a, b, c], [d, e])
+    stage.write(b"only on three")
+    stage.kill(*stage.names)
+    wipe(stage, a, None)
+    wipe(stage, b, None)
+    stage.disks[c], stage.witnesses[c] = stage.disks[d].copy(), MemoryDisk()
+    stage.heal()
+    stage.start(*stage.names)
+    stage.run(10)
+    assert stage.leader is None
+
+
+@pytest.mark.parametrize("steps", range(8))
+def test_a_founding_that_a_power_cut_interrupts_is_finished(steps):
+    stage = Stage()
+    stage.hold = lambda to, message: isinstance(message, Append)
+    stage.start(*stage.names)
+    stage.run(0.06 * steps)
+    stage.lose_power(*stage.names)
+    stage.hold = lambda to, message: False
+    stage.start(*stage.names)
+    assert Kind.STOP not in {entry.kind for entry in stage.converge()}
+
+
+@pytest.mark.parametrize("alive", [5, 2])
+def test_a_change_of_owner_under_running_members_puts_no_disk_in_doubt(alive):
+    stage = with_history()
+    stage.kill(*stage.names[alive:])
+    stage.run(2)
+    for name in stage.members:
+        stage.disks[name].files["identity"].identity += ", with a later change time"
+    stage.run(1)
+    stage.lose_power(*stage.members)
+    stage.start("a", "b", "c")
+    stage.write()
+
+
+def test_a_running_member_does_not_vouch_for_a_file_that_took_the_place_of_its_own(tmp_path):
+    running = Folder(tmp_path)
+    running.write("identity", 0, b"x")
+    os.chown(tmp_path / "identity", os.getuid(), os.getgid())
+    assert running.identity("identity") == Folder(tmp_path).identity("identity")
+    (tmp_path / "copy").write_bytes(b"x")
+    (tmp_path / "copy").rename(tmp_path / "identity")
+    assert running.identity("identity") != Folder(tmp_path).identity("identity")
