@@ -85,3 +85,40 @@ def test_a_running_member_does_not_vouch_for_a_file_that_took_the_place_of_its_o
     (tmp_path / "copy").write_bytes(b"x")
     (tmp_path / "copy").rename(tmp_path / "identity")
     assert running.identity("identity") != Folder(tmp_path).identity("identity")
+
+
+@pytest.mark.parametrize("direction", ["both", "to the leader", "from the leader"])
+def test_an_empty_member_rejoins_through_a_peer_while_its_link_to_the_leader_is_broken(direction):
+    stage = with_history()
+    leader, empty, *_ = stage.cast
+    term = stage.members[leader].state.term
+    stage.kill(empty)
+    wipe(stage, empty, None)
+    links = {"to the leader": (empty, leader), "from the leader": (leader, empty)}
+    stage.cut = {link for name, link in links.items() if direction in (name, "both")}
+    stage.start(empty)
+    stage.until(lambda: not stage.members[empty].status().waiting_for)
+    assert len(records(stage.log(empty))) == 120
+    assert (stage.leader, stage.members[leader].state.term) == (leader, term)
+
+
+def test_a_segment_that_all_five_failed_to_read_for_a_moment_is_taken_back():
+    stage = with_history()
+    for member in stage.members.values():
+        member.found_damage(member.store.shelf.segments[0], "Input/output error")
+    stage.until(lambda: not any(member.census.missing for member in stage.members.values()))
+    assert len(records(stage.converge())) == 121
+
+
+def test_a_lost_segment_that_is_put_back_needs_no_restart_and_a_rotten_one_stays_lost():
+    stage = with_history()
+    name = stage.members["a"].store.shelf.segments[0].name
+    backup = stage.disks["a"].copy()
+    for member_name, member in stage.members.items():
+        stage.disks[member_name].flip(name, 50)
+        member.found_damage(member.store.shelf.segments[0], "it fails its checksum")
+    stage.run(12)
+    assert all(member.census.lost for member in stage.members.values())
+    stage.disks["c"].files[name] = backup.files[name]
+    stage.until(lambda: not any(member.census.missing for member in stage.members.values()))
+    assert len(records(stage.converge())) == 121

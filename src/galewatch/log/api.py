@@ -10,11 +10,14 @@ from galewatch.log.ledger import Members
 from galewatch.log.messages import Message
 from galewatch.log.requests import Declined
 from galewatch.log.segment import Span
+from galewatch.log.settings import SLOWEST_BYTES_PER_S
 from galewatch.log.tokens import Tokens
 from galewatch.wire.rpc import Method, Topic
 
 PATIENCE_S = 2.3
 """How long a request may wait for a quorum."""
+LONGEST_WAIT_S = 60.0
+"""How long a write may wait for a leader that has one, and is working through large entries."""
 
 
 class Write(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -66,6 +69,8 @@ class View(msgspec.Struct, frozen=True):
     """Only one that this member hears now."""
     members: Members
     waiting_for: str | None
+    is_late: bool = False
+    """It leads and still commits, but has kept a caller waiting for long. That one should not give up."""
 
 
 PEER: Topic[Message] = Topic("log.peer", Message)
@@ -80,6 +85,11 @@ ATTESTED: Method[None, Attested] = Method("log.attested", None, Attested)
 TOKENS: Method[None, tuple[int, Tokens | None]] = Method("log.tokens", None, tuple[int, Tokens | None])
 """The index that the member has committed, and the tokens there if it knows them."""
 HAND_OVER: Method[None, bool] = Method("log.hand_over", None, bool)
+
+
+def patience_s(request: Request) -> float:
+    """How long it may wait for a leader that has a quorum, even if that does not say that it is late."""
+    return PATIENCE_S + (len(request.payload) / SLOWEST_BYTES_PER_S if isinstance(request, Write) else 0)
 
 
 def address(site: Site, machine: Machine) -> Machine:

@@ -7,10 +7,15 @@ from pathlib import Path
 from typing import Protocol
 
 PARTIAL = ".partial"
+UNREADABLE = ".unreadable"
 
 
 class DiskFull(OSError):
     """A write found no space. Unlike a failed sync, it can safely be tried again."""
+
+
+class Unreadable(OSError):
+    """The device or the file system's checksums refused a read. That may or may not last."""
 
 
 class Disk(Protocol):
@@ -92,9 +97,14 @@ class Folder:
         return f"{status.st_ino}:{status.st_ctime_ns}"
 
     def read(self, name: str, offset: int, length: int) -> bytes:
-        with open(self._path / name, "rb") as file:
-            file.seek(offset)
-            return file.read(length)
+        try:
+            with open(self._path / name, "rb") as file:
+                file.seek(offset)
+                return file.read(length)
+        except OSError as error:
+            if error.errno in (errno.EIO, errno.EBADMSG, errno.EUCLEAN):
+                raise Unreadable(error.errno, error.strerror, str(self._path / name)) from None
+            raise
 
     def write(self, name: str, offset: int, data: bytes | bytearray) -> None:
         try:

@@ -22,6 +22,7 @@ import msgspec
 from galewatch.cluster.config import Machine
 from galewatch.errors import InvalidInput
 from galewatch.log import generation
+from galewatch.log.admission import OVERLOADED, Admission, Write
 from galewatch.log.basis import Basis
 from galewatch.log.entries import Batch, Entry, Head, Kind, Latest, Refused, Stored
 from galewatch.log.ledger import Members
@@ -29,6 +30,8 @@ from galewatch.log.messages import Accepted, Heartbeat, HeartbeatReply, Rejected
 from galewatch.log.replication import Stream
 from galewatch.log.requests import Declined
 from galewatch.log.sequencer import Sequencer
+from galewatch.log.settings import SLOWEST_BYTES_PER_S
+from galewatch.log.sluggishness import Sluggishness
 from galewatch.log.state import READING_LASTS_S, State
 
 _DURABLE, _ROUND = attrgetter("durable"), attrgetter("round")
@@ -50,6 +53,8 @@ class Leader:
     def __init__(self, state: State, restored: bool) -> None:
         self._state = state
         self._sequencer = Sequencer(state)
+        self._admission = Admission(state)
+        self._sluggishness = Sluggishness(state)
         self._streams: dict[str, Stream] = {}
         self._by_speed: list[Stream] = []
         self._open_streams(state.members)
@@ -83,10 +88,30 @@ class Leader:
         if state.store.ledger.members is None and state.store.tail.latest_change is None:
             self._change_members(state.members)
 
+    @property
+    def commit_overdue_s(self) -> float:
+        state, store = self._state, self._state.store
+        if store.commit_index == store.tail.last.index:
+            return 0.0
+        sending_s = len(store.tail.at(store.commit_index + 1).payload) / SLOWEST_BYTES_PER_S
+        return state.now - self._waiting_since - sending_s
+
     def append(
         self, request: int, kind: Kind, payload: bytes, batches: Sequence[Batch], basis: Basis | None
     ) -> None:
-        state = self._state
+        write = Write(request, kind, payload, batches, basis, self._state.now)
+        if kind == Kind.EVENTS and not self._obstacle(kind):
+            self._admission.add(write)
+            self._take_admitted()
+        else:
+            self._take(write)
+
+    def _take_admitted(self) -> None:
+        for write in self._admission.admitted():
+            self._take(write)
+
+    def _take(self, write: Write) -> None:
+        state, (request, kind, payload, batches, basis, _) = self._state, write
         if declined := self._obstacle(kind):
             state.requests.answer(request, declined)
         elif basis and (lack := basis.lacks(self._latest(), self._sequencer.times()[0])):
@@ -128,8 +153,10 @@ class Leader:
             self._handing_over_until = state.now + state.settings.hand_over_s
 
     def resign(self) -> None:
+        declined = Declined(f"{self._state.name} no longer leads")
+        self._admission.decline_all(declined)
         for read in self._reads:
-            self._state.requests.answer(read.request, Declined(f"{self._state.name} no longer leads"))
+            self._state.requests.answer(read.request, declined)
 
     def on_reply(self, reply: Accepted | Rejected | HeartbeatReply) -> None:
         stream = self._streams.get(reply.sender)
@@ -145,6 +172,7 @@ class Leader:
                 stream.round = max(stream.round, reply.round)
                 stream.stalled, stream.fit, stream.whole = reply.stalled, reply.fit, reply.whole
                 stream.short_of_room, stream.reaches_room = reply.short_of_room, reply.reaches_room
+                stream.slow_disk = reply.slow_disk
                 if (since := self._round - reply.round) in range(len(self._rounds_at)):
                     self._state.note_wall_clock(reply.sender, reply.wall, self._rounds_at[-1 - since])
 
@@ -170,6 +198,7 @@ class Leader:
         stuck = store.stalled(state.now) and (store.full or self._outpaced())
         if stuck or store.short_of_room or self._needs_reserves():
             self.hand_over()
+        self._give_way_if_sluggish()
         due = state.now - self._marked_at >= (settings.busy_tick_s if self._busy else settings.idle_tick_s)
         if due and not self._obstacle(Kind.TICK):
             self._append(Kind.TICK, b"")
@@ -182,6 +211,7 @@ class Leader:
         flowing = state.now < self.flows_until
         if store.commit_index < store.tail.last.index:
             self._commit()
+        self._take_admitted()
         awaited = self._reads[-1].head.index if self._reads else 0
         self._replicate(flowing, awaited)
         self._send_heartbeats(flowing)
@@ -199,7 +229,8 @@ class Leader:
         state = self._state
         index = self._reached(state.store.durable_index, _DURABLE)
         if index >= self._opening.index and (committed := state.commit(index, index)):
-            self._sequencer.committed(committed)
+            for observer in (self._sequencer, self._admission, self._sluggishness):
+                observer.committed(committed)
             self._waiting_since = state.answered_at = state.now
             # Readers act on records and ticks. News of mere events can always ride on the next append.
             self._has_news |= any(entry.kind != Kind.EVENTS for entry in committed)
@@ -252,8 +283,8 @@ class Leader:
         if state.now < self._handing_over_until:
             return Declined(f"{state.name} is handing over leadership")
         uncommitted = store.tail.weight_between(store.commit_index, store.tail.last.index)
-        if uncommitted >= state.settings.uncommitted_bytes_max or store.backlogged:
-            return Declined("overloaded: the log's disks or links are not keeping up", overloaded=True)
+        if kind != Kind.STOP and (uncommitted >= state.settings.uncommitted_bytes_max or store.backlogged):
+            return OVERLOADED
         return None
 
     def _append(
@@ -298,6 +329,16 @@ class Leader:
             and state.members.votes(name)
             and name != state.members.leaving
         ]
+
+    def _give_way_if_sluggish(self) -> None:
+        """What is uncommitted would take too long to drain, so the heir goes on from what it has."""
+        state, streams = self._state, self._streams
+        quick = [name for name in self._heirs() if not streams[name].slow_disk]
+        is_sluggish = self._sluggishness.is_shown(self._sequencer.times()[1], len(quick))
+        if is_sluggish and state.now - self._heir_asked_at >= state.settings.hand_over_s:
+            self._heir_asked_at = state.now
+            heir = max(quick, key=lambda name: streams[name].durable)
+            state.send(heir, TakeOver(state.name, state.term, sluggish=True))
 
     def _outpaced(self) -> bool:
         """Whether a follower has synced entries that came after those we are stuck on.

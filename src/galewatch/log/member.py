@@ -81,6 +81,11 @@ class Member:
         return self._role.flows_until if isinstance(self._role, Leader) else -math.inf
 
     @property
+    def commit_overdue_s(self) -> float:
+        """How long it has waited for a commit, beyond the time that the next entry takes to send."""
+        return self._role.commit_overdue_s if isinstance(self._role, Leader) else math.inf
+
+    @property
     def members(self) -> Members:
         return self.state.members if self._rejoin.done else self._rejoin.members
 
@@ -171,14 +176,12 @@ class Member:
         self._read_clock()
         match message:
             case messages.Inquiry():
-                if self._rejoin.starts.witness(message.incarnation) and isinstance(self._role, Leader):
-                    self._role.on_restart(message.sender)
-                self._election.on_starts([message.incarnation])
-                self._rejoin.note_caller(message.sender)
-                self._rejoin.report(message)
+                self.state.send(message.sender, self._on_inquiry(message))
             case messages.Report():
                 self._election.on_starts(message.starts)
                 self._rejoin.on_report(message)
+            case messages.Forward():
+                self._on_forward(message)
             case messages.Holdings():
                 self.census.on_holdings(message)
             case messages.WantPiece():
@@ -220,6 +223,23 @@ class Member:
         job, chore = self.store.take_job(state.now), self._upkeep.take_chore()
         return Work(state.take_messages(), state.requests.take_answers(), job, chore)
 
+    def _on_inquiry(self, inquiry: messages.Inquiry) -> messages.Report:
+        if self._rejoin.starts.witness(inquiry.incarnation) and isinstance(self._role, Leader):
+            self._role.on_restart(inquiry.sender)
+        self._election.on_starts([inquiry.incarnation])
+        self._rejoin.note_caller(inquiry.sender)
+        return self._rejoin.report(inquiry)
+
+    def _on_forward(self, forward: messages.Forward) -> None:
+        state, inner = self.state, forward.message
+        if forward.to != state.name:
+            state.send(forward.to, messages.Forward(state.name, state.term, forward.to, inner))
+        elif isinstance(inner, messages.Inquiry):
+            report = self._on_inquiry(inner)
+            state.send(forward.sender, messages.Forward(state.name, state.term, inner.sender, report))
+        else:
+            self.receive(inner)
+
     def _receive_raft(self, message: Message) -> None:
         state = self.state
         acknowledged = message.durable if isinstance(message, messages.Accepted) else 0
@@ -240,6 +260,8 @@ class Member:
             case messages.Vote():
                 self._election.on_vote(message)
             case messages.TakeOver():
+                if message.sluggish:
+                    state.on_trial_until = state.now + state.settings.heirs_trial_s
                 self._election.stand()
             case messages.Accepted() | messages.Rejected() | messages.HeartbeatReply():
                 if isinstance(self._role, Leader):
@@ -273,11 +295,9 @@ class Member:
         # This matters only once nothing commits, so it is not worked out for every heartbeat.
         reaches_room = not state.keeping_up and self.census.reaches_room
         whole = fit and self.ready and self.census.whole
+        about_itself = stuck, fit, whole, short, reaches_room, self.store.slow(state.now)
         state.send(
-            to,
-            messages.HeartbeatReply(
-                state.name, state.term, answered, state.clock.time(), stuck, fit, whole, short, reaches_room
-            ),
+            to, messages.HeartbeatReply(state.name, state.term, answered, state.clock.time(), *about_itself)
         )
 
     def _settle_role(self) -> None:
@@ -331,7 +351,7 @@ class Member:
         return None
 
     def _read_clock(self) -> None:
-        self.state.now = self.state.clock.monotonic()
+        self.state.read_clock()
 
 
 def check_append(kind: Kind, payload: bytes, batches: Sequence[Batch]) -> None:

@@ -42,6 +42,9 @@ class Vote(_Message, frozen=True):
 class TakeOver(_Message, frozen=True):
     """The leader asks a follower to stand for election at once."""
 
+    sluggish: bool = False
+    """The leader gives way because it is slow. See `sluggishness.py`."""
+
 
 class Heartbeat(_Message, frozen=True):
     commit: int
@@ -62,6 +65,7 @@ class HeartbeatReply(_Message, frozen=True):
     short_of_room: bool
     reaches_room: bool
     """It is in touch with a majority whose disks take writes, its own among them."""
+    slow_disk: bool = False
 
 
 class Append(_Message, frozen=True):
@@ -122,6 +126,13 @@ class Report(_Message, frozen=True):
     """It knows how far it had got, from a sound disk or from its witness."""
     testified: LogEnd = LogEnd(0, 0)
     """How far that was, if its disk is in doubt."""
+
+
+class Forward(_Message, frozen=True):
+    """Takes an inquiry or its report round a broken link. The receiver passes it on, unless it is `to`."""
+
+    to: str
+    message: Inquiry | Report
 
 
 class Stamp(NamedTuple):
@@ -185,6 +196,7 @@ Message = (
     | Follow
     | Inquiry
     | Report
+    | Forward
     | Holdings
     | WantPiece
     | Piece

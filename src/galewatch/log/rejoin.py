@@ -18,7 +18,7 @@ import math
 from collections import deque
 
 from galewatch.log.ledger import Members
-from galewatch.log.messages import Inquiry, LogEnd, Report
+from galewatch.log.messages import Forward, Inquiry, LogEnd, Report
 from galewatch.log.state import State
 
 _NOTHING = LogEnd(0, 0)
@@ -123,10 +123,10 @@ class Rejoin:
         if seen > self._seen.get(name, _NOTHING):
             self._seen[name] = seen
 
-    def report(self, inquiry: Inquiry) -> None:
+    def report(self, inquiry: Inquiry) -> Report:
         state, store = self._state, self._state.store
         intact = store.promises.doubt is None
-        report = Report(
+        return Report(
             state.name,
             state.term,
             inquiry.incarnation,
@@ -141,7 +141,6 @@ class Rejoin:
             witnessed=intact or store.testimony is not None,
             testified=store.testimony.end if store.testimony and not intact else _NOTHING,
         )
-        state.send(inquiry.sender, report)
 
     def on_report(self, report: Report) -> None:
         state, store = self._state, self._state.store
@@ -168,9 +167,18 @@ class Rejoin:
         self._consider()
         if not self.admitted and state.now - self._asked_at >= settings.resend_s:
             self._asked_at = state.now
-            callers, self._callers = self._callers, set()
-            for name in sorted(callers.union(self._voting_peers())):
-                state.send(name, Inquiry(state.name, state.term, self.incarnation))
+            self._inquire()
+
+    def _inquire(self) -> None:
+        state, inquiry = self._state, Inquiry(self._state.name, self._state.term, self.incarnation)
+        callers, self._callers = self._callers, set()
+        for name in sorted(callers.union(self._voting_peers())):
+            state.send(name, inquiry)
+            # The link to it may be broken, so it is asked through each of the others in turn as well.
+            through = sorted(self._reports.keys() - {name})
+            if through and state.now - self._since >= state.settings.inquiry_s:
+                turn = int(state.now / state.settings.inquiry_s) % len(through)
+                state.send(through[turn], Forward(state.name, state.term, name, inquiry))
 
     def _voting_peers(self) -> list[str]:
         return [voter.name for voter in self.members.voters if voter.name != self._state.name]

@@ -18,6 +18,7 @@ class Stream:
         self.heard_at = state.now
         self.sent_at = -math.inf
         self.stalled = False
+        self.slow_disk = False
         self.fit = False
         self.whole = False
         self.short_of_room = False

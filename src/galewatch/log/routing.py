@@ -14,12 +14,14 @@ from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
 from galewatch.log import api
 from galewatch.log.basis import Outdated
+from galewatch.log.entries import Kind
 from galewatch.wire.rpc import Link, NotSent
 
 _SLOW_S = 0.1
 _ASK_GAP_S = 0.025
 _ASK_TIMEOUT_S = 0.5
 _DETOUR_REVIEW_S = 1.0
+_EXTENSION_S = 0.25
 _LAST_WORD_S = 0.2
 """How long a request that cannot be sent again still waits for an answer from a leader that was replaced."""
 
@@ -37,6 +39,8 @@ class _Flight:
     route: _Route | None = None
     scope: asyncio.Timeout | None = None
     """Set while it is on its way, so that a change of route can cut the wait short."""
+    review: asyncio.TimerHandle | None = None
+    """When to decide whether to give up."""
 
 
 class Router:
@@ -84,7 +88,8 @@ class Router:
         alarm = loop.call_later(_SLOW_S, self.ask_everyone)
         obstacle = None
         try:
-            async with asyncio.timeout_at(deadline):
+            async with asyncio.timeout(None) as patience:
+                flight.review = loop.call_at(deadline, self._review, flight, request, patience)
                 while True:
                     while (route := self._route) is None:
                         self.ask_everyone()
@@ -96,20 +101,35 @@ class Router:
                         return reply
                     obstacle = reply
                     self._abandon(route)
+                    if loop.time() >= deadline:
+                        raise TimeoutError
         except TimeoutError:
             raise Unavailable(self._explain(obstacle)) from None
         finally:
             alarm.cancel()
+            if flight.review is not None:
+                flight.review.cancel()
             del self._flights[flight]
+
+    def _review(self, flight: _Flight, request: api.Request, patience: asyncio.Timeout) -> None:
+        """A write that a working leader has is likely to commit, so giving up would only store it twice."""
+        loop, route = asyncio.get_running_loop(), flight.route
+        view = self._views.get(route.through) if route and flight.scope else None
+        if isinstance(request, api.Write) and route and view and (view.term, view.leader) == route[:2]:
+            if view.is_late or loop.time() + _EXTENSION_S < flight.started_at + api.patience_s(request):
+                flight.review = loop.call_later(_EXTENSION_S, self._review, flight, request, patience)
+                return
+        patience.reschedule(loop.time())
 
     async def _attempt(self, flight: _Flight, route: _Route, request: api.Request) -> api.FromLeader | str:
         """Returns the reply, or why to try again."""
-        link = self.link(route.through, "writes" if isinstance(request, api.Write) else "questions")
+        may_be_bulky = isinstance(request, api.Write) and request.kind != Kind.STOP
+        link = self.link(route.through, "writes" if may_be_bulky else "questions")
         flight.route = route
         try:
             async with asyncio.timeout(None) as flight.scope:
                 call = api.ForLeader(request, pass_on=route.through != route.leader)
-                reply = await link.call(api.LEADER, call, 2 * api.PATIENCE_S)
+                reply = await link.call(api.LEADER, call, api.LONGEST_WAIT_S)
         except NotSent as error:
             self._unreachable.add(route.through)
             return str(error)

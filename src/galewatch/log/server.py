@@ -22,6 +22,7 @@ from galewatch.errors import InvalidInput, Unavailable
 from galewatch.log import api, messages
 from galewatch.log.archiver import Archiver
 from galewatch.log.attestations import Attested
+from galewatch.log.bad_sectors import despite_bad_sectors
 from galewatch.log.disk import DiskFull, Folder
 from galewatch.log.door import Door
 from galewatch.log.entries import Appended, Entry, Head, Kind, LogStatus
@@ -55,7 +56,7 @@ async def serve(site: Site, settings: Settings | None = None) -> NoReturn:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise InvalidInput(f"another process is using {site.data}") from None
-        process = _Process(site, disk, settings or Settings())
+        process = await despite_bad_sectors(site, partial(_Process, site, disk, settings or Settings()))
         gc.freeze()
         await process.run()
     raise SystemExit(0)
@@ -63,7 +64,7 @@ async def serve(site: Site, settings: Settings | None = None) -> NoReturn:
 
 class _Caller(NamedTuple):
     reply: asyncio.Future[api.FromLeader]
-    deadline: float
+    came_at: float
     wants_members: bool
 
 
@@ -185,9 +186,18 @@ class _Process:
             rest_s = self._member.tick()
             self._stir()
             now = self._loop.time()
-            for number in list(itertools.takewhile(lambda n: self._callers[n].deadline < now, self._callers)):  # noqa: B023
-                self._reply(number, Unknown("no majority of the log's members answered in time"))
+            while self._longest_wait_s(now) > api.PATIENCE_S and not self._is_committing:
+                self._reply(
+                    next(iter(self._callers)), Unknown("no majority of the log's members answered in time")
+                )
             await asyncio.sleep(rest_s)
+
+    @property
+    def _is_committing(self) -> bool:
+        return self._member.commit_overdue_s < api.PATIENCE_S
+
+    def _longest_wait_s(self, now: float) -> float:
+        return next((now - caller.came_at for caller in self._callers.values()), 0.0)
 
     def _start(self, job: Job) -> None:
         self._store_thread.run(job.run, partial(self._guarded, self._job_ended, job))
@@ -267,8 +277,7 @@ class _Process:
         if isinstance(request, api.Write):
             check_append(request.kind, request.payload, request.batches)
         number, reply = next(self._numbers), self._loop.create_future()
-        deadline = self._loop.time() + api.PATIENCE_S
-        self._callers[number] = _Caller(reply, deadline, isinstance(request, api.ListMembers))
+        self._callers[number] = _Caller(reply, self._loop.time(), isinstance(request, api.ListMembers))
         if not isinstance(request, api.Write):
             self._door.read(partial(self._guarded, self._let_read, number), member.flows_until)
         elif request.kind == Kind.EVENTS:
@@ -335,7 +344,8 @@ class _Process:
         member = self._member
         status = member.status()
         leader = member.state.leader if member.state.hears_leader else None
-        return api.View(status.term, leader, member.members, status.waiting_for)
+        is_late = self._is_committing and self._longest_wait_s(self._loop.time()) > api.PATIENCE_S / 4
+        return api.View(status.term, leader, member.members, status.waiting_for, is_late)
 
     async def _on_status(self, _: None) -> LogStatus:
         status, archiver = self._member.status(), self._archiver
@@ -364,6 +374,6 @@ class _Process:
 
 async def _pass_on(link: Link, request: api.Request) -> api.FromLeader:
     try:
-        return await link.call(api.LEADER, api.ForLeader(request, pass_on=False), api.PATIENCE_S)
+        return await link.call(api.LEADER, api.ForLeader(request, pass_on=False), api.patience_s(request))
     except NotSent as error:
         return api.FromLeader(Declined(str(error)))

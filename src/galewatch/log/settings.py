@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 
 PAYLOAD_BYTES_MAX = 128 << 20
+SLOWEST_BYTES_PER_S = 256 << 10
+"""A large entry is waited for as long as it takes to send at this rate."""
 
 
 @dataclass(frozen=True)
@@ -33,6 +35,9 @@ class Settings:
     resend_s: float = 0.1
     snapshot_resend_s: float = 3.0
     hand_over_s: float = 0.5
+    heirs_trial_s: float = 20.0
+    """A member that takes over from a sluggish leader does not give way for that reason any sooner."""
+    slow_write_s: float = 0.25
     disk_stall_s: float = 2.0
     ready_s: float = 1.5
     """A member is ready while it has kept up with a commit this recently."""
@@ -53,6 +58,10 @@ class Settings:
     message_bytes: int = 1 << 20
     window_bytes: int = 16 << 20
     """Sent to one follower, and not yet on its disk."""
+    admitted_bytes_min: int = 512 << 10
+    """This much of events may be uncommitted even if nothing has committed lately."""
+    admission_s: float = 1.5
+    """How long a frame of events waits to be let in before it is declined."""
     uncommitted_bytes_max: int = 64 << 20
     unsynced_bytes_max: int = 192 << 20
     producers_max: int = 65_536

@@ -22,6 +22,8 @@ _OUTBOX_MAX = 1024
 _CAUGHT_UP_ENTRIES = 512
 READING_LASTS_S = 5.0
 """Of a member's clock. An older one says nothing, since the clock may have been put right."""
+_GAP_S_MAX = 1.0
+"""A member that is running reads its clock ten times as often."""
 _NEVER_READ = -math.inf, 0.0
 
 
@@ -58,7 +60,9 @@ class State:
         self.kept_up_at = -math.inf
         """When this member last learned of a commit, and was then close to the newest that it knew of."""
         self.appended_at = self.now
-        """The last entry was stamped no later than this."""
+        """The last entry was stamped no later than this, leaving out the leaps of this clock since."""
+        self.on_trial_until = -math.inf
+        """See `sluggishness.py`."""
         self.configured = founders
         self._founders = Members([machine for machine in founders if machine.holds_log])
         self._outbox: deque[tuple[str, Message]] = deque(maxlen=_OUTBOX_MAX)
@@ -94,6 +98,13 @@ class State:
     @property
     def keeping_up(self) -> bool:
         return self.behind_s < self.settings.ready_s
+
+    def read_clock(self) -> None:
+        """A leap may be a pause of this process or a fault of its clock, so it is not taken as time passed."""
+        before, self.now = self.now, self.clock.monotonic()
+        if not 0 <= (gap_s := self.now - before) <= _GAP_S_MAX:
+            self.appended_at += gap_s
+            self._wall_clocks.clear()
 
     def is_majority(self, names: set[str]) -> bool:
         members = self.members

@@ -128,6 +128,10 @@ class Store:
         took_s = now - self.running.started_at if self.running else 0.0
         return self.full or took_s > max(self._settings.disk_stall_s, 4 * self.write_s)
 
+    def slow(self, now: float) -> bool:
+        took_s = now - self.running.started_at if self.running else 0.0
+        return max(took_s, self.write_s) > self._settings.slow_write_s
+
     def promise(self, term: int, vote: str | None) -> None:
         if (term, vote) != (self.promises.term, self.promises.vote):
             self.promises = msgspec.structs.replace(self.promises, term=term, vote=vote)

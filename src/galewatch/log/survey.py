@@ -6,6 +6,7 @@
     N.open          the entries from index N on, of a segment that is not sealed yet
     *.segment       sealed segments, which are not opened here
     reserve         room that is kept back for a full disk
+    *.unreadable    what could not be read; `bad_sectors` has just set it aside
     *.damaged       what could not be used, kept until it has been replaced from peers
 
 Nothing is changed here. The repairs that are needed are returned, and become the store's first job.
@@ -20,7 +21,7 @@ import msgspec
 
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.log import records, segment
-from galewatch.log.disk import PARTIAL, Disk, read_file, replace_file
+from galewatch.log.disk import PARTIAL, UNREADABLE, Disk, read_file, replace_file
 from galewatch.log.ledger import Ledger
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
@@ -78,6 +79,12 @@ def survey(disk: Disk, testimony: Testimony | None, cluster: str, settings: Sett
     leftovers = [name for name in names if name.endswith(PARTIAL) and name != PROMISES + PARTIAL]
     found.repairs += [partial(disk.remove, name) for name in leftovers]
     _read_promises(disk, names, found, cluster)
+    for name in names:
+        if name.endswith(UNREADABLE):
+            doubt = f"{name.removesuffix(UNREADABLE)} could not be read"
+            found.promises = msgspec.structs.replace(found.promises, doubt=doubt)
+            _set_aside(disk, name, found)
+            found.repairs.append(disk.sync_folder)
     if SNAPSHOT in names:
         _read_snapshot(disk, found, settings)
     contents = {int(match[1]): read_file(disk, name) for name in names if (match := _OPEN.fullmatch(name))}

@@ -20,6 +20,7 @@ from galewatch.log import ranges, segment
 from galewatch.log.census import Census
 from galewatch.log.disk import PARTIAL, Disk, DiskFull, read_file, replace_file
 from galewatch.log.messages import Markers, Piece, Scrub, WantPiece
+from galewatch.log.ranges import Ranges
 from galewatch.log.segment import Segment
 from galewatch.log.state import State
 
@@ -66,7 +67,7 @@ class Upkeep:
         outcome()
 
     def discard(self, damaged: Segment, reason: str) -> None:
-        """The file stays where it is until a good copy replaces it."""
+        """The file stays where it is until a good copy replaces it, or it is found sound after all."""
         if self._state.store.shelf.holding(damaged.first_index) == damaged:
             logger.warning("%s is damaged, and will be copied from a peer: %s", damaged.name, reason)
             self._state.store.shelf.discard(damaged)
@@ -77,7 +78,8 @@ class Upkeep:
             self._ask(another=True)
         if state.now >= self._list_at and not self._chores:
             self._list_at = state.now + state.settings.listing_s
-            self._chores.append(partial(self._list, list(local)))
+            nowhere = ranges.difference(self._census.missing, self._census.obtainable)
+            self._chores.append(partial(self._list, list(local), nowhere))
         if state.now >= self._scrub_at and local and not self._chores:
             self._scrub_at = state.now + state.settings.scrub_s
             at = bisect.bisect_left(local, self._scrubbed_index, key=lambda held: held.first_index)
@@ -171,6 +173,14 @@ class Upkeep:
             for name in self._census.sources(first.first_index):
                 state.send(name, Scrub(state.name, state.term, first.first_index))
 
+    def _listed(self, gone: list[Segment], found: list[Segment]) -> None:
+        for held in gone:
+            self.discard(held, "its file is gone")
+        for sound in found:
+            if self._state.store.shelf.holding(sound.first_index) is None:
+                logger.info("%s is sound again", sound.name)
+                self._state.store.shelf.add(sound)
+
     # The rest run as chores.
 
     def _read_piece(self, want: WantPiece, held: Segment) -> Outcome:
@@ -207,19 +217,21 @@ class Upkeep:
         with contextlib.suppress(FileNotFoundError):
             self._disk.remove(name)
 
-    def _list(self, expected: list[Segment]) -> Outcome:
+    def _list(self, expected: list[Segment], nowhere: Ranges) -> Outcome:
+        """What no member can supply is looked for here: a read error may have passed, or a file be back."""
         names = set(self._disk.names())
         gone = [held for held in expected if held.name not in names]
-
-        def discard_all() -> None:
-            for held in gone:
-                self.discard(held, "its file is gone")
-
-        return discard_all
+        files = filter(None, map(Segment.named, sorted(names))) if nowhere else ()
+        wanted = [one for one in files if not one.archived and ranges.contains(nowhere, one.first_index)]
+        return partial(self._listed, gone, [one for one in wanted if self._damage_to(one) is None])
 
     def _scrub(self, held: Segment) -> Outcome:
+        damage = self._damage_to(held)
+        return (lambda: None) if damage is None else partial(self.discard, held, damage)
+
+    def _damage_to(self, sealed: Segment) -> str | None:
         try:
-            segment.verify_is(held, read_file(self._disk, held.name))
+            segment.verify_is(sealed, read_file(self._disk, sealed.name))
         except (Malformed, OSError) as error:
-            return partial(self.discard, held, str(error))
-        return lambda: None
+            return str(error)
+        return None

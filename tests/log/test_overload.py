@@ -1,0 +1,114 @@
+"""A leader takes no more than it can commit, and one that is slow gives way."""
+
+import pytest
+
+from galewatch.log.entries import Appended, Batch, Kind, Stored
+from galewatch.log.requests import Declined
+from tests.log.slow_stage import SlowStage
+from tests.log.stage import Stage
+
+MBIT = 125_000
+FRAME = bytes(2_000_000)
+
+
+def with_links(mbit):
+    stage = SlowStage.running(segment_entries=10_000)
+    stage.bytes_per_s = dict.fromkeys(stage.names, mbit * MBIT)
+    return stage
+
+
+def seconds_to_store(stage, *arguments, **options):
+    began, request = stage.now, stage.submit(*arguments, **options)
+    stage.until(lambda: request in stage.answers, 60)
+    assert isinstance(stage.answers[request], Appended), stage.answers[request]
+    return stage.now - began
+
+
+def test_bulky_senders_wait_or_are_declined_and_the_rest_goes_on():
+    stage = with_links(100)
+    leader, requests = stage.leader, []
+    for _ in range(8):
+        requests += [stage.submit(FRAME, [Batch(1)]) for _ in range(10)]
+        assert seconds_to_store(stage, b"modest", [Batch(1)]) < 1
+        assert seconds_to_store(stage, b"stop", kind=Kind.STOP) < 1
+    stage.until(lambda: all(request in stage.answers for request in requests))
+    answers = [stage.answers[request] for request in requests]
+    stored = [answer for answer in answers if isinstance(answer, Appended)]
+    assert all(answer in stored or answer.overloaded for answer in answers)
+    assert len(stored) == sum(entry.payload == FRAME for entry in stage.log(leader)) >= 12
+    assert stage.leader == leader
+
+
+def test_a_burst_that_the_links_can_carry_is_not_declined():
+    stage = with_links(10_000)
+    requests = [stage.submit(FRAME, [Batch(1)]) for _ in range(30)]
+    stage.run(1)
+    assert all(isinstance(stage.answers[request], Appended) for request in requests)
+
+
+def test_a_small_batch_does_not_overtake_its_producers_large_one():
+    stage = with_links(100)
+    payloads = FRAME, FRAME, b"small"
+    requests = [stage.submit(payload, [Batch(1, "p", seq, seq)]) for seq, payload in enumerate(payloads, 1)]
+    stage.run(3)
+    assert all(isinstance(stage.answers[request].verdicts[0], Stored) for request in requests)
+
+
+def test_frames_that_wait_are_declined_when_the_leader_changes():
+    stage = with_links(100)
+    leader, *others = stage.cast
+    stage.partition([leader], others)
+    _, waiting = (stage.submit(FRAME, [Batch(1)]) for _ in range(2))
+    stage.run(1)
+    assert isinstance(stage.answers[waiting], Declined)
+
+
+def test_a_stop_is_taken_however_much_is_uncommitted():
+    stage = Stage.running(uncommitted_bytes_max=10_000)
+    stage.stalled = set(stage.names)
+    stage.submit(bytes(20_000))
+    stop = stage.submit(kind=Kind.STOP)
+    stage.stalled = set()
+    stage.settle()
+    assert isinstance(stage.answers[stop], Appended)
+
+
+def send_for(stage, seconds):
+    for _ in range(round(seconds / 0.1)):
+        if stage.leader:
+            stage.submit(bytes(15_000), [Batch(1)])
+        stage.run(0.1)
+
+
+def test_a_leader_with_a_narrow_link_gives_way():
+    stage = with_links(1000)
+    narrow = stage.leader
+    stage.bytes_per_s[narrow] = 1.5 * MBIT
+    send_for(stage, 7)
+    assert stage.leader != narrow
+    assert seconds_to_store(stage) < 0.1
+
+
+@pytest.mark.parametrize(("cause", "changes"), [("links", 3), ("disks", 0)])
+def test_leaders_change_seldom_when_all_are_slow(cause, changes):
+    stage = with_links(1.5 if cause == "links" else 1000)
+    stage.sync_s = dict.fromkeys(stage.names, 0.6 * (cause == "disks"))
+    term = stage.members["a"].state.term
+    send_for(stage, 60)
+    assert stage.members["a"].state.term <= term + changes
+
+
+@pytest.mark.parametrize("leap_s", [3, 600, -600])
+@pytest.mark.parametrize("whose", [0, 1])
+def test_a_leap_of_one_members_monotonic_clock_moves_neither_of_the_logs_times(whose, leap_s):
+    stage = Stage.running()
+    leader, member = stage.leader, stage.members[stage.cast[whose]]
+    member.state.clock.monotonic = lambda: stage.now + leap_s
+    stage.skew = {member.state.name: leap_s}
+    if not member.leads:
+        stage.kill(leader)
+    stage.run(2)
+    stage.write()
+    last = stage.log(stage.leader)[-1]
+    assert last.time == pytest.approx(stage.wall, abs=0.01)
+    assert stage.now - 3 < last.steady <= stage.now
