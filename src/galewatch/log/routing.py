@@ -115,11 +115,12 @@ class Router:
         """A write that a working leader has is likely to commit, so giving up would only store it twice."""
         loop, route = asyncio.get_running_loop(), flight.route
         view = self._views.get(route.through) if route and flight.scope else None
-        if isinstance(request, api.Write) and route and view and (view.term, view.leader) == route[:2]:
-            if view.is_late or loop.time() + _EXTENSION_S < flight.started_at + api.patience_s(request):
-                flight.review = loop.call_later(_EXTENSION_S, self._review, flight, request, patience)
-                return
-        patience.reschedule(loop.time())
+        still_leads = route and view and (view.term, view.leader) == route[:2]
+        may_be_on_its_way = loop.time() + _EXTENSION_S < flight.started_at + api.patience_s(request)
+        if isinstance(request, api.Write) and still_leads and (may_be_on_its_way or (view and view.is_late)):
+            flight.review = loop.call_later(_EXTENSION_S, self._review, flight, request, patience)
+        else:
+            patience.reschedule(loop.time())
 
     async def _attempt(self, flight: _Flight, route: _Route, request: api.Request) -> api.FromLeader | str:
         """Returns the reply, or why to try again."""

@@ -1,8 +1,8 @@
 """Whether a leader that still has its quorum is so slow that another member should have a try.
 
-It is if entries have been committing late for some seconds, at a poor rate, although a majority that does not
-include the leader has quick disks. That leaves its own link or processor, or else everybody's. The heir cannot
-tell which either, so it keeps the lead for a while however it fares.
+It is if entries have been committing late for some seconds, at a poor rate, although a majority without the
+leader has quick disks. That leaves its own link or processor, or else everybody's. The heir cannot tell which
+either, so it keeps the lead for a while however it fares.
 """
 
 from galewatch.log.entries import Entry

@@ -100,7 +100,7 @@ class State:
         return self.behind_s < self.settings.ready_s
 
     def read_clock(self) -> None:
-        """A leap may be a pause of this process or a fault of its clock, so it is not taken as time passed."""
+        """A leap may be a pause of this process or a fault of its clock, so it counts as no time."""
         before, self.now = self.now, self.clock.monotonic()
         if not 0 <= (gap_s := self.now - before) <= _GAP_S_MAX:
             self.appended_at += gap_s
