@@ -29,6 +29,8 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """What a hold's target was taken to be."""
     unchanged: bool = False
     """The policy or inventory was in force already."""
+    version: int = 0
+    """At which it was."""
 
     def raise_if_refused(self) -> None:
         if self.error:

@@ -170,6 +170,10 @@ class Configure(Order, frozen=True):
     founders: list[Machine] = []
     settings: dict[SettingName, str] = {}
     """Those that the cluster is founded with."""
+    in_force_at: int = 0
+    """With no policy and no patch: the version at which the gateway found the same in force already."""
+    refusal: tuple[str, str] | None = None
+    """The code and message with which the gateway refuses it, unless it is a repeat."""
 
 
 class Change(Order, frozen=True):

@@ -30,6 +30,7 @@ from galewatch.gateway import settings
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.decisions import read_action
 from galewatch.gateway.http import BACKEND, authorize, head_of, json_response, read_json
+from galewatch.log.basis import Basis
 from galewatch.log.entries import Kind
 from galewatch.log.orders import content_hash
 from galewatch.policy.inventory import Id
@@ -156,10 +157,12 @@ def key_with_content(request: web.Request, body: bytes, given: str = "") -> str:
     return f"{key_of(request, given)} {xxhash.xxh3_64_hexdigest(body)}"
 
 
-async def obey(request: web.Request, order: records.AnyOrder, patience_s: float = 2) -> Answer:
+async def obey(
+    request: web.Request, order: records.AnyOrder, patience_s: float = 2, basis: Basis | None = None
+) -> Answer:
     """Logs an order that has its key, and gives the gate's answer."""
     await check_sender_waits(request)
-    answer = await request.app[BACKEND].order(order, resend=True, patience_s=patience_s)
+    answer = await request.app[BACKEND].order(order, resend=True, patience_s=patience_s, basis=basis)
     report(order)
     return answer
 

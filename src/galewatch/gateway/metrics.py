@@ -215,6 +215,7 @@ async def measured(request: web.Request, handler: Handler) -> web.StreamResponse
 @routes.get("/metrics")
 async def get_metrics(request: web.Request) -> web.Response:
     await check_tokens_if_able(request)
+    await request.app[BACKEND].tokens.recall()
     authorize(request, "read")
     app = request.app
     page = await app[METERS].scrape(app[BACKEND], app[INTAKE].events_stored)

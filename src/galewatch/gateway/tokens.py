@@ -24,7 +24,7 @@ class TokenCopy:
 
     @property
     def is_loaded(self) -> bool:
-        return self._tokens is not None
+        return self.basis.generation >= 0
 
     @property
     def table(self) -> Tokens:
@@ -41,6 +41,19 @@ class TokenCopy:
             return self._first
         return self._by_digest.get(digest)
 
+    async def recall(self) -> None:
+        """With no copy and no quorum, takes the tokens that the nearest member has committed.
+
+        The basis stays as it was, so nothing is written or read from the log under them.
+        """
+        if self._tokens is None:
+            _, tokens = await self._log.tokens(0)
+            if self._tokens is None:
+                self._take(tokens)
+
+    def _take(self, tokens: Tokens) -> None:
+        self._tokens, self._by_digest = tokens, {grant.digest: grant for grant in tokens.granted.values()}
+
     async def reach(self, head: Head) -> None:
         """Makes the copy at least as new as the head."""
         latest = head.latest
@@ -52,6 +65,6 @@ class TokenCopy:
                     with contextlib.suppress(Outdated):  # Another gateway has said so.
                         await self._log.restate_tokens(Tokens(), Basis(latest.generation, head.index))
                     latest = (await self._log.barrier()).latest
-                index, self._tokens = await self._log.tokens(latest.tokens)
-                self._by_digest = {grant.digest: grant for grant in self._tokens.granted.values()}
+                index, tokens = await self._log.tokens(latest.tokens)
+                self._take(tokens)
                 self.basis = Basis(latest.generation, index)

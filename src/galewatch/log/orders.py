@@ -25,9 +25,12 @@ def pack_record(record: msgspec.Struct) -> bytes:
 
 
 def type_of(entry: Entry) -> bytes | None:
-    """A record's type, without decoding it: that is its map's first item, and a short string."""
-    payload = entry.payload
-    if not entry.holds_record or not payload.startswith(b"\xa4type", 2) or len(payload) < 8:
+    return record_type(entry.payload) if entry.holds_record else None
+
+
+def record_type(payload: bytes) -> bytes | None:
+    """Without decoding it: the type is its map's first item, and a short string."""
+    if not payload.startswith(b"\xa4type", 2) or len(payload) < 8:
         return None
     return payload[8 : 8 + (payload[7] & 0x1F)]
 

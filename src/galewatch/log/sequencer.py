@@ -6,13 +6,19 @@ its own entry commits, and with it everything before.
 
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from galewatch.log import ledger
-from galewatch.log.basis import latest_after
+from galewatch.log.basis import Basis, latest_after
 from galewatch.log.entries import Batch, Entry, Kind, Refused, Stored
+from galewatch.log.orders import record_type
+from galewatch.log.requests import Declined
 from galewatch.log.state import State
 
 _SLOWEST_RATE = 0.9
 """Log time that is ahead of the members' clocks runs this fast until they catch up. It never stands still."""
+PATCHES_WAIT_S = 1.0
+"""At most, for a whole inventory that one of them has overtaken. Or a stream of them would always do so."""
 
 
 class Sequencer:
@@ -20,6 +26,7 @@ class Sequencer:
         self._state = state
         self._uncommitted: dict[str, tuple[bytes, int]] = {}
         """Producers' histories that are ahead of the ledger's, each with the index that last changed it."""
+        self._patches_wait_until = 0.0
         store = state.store
         self.latest = store.ledger.latest
         """Unlike the ledger's, it covers the entries that have not committed."""
@@ -30,6 +37,19 @@ class Sequencer:
                     ledger.extend(self._history(producer), batch, first),
                     entry.index,
                 )
+
+    def objection(self, kind: Kind, payload: bytes, basis: Basis | None) -> Declined | None:
+        """Why a write cannot be the next entry, if it cannot."""
+        state, record = self._state, record_type(payload) if kind == Kind.RECORD else None
+        latest = replace(self.latest, generation=state.members.generation)
+        lack = basis.lacks(latest, self.times()[0]) if basis else None
+        if record == b"configure" and basis:
+            self._patches_wait_until = state.now + PATCHES_WAIT_S if lack else 0.0
+        if lack:
+            return Declined(f"{lack}, and this machine is behind", outdated=True)
+        if record == b"change" and state.now < self._patches_wait_until:
+            return Declined("the whole inventory is being replaced")
+        return None
 
     def append(
         self, kind: Kind, payload: bytes, batches: Sequence[Batch]

@@ -19,12 +19,23 @@ def default_policy_text() -> bytes:
     return resources.files("galewatch.policy").joinpath("default.yaml").read_bytes()
 
 
+def load_yaml(text: bytes) -> object:
+    """Raises only `YAMLError`. The reader itself lets almost any other out, as for `!!bool maybe`."""
+    try:
+        return YAML(typ="safe", pure=True).load(text)
+    except YAMLError:
+        raise
+    except Exception as error:
+        cause = f"{type(error).__name__}: {error}"
+        raise YAMLError(f"a directive, key or tagged value cannot be read ({cause})") from None
+
+
 def parse_policy(text: bytes) -> Policy:
     if len(text) > POLICY_BYTES_MAX:
         raise InvalidInput(f"policy: larger than the limit of {POLICY_BYTES_MAX} bytes")
     try:
-        document = YAML(typ="safe", pure=True).load(text)
-    except (YAMLError, ValueError, RecursionError) as error:
+        document = load_yaml(text)
+    except YAMLError as error:
         raise InvalidInput(f"policy: {error}") from None
     if document is None:
         raise InvalidInput("policy: the file is empty")

@@ -17,11 +17,11 @@ from urllib.parse import quote
 import msgspec
 from kubernetes_asyncio.client import Configuration
 from kubernetes_asyncio.config import ConfigException, kube_config
-from ruamel.yaml import YAML
 from ruamel.yaml.error import YAMLError
 
 from galewatch.actuators.kubernetes.plugin import Plugin
 from galewatch.errors import InvalidInput
+from galewatch.policy.parse import load_yaml
 
 PLUGIN_TIMEOUT_S = 30.0
 SKIP_VERIFY = "insecure-skip-tls-verify"
@@ -101,7 +101,7 @@ class Login(NamedTuple):
 def read_kubeconfig(path: Path) -> Kubeconfig:
     """Read and check the file, without running a plugin. Raises `InvalidInput`."""
     try:
-        content = msgspec.convert(YAML(typ="safe", pure=True).load(path.read_bytes()), dict[str, Any])
+        content = msgspec.convert(load_yaml(path.read_bytes()), dict[str, Any])
         context = _named(content, "context", content.get("current-context"))
         cluster = _named(content, "cluster", context.get("cluster"))
         user = _named(content, "user", context.get("user"))
