@@ -61,6 +61,8 @@ class Reading(msgspec.Struct, frozen=True, gc=False):
     """The least `ts` that came with a value since the series' newest deploy."""
     resolved_ts: float = -math.inf
     """When the last of its alerts that stand resolved was heard."""
+    alerted_ts: float = -math.inf
+    """If it fires by alerts alone: when the last of them began. Infinity if samples make it fire."""
     may_resume: bool = False
     """It is unknown only for a stale marker or missed scrapes, and the silence limit has not passed."""
 

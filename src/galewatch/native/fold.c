@@ -4,10 +4,11 @@
 #include "table.h"
 
 // Why the fold stopped. The first two may come together, after the sample. The rest are before it.
-enum { END = 0, CHANGED = 1, REVISED = 2, STATEMENT = 4, NO_ROOM = 8, UNKNOWN_SERIES = 16 };
+enum { END = 0, CHANGED = 1, REVISED = 2, STATEMENT = 4, NO_ROOM = 8, UNKNOWN_SERIES = 16, LATECOMER = 32 };
 
-// In place of a table's number: the series' events count for nothing, or are facts or deploys.
-enum { IGNORED = -1, STATED = -2 };
+// In place of a table's number: the series' events count for nothing, are facts or deploys, or are of an
+// instance that has left.
+enum { IGNORED = -1, STATED = -2, DEPARTED = -3 };
 
 // The marks on a row of a frame, and the variants that are special. See evidence/variants.py.
 enum { MARK_SHIFT = 61, MARK_ENDED = 1, MARK_GAP = 2, MARK_EARLY = 3, UNLABELLED = 1 << 2, EARLY = 2 << 2 };
@@ -165,13 +166,6 @@ static bool hear_alert(struct row *row, const struct sample *s) {
     return true;
 }
 
-// The longest of three gaps that end at `ts` or before.
-static double longest_gap(const double *ts) {
-    double longest_s = 0;
-    for (int back = 0; back < 3 && ts[-back - 1] > -INFINITY; back++) longest_s = larger(longest_s, gap_before(ts - back));
-    return longest_s;
-}
-
 // Whether one server of an HA pair has missed scrapes before this sample. The other covered those, so a run
 // that bridged them could join bad readings that had healthy ones between them.
 static bool has_missed_scrapes(const struct table *t, const struct row *row, const struct sample *s) {
@@ -191,7 +185,7 @@ static bool has_missed_scrapes(const struct table *t, const struct row *row, con
 
 // Moves the oldest sample from the buffer to the base machine. Returns the place of the new one.
 __attribute__((always_inline)) static inline int file(struct table *t, struct row *row, const struct sample *s, double value) {
-    take_place(&row->base, t, row, 0);
+    trace_place(&row->base, row->trace, t, row, 0);
     t->runs[0]++;
     double *ts = BUFFER_TS(t, row);
     if (t->rule.earlier == DEPTH) memmove(row->ts, row->ts + 1, DEPTH * sizeof *ts);  // Which needs no call.
@@ -358,6 +352,18 @@ static inline bool take_routine(struct table *t, struct row *row, const struct s
     return true;
 }
 
+// Files a sample in the copy of a row whose instance has left, so that its trace goes on. False if the sample
+// is of another variant. With `is_new`, the row is all zeros, and becomes this variant's.
+int64_t file_late(
+    struct table *t, struct row *row, int64_t is_new, int64_t variant, double ts, double value, int64_t position
+) {
+    const struct sample s = {.position = position, .variant = variant, .stamp = hash_of(ts), .ts = ts, .value = value};
+    if (is_new) row->variant = variant, row->base = new_machine(CLEAR, ts), empty_buffer(t, row);
+    if (!is_its_row(row, &s)) return false;
+    if (ts >= BUFFER_TS(t, row)[0] && !is_repeat(row, &s)) file(t, row, &s, value);
+    return true;
+}
+
 // The walk
 
 // The log time from this position on.
@@ -409,7 +415,8 @@ int64_t fold(struct cursor *c) {
         const struct route *route = route_of(c, at);
         if (!route) return UNKNOWN_SERIES;
         if (route->table == STATED || (route->table == IGNORED && (mark == MARK_EARLY || marked == EARLY))) return STATEMENT;
-        if (route->table == IGNORED) continue;
+        if (route->table == DEPARTED && !mark) return LATECOMER;
+        if (route->table < 0) continue;
 
         const double time = c->spans[c->span].time, sent_ts = c->ts[at];
         const int64_t variant = marked & (((int64_t)1 << MARK_SHIFT) - 1);

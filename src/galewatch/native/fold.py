@@ -18,10 +18,13 @@ REVISED = 2
 """The sample has been filed. It was late, and changes what was firing before a deploy."""
 STATEMENT = 4
 """The event is a fact or a deploy."""
+LATECOMER = 32
+"""The sample is of an instance that has left."""
 _NO_ROOM, _UNKNOWN_SERIES = 8, 16
 
-IGNORED, STATED = -1, -2
-"""In place of a route's table: the series' events count for nothing, or are facts or deploys."""
+IGNORED, STATED, DEPARTED = -1, -2, -3
+"""In place of a route's table: the series' events count for nothing, are facts or deploys, or are of an
+instance that has left."""
 
 _ROUTE = np.dtype([("table", np.int32), ("slot", np.int32)])
 _SPAN = np.dtype([("position", np.int64), ("time", np.float64)])

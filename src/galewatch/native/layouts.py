@@ -1,6 +1,7 @@
-"""The records of `machine.h` and `table.h`, which say what each field means, as NumPy types."""
+"""The records of `machine.h`, `trace.h` and `table.h`, which say what each field means, as NumPy types."""
 
 import math
+import struct
 from typing import Any
 
 import numpy as np
@@ -12,6 +13,11 @@ CLEAR, FIRING, UNKNOWN, NEITHER = range(4)
 FIRES, ENDED, DOUBTED, GUESSED = 1, 2, 4, 8
 DEPTH = 4
 """How many samples a row's buffer holds."""
+STRETCHES = 5
+MIXED, FORGOTTEN = NEITHER + 1, NEITHER
+"""In place of where a stretch's samples lead, and of its state."""
+STRETCH = struct.Struct("<2dqfH2B")
+_STRETCH_WORDS = STRETCH.size // 8
 
 
 def _record(**fields: Any) -> np.dtype[Any]:
@@ -29,6 +35,7 @@ SERIES = _record(
     heard="<f8", sampled="<f8", recovered="<i8", resumed="<f8", overflowed="<f8",
     strangers_from="<f8", strangers_to="<f8", strangers="<u4", older_spares="<u2", reset_spares="<u2",
     older_ts="<f8", older_position="<i8", reset_ts="<f8", reset_position="<i8",
+    parting=("<u8", _STRETCH_WORDS),
 )  # fmt: skip
 
 
@@ -39,6 +46,7 @@ def row_type(earlier: int) -> np.dtype[Any]:
         flags="<u4", heard="<f8", born="<f8", ended="<f8", resumed="<f8", until="<f8",
         since="<i8", began="<i8",
         **{f"base_{name}": MACHINE[name] for name in MACHINE.names or ()},
+        trace=("<u8", STRETCHES * _STRETCH_WORDS),
         value=("<f8", DEPTH), position=("<i8", DEPTH), stamp=("<u4", DEPTH), ts=("<f8", earlier + DEPTH),
     )  # fmt: skip
 

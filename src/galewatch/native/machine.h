@@ -82,9 +82,12 @@ static inline int leads_to(const struct rule *rule, double value) {
 
 static inline bool fired_at(const struct machine *m, double ts) { return m->fired_ts <= ts && ts < m->cleared_ts; }
 
+// Whether it has fired, and has not cleared since. An edit may have made it unknown meanwhile.
+static inline bool is_uncleared(const struct machine *m) { return m->fired_ts < INFINITY && m->cleared_ts == INFINITY; }
+
 static inline void become(struct machine *m, int state, double ts) {
-    if (state == FIRING) m->fired_ts = ts, m->cleared_ts = INFINITY;
-    else if (m->fired_ts < m->cleared_ts && m->cleared_ts == INFINITY) m->cleared_ts = ts;
+    if (state == FIRING && !is_uncleared(m)) m->fired_ts = ts, m->cleared_ts = INFINITY;
+    else if (state != FIRING && is_uncleared(m)) m->cleared_ts = ts;
     m->state = state;
 }
 

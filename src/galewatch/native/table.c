@@ -12,7 +12,7 @@ struct reading {
     int64_t pod, counts, lost;
     double fired_ts, dated, heard, born;
     int64_t proof_first, proof_last;
-    double resumed, resolved_ts;
+    double resumed, resolved_ts, alerted_ts;
     int64_t may_resume;
 };
 
@@ -45,6 +45,7 @@ static struct reading combine(const struct table *t, const struct question *q, i
         .since = series->recovered, .began = series->recovered, .toward = NEITHER, .pod = pod > 0 ? pod : 0,
         .counts = pod <= 0 && !(pod == 0 && q->has_pods), .fired_ts = INFINITY, .born = -INFINITY,
         .heard = pod <= 0 && series->heard ? series->heard : -INFINITY, .resolved_ts = -INFINITY,
+        .alerted_ts = -INFINITY,
         .resumed = pod <= 0 && series->resumed ? series->resumed : INFINITY,
     };
     struct reading rising = {.run = 0}, falling = {.run = INT64_MAX};
@@ -67,6 +68,7 @@ static struct reading combine(const struct table *t, const struct question *q, i
         if (fires) out.fired_ts = smaller(out.fired_ts, ORIGIN(row->variant) == ALERT ? row->born : m.fired_ts);
         if (is_live && state == FIRING) {
             if (!firing++ || row->since < out.since) take_state(&out, row, &m);
+            out.alerted_ts = larger(out.alerted_ts, ORIGIN(row->variant) == ALERT ? row->born : INFINITY);
             firing_dated = larger(firing_dated, is_past ? smaller(m.dated, q->time) : m.dated);
         } else if (!firing && row->since > out.since) {
             take_state(&out, row, &m);
@@ -175,6 +177,32 @@ int64_t copy_rows(const struct table *t, const int64_t *slots, int64_t count, ch
 // The present machine of each of some rows that `copy_rows` gave.
 int64_t read_machines(const struct table *t, const char *rows, int64_t count, struct machine *out) {
     for (int64_t at = 0; at < count; at++) out[at] = replay(t, (const struct row *)(rows + at * t->stride), THE_END);
+    return count;
+}
+
+// The past of a copy of a row.
+struct past {
+    int64_t slot, pod, origin, has_ended;
+    double born, ended, fired_ts, interval_s;
+    struct stretch trace[STRETCHES + DEPTH];  // The newest first, with empty places anywhere.
+};
+
+int64_t read_pasts(const struct table *t, const char *rows, int64_t count, struct past *out) {
+    memset(out, 0, count * sizeof *out);
+    for (int64_t at = 0; at < count; at++, out++) {
+        const struct row *row = (const struct row *)(rows + at * t->stride);
+        struct machine m = row->base;
+        memcpy(out->trace + DEPTH, row->trace, sizeof row->trace);
+        for (int place = 0; place < DEPTH; place++) {
+            take_place(&m, t, row, place);
+            const double ts = BUFFER_TS(t, row)[place];
+            if (ts > -INFINITY && !isnan(row->value[place])) out->trace[DEPTH - 1 - place] = stretch_of(&m, ts, row->position[place]);
+        }
+        out->slot = row->slot, out->pod = row->pod, out->origin = ORIGIN(row->variant);
+        out->has_ended = row->flags & ENDED || (out->origin == ALERT && row->value[DEPTH - 1] == 0);
+        out->born = row->born, out->ended = row->ended, out->fired_ts = is_uncleared(&m) ? m.fired_ts : INFINITY;
+        out->interval_s = longest_gap(BUFFER_TS(t, row) + DEPTH - 1);
+    }
     return count;
 }
 

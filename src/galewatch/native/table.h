@@ -12,6 +12,7 @@
 #pragma once
 
 #include "machine.h"
+#include "trace.h"
 
 enum { DEPTH = 4, VARIANTS_MAX = 256, FURTHER_ROWS_MAX = 1 << 20, SLOTS_PER_BLOCK = 64, RUNS_COUNTED = 4 };
 
@@ -40,6 +41,7 @@ struct row {
     double until;  // The log time until which a pod counts, or an alert is doubted.
     int64_t since, began;  // Where the state was taken, and where the run for it began.
     struct machine base;
+    struct stretch trace[STRETCHES];  // Of the samples that `base` has taken. It outlasts a `restart`.
     double value[DEPTH];
     int64_t position[DEPTH];
     uint32_t stamp[DEPTH];  // A hash of the `ts` as it was sent, which may have been ahead of log time.
@@ -62,6 +64,7 @@ struct series {
     uint32_t strangers;
     uint16_t spares[2];
     struct moment resets[2];  // Its last two deploys, the newer last.
+    struct stretch parting;  // The newest among the rows that have been dropped, alerts aside.
 };
 
 struct table {
@@ -192,6 +195,32 @@ static inline struct machine replay(const struct table *t, const struct row *row
     return m;
 }
 
+// The longest of three gaps that end at `ts` or before.
+static inline double longest_gap(const double *ts) {
+    double longest_s = 0;
+    for (int back = 0; back < 3 && ts[-back - 1] > -INFINITY; back++) longest_s = larger(longest_s, gap_before(ts - back));
+    return longest_s;
+}
+
+// Has a machine take a place of the buffer, and a trace record how that left it.
+__attribute__((always_inline)) static inline void trace_place(
+    struct machine *m, struct stretch trace[STRETCHES], const struct table *t, const struct row *row, int place
+) {
+    take_place(m, t, row, place);
+    const double *ts = BUFFER_TS(t, row) + place;
+    if (*ts == -INFINITY || isnan(row->value[place])) return;
+    const struct stretch sample = stretch_of(m, *ts, row->position[place]);
+    const double usual_s = longest_gap(ts - 1);
+    extend(trace, &sample, usual_s ? usual_s : USUAL_SCRAPE_S);
+}
+
+// A row's trace with its buffer taken too.
+static inline void whole_trace(const struct table *t, const struct row *row, struct stretch out[STRETCHES]) {
+    struct machine m = row->base;
+    memcpy(out, row->trace, sizeof row->trace);
+    for (int place = 0; place < DEPTH; place++) trace_place(&m, out, t, row, place);
+}
+
 // An alert counts from its arrival, but it says itself when it began.
 static inline bool fired_before(const struct row *row, const struct machine *then, double ts) {
     return fired_at(then, ts) || (ORIGIN(row->variant) == ALERT && row->flags & FIRES && row->born < ts);
@@ -235,9 +264,16 @@ static inline bool settle(struct table *t, struct row *row, int64_t position) {
 
 // Rows
 
+static inline void empty_buffer(const struct table *t, struct row *row) {
+    for (int place = 0; place < DEPTH; place++) row->value[place] = NAN, row->position[place] = row->stamp[place] = 0;
+    for (int place = 0; place < t->rule.earlier + DEPTH; place++) row->ts[place] = -INFINITY;
+}
+
 // Empties a row, which keeps its variant. Its first sample will be dated `ts`.
 static inline void restart(struct table *t, struct row *row, int state, double ts) {
     const struct series *series = &t->series[row->slot];
+    if (row->heard)  // It is not new.
+        for (int place = 0; place < DEPTH; place++) trace_place(&row->base, row->trace, t, row, place);
     t->firing[row->slot] -= row->flags & FIRES;
     if (row->flags & FIRES || state == FIRING) hint(t, row->slot);
     row->base = new_machine(state, ts);
@@ -245,8 +281,7 @@ static inline void restart(struct table *t, struct row *row, int state, double t
     row->flags = GUESSED, row->state = state, row->toward = NEITHER, row->run = row->anchor = 0;
     row->heard = row->born = ts, row->resumed = INFINITY;
     row->ended = row->until = row->since = row->began = 0;
-    for (int place = 0; place < DEPTH; place++) row->value[place] = NAN, row->position[place] = row->stamp[place] = 0;
-    for (int place = 0; place < t->rule.earlier + DEPTH; place++) row->ts[place] = -INFINITY;
+    empty_buffer(t, row);
 }
 
 static inline bool has_room(const struct table *t) { return t->free || t->used < t->capacity; }
@@ -271,6 +306,9 @@ static inline void drop_row(struct table *t, uint32_t *link) {
     struct series *series = &t->series[slot];
     series->heard = larger(series->heard, row->heard);
     if (ORIGIN(row->variant) != ALERT) series->sampled = larger(series->sampled, row->heard);
+    struct stretch trace[STRETCHES];
+    whole_trace(t, row, trace);
+    if (ORIGIN(row->variant) != ALERT && trace->last > series->parting.last) series->parting = *trace;
     if (row->resumed < (series->resumed ? series->resumed : INFINITY)) series->resumed = row->resumed;
     if (row->since > series->recovered) series->recovered = row->since;
     t->firing[slot] -= row->flags & FIRES;

@@ -14,7 +14,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.errors import Malformed
-from galewatch.native.layouts import CLEAR, FIRES, MACHINE, SERIES, Records, converted, row_type
+from galewatch.native.layouts import (
+    CLEAR,
+    DEPTH,
+    FIRES,
+    MACHINE,
+    SERIES,
+    STRETCH,
+    STRETCHES,
+    Records,
+    converted,
+    row_type,
+)
 from galewatch.native.library import Floats, Integers, address, constants, kernel
 
 EARLIER_MIN, EARLIER_MAX = 4, 60
@@ -56,9 +67,12 @@ class _Table(ctypes.Structure):
 if _sizes != [row_type(0).fields["ts"][1], SERIES.itemsize, ctypes.sizeof(_Table)]:  # type: ignore[index]
     raise ImportError(f"the layouts of native/table.h, of {_sizes} bytes, are not those of native/layouts.py")
 
-_READING = struct.Struct("<6qd3q4d2q2dq")
+_READING = struct.Struct("<6qd3q4d2q3dq")
 RawReading = tuple[Any, ...]
 """The fields of `struct reading`."""
+_PAST = struct.Struct(f"<4q4d{(STRETCHES + DEPTH) * STRETCH.size}s")
+RawPast = tuple[int, int, int, int, float, float, float, float, bytes]
+"""The fields of `struct past`."""
 
 
 def _of_table(name: str, *arguments: type[Any]) -> Any:
@@ -73,6 +87,8 @@ _read_series = _of_table("read_series", c_int64, c_double, c_void_p)
 _read_pods = _of_table("read_pods", c_int64, c_double, c_int64, c_void_p)
 _read_next_change = _of_table("read_next_change", c_int64, c_double, c_void_p)
 _read_machines = _of_table("read_machines", c_void_p, c_int64, c_void_p)
+_read_pasts = _of_table("read_pasts", c_void_p, c_int64, c_void_p)
+_file_late = _of_table("file_late", c_void_p, c_int64, c_int64, c_double, c_double, c_int64)
 _expire = _of_table("expire", c_double, c_void_p)
 _stand_in = _of_table("stand_in", c_int64, c_int64, c_int64, c_double, c_int64)
 _read_sampled = _of_slots("read_sampled", c_double, c_void_p)
@@ -197,6 +213,22 @@ class Table:
         rows, out = np.ascontiguousarray(rows, self.row_type), np.empty(len(rows), MACHINE)
         _read_machines(self.address, rows.ctypes.data, len(rows), out.ctypes.data)
         return out
+
+    def pasts(self, rows: Records) -> Iterator[RawPast]:
+        """Of each of these copies of its rows."""
+        rows, out = np.ascontiguousarray(rows, self.row_type), np.empty(len(rows) * _PAST.size, np.uint8)
+        _read_pasts(self.address, rows.ctypes.data, len(rows), out.ctypes.data)
+        return _PAST.iter_unpack(out.data)
+
+    def with_late_sample(self, rows: bytes, variant: int, ts: float, value: float, position: int) -> bytes:
+        """Some copies of its rows that owe no reset, with one more sample in the row of its variant."""
+        stride = self.row_type.itemsize
+        filed = np.frombuffer(rows + bytes(stride), np.uint8).copy()
+        for start in range(0, len(filed), stride):
+            is_new = start == len(rows)
+            if _file_late(self.address, filed.ctypes.data + start, is_new, variant, ts, value, position):
+                break
+        return filed[: len(rows) + stride * is_new].tobytes()
 
     def remembered(self) -> Integers:
         """The slots whose record in `series` is not blank."""
