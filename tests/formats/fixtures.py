@@ -44,7 +44,7 @@ def at_its_ports(name, into):
 
 
 def target_port(folder):
-    """The log of a fixture of 0.5.0 holds its actuator's address."""
+    """From 0.5.0 on, a fixture's log holds its actuator's address."""
     return URL(expected(folder)["settings"]["actuator"]["value"]).port
 
 

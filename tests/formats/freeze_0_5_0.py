@@ -39,7 +39,7 @@ Archiver._kept = property(lambda _: 1, lambda *_: None)
 
 
 class Target(BaseHTTPRequestHandler):
-    """It never answers for h70 and h80, and cannot say what became of h60."""
+    """It never answers for h70, h80 and s75, and cannot say what became of h60."""
 
     executed: ClassVar = []
 
@@ -47,7 +47,7 @@ class Target(BaseHTTPRequestHandler):
         body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         if self.path == "/execute":
             self.executed.append(body)
-            if body["target"] in ("h70", "h80"):
+            if body["target"] in ("h70", "h80", "s75"):
                 return time.sleep(600)
             status = 500 if body["target"] == "h60" else 200
         else:
@@ -292,13 +292,13 @@ FIRST_PORT = 2000
 """Each fixture has a hundred, and the last is its target's. At others, a cluster takes itself for a copy."""
 
 
-def freeze(ending, scratch, out):
-    port, told = FIRST_PORT + 100 * FIXTURES.index(ending), {}
+def freeze(ending, scratch, out, port, story):
+    told = {}
     target = ThreadingHTTPServer(("127.0.0.1", port + 99), Target)
     threading.Thread(target=target.serve_forever, daemon=True).start()
     os.chdir(scratch)
     (scratch / "sitecustomize.py").write_text(KEEP_ONE_SEGMENT)
-    os.environ["PYTHONPATH"] = str(scratch) if ending is archive else ""
+    os.environ["PYTHONPATH"] = str(scratch) if ending.__name__ == "archive" else ""
     nodes = [word for n in range(5) for word in ("--node", f"n{n + 1}=127.0.0.1:{port + 20 * n}")]
     options = {"inventory": small_inventory(HOSTS), "actuator": f"http://127.0.0.1:{port + 99}"}
     with running_cluster(scratch, extra=nodes, **options) as cluster:
@@ -317,8 +317,12 @@ def without_reserve(member):
     return None if member.name.endswith("/reserve") else member
 
 
-if __name__ == "__main__":
+def main(fixtures, first_port, story):
+    ending = {one.__name__: one for one in fixtures}[sys.argv[1]]
+    port = first_port + 100 * fixtures.index(ending)
     with tempfile.TemporaryDirectory() as folder:
-        freeze(
-            {one.__name__: one for one in FIXTURES}[sys.argv[1]], Path(folder), Path(sys.argv[2]).resolve()
-        )
+        freeze(ending, Path(folder), Path(sys.argv[2]).resolve(), port, story)
+
+
+if __name__ == "__main__":
+    main(FIXTURES, FIRST_PORT, story)

@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from galewatch.cluster.config import load_cluster
-from tests.formats import checks_0_5_0 as checks
+from tests.formats import checks
 from tests.formats.fixtures import at_its_ports, expected, later_target, started, target_port
 from tests.system.repairs import is_stopped, succeeds
 

@@ -88,7 +88,9 @@ def upgrade(folder, release, scale, seed, members, before_s):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path, metavar="DIR")
-    parser.add_argument("--release", required=True, help="A commit: 8f0fb9d for 0.5.0, or 74e8a05 for 0.4.0.")
+    parser.add_argument(
+        "--release", required=True, help="0.6.0 is dab8d6b, 0.5.0 8f0fb9d, and 0.4.0 74e8a05."
+    )
     parser.add_argument("--members", type=int, choices=(3, 4, 5), default=5, help="How many start again.")
     parser.add_argument("--before", type=float, default=60, help="Seconds of load before the kill.")
     parser.add_argument("--scale", type=float, default=0.1)

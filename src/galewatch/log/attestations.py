@@ -94,6 +94,8 @@ class Waiting(_Statement, frozen=True):
 
     rules: int
     seal: Seal | None = None
+    """Its offer, once three match and it has shut 0.5.0 out of its folder. Three replace the rules."""
+    offer: Seal | None = None
     """The state at `confirmed` in that release's layout, once the member holds it and has loaded it."""
 
 

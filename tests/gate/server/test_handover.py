@@ -1,7 +1,9 @@
 """Which snapshot a member offers for a hand-over."""
 
 import asyncio
+import errno
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -31,14 +33,18 @@ def member(tmp_path):
         return Seal(0, 0, 0, "", snapshot.write(files, 0, History(), parts or gate.capture()), RULES, True)
 
     def choice(offered, confirmed=0):
-        attested = Attested(confirmed=confirmed, waiting={"n1": Waiting("n1", 0, RULES, offered)})
+        attested = Attested(confirmed=confirmed, waiting={"n1": Waiting("n1", 0, RULES, offer=offered)})
         return asyncio.run(hand_over._choice(attested))
 
-    files, site = Files(tmp_path), SimpleNamespace(machine=SimpleNamespace(name="n2"))
+    def statement(*offers):
+        waiting = {f"n{n}": Waiting(f"n{n}", 0, RULES, offer=one) for n, one in enumerate(offers)}
+        return asyncio.run(hand_over._statement(Attested(confirmed=9, waiting=waiting)))
+
+    files, site = Files(tmp_path), SimpleNamespace(machine=SimpleNamespace(name="n2"), data=tmp_path)
     repair = SimpleNamespace(content=content, fetch_all=fetch_all)
     hand_over = HandOver(site, None, files, repair, lambda _: None)
     hand_over._own = seal_of("own")
-    return SimpleNamespace(own=hand_over._own, seal_of=seal_of, choice=choice)
+    return SimpleNamespace(own=hand_over._own, seal_of=seal_of, choice=choice, statement=statement)
 
 
 def test_the_first_offer_serves_all_only_for_a_log_without_marks(member):
@@ -54,3 +60,13 @@ def test_a_member_offers_its_own_if_the_first_to_offer_has_died(member):
 def test_a_member_never_offers_what_it_cannot_load_or_what_is_not_the_seals(member):
     assert member.choice(member.seal_of("", [b"\xc1"])) == member.own
     assert member.choice(replace(member.seal_of("first"), index=7)) == member.own
+
+
+def test_a_member_binds_itself_only_once_three_agree_and_0_5_0_is_shut_out(member, tmp_path):
+    own, lock = member.own, tmp_path / "lock"
+    lock.touch()
+    assert member.statement(own, own, member.seal_of("other")) == Waiting("n2", 0, RULES, None, own)
+    assert lock.is_file()
+    with mock.patch("pathlib.Path.mkdir", side_effect=OSError(errno.ENOSPC, "full")):
+        assert member.statement(own, own, own).seal is None
+    assert member.statement(own, own, own).seal == own and lock.is_dir()

@@ -66,16 +66,16 @@ def check(site: Site) -> None:
 
 
 def shut_out_earlier_releases(data: Path) -> None:
-    """Call it before this member first folds the log under this release's rules. It blocks.
+    """It blocks, and raises `OSError` if the folder is not durably marked.
 
-    0.5.0 would take no notice of the hand-over, and act on state that is out of date. It cannot start once
-    a folder has taken the place of its lock file. A disk that takes no writes is left for the next start.
+    0.5.0 would take no notice of a hand-over, and act on state that is out of date. It cannot start once
+    a folder has taken the place of its lock file.
     """
-    if not (lock := data / LOCK).is_dir():
-        with contextlib.suppress(OSError), contextlib.closing(Folder(data)) as folder:
+    with contextlib.closing(Folder(data)) as folder:
+        if not (lock := data / LOCK).is_dir():
             lock.unlink(missing_ok=True)
             lock.mkdir()
-            folder.sync_folder()
+        folder.sync_folder()
 
 
 async def clear_once_converted(site: Site) -> None:

@@ -2,9 +2,11 @@
 
 1. It states in the log that it is waiting. Three such statements are a *fence*: nothing more is confirmed.
 2. It rebuilds the state at the last confirmed entry, in today's layout, and writes that as a snapshot.
-3. It loads the snapshot, and states that it holds it. Three that match make the first seal of the new rules.
+3. It loads the snapshot, and offers it.
+4. When three offers match, it shuts 0.5.0 out of its folder, and says so. Three of those are a seal.
 
-Until then nothing has changed, and the earlier release can go on. No earlier gate has to be running.
+Until three offers match nothing has changed, and the earlier release can go on. 0.5.0 cannot read these
+statements, so step 4 leaves it no majority before they take effect. No earlier gate has to be running.
 """
 
 import asyncio
@@ -22,11 +24,12 @@ from galewatch.gate.history.files import Files
 from galewatch.gate.history.repair import Repair
 from galewatch.gate.history.rows import History
 from galewatch.gate.released import convert as released
+from galewatch.gate.released.old_folder import shut_out_earlier_releases
 from galewatch.gate.reopen import MarkedRows, Reopening
 from galewatch.gate.server import fold
 from galewatch.gate.server.follower import attest
 from galewatch.gate.upgrade import carry_tokens
-from galewatch.log.attestations import RULES_OF_0_5_0, Attested, Seal, Waiting
+from galewatch.log.attestations import RULES_OF_0_5_0, VOTES_TO_SEAL, Attested, Seal, Waiting
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry
 
@@ -69,7 +72,7 @@ class HandOver:
             while attested.confirmed == since.confirmed and attested.epoch == since.epoch:
                 if converting is None and attested.is_fenced:
                     converting = asyncio.create_task(self._keep_converting(attested))
-                ours = Waiting(self._name, attested.epoch, records.RULES, await self._choice(attested))
+                ours = await self._statement(attested)
                 if attested.waiting.get(self._name) != ours:
                     await attest(self._log, ours)
                 await asyncio.sleep(POLL_S)
@@ -78,10 +81,20 @@ class HandOver:
             if converting:
                 converting.cancel()
 
+    async def _statement(self, attested: Attested) -> Waiting:
+        offer, seal = await self._choice(attested), None
+        if offer and [one.offer for one in attested.waiting.values()].count(offer) >= VOTES_TO_SEAL:
+            try:
+                await asyncio.to_thread(shut_out_earlier_releases, self._site.data)
+                seal = offer
+            except OSError as error:
+                self._set_back(f"it cannot mark its data folder as upgraded: {error}")
+        return Waiting(self._name, attested.epoch, records.RULES, seal, offer)
+
     async def _choice(self, attested: Attested) -> Seal | None:
         """Its own snapshot. But 0.4.0's state comes from each member's own checkpoint, so no two conversions
         need match. There the first that a member offers serves all."""
-        offered = [] if attested.confirmed else [one.seal for one in attested.waiting.values()]
+        offered = [] if attested.confirmed else [one.offer for one in attested.waiting.values()]
         for seal in filter(None, [*offered, self._own]):
             with contextlib.suppress(Unavailable):  # Its only holder may have died since it offered it.
                 if seal == self._loaded or await self._load(seal):

@@ -127,7 +127,8 @@ class GateProcess:
                         f"the cluster has moved on to rules {attested.rules}: upgrade this machine"
                     )
                 else:
-                    await asyncio.to_thread(shut_out_earlier_releases, self._site.data)
+                    with contextlib.suppress(OSError):  # Three others are marked. The next start tries again.
+                        await asyncio.to_thread(shut_out_earlier_releases, self._site.data)
                     await self._hand_over.withdraw(attested)
                     if started := await self._from_newest_seal(attested):
                         return started

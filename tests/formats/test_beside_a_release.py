@@ -1,4 +1,4 @@
-"""Upgrades that involve the real 0.5.0: one machine at a time, and back again from one that cannot finish."""
+"""Upgrades beside a real earlier release: one machine at a time, and back from one that cannot finish."""
 
 import asyncio
 import os
@@ -9,16 +9,23 @@ import pytest
 
 from galewatch.log.disk import PARTIAL
 from tests.cluster import Cluster
-from tests.formats import checks_0_5_0 as checks
+from tests.formats import checks
 from tests.formats.fixtures import at_its_ports, expected, later_target, started, target_port
 from tests.formats.freeze_source import COMMIT, PACKAGE
 from tests.programs import eventually, released
 from tests.system.repairs import drain, galewatch, is_stopped, kill_all
 
+COMMITS = {"0.5.0": COMMIT, "0.6.0": "dab8d6b"}
+
+
+@pytest.fixture(params=COMMITS)
+def release(request):
+    return request.param
+
 
 @pytest.fixture
-def folder(tmp_path):
-    with at_its_ports("0.5.0-killed", tmp_path) as unpacked:
+def folder(release, tmp_path):
+    with at_its_ports(f"{release}-killed", tmp_path) as unpacked:
         yield unpacked
 
 
@@ -29,10 +36,10 @@ def target(folder):
 
 
 @contextmanager
-def on_0_5_0(folder):
+def on(release, folder):
     cluster = Cluster(folder)
     try:
-        with released(COMMIT):
+        with released(COMMITS[release]):
             asyncio.run(cluster.start_all())
         yield cluster
     finally:
@@ -50,9 +57,11 @@ def check_that_no_action_ran_twice(folder, target):
     assert len(ids) == len(set(ids))
 
 
-def test_a_running_cluster_is_upgraded_one_machine_at_a_time_and_0_5_0_then_refuses(folder, target):
+def test_a_running_cluster_is_upgraded_one_machine_at_a_time_and_the_old_release_then_refuses(
+    release, folder, target
+):
     told, drains = expected(folder), []
-    with on_0_5_0(folder) as cluster:
+    with on(release, folder) as cluster:
         for name, host in zip(cluster.names, ("h25", "h35", "h48", "h58", "h65"), strict=True):
             os.kill(cluster.pid(name), signal.SIGTERM)
             os.waitid(os.P_PID, cluster.pid(name), os.WEXITED | os.WNOWAIT)
@@ -65,8 +74,25 @@ def test_a_running_cluster_is_upgraded_one_machine_at_a_time_and_0_5_0_then_refu
         checks.check_the_past(cluster, told)
         checks.check_tokens(cluster, told)
         assert not is_stopped(cluster) and all(one in cluster.decisions() for one in drains)
+    (check_that_0_5_0_exits if release == "0.5.0" else check_that_0_6_0_decides_nothing)(cluster, drains)
     check_that_no_action_ran_twice(folder, target)
 
+
+def check_that_0_6_0_decides_nothing(cluster, drains):
+    try:
+        with released(COMMITS["0.6.0"]):
+            for name in cluster.names:
+                cluster.start(name)
+        said(cluster, cluster.names, "the cluster has moved on to rules")
+        assert cluster.http("GET", "/v1/decisions")[0] in (0, 503)
+    finally:
+        kill_all(cluster)
+    with started(cluster.folder) as again:
+        assert all(one in again.decisions() for one in drains)
+
+
+def check_that_0_5_0_exits(cluster, _drains):
+    folder = cluster.folder
     files = {path: path.stat().st_mtime_ns for path in folder.glob("data/**/*")}
     with released(COMMIT):
         for name in cluster.names:
@@ -115,11 +141,19 @@ def three_disks_that_take_no_snapshot(cluster, _monkeypatch):
 
 
 @pytest.mark.parametrize(
-    "hindrance", [only_two_members, a_converter_that_fails, three_disks_that_take_no_snapshot]
+    ("release", "hindrance"),
+    [
+        ("0.5.0", only_two_members),
+        ("0.5.0", a_converter_that_fails),
+        ("0.5.0", three_disks_that_take_no_snapshot),
+        ("0.6.0", three_disks_that_take_no_snapshot),
+    ],
 )
-def test_after_an_upgrade_that_cannot_finish_0_5_0_serves_again(folder, target, hindrance, monkeypatch):
+def test_after_an_upgrade_that_cannot_finish_the_old_release_serves_again(
+    release, folder, target, hindrance, monkeypatch
+):
     told, cluster, seals = expected(folder), Cluster(folder), set(folder.glob("data/n[1-4]/seals/*.zst"))
-    released(COMMIT)  # Skips the test, if it must, before anything has started.
+    released(COMMITS[release])  # Skips the test, if it must, before anything has started.
     try:
         with hindrance(cluster, monkeypatch):
             eventually(lambda: cluster.http("GET", "/v1/status")[0], "the gateway to listen")
@@ -129,7 +163,7 @@ def test_after_an_upgrade_that_cannot_finish_0_5_0_serves_again(folder, target, 
         kill_all(cluster)
     assert seals <= set(folder.glob("data/*/seals/*"))
 
-    with on_0_5_0(folder) as cluster:
+    with on(release, folder) as cluster:
         checks.check_the_past(cluster, told)
         assert not is_stopped(cluster)
         later = drain(cluster, "h25")

@@ -1,4 +1,4 @@
-"""What a cluster that has opened a fixture of 0.5.0 must answer. `freeze_0_5_0.py` tells what it had done."""
+"""What a cluster that has opened a fixture must answer. `freeze_0_5_0.py` tells what it had done."""
 
 import struct
 import time
@@ -57,7 +57,7 @@ def check_tokens(cluster, told):
 
 
 def check_repeats(cluster, told):
-    """Whatever a client sends again gets the answer that 0.5.0 gave."""
+    """Whatever a client sends again gets the answer that the release gave."""
     assert cluster.json("POST", "/v1/actions", told["request"]) == cluster.decided("drain_host", "h5")
     for method, (path, body, answer) in ("POST", told["batch"]), ("PATCH", told["patch"]):
         assert includes(cluster.json(method, path, body), answer)
