@@ -7,6 +7,7 @@ import dataclasses
 import msgspec
 import pytest
 
+from galewatch.cluster import roster
 from galewatch.cluster.config import PORTS_PER_MACHINE, Cluster, Machine, Port, Site
 from galewatch.errors import Unavailable
 from galewatch.lab.bench.ports import free_ports
@@ -96,7 +97,7 @@ def test_a_machine_that_was_added_later_is_looked_for_where_the_log_has_it(sites
     server = dataclasses.replace(
         server, cluster=msgspec.structs.replace(server.cluster, machines=[server.machine])
     )
-    server.roster.write_bytes(msgspec.json.encode([real.machine]))
+    roster.write(server, roster.Roster(1, [real.machine]))
 
     async def run():
         async with serving(server), serving(real), serving(copy):

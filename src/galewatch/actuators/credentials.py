@@ -23,11 +23,17 @@ _MARKER = "#credentials="
 _NAME = re.compile(r"\w[\w.-]{0,63}", re.ASCII)
 _BETWEEN_URLS = re.compile(r"(?:,?\s+|(?<=/alerts),)(?=https?://)", re.IGNORECASE)
 """A comma alone may be part of a webhook's query."""
+_PASSWORD_WITH_SLASH = re.compile(r"://[^/@\s]*:\d*/[^@\s?]*@")
+"""Such a user and password read as a host, a port and a path, which would be logged."""
 
 
 def split(text: str, role: str, name: str) -> tuple[str, Credentials | None]:
     """The setting for a URL and, if it has credentials, what to keep under `name`."""
     urls = _parse(text, role) if role == "pager" else [parse_http_url(text, role)]
+    if _PASSWORD_WITH_SLASH.search(text):
+        raise InvalidInput(
+            f"the {role} URL is ambiguous. Write a password's '/' as %2F, or a path's '@' as %40"
+        )
     has_fragment = any(url.raw_fragment for url in urls)
     addresses = [url.origin() if role == "pager" and not has_fragment else _address(url) for url in urls]
     has_credentials = any(

@@ -8,8 +8,10 @@ from typer import Argument
 
 from galewatch.cli.connection import HERE, ClusterOption, folder_of
 from galewatch.cluster.bundle import write_bundle
+from galewatch.cluster.certificates import is_fit
 from galewatch.cluster.config import Site, load_cluster
 from galewatch.cluster.folder import prepare_certificates
+from galewatch.cluster.rotation import Rotation
 from galewatch.errors import InvalidInput
 
 
@@ -29,11 +31,19 @@ def renew(cluster: ClusterOption = HERE) -> None:
     settings = load_cluster(folder)
     if not settings.tls:
         raise InvalidInput("this cluster was made on loopback, so it has no certificates to renew")
+    if (rotation := Rotation(folder)).step and all(map(is_fit, rotation.sites)):
+        raise InvalidInput(
+            "a rotation, which issues fresh certificates, is under way: finish it with `machine rotate`"
+        )
+    was_rotating = bool(rotation.step)
     if prepare_certificates(folder, settings, renew=True):
         typer.echo(
             "This folder had no ca.key, so there is a new authority, which the old one does not trust."
         )
         typer.echo("Give every machine a new bundle, and restart them all together.")
+    elif was_rotating:
+        typer.echo("Renewed. Give every machine a new bundle, and restart them all together.")
+        typer.echo("That ends the rotation, but the old token still works: run `machine rotate` again.")
     else:
         typer.echo("Renewed. Give every machine a new bundle, and restart them in turn.")
         typer.echo("If the old certificates have already expired, restart them all together.")

@@ -10,11 +10,11 @@ import msgspec
 import typer
 from typer import Argument, Option
 
-from galewatch.cluster.config import ZONES, Cluster, Machine, load_cluster, token_digest
+from galewatch.cluster.config import ZONES, Cluster, Machine, load_cluster
 from galewatch.cluster.folder import check_machines, client_token, parse_machines, prepare_certificates
 from galewatch.errors import InvalidInput
 from galewatch.recovery.lock import locked
-from galewatch.recovery.rebuild import rebuild
+from galewatch.recovery.rebuild import operators_grant, rebuild
 from galewatch.recovery.remains import Remains
 from galewatch.recovery.salvage import Salvage, salvage
 
@@ -63,7 +63,9 @@ def recover(
         if revoke_tokens is None and not yes:
             question = "A token that was revoked since then would work again. Revoke all, and make a new one?"
             revoke_tokens = typer.confirm(question, default=True)
-        token = (not revoke_tokens and _operators_token(folder, old, found)) or secrets.token_urlsafe(32)
+        former = client_token(folder, old)
+        is_kept = not revoke_tokens and operators_grant(former, old, found) is not None
+        token = former if is_kept else secrets.token_urlsafe(32)
         cluster = msgspec.structs.replace(old, machines=machines, tls=tls)
         new_authority = prepare_certificates(folder, cluster)
         cluster = rebuild(folder, cluster, found, token, revoke_tokens is not False)
@@ -77,6 +79,8 @@ def recover(
         typer.echo(
             "Tokens are as they were at that position: check `galewatch token list`, and revoke again."
         )
+    if not (revoke_tokens or is_kept):
+        typer.echo("client.json has a new token: the log does not show that its old one could still operate.")
     if new_authority:
         typer.echo("There is a new certificate authority: give every client the new ca.pem.")
     reach = "cannot reach the new ones" if new_authority else "stand down only if they reach a new one"
@@ -94,16 +98,6 @@ def _load(folder: Path, remains: list[Remains]) -> Cluster:
         if one.cluster not in (None, cluster.id):
             raise InvalidInput(f"{one.data} belongs to cluster {one.cluster}, not to {cluster.id}")
     return cluster
-
-
-def _operators_token(folder: Path, cluster: Cluster, found: Salvage) -> str:
-    """The one in `client.json`, or "" if that is still the cluster's first and the log has revoked it."""
-    token, known = client_token(folder, cluster), found.tokens
-    is_first = token_digest(token) == cluster.first_token_digest
-    if known is None or not (is_first and known.is_first_revoked):
-        return token
-    was_granted_again = any(one.digest == token_digest(token) for one in known.granted.values())
-    return token if was_granted_again else ""
 
 
 def _machines(old: Cluster, addresses: list[str] | None, found: Salvage) -> list[Machine]:

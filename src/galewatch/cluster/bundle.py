@@ -5,7 +5,7 @@ from pathlib import Path
 
 import msgspec
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import Site, load_cluster
 from galewatch.cluster.folder import copy_tree, sync, write_json
 from galewatch.errors import InvalidInput
 
@@ -18,6 +18,7 @@ def write_bundle(site: Site, target: Path) -> None:
     needed = [site.authority, site.identity] * cluster.tls
     if missing := [path for path in needed if not path.exists()]:
         raise InvalidInput(f"{missing[0]} does not exist: make the bundle from the folder that `init` wrote")
+    _check_holds_no_more(site, target)
     optional = [folder / "policy.yaml", folder / "inventory.json", folder / "secrets"]
     if site.pending_recovery.exists():
         optional += [site.recovered / "data"] * site.machine.holds_log + [site.pending_recovery]
@@ -33,3 +34,14 @@ def write_bundle(site: Site, target: Path) -> None:
         target / "cluster.json",
         msgspec.structs.replace(cluster, token="", token_digest=cluster.first_token_digest),
     )
+
+
+def _check_holds_no_more(site: Site, target: Path) -> None:
+    """What a used folder holds would be shipped with the bundle. It may be the only copy, so it is left."""
+    keys = [path for path in sorted(target.glob("machines/*")) if path.name != site.identity.name]
+    if found := [*keys, *filter(Path.exists, (target / "ca.key", target / "client.json"))]:
+        raise InvalidInput(
+            f"{found[0]} must not go to {site.machine.name}: delete it, or choose a new folder"
+        )
+    if (target / "cluster.json").exists() and load_cluster(target).id != site.cluster.id:
+        raise InvalidInput(f"{target} holds another cluster's files: choose a new folder")

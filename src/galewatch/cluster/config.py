@@ -175,7 +175,6 @@ class Site:
 
     @property
     def roster(self) -> Path:
-        """Machines that the log lists and this folder does not, for processes that do not read the log."""
         return self.data / "roster.json"
 
     @property

@@ -8,8 +8,9 @@ from typing import Annotated, NoReturn
 import msgspec
 from aiohttp import web
 
+from galewatch.cluster import roster
 from galewatch.cluster.config import STARTED_WITH, ZONES, Machine
-from galewatch.cluster.folder import check_machines, parse_machine, write_json
+from galewatch.cluster.folder import check_machines, parse_machine
 from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gateway.backend import Backend
@@ -110,15 +111,16 @@ async def replace_machine(request: web.Request) -> web.Response:
 
 
 async def keep_roster(backend: Backend) -> NoReturn:
-    """Tells this machine's other processes where machines are that its own folder does not list."""
+    """Tells this machine's other processes which machines the log lists."""
     written: list[Machine] = []
     while True:
         await asyncio.sleep(ROSTER_EVERY_S)
         with contextlib.suppress(Unavailable, OSError):
-            later = [one for one in backend.settings.machines if one not in backend.site.cluster.machines]
-            if later != written:
-                await asyncio.to_thread(write_json, backend.site.roster, later)
-                written = later
+            if (
+                listed := roster.Roster(backend.settings.index, backend.settings.machines)
+            ).machines != written:
+                await asyncio.to_thread(roster.write, backend.site, listed)
+                written = listed.machines
 
 
 async def _enlisted(backend: Backend) -> dict[str, Machine]:

@@ -77,7 +77,9 @@ def founding(site: Site) -> dict[SettingName, str]:
         secret_name, taken = f"{name}-{secrets.token_hex(4)}", None
         if name == "reasoner":
             settings[name], taken = reasoner.check(value, secret_name)
-        elif name in ("actuator", "pager", "inventory") and _is_http(value):
+        elif name == "archive":
+            check_address(value)
+        elif _is_http(value):
             settings[name], taken = credentials.split(value, name, secret_name)
         if taken:
             credentials.keep(site.folder, taken)

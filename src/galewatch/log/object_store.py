@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import hashlib
+import re
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -17,6 +18,7 @@ if TYPE_CHECKING:
 
 RECONNECT_EVERY_S = 10.0
 """While a bucket fails, its keys are looked up again this often: they may have been renewed."""
+_URL = re.compile(r"s3://[\w.-]+(/.*)?|https?://([\w.-]+|\[[0-9a-f:.]+\])(:\d+)?/+[^/].*", re.IGNORECASE)
 
 
 class ObjectStore(Protocol):
@@ -43,14 +45,15 @@ def check_address(address: str) -> None:
         if not Path(address).is_absolute():
             raise InvalidInput(f"the archive folder {address!r} must be an absolute path")
         return
-    url = urlsplit(address)
-    if url.scheme not in ("s3", "http", "https") or not url.netloc or not _locate(address)[1]:
+    # No parser can tell where a password ends that has a slash in it, so this goes by the characters alone.
+    if any(mark in address for mark in "@?#"):
+        raise InvalidInput(
+            "the archive's URL may have no '@', '?' or '#'. "
+            "Its keys go in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
+        )
+    if not _URL.fullmatch(address):
         forms = "a folder, s3://BUCKET/PREFIX or https://HOST/BUCKET/PREFIX"
         raise InvalidInput(f"the archive must be {forms}")
-    if url.username is not None:
-        raise InvalidInput(
-            "the archive's keys go in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, not in its URL"
-        )
 
 
 def _locate(address: str) -> tuple[str | None, str, list[str]]:

@@ -127,7 +127,9 @@ class Supervisor:
         if self._expiry:
             troubles.append(certificates.warning(self._site.machine.name, self._expiry, datetime.now(UTC)))
         pages = self._switch.clear.is_set() and self._executor.trouble is None
-        return machine.MachineStatus(list(filter(None, troubles)), pages, self._peers.unpaged)
+        return machine.MachineStatus(
+            list(filter(None, troubles)), pages, self._peers.unpaged, self._peers.roster
+        )
 
 
 async def _first(*jobs: Awaitable[object]) -> None:

@@ -29,10 +29,11 @@ from galewatch.log.tokens import FIRST_TOKEN
 from galewatch.recovery.salvage import Salvage
 
 AUTHOR = "recover"
+_ROLES: list[Role] = list(get_args(Role))
 
 
 def rebuild(folder: Path, cluster: Cluster, found: Salvage, token: str, revoke_tokens: bool) -> Cluster:
-    """`token` is the operator's. It works afterwards, even if the record that granted it is lost."""
+    """`token` works afterwards. It must be new, or one that `operators_grant` finds."""
     terms = [entry.term for remains in found.sources for entry in remains.unsealed.values()]
     previous = max(found.generation, cluster.generation, found.last.term, *terms)
     cluster = msgspec.structs.replace(cluster, generation=next_generation(previous, time.time()))
@@ -57,10 +58,23 @@ def _orders(cluster: Cluster, found: Salvage, token: str, revoke_tokens: bool) -
     orders: list[Record] = [
         NewGeneration(cluster.generation, cause, cluster.machines, revoke_tokens=revoke_tokens, author=AUTHOR)
     ]
-    if revoke_tokens or token_digest(token) != cluster.first_token_digest:
-        name, roles = f"{FIRST_TOKEN}-{secrets.token_hex(4)}", list(get_args(Role))
-        orders.append(Grant(name, token_digest(token), roles, author=AUTHOR))
+    held = operators_grant(token, cluster, found)
+    if revoke_tokens or held is None:
+        name = held.name if held and held.name != FIRST_TOKEN else f"{FIRST_TOKEN}-{secrets.token_hex(4)}"
+        orders.append(Grant(name, token_digest(token), held.roles if held else _ROLES, author=AUTHOR))
     return orders
+
+
+def operators_grant(token: str, cluster: Cluster, found: Salvage) -> Grant | None:
+    """The grant under which the recovered log shows that this token may operate.
+
+    One that the log does not hold may have been granted after its end, or revoked before. Neither is kept.
+    """
+    if (table := found.tokens) is None:
+        return None
+    first = [Grant(FIRST_TOKEN, cluster.first_token_digest, _ROLES)] * (not table.is_first_revoked)
+    grants = (one for one in (*first, *table.granted.values()) if one.digest == token_digest(token))
+    return next((one for one in grants if "operate" in one.roles), None)
 
 
 def _write_log(target: Path, cluster: Cluster, found: Salvage, orders: list[Record]) -> None:

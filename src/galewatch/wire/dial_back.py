@@ -8,8 +8,7 @@ import asyncio
 import contextlib
 import dataclasses
 
-import msgspec
-
+from galewatch.cluster import roster
 from galewatch.cluster.config import Machine, Port, Site
 from galewatch.wire.link import Link
 
@@ -32,7 +31,8 @@ class DialBack:
             task.cancel()
 
     async def _find(self, caller: Machine) -> str | None:
-        known = [one for one in (*self._site.cluster.machines, *self._logged()) if one.name == caller.name]
+        listed = *self._site.cluster.machines, *roster.read(self._site).machines
+        known = [one for one in listed if one.name == caller.name]
         # Only a newcomer, of which this machine has not heard yet, is taken at its word about its address.
         for machine in dict.fromkeys(known or [caller]):
             with contextlib.closing(Link(self._site, machine, Port.SUPERVISOR)) as link:
@@ -40,9 +40,3 @@ class DialBack:
             if welcome is not None and welcome.name == caller.name:
                 return welcome.instance
         return None
-
-    def _logged(self) -> list[Machine]:
-        try:
-            return msgspec.json.decode(self._site.roster.read_bytes(), type=list[Machine])
-        except (OSError, msgspec.DecodeError):
-            return []

@@ -5,6 +5,7 @@ import contextlib
 import msgspec
 
 from galewatch.cluster.config import Port, Site
+from galewatch.cluster.roster import Roster
 from galewatch.errors import Unavailable
 from galewatch.trouble import Trouble
 from galewatch.wire.link import Link
@@ -19,6 +20,7 @@ class MachineStatus(msgspec.Struct, frozen=True):
     """Whether its executor runs, and so pages for its troubles."""
     unpaged: list[Trouble] = []
     """The troubles of peers that cannot page for themselves."""
+    roster: Roster | None = None
 
 
 STATUS: Method[None, MachineStatus] = Method("machine.status", None, MachineStatus)

@@ -1,0 +1,85 @@
+"""Whose word makes a supervisor stand down: that of every machine that the log lists, and of no other."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from galewatch.cluster import roster
+from galewatch.cluster.config import PORTS_PER_MACHINE, Cluster, Machine, Port, Site
+from galewatch.cluster.roster import Roster
+from galewatch.lab.bench.ports import free_ports
+from galewatch.node.peers import ANSWER_S, Peers
+from galewatch.wire import machine
+from galewatch.wire.rpc import Server
+
+RECOVERED = 1000
+FOUNDERS = "n1", "n2", "n3", "n4", "n5"
+AFTER_REPLACING_N2 = "n1", "n7", "n3", "n4", "n5"
+
+
+class Scene:
+    """n1 is the one that asks. Its folder lists the founders and the worker n6."""
+
+    def __init__(self, folder):
+        first, names = free_ports(7 * PORTS_PER_MACHINE), [*FOUNDERS, "n6", "n7"]
+        self.machines = {
+            name: Machine(name, "127.0.0.1", first + n * PORTS_PER_MACHINE, n % 5, name != "n6")
+            for n, name in enumerate(names)
+        }
+        cluster = Cluster(1, "c", self.listing(*FOUNDERS, "n6").machines, "token", "secret", False)
+        self.sites = {name: Site(folder, cluster, one, folder) for name, one in self.machines.items()}
+
+    def listing(self, *names, index=1):
+        return Roster(index, [self.machines[name] for name in names])
+
+    def answer(self, tasks, name, generation=0, listed=None):
+        server = Server(self.sites[name])
+        server.generation = generation
+        server.on(machine.STATUS, lambda _: asyncio.sleep(0, machine.MachineStatus(roster=listed)))
+        tasks.append(asyncio.create_task(server.serve(Port.SUPERVISOR)))
+
+    def hears(self, *, recovered, others=(), listed=None, meanwhile=None, within_s):
+        """The generation for which n1 stands down, or None."""
+
+        async def run():
+            tasks = []
+            for name in others:
+                self.answer(tasks, name, listed=listed)
+            asking = asyncio.create_task(Peers(self.sites["n1"]).newer_generation())
+            if meanwhile:
+                await asyncio.sleep(0.3)
+                roster.write(self.sites["n1"], meanwhile)
+                await asyncio.sleep(0.3)
+            self.answer(tasks, recovered, RECOVERED)
+            with contextlib.suppress(TimeoutError):
+                return await asyncio.wait_for(asking, within_s)
+
+        return asyncio.run(run())
+
+
+@pytest.fixture
+def scene(tmp_path):
+    return Scene(tmp_path)
+
+
+@pytest.mark.parametrize("others", [(), ("n3", "n4")])
+def test_a_recovery_onto_a_worker_is_noticed(scene, others):
+    assert scene.hears(recovered="n6", others=others, within_s=60) == RECOVERED
+
+
+def test_a_recovery_onto_a_machine_that_joined_after_the_start_is_noticed(scene):
+    later = scene.listing(*AFTER_REPLACING_N2)
+    assert scene.hears(recovered="n7", others=["n3", "n4"], meanwhile=later, within_s=60) == RECOVERED
+
+
+@pytest.mark.parametrize("retired", ["n2", "n6"])
+def test_a_copy_at_a_retired_address_is_not_believed(scene, retired):
+    later = scene.listing(*AFTER_REPLACING_N2)
+    assert scene.hears(recovered=retired, others=["n3", "n4"], meanwhile=later, within_s=3) is None
+
+
+def test_nor_by_a_member_that_was_away_when_it_was_retired(scene):
+    roster.write(scene.sites["n1"], scene.listing(*FOUNDERS))
+    later = scene.listing(*AFTER_REPLACING_N2, index=2)
+    assert scene.hears(recovered="n2", others=["n3", "n4"], listed=later, within_s=ANSWER_S + 2) is None
