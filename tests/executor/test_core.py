@@ -267,3 +267,14 @@ def test_an_abort_does_not_wait_for_a_settle_that_hangs():
     scene.rig.record(records.Approve(scene.act.id, False, author="ann"))
     scene.run(lambda _, call, __: call.verb == "abort" and Outcome.FAILED, 1)
     assert scene.act.state == "failed"
+
+
+def test_an_action_that_was_blocked_is_not_once_its_target_gives_no_note():
+    scene = Scene().run(lambda zone, call, now: Reply(Outcome.RUNNING, "blocked: a lock" * (now < 5)), 10)
+    assert (scene.act.started, scene.act.blocked_since) == (True, None)
+
+
+def test_an_unknown_action_is_running_again_once_its_target_answers():
+    scene = Scene().run(lambda zone, call, now: Outcome.CANNOT_SETTLE if now > 3 else Outcome.RUNNING, 6)
+    assert scene.act.state == "unknown"
+    assert scene.run(lambda zone, call, now: Outcome.RUNNING, 40).act.state == "claimed"

@@ -138,7 +138,7 @@ class Rig:
 
     def vote(self, kind, target, votes="yy", *, params=None, prefix=None, second="", began_s=0.0, **more):
         """One letter for each worker in turn: y, n, . for a report with no new vote, or a space for none."""
-        need = Need(kind, target)
+        is_known = self.gate.world.knows(need := Need(kind, target))
         for worker, letter in zip(WORKERS, votes, strict=False):
             self.calls += 1
             proposal = records.Proposal(
@@ -148,7 +148,7 @@ class Rig:
                 params=params or {},
                 reasoned_at=prefix or self.head,
                 began=self.time - began_s,
-                after=self.gate.arbiter.targets[self.gate.world.key_of(need)].settled_at,
+                after=self.gate.arbiter.targets.standing_for(need).settled_at if is_known else 0,
                 dated_from=self.time,
                 round=self.gate.shard.poll(need).round,
                 summary="",

@@ -1,8 +1,14 @@
 """`why`, `act`, `decisions` and `status` say what the gate did, and no more."""
 
+import asyncio
 import json
+from unittest import mock
 
+from galewatch.gate import api
+from galewatch.gate.retractions import series_about
+from galewatch.gateway import why
 from tests.cluster import samples
+from tests.gate.rig import Rig, policy_with
 from tests.operations.stage import faulty, healthy, ok
 
 
@@ -77,3 +83,17 @@ def test_an_expired_approval_is_not_put_down_to_a_person(cluster):
     finally:
         cluster.send(healthy("h270"))
         ok(cluster, "mode", "drain_host", "live")
+
+
+def test_a_decision_is_still_explained_once_its_kind_has_another_type_of_target():
+    declared = "restart: {target: service, when: [{condition: service_slow, is: firing}]}"
+    world = Rig(policy_with(actions=[declared])).gate.world
+
+    async def ask_any(method, about):
+        return series_about(world, about.signal, about.subject) if method is api.SERIES else []
+
+    backend = mock.AsyncMock(settings=mock.Mock(policy=world.policy), **{"gates.ask_any": ask_any})
+    backend.names.refresh.return_value.catalog = world.catalog
+    premise = {"condition": "host_faulty", "subject": "h5", "state": "firing", "since": 9}
+    shown = asyncio.run(why._evidence(backend, mock.Mock(kind="restart", subject="h5"), premise))
+    assert (shown["premise"], shown["series"]) == (premise, [])

@@ -273,7 +273,7 @@ BUGS = [
             "        self._due: set[str] = set()\n": (
                 "        self._due: set[str] = set()\n"
                 "        for key in list(state.targets):\n"
-                "            self._expiry.review(key)\n"
+                "            self.expiry.review(key)\n"
                 "            self.holdings.update(key)\n"
             )
         },

@@ -18,7 +18,7 @@ from typing import Literal
 
 import xxhash
 
-from galewatch.actuators.base import Attempt, Outcome, Reply
+from galewatch.actuators.base import BLOCKED, Attempt, Outcome, Reply
 from galewatch.actuators.pager import shorten
 from galewatch.cluster.config import ZONES, Machine
 from galewatch.gate.actions import Act
@@ -170,6 +170,8 @@ class Executor:
             job.abort_answered |= call.verb == "abort" and not job.answer_lost
         job.due = max(job.due, now + min(reply.wait_s, TARGET_WAIT_MAX_S))
         job.started |= outcome is Outcome.RUNNING
+        if outcome is Outcome.RUNNING and not note and (job.last_note or job.act.note).startswith(BLOCKED):
+            note = "it is running"  # The log takes an empty note to mean that nothing has changed.
         # Each note looks like a sign of life, so a machine that is getting no answers must not repeat one.
         if note and note != job.last_note:
             job.note = job.last_note = note
@@ -270,7 +272,7 @@ def _has_taken_effect(result: Result, act: Act) -> bool:
     if result.outcome == "unsent" and result.incarnation != act.claimant:
         return True
     if result.outcome == "started":
-        return act.started
+        return act.started and act.state != "unknown"
     if result.outcome == "unknown":
         return act.state == "unknown"
     return result.outcome == act.never_ran

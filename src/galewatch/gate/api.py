@@ -69,6 +69,8 @@ class Update(msgspec.Struct, frozen=True):
     """Each takes effect at its position among the samples. Standings and questions are from after all."""
     groups: list[str] | None = None
     """The worker's, if they have changed."""
+    shadow_standings: dict[str, dict[str, Standing]] = {}
+    """For the targets in `standings`: each kind that would be pretended there, if it is to heed shadows."""
 
 
 class Session(msgspec.Struct, frozen=True):

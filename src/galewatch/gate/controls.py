@@ -40,6 +40,8 @@ class Controls(msgspec.Struct):
     set_at: dict[str, int] = {}
     """The position of the stop, and of each hold and mode."""
     founded_with: dict[SettingName, str] = {}
+    vetoed_at: dict[str, float] = {}
+    """For each veto, the log time of its casting or of its target's leaving. No earlier sample ends it."""
     set_aside_at: tuple[float, ...] = ()
     """The steady times of the last few entries that were set aside."""
     is_halted: bool = False
@@ -80,6 +82,7 @@ class Controls(msgspec.Struct):
             what = f"{order.kind} for " if order.kind else ""
             raise InvalidInput(f"there is no hold on {what}{order.of} {order.target!r}")
         self._admit(order.name, order, order.held, position)
+        self.vetoed_at.pop(order.name, None)
         if order.held:
             self.holds[order.name] = order
         else:

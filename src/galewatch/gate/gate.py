@@ -28,7 +28,7 @@ from galewatch.gate.arbiter import edits
 from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
 from galewatch.gate.checkpoint import Checkpoint, Effect
 from galewatch.gate.controls import check_tenants
-from galewatch.gate.levels import Batch
+from galewatch.gate.levels import Batch, joined_targets
 from galewatch.gate.memory import Answer, Memory, Retracted, remember
 from galewatch.gate.output import Output, Revision, Step
 from galewatch.gate.pages import Cause
@@ -36,10 +36,12 @@ from galewatch.gate.partition.shard import Layout, Shard
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy.inventory import Patch
 from galewatch.policy.schema import Policy
+from galewatch.policy.topology import Touched
 from galewatch.policy.world import Edit, Need, World
 
 PAGES_EVERY_S = 1.0
 PLACE_EVERY_S = 5.0
+VETOES_EVERY_S = 3600.0
 FAILURES_TO_HALT, FAILURES_WITHIN_S = 3, 3600.0
 WHOLE = Layout()
 
@@ -145,6 +147,7 @@ class Gate:
         """For a shard with no watches."""
         self.shard.examine_all()
         self.shard.retell(self.arbiter.needs_in_play(self.world.policy))
+        self.shard.await_recoveries(self.arbiter.vetoes.awaited())
         self.arbiter.review_all()
         self.arbiter.hear(self._batches())
         self.arbiter.drop_leftovers()
@@ -273,6 +276,8 @@ class Gate:
             if not self.memory.controls.is_halted:
                 self.arbiter.outages.review()
             self.arbiter.pages.review()
+        if before // VETOES_EVERY_S != now // VETOES_EVERY_S:
+            self.arbiter.vetoes.forget_departed()
         self.world.topology.former.expire(self.clock.time)
 
     # Orders
@@ -325,10 +330,14 @@ class Gate:
     def _vet(self, policy: Policy) -> list[Need]:
         """Refuses a policy that would orphan an action. Returns the needs whose levels must be told again.
 
-        This is the one thing that a shard learns from the arbiter, so a shard that runs ahead waits here.
+        A shard learns this from the arbiter, so a shard that runs ahead waits here.
         """
         edits.check(self.world.policy, policy, self.arbiter.state.targets, self.memory.controls)
         return self.arbiter.needs_in_play(policy)
+
+    def _vetoed(self, touched: Touched) -> dict[Need, float]:
+        """The vetoes on targets that are back. A shard that runs ahead waits for this too."""
+        return self.arbiter.vetoes.awaited(joined_targets(self.world, touched))
 
     def _edit(self, policy: Policy | None, patch: Patch | None, is_founding: bool = False) -> None:
         """Only a worker that must read series whose past it has not seen starts a new session."""
@@ -338,9 +347,8 @@ class Gate:
         if policy:
             self.world = old.with_policy(policy)
             if not is_founding:
-                edits.follow_policy(
-                    old.policy, policy, self.arbiter.state.targets, memory.controls, self.clock.position
-                )
+                states, expiry = self.arbiter.state.targets, self.arbiter.expiry
+                edits.follow_policy(old.policy, policy, states, memory.controls, expiry, self.clock.position)
             self.shard.follow_policy(self.world)
             output.paged |= self.arbiter.pages.changed
             self.arbiter = Arbiter(self.world, memory, self.arbiter.state)
@@ -354,6 +362,7 @@ class Gate:
             numbering = touched.numbering
             self.shard.follow(touched)
             self.arbiter.follow(touched)
+            self.shard.await_recoveries(self._vetoed(touched))
             memory.roster.follow(touched)
             output.revisions.append(Revision(self.clock.index, self.world.catalog.version, touched))
             output.closed_catalogs += filter(None, [touched.closed])

@@ -1,6 +1,6 @@
 """What a partition tells the arbiter: what is true, and never what to do. Nothing flows the other way."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 
 import msgspec
 
@@ -10,7 +10,8 @@ from galewatch.evidence.redeploys import Repeat
 from galewatch.evidence.releases import Notice
 from galewatch.gate.support import Tally
 from galewatch.gate.timers import NEVER
-from galewatch.policy.topology import Touched
+from galewatch.policy.schema import Target
+from galewatch.policy.topology import TARGETS, Touched
 from galewatch.policy.world import Need, World
 
 
@@ -22,6 +23,8 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Its symptom is absent from every series. If not, it may still show on too few, or be unknown."""
     went_at: int = 0
     """The position of the last event that showed it gone. It may have come back before the next step."""
+    went_ts: float = 0
+    """The time that this event speaks of, if it came late. Otherwise infinity."""
     is_blind: bool = False
     look_alike: str | None = None
     """Why a declared fact explains the symptom."""
@@ -76,6 +79,10 @@ class Batch(msgspec.Struct):
     levels: dict[Need, Level] = {}
     silent_hosts: dict[str, bool] = {}
     silence: Silence | None = None
+
+
+def joined_targets(world: World, touched: Touched) -> Iterator[tuple[Target, str]]:
+    return ((of, world.catalog.names(of)[slot]) for of in TARGETS for slot in touched.joined[of])
 
 
 def needs_touched(world: World, touched: Touched, among: Collection[Need]) -> list[Need]:

@@ -140,6 +140,9 @@ class Pages:
                 self._resolve(key)
                 self._leave_overflow(key)
 
+    def gives(self, source: str, key: str) -> bool:
+        return key in self._state.sources.get(source, ())
+
     def sources(self, prefix: str) -> list[str]:
         return sorted(source for source in self._state.sources if source.startswith(prefix))
 

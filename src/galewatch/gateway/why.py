@@ -95,7 +95,7 @@ def _checks(decision: Decision, policy: Policy) -> list[Check]:
         rule = policy.rules.get(name)
         if isinstance(rule, HoldDown) and is_overridden:
             checks.append(Check(name, False, f"not checked, since {decision.by} overrode it"))
-        elif rule is None or bears_on(rule, decision.kind):
+        elif rule is None or bears_on(rule, decision.kind, policy.rules.values()):
             checks.append(Check(name, True, _describe(rule) if rule else "a rule of an earlier policy"))
     if decision.rule == "unless":
         detail = f"{decision.reason}. The policy declares this look-alike, and no vote can override it"
@@ -131,7 +131,8 @@ async def _evidence(backend: Backend, decision: Decision, premise: Premise) -> d
     if "deploy" in premise:
         signal = next((name for name, s in policy.signals.items() if s.role == "deploy"), None)
     index, samples = await backend.head_index(), dict[Key, list[Found]]()
-    if signal and action and since:
+    # An edit may since have given the kind another type of target, or the condition another signal.
+    if signal and action and since and policy.signals[signal].of in (action.target, "instance"):
         about, subject = policy.signals[signal].of, {action.target: decision.subject}
         series = await backend.gates.ask_any(api.SERIES, api.About(signal, subject))
         catalog = (await backend.names.refresh(index)).catalog

@@ -1,6 +1,7 @@
 """The policy file's shape. `docs/policy.md` is its reference, and `default.yaml` an example."""
 
 import math
+from collections.abc import Iterable
 from fractions import Fraction
 from functools import cache
 from typing import Annotated, Literal
@@ -160,7 +161,16 @@ class Labels(Declared, frozen=True):
     )
 
 
-def bears_on(rule: Rule, kind: str) -> bool:
+def counted_kinds(budget: Budget, rules: Iterable[Rule]) -> set[str]:
+    """Kinds that `keep` rules guard are ways of draining a host, and share their budgets."""
+    kept = {rule.action for rule in rules if isinstance(rule, Keep)}
+    return kept if budget.action in kept else {budget.action}
+
+
+def bears_on(rule: Rule, kind: str, rules: Iterable[Rule]) -> bool:
+    """`rules` are all of its policy's."""
+    if isinstance(rule, Budget):
+        return kind in counted_kinds(rule, rules)
     if isinstance(rule, Exclusive):
         return kind in rule.actions
     return isinstance(rule, HoldDown | Rate) or kind == rule.action

@@ -21,6 +21,8 @@ class Stance:
     seat: Seat
     plan: Plan
     after: int
+    owner: str
+    """The need's group. The gate drops the votes of a group that has lost its seat."""
     asking: Question | None = None
     proposal: Proposal | None = None
     is_held: bool = False

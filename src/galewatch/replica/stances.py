@@ -73,6 +73,7 @@ class Stances:
         self._seconds: dict[Need, str] = {}
         """The group of each stance that is not the need's owner's."""
         self._standings: dict[str, Standing] = {}
+        self._shadow_standings: dict[str, dict[str, Standing]] = {}
         self._asked: dict[Need, tuple[api.Question, float]] = {}
         """What the gate last said of a need, and when."""
         self._open: set[Need] = set()
@@ -113,6 +114,7 @@ class Stances:
         self.beliefs.restore(opening.observed, earlier)
         self._follow_policy(old)
         self._standings, self._asked, self._open, self._vigil, self._proposals = {}, {}, set(), Vigil(), {}
+        self._shadow_standings = {}
         for stance in self._stances.values():  # The gate has none of this session's votes.
             stance.is_held, stance.survey_at = stance.proposal is not None, 0.0
         self.absorb(opening.update)
@@ -130,7 +132,7 @@ class Stances:
         world = self._world
         self.reconsider(world.changed_kinds(old))
         self.beliefs.stirred.update(self._asked, (seat.need for seat in self._stances))
-        for key in self._standings:
+        for key in [*self._standings, *self._shadow_standings]:
             self.beliefs.stirred.update(world.needs_on(*split_key(key)))
         self.on_edit(world, None)
 
@@ -140,9 +142,10 @@ class Stances:
         for of, target in touched.targets:
             if target not in world.targets[of]:
                 self._standings.pop(target_key(of, target), None)
+                self._shadow_standings.pop(target_key(of, target), None)
                 self._vigil.follow(target_key(of, target), None)
-            elif target_key(of, target) in self._standings:  # An undo may now wait for other series.
-                self.beliefs.stirred.update(world.needs_on(of, target))
+            elif (key := target_key(of, target)) in self._standings or key in self._shadow_standings:
+                self.beliefs.stirred.update(world.needs_on(of, target))  # An undo may wait for other series.
         for need in world.needs_on_all(touched.targets):
             if need in self._asked or need in self._seconds or Seat(need) in self._stances:
                 self.beliefs.stirred.add(need)
@@ -185,7 +188,10 @@ class Stances:
             self._evidence_at, self._dormant = update.time, set()
         self.beliefs.catch_up(update.time, update.position)
         for key, standing in update.standings.items():
-            self._vigil.follow(key, standing.excuse)
+            self._shadow_standings.pop(key, None)
+            if shadows := update.shadow_standings.get(key):
+                self._shadow_standings[key] = shadows
+            self._vigil.follow(key, next(iter(shadows.values())).excuse if shadows else standing.excuse)
             if self.is_detailed:
                 self._outcomes.follow(split_key(key)[1], self._standings.get(key, _UNTOUCHED), standing)
             self._standings[key] = standing
@@ -240,7 +246,8 @@ class Stances:
         self._open.discard(need)
 
     def _standing(self, need: Need) -> Standing:
-        return self._standings.get(self._world.key_of(need), _UNTOUCHED)
+        key = self._world.key_of(need)
+        return self._shadow_standings.get(key, {}).get(need.kind) or self._standings.get(key, _UNTOUCHED)
 
     def _recheck(self, need: Need, seats: list[Seat]) -> None:
         standing = self._standing(need)
@@ -259,7 +266,9 @@ class Stances:
                 # The report that shows the premises to hold may decide, so the vote must be current by then.
                 is_urgent, stance.holds = outlook.holds and not stance.holds, outlook.holds
                 self._review(stance, is_urgent)
-            stance = self._stances.get(seat) or Stance(seat, plan, standing.settled_at)
+            stance = self._stances.get(seat) or Stance(
+                seat, plan, standing.settled_at, self._world.owner(need)
+            )
             stance.holds = outlook.holds
             self.urgent |= outlook.holds and stance.is_told and not outlook.asked.parked
             if stance.asking is None and self._is_time(need, self._asks_in(stance, outlook)):
@@ -295,6 +304,8 @@ class Stances:
     ) -> bool:
         """The forecast moves with each series that turns, so a call runs on until it is surely void."""
         if not plan.is_same_as(stance.plan) or standing.settled_at != stance.after:
+            return True
+        if not stance.seat.second and stance.owner != self._world.owner(stance.seat.need):
             return True
         if stance.proposal:
             return stance.proposal.reasoned_at < began and not stance.proposal.shared

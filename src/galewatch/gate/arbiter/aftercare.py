@@ -82,15 +82,16 @@ class Aftercare:
     ) -> dict[str, tuple[float, float]]:
         """Each action that should have ended its symptom: when it finished, and until when it is watched."""
         found = {
-            kind: (force.finished, NEVER)
+            kind: (force.first_finished or force.finished, NEVER)
             for kind, force in in_force.items()
             if not (force.shadow or force.half_done or kind in self._world.undos)
         }
-        for kind in dict.fromkeys([*found, *(past.kind for past in state.past)]) if state.rollbacks else ():
-            action, (rollback, pretended) = self._world.policy.actions.get(kind), state.rollbacks[-1]
+        rollbacks = [one for one, pretended in state.rollbacks if not pretended]
+        taken = (past.kind for past in state.past if not past.shadow)
+        for kind in dict.fromkeys([*found, *taken]) if rollbacks else ():
+            action, rollback = self._world.policy.actions.get(kind), rollbacks[-1]
             notices = self._cases[Need(kind, target)].level.notices
-            if action and action.reverts_deploy_within_s and notices and not pretended:
-                rollbacks = [one for one, _ in state.rollbacks]
+            if action and action.reverts_deploy_within_s and notices:
                 if (
                     current_release(notices, rollbacks, action.reverts_deploy_within_s).position
                     != rollback.position

@@ -3,6 +3,7 @@
 import msgspec
 
 from galewatch.gate import records
+from galewatch.gate.actions import Act
 from galewatch.gate.arbiter.aftercare import Aftercare
 from galewatch.gate.arbiter.cases import Case, Cases
 from galewatch.gate.arbiter.expiry import Expiry
@@ -42,7 +43,7 @@ class Arbiter:
     def __init__(self, world: World, memory: Memory, state: ArbiterState) -> None:
         clock, controls = memory.clock, memory.controls
         self._world, self._clock, self._controls, self.state = world, clock, controls, state
-        self.targets = targets = Targets(state.targets, world)
+        self.targets = targets = Targets(state.targets, world, controls)
         self.cases = cases = Cases(state.cases)
         self.holdings = Holdings(world, targets, state.silent_hosts)
         self.sequence = sequence = DecisionSequence(memory.totals, clock)
@@ -50,7 +51,7 @@ class Arbiter:
         self.vetoes = vetoes = Vetoes(world, clock, controls, targets, cases)
         self._rules = rules = Rules(world, targets, self.holdings, controls, clock)
         self._lifecycle = lifecycle = Lifecycle(world, memory, targets, cases, rules, vetoes, sequence, pages)
-        self._expiry = Expiry(world, clock, targets)
+        self.expiry = Expiry(world, clock, targets)
         self._aftercare = Aftercare(world, clock, targets, cases)
         self.outages = outages = Outages(world, clock, targets, cases, pages, state.outages)
         unremedied = Unremedied(world, clock, targets, rules, outages, state.bad_deploys)
@@ -147,7 +148,7 @@ class Arbiter:
                 self._lifecycle.claim(act, step)
             else:
                 self._lifecycle.result(act, step)
-            if (now := self.targets.live.get(act.id)) and (now.state, now.note) != (act.state, act.note):
+            if (now := self.targets.live.get(act.id)) and _progress(now) != _progress(act):
                 self._due.add(act.key)
             self.review_targets()
 
@@ -158,14 +159,16 @@ class Arbiter:
     def follow(self, touched: Touched) -> None:
         """A target that leaves takes its past with it, so one that returns is a new target."""
         targets, cases = self.targets, self.cases
-        cases.wake(self.holdings.follow(touched))
         for of, name in touched.targets if targets.states else ():
             if (key := target_key(of, name)) in targets.states:
                 self._due.add(key)
                 if name not in self._world.targets[of]:
-                    targets.leave(key, self._clock.now)
-                elif targets[key].departures or targets[key].has_left:
-                    targets.changed.add(key)  # No replica heard of its standing while it was away.
+                    spent = self.expiry.spent(key, self.holdings.rack_of(key), self._world.policy.actions)
+                    targets.leave(key, self._clock.now, spent)
+                else:
+                    self.retitled.add(key)  # It may be back, or have other replicas.
+        cases.wake(self.holdings.follow(touched))
+        self.vetoes.follow(touched)
         cases.due.update(needs_touched(self._world, touched, cases.by_need))
         for need in needs_touched(self._world, touched, self.state.bad_deploys):
             if not self._world.knows(need):
@@ -190,9 +193,6 @@ class Arbiter:
 
     def drop_leftovers(self) -> None:
         """After a change of rules, once it has heard every level. What ended meanwhile went unsaid."""
-        for need in self.vetoes.needs():
-            if self.cases[need].level.has_gone:
-                self.vetoes.lift(need, until="recovery")
         for source in self.pages.sources("need "):
             if Need(*source.removeprefix("need ").split("\n", 1)) not in self.state.cases:
                 self.pages.give(source, [])
@@ -255,8 +255,12 @@ class Arbiter:
         later_causes, wakes_at = self._aftercare.review(key)
         excused_until = self.outages.review_target(key)
         unexpired = targets[key]
-        returns, expires_at = self._expiry.review(key)
+        returns, expires_at = self.expiry.review(key)
         self.pages.give(f"target {key}", causes + later_causes + returns)
         if has_changed or targets[key] is not unexpired:
             self.cases.wake(self.holdings.update(key))
         targets.wake(key, soonest(self._clock.time, act_wakes_at, wakes_at, excused_until, expires_at))
+
+
+def _progress(act: Act) -> tuple[object, ...]:
+    return act.state, act.started, act.note

@@ -100,6 +100,13 @@ class Cases:
     def awaiting(self, worker: str, prefix: int) -> list[Need]:
         return [need for need, least in self._awaiting[worker].items() if least <= prefix]
 
+    def is_among_first(self, need: Need, places: float) -> bool:
+        """In its queue."""
+        queue = self._queues[self[need].queue]
+        if places >= len(queue) or self[need].ticket - self[next(iter(queue))].ticket < places:
+            return True
+        return need in islice(queue, int(max(0, places)))
+
     def wake(self, queues: list[str]) -> None:
         self._woken.update(queues)
 

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.premises import AGENT
+from galewatch.gate.arbiter.expiry import Expiry
 from galewatch.gate.arbiter.targets import TargetState
 from galewatch.gate.controls import Controls
 from galewatch.gate.records import SetMode
@@ -34,6 +35,9 @@ def _orphans(old: Policy, new: Policy, states: dict[str, TargetState], controls:
         for kind, force in state.in_force.items():
             if kind in stranded and not force.shadow:
                 yield f"{kind} is in force on the {of} {target}, and nothing could undo it. Undo it first"
+            elif kind in dropped and not force.shadow:
+                until = "Resolve it" if force.half_done else "Let its symptom go, or resolve it,"
+                yield f"{kind} is in force on the {of} {target} ({force.action}). {until} first"
     for hold in controls.holds.values():
         if hold.kind in dropped and not controls.hold_on(hold.of, hold.target):
             cause = (
@@ -52,13 +56,22 @@ def _lacking(one: Policy, other: Policy) -> set[str]:
 
 
 def follow_policy(
-    old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls, position: int
+    old: Policy,
+    new: Policy,
+    states: dict[str, TargetState],
+    controls: Controls,
+    expiry: Expiry,
+    position: int,
 ) -> None:
-    """A new kind starts in shadow mode."""
+    """A new kind starts in shadow mode. `expiry` is that of the old policy."""
     dropped, added = _lacking(old, new), _lacking(new, old)
     for key, state in states.items() if dropped else ():
         states[key] = replace(
-            state, in_force={k: force for k, force in state.in_force.items() if k not in dropped}
+            state,
+            in_force={k: force for k, force in state.in_force.items() if k not in dropped},
+            rollbacks=tuple(pair for pair in state.rollbacks if pair[1] not in dropped),
+            spent=expiry.spent(key, None, dropped),
+            departures=expiry.departures(key, dropped),
         )
     for hold in [hold for hold in controls.holds.values() if hold.kind in dropped]:
         controls.hold(replace(hold, held=False, prefix=None), position)

@@ -4,13 +4,16 @@ They are stored, and only a review changes them. Were they worked out from the c
 between a window's end and the next review would count otherwise than one that never stopped.
 """
 
+from collections.abc import Container
+from typing import NamedTuple
+
 from msgspec.structs import replace
 
-from galewatch.gate.arbiter.targets import Departure, Targets, TargetState, Window
+from galewatch.gate.arbiter.targets import Departure, Spent, Targets, TargetState, Window
 from galewatch.gate.clock import Clock
 from galewatch.gate.pages import Cause
 from galewatch.gate.timers import NEVER
-from galewatch.policy.schema import Budget
+from galewatch.policy.schema import Budget, Target, bears_on, counted_kinds
 from galewatch.policy.world import World, split_key
 
 BUDGET_KEPT_S = 3600.0
@@ -19,34 +22,76 @@ RETURN_PAGED_S = 3600.0
 RETURN_AWAITED_S = 30 * 86_400.0
 
 
+class _Timed(NamedTuple):
+    """A budget that counts by time."""
+
+    name: str
+    of: Target
+    kinds: set[str]
+    within_s: float
+
+
 class Expiry:
     def __init__(self, world: World, clock: Clock, targets: Targets) -> None:
         self._world, self._clock, self._targets = world, clock, targets
-        self._windows = [
-            (name, rule.action, rule.within_s)
-            for name, rule in world.rules.items()
+        actions, rules = world.policy.actions, world.rules
+        self._timed = [
+            _Timed(name, actions[rule.action].target, counted_kinds(rule, rules.values()), rule.within_s)
+            for name, rule in rules.items()
             if isinstance(rule, Budget) and rule.within_s
         ]
 
     def review(self, key: str) -> tuple[list[Cause], float]:
         """Returns what a person should hear of the target, and when to look again."""
         state, (of, target), lefts_s = self._targets[key], split_key(key), list[float]()
-        windows = self._open_windows(state, lefts_s)
+        windows, spent = self._open_windows(of, state, lefts_s)
         is_back = target in self._world.targets[of]
         departures = tuple(filter(None, (self._age(one, is_back, lefts_s) for one in state.departures)))
-        if (windows, departures) != (state.windows, state.departures):
-            self._targets.states[key] = replace(state, windows=windows, departures=departures)
+        if (windows, spent, departures) != (state.windows, state.spent, state.departures):
+            self._targets.states[key] = replace(state, windows=windows, spent=spent, departures=departures)
         causes = [_return_of(target, one) for one in departures if one.returned and one.needs_undoing]
         return causes, self._clock.time + min(lefts_s, default=NEVER)
 
-    def _open_windows(self, state: TargetState, lefts_s: list[float]) -> tuple[Window, ...]:
-        windows: dict[Window, None] = {}
-        for name, kind, within_s in self._windows:
+    def spent(self, key: str, rack: str | None, kinds: Container[str]) -> tuple[Spent, ...]:
+        """What a target is to go on taking of the timed budgets, once its past of these kinds is lost."""
+        state, of = self._targets[key], split_key(key)[0]
+        earlier = (replace(one, rack=rack) if one.rack is None else one for one in state.spent)
+        later = (
+            Spent(timed.name, past.kind, past.committed, rack)
+            for timed in self._timed
+            for past in state.past
+            if timed.of == of and past.kind in timed.kinds and past.kind in kinds and not past.shadow
+        )
+        return tuple(dict.fromkeys([*earlier, *later]))
+
+    def departures(self, key: str, dropped: Container[str]) -> tuple[Departure, ...]:
+        """Each names its budgets if its kind is dropped, so that a new name for that frees none."""
+        rules = self._world.rules
+
+        def named(one: Departure) -> Departure:
+            budgets = (name for name, rule in rules.items() if isinstance(rule, Budget) and not rule.within_s)
+            taken = (name for name in budgets if bears_on(rules[name], one.kind, rules.values()))
+            return replace(one, budgets=tuple(taken))
+
+        return tuple(named(one) if one.kind in dropped else one for one in self._targets[key].departures)
+
+    def _open_windows(
+        self, of: Target, state: TargetState, lefts_s: list[float]
+    ) -> tuple[tuple[Window, ...], tuple[Spent, ...]]:
+        """With what is spent and still counts."""
+        windows, counting = dict[Window, None](), set[Spent]()
+        for name, _, kinds, within_s in (timed for timed in self._timed if timed.of == of):
+            for one in state.spent:
+                is_its = one.rule == name or one.kind in kinds
+                if is_its and (left_s := self._clock.left_s(one.committed, within_s)) >= 0:
+                    windows[Window(name, False, one.rack)] = None
+                    counting.add(one)
+                    lefts_s.append(left_s)
             for past in state.past:
-                if past.kind == kind and (left_s := self._clock.left_s(past.committed, within_s)) >= 0:
+                if past.kind in kinds and (left_s := self._clock.left_s(past.committed, within_s)) >= 0:
                     windows[Window(name, past.shadow)] = None
                     lefts_s.append(left_s)
-        return tuple(windows)
+        return tuple(windows), tuple(one for one in state.spent if one in counting)
 
     def _age(self, departure: Departure, is_back: bool, lefts_s: list[float]) -> Departure | None:
         """None once nothing more can come of it."""

@@ -8,13 +8,14 @@ Each count is kept twice, with shadows and without, because a real action never 
 
 from collections import Counter
 from collections.abc import Iterator
+from itertools import product
 from typing import Literal, NamedTuple
 
 import numpy as np
 
 from galewatch.gate.arbiter.targets import Targets, TargetState
 from galewatch.policy.catalog import Numbers
-from galewatch.policy.schema import Budget, Exclusive, Keep, Target, share_of
+from galewatch.policy.schema import Budget, Exclusive, Target, counted_kinds, share_of
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World, split_key, target_key
 
@@ -30,6 +31,8 @@ class Pool(NamedTuple):
     name: str
     """The budget's, or the kind's."""
     with_shadows: bool
+    rack: str = ""
+    """For a budget of each rack."""
 
 
 _OUT = Pool("out", "", False), Pool("out", "", True)
@@ -49,12 +52,16 @@ class Share(NamedTuple):
 _NO_SHARE = Share()
 
 
+_QUEUE_SORTS = [
+    "".join(words)
+    for words in product(("", ", shadow"), ("", ", unready", ", counted", ", unready and counted"))
+]
+
+
 def _budget_queues(rule: str, scope: str) -> list[str]:
     """All in one queue have the same room. A host that is not ready widens the budget that it would take,
-    and a target that is counted already takes no more of it."""
-    return [
-        f"budget {rule} {scope}{sort}" for sort in ("", ", unready", ", counted", ", unready and counted")
-    ]
+    a target that is counted already takes no more of it, and only a shadow counts shadows."""
+    return [f"budget {rule} {scope}{sort}" for sort in _QUEUE_SORTS]
 
 
 def _scope(rule: Budget, rack: str) -> str:
@@ -65,9 +72,9 @@ def _rack_scope(rack: str) -> str:
     return f"rack {rack}"
 
 
-def _both(sort: Sort, name: str, is_shadow: bool) -> tuple[Pool, Pool]:
+def _both(sort: Sort, name: str, is_shadow: bool, rack: str = "") -> tuple[Pool, Pool]:
     """A real action is in both counts, and a shadow only in the one with shadows."""
-    return Pool(sort, name, True), Pool(sort, name, is_shadow)
+    return Pool(sort, name, True, rack), Pool(sort, name, is_shadow, rack)
 
 
 def service_queue(service: str) -> str:
@@ -84,16 +91,11 @@ class Holdings:
         self._world, self._targets, self._silent_hosts = world, targets, silent_hosts
         actions, rules = world.policy.actions, world.rules
         self._budgets = {name: rule for name, rule in rules.items() if isinstance(rule, Budget)}
-        kept = {rule.action for rule in rules.values() if isinstance(rule, Keep)}
-        self._budgets_of: dict[str, list[str]] = {
-            # Kinds that `keep` rules guard are ways of draining a host, and share their budgets.
-            kind: [
-                name
-                for name, rule in self._budgets.items()
-                if not rule.within_s and (rule.action == kind or {rule.action, kind} <= kept)
-            ]
-            for kind in actions
-        }
+        self._budgets_of: dict[str, list[str]] = {}
+        """For each kind, those that it takes while it is in force."""
+        for name, rule in self._budgets.items():
+            for kind in () if rule.within_s else counted_kinds(rule, rules.values()):
+                self._budgets_of.setdefault(kind, []).append(name)
         self._takes_out = {
             kind for kind, a in actions.items() if a.target == "host" and not (a.undoes or a.stays_in_service)
         }
@@ -122,7 +124,7 @@ class Holdings:
 
     def _share(self, key: str) -> Share:
         (of, target), topology, state = split_key(key), self._world.topology, self._targets[key]
-        pools = frozenset(self._departed_pools(state))
+        pools = frozenset(self._departed_pools(of, state))
         if target not in topology.targets[of]:
             return Share(pools)
         if not (pools := pools.union(self._pools(of, target, state))):
@@ -140,7 +142,7 @@ class Holdings:
         queues, names = [], self._world.catalog.services
         for pool in pools:
             if pool.sort == "budget":
-                scope = _scope(self._budgets[pool.name], share.rack)
+                scope = _scope(self._budgets[pool.name], pool.rack)
                 self._add(pool, scope, change)
                 queues += _budget_queues(pool.name, scope)
             elif pool.sort == "unready":
@@ -183,6 +185,7 @@ class Holdings:
 
     def _pools(self, of: Target, target: str, state: TargetState) -> Iterator[Pool]:
         is_unready = of == "host" and target in self._world.topology.unready_hosts
+        rack = self._world.topology.rack_of(target) if of == "host" else ""
         held = [(kind, force.shadow) for kind, force in state.in_force.items()]
         if act := state.unfinished:
             # If its subject has left, the call still runs under this name, and counts as a departure.
@@ -191,34 +194,53 @@ class Holdings:
                 yield Pool("unfinished", act.kind, False)
         for kind, shadow in held:
             for name in self._budgets_of.get(kind, ()):
-                yield from _both("budget", name, shadow)
+                yield from self._places(name, of, shadow, rack)
             if kind in self._takes_out:
                 yield from _both("out", "", shadow)
                 yield from _both("unready", "", shadow) if is_unready else ()
-        for name, shadow in state.windows:
-            if name in self._budgets:  # A new policy's review is yet to come.
-                yield from _both("budget", name, shadow)
+        for window in state.windows:
+            yield from self._places(window.rule, of, window.shadow, rack) if window.rack is None else ()
         if is_unready or (of == "host" and target in self._silent_hosts):
             yield from _OUT
 
-    def _departed_pools(self, state: TargetState) -> Iterator[Pool]:
+    def _places(self, name: str, of: Target, is_shadow: bool, rack: str) -> tuple[Pool, ...]:
+        """Until its review after a new policy, a target may name a budget that is not for it."""
+        rule = self._budgets.get(name)
+        if rule is None or self._world.policy.actions[rule.action].target != of:
+            return ()
+        return _both("budget", name, is_shadow, rack if rule.per == "rack" else "")
+
+    def _departed_pools(self, of: Target, state: TargetState) -> Iterator[Pool]:
+        for window in state.windows:
+            yield from () if window.rack is None else self._places(window.rule, of, False, window.rack)
         for departure in state.departures:
-            for name in self._budgets_of.get(departure.kind, ()) if departure.holds_budget else ():
-                if self._budgets[name].per == "fleet":
-                    yield from _both("budget", name, False)
+            names = *self._budgets_of.get(departure.kind, ()), *departure.budgets
+            for name in names if departure.holds_budget else ():
+                if (rule := self._budgets.get(name)) and rule.per == "fleet" and not rule.within_s:
+                    yield from self._places(name, of, False, "")
+
+    def rack_of(self, key: str) -> str:
+        """Where a host was last counted. After a patch, ask before `follow`."""
+        return self._shares.get(key, _NO_SHARE).rack
 
     # Questions. Each leaves out the target that it is asked about, so it reads the same after the commit.
 
     def scope(self, rule: Budget, target: str) -> str:
-        return _scope(rule, self._world.topology.rack_of(target) if rule.per == "rack" else "")
+        return _scope(rule, self._rack(rule, target))
+
+    def _rack(self, rule: Budget, target: str) -> str:
+        return self._world.topology.rack_of(target) if rule.per == "rack" else ""
 
     def budget(self, name: str, target: str, with_shadows: bool) -> tuple[int, int]:
         """How much the other targets in this one's scope take of a budget, and its limit.
 
         A share of hosts is of those that are ready, or that an action took out, as this one would.
         """
-        world, rule, topology = self._world, self._budgets[name], self._world.topology
-        of, scope = world.policy.actions[rule.action].target, self.scope(rule, target)
+        return self._use(Pool("budget", name, with_shadows, self._rack(self._budgets[name], target)), target)
+
+    def _use(self, budget: Pool, target: str) -> tuple[int, int]:
+        world, rule, topology = self._world, self._budgets[budget.name], self._world.topology
+        of, scope = world.policy.actions[rule.action].target, _scope(rule, budget.rack)
         own = self._shares.get(target_key(of, target), _NO_SHARE).pools
 
         def others_in(pool: Pool) -> int:
@@ -227,18 +249,17 @@ class Holdings:
         size = len(world.targets[of])
         if of == "host":
             in_fleet = size - len(topology.unready_hosts)
-            size = topology.ready_in_rack[topology.rack_of(target)] if rule.per == "rack" else in_fleet
-            size += others_in(Pool("unready", "", with_shadows)) + (target in topology.unready_hosts)
-        return others_in(Pool("budget", name, with_shadows)), max(rule.at_least, share_of(rule.share, size))
+            size = topology.ready_in_rack[budget.rack] if rule.per == "rack" else in_fleet
+            size += others_in(Pool("unready", "", budget.with_shadows)) + (target in topology.unready_hosts)
+        return others_in(budget), max(rule.at_least, share_of(rule.share, size))
 
     def budget_queue(self, name: str, target: str, with_shadows: bool) -> str:
         rule = self._budgets[name]
         of = self._world.policy.actions[rule.action].target
         is_unready = of == "host" and target in self._world.topology.unready_hosts
-        is_counted = (
-            Pool("budget", name, with_shadows) in self._shares.get(target_key(of, target), _NO_SHARE).pools
-        )
-        return _budget_queues(name, self.scope(rule, target))[is_unready + 2 * is_counted]
+        pool = Pool("budget", name, with_shadows, self._rack(rule, target))
+        is_counted = pool in self._shares.get(target_key(of, target), _NO_SHARE).pools
+        return _budget_queues(name, self.scope(rule, target))[is_unready + 2 * is_counted + 4 * with_shadows]
 
     def service_with_unfinished(self, kind: str, of: Target, target: str) -> str | None:
         services = self._world.topology.services_of(of, target)
@@ -262,12 +283,11 @@ class Holdings:
         """Each rule and scope, with what is taken and its limit."""
         seen = set()
         for key, (pools, *_) in sorted(self._shares.items()):
-            target = split_key(key)[1]
-            for _, name, _ in sorted(pool for pool in pools if pool.sort == "budget" and pool.with_shadows):
-                if (place := (name, self.scope(self._budgets[name], target))) not in seen:
-                    seen.add(place)
-                    others, limit = self.budget(name, target, True)
-                    yield *place, others + 1, limit
+            for pool in sorted(pool for pool in pools if pool.sort == "budget" and pool.with_shadows):
+                if pool not in seen:
+                    seen.add(pool)
+                    others, limit = self._use(pool, split_key(key)[1])
+                    yield pool.name, _scope(self._budgets[pool.name], pool.rack), others + 1, limit
 
     def takes_out(self, kind: str) -> bool:
         return kind in self._takes_out

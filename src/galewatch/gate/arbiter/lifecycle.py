@@ -16,14 +16,14 @@ from msgspec.structs import replace
 
 from galewatch.actuators.base import BLOCKED
 from galewatch.actuators.credentials import address_of
-from galewatch.evidence.premises import AGENT, Plan
+from galewatch.evidence.premises import AGENT, Plan, plan
 from galewatch.evidence.releases import Rollback, current_release
 from galewatch.gate.actions import Act, State
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.sequence import DecisionSequence
 from galewatch.gate.arbiter.targets import Force, Past, Targets, Undone
-from galewatch.gate.arbiter.vetoes import Vetoes
+from galewatch.gate.arbiter.vetoes import UNAPPROVED, Vetoes
 from galewatch.gate.decisions import Ordered
 from galewatch.gate.memory import Memory
 from galewatch.gate.pages import Cause, Pages
@@ -60,7 +60,7 @@ class Lifecycle:
 
     def commit(self, need: Need, planned: Plan, by: str) -> Ordered:
         """Starts the action of the decision that is about to be put out."""
-        clock, is_shadow = self._clock, self._rules.is_shadow(need)
+        clock, is_shadow = self._clock, self._targets.is_shadow(need)
         declared = self._world.policy.actions[need.kind]
         act = Act(
             id=self._sequence.next_action_id(self._memory.cluster),
@@ -108,16 +108,24 @@ class Lifecycle:
                 and is_shadow > undone.shadow
             ):
                 in_force[declared.undoes] = replace(undone, undo_pretended=True)
+            elif effect == "some" and (undone := in_force.get(declared.undoes)):
+                in_force[declared.undoes] = replace(undone, half_undone=True)
         elif effect != "none" and not (is_shadow and act.kind in in_force and not in_force[act.kind].shadow):
-            in_force[act.kind] = Force(act.by, act.id, clock.time, is_shadow, half_done=effect == "some")
+            force = Force(act.by, act.id, clock.time, is_shadow, effect == "some", params=act.params)
+            if act.reverts is None and (last := in_force.get(act.kind)):
+                force = replace(force, first_finished=last.first_finished or last.finished)
+            in_force[act.kind] = force
         if act.reverts is not None and effect == "all":
             rollback = (
                 Rollback(act.reverts, clock.time, str(act.params["to"])),
                 act.kind if is_shadow else None,
             )
-            rollbacks = (*rollbacks, rollback)[-ROLLBACKS_KEPT:]
+            alike = [pair for pair in rollbacks if bool(pair[1]) == is_shadow]
+            rollbacks = (*(pair for pair in rollbacks if pair not in alike[: 1 - ROLLBACKS_KEPT]), rollback)
         ended = replace(state, unfinished=None, past=tuple(past), in_force=in_force, rollbacks=rollbacks)
-        self._targets.put(act.key, replace(ended, settled_at=clock.position, has_left=False))
+        spent = tuple(one for one in state.spent if ending != "cancelled" or one.committed != own.committed)
+        ended = replace(ended, spent=spent, has_left=False)
+        self._targets.put(act.key, ended.settled(clock.position, is_shadow))
         self._targets.live.pop(act.id, None)
         self._targets.acts.append(
             replace(
@@ -139,7 +147,7 @@ class Lifecycle:
             if reason := self._why_not(act):
                 self.end(act, "cancelled", "none", reason)
             elif act.approve_by is not None and time > act.approve_by:
-                self.decline(act, AGENT, "nobody approved it in time")
+                self.decline(act, AGENT, UNAPPROVED)
             elif act.approve_by is None and time >= act.waiting_since + max(timeout_s, 2 * UNCLAIMED_PAGE_S):
                 self.end(act, "cancelled", "none", "no executor could start it in time")
             elif (changed := self._with_approval(act)) != act:
@@ -150,7 +158,12 @@ class Lifecycle:
         elif not act.abort and (reason := self._why_abort(act)):
             self._targets.put_act(replace(act, abort=reason))
         left = self._targets.live.get(act.id)
-        return self._outlook(left) if left else ([], NEVER)
+        if left is None:
+            return [], NEVER
+        causes, wake_at = self._outlook(left)
+        if left.state == "pending" and left.by == AGENT and (planned := self._plan(left)):
+            wake_at = min(wake_at, planned.expires)
+        return causes, wake_at
 
     def _outlook(self, act: Act) -> tuple[list[Cause], float]:
         time, what, details = self._clock.time, f"{act.kind} of {act.target}", {"action": act.id}
@@ -160,7 +173,9 @@ class Lifecycle:
             return [Cause(f"unknown {act.id}", summary, details)], NEVER
         if act.approve_by is not None:
             return [Cause(f"approve {act.id}", f"Approve {what}", details)], act.approve_by
-        if act.state == "claimed":
+        # A target that keeps turning it away has it claimed again and again, and that is no start.
+        is_retry = not act.started and time < deadline and self._pages.gives(f"target {act.key}", "unstarted")
+        if act.state == "claimed" and not is_retry:
             if time < deadline and act.blocked_since is not None:
                 if time < act.blocked_since + BLOCKED_PAGE_S:
                     return [], min(deadline, act.blocked_since + BLOCKED_PAGE_S)
@@ -171,7 +186,8 @@ class Lifecycle:
         if time < act.waiting_since + UNCLAIMED_PAGE_S:
             return [], act.waiting_since + UNCLAIMED_PAGE_S
         cause = Cause("unstarted", f"No executor has been able to start {what}" + _quoted(act.note), details)
-        return [cause], max(deadline, act.waiting_since + 2 * UNCLAIMED_PAGE_S)
+        is_pending = act.state == "pending"
+        return [cause], max(deadline, act.waiting_since + 2 * UNCLAIMED_PAGE_S) if is_pending else deadline
 
     def _timeout_s(self, act: Act) -> float:
         declared = self._world.policy.actions.get(act.kind)
@@ -208,9 +224,21 @@ class Lifecycle:
                 return "another deploy came"
             if act.by == AGENT and release.last_good != act.params["to"]:
                 return "a late notice has changed the last good version"
-        if act.by == AGENT:
-            return "its premises no longer hold" if level.symptoms is None else level.look_alike
-        return None
+        if act.by != AGENT:
+            return None
+        if level.symptoms is None:
+            return "its premises no longer hold"
+        if (planned := self._plan(act)) is None:
+            return "the time for a rollback has passed" if within_s else "its premises no longer hold"
+        if not self._world.policy.actions[act.kind].is_alike(planned.params, act.params):
+            return "the policy now gives it other parameters"
+        return level.look_alike or planned.look_alike
+
+    def _plan(self, act: Act) -> Plan | None:
+        """What the agent would do now, had it not committed this action."""
+        standing = replace(self._targets.standing(act.key), unfinished=None)
+        action, notices = self._world.policy.actions[act.kind], self._cases[act.need].level.notices
+        return plan(act.kind, action, standing, notices, self._clock.time)
 
     def _why_abort(self, act: Act) -> str | None:
         """A rollback or a reboot is meant to end its symptom. Only a kind with an undo stops for that."""
@@ -289,9 +317,13 @@ class Lifecycle:
         if is_about_its_claim and result.incarnation != act.claimant:
             return  # That claim has since been given back.
         if (note := result.note[:NOTE_CHARACTERS_MAX]) and note != act.note:
-            act = replace(
-                act, note=note, blocked_since=self._clock.time if note.startswith(BLOCKED) else None
-            )
+            # What follows a semicolon is detail, which may change while the action gets no further.
+            is_as_before = note.partition(";")[0] == act.note.partition(";")[0]
+            since = act.blocked_since if is_as_before and act.blocked_since else self._clock.time
+            act = replace(act, note=note, blocked_since=since if note.startswith(BLOCKED) else None)
+        if result.outcome == "started" and act.state == "unknown":
+            act = replace(act, state="claimed", never_ran=None)  # The target answers after all.
+            act = act if note else replace(act, note="", blocked_since=None)
         self._learn(act, result.outcome)
 
     def reverted(self, news: Reverted) -> None:

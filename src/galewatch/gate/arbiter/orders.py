@@ -125,6 +125,7 @@ class Orders:
         self._cases.due.update(
             need for need, case in self._cases.by_need.items() if case.rests and need.kind in kinds
         )
+        targets.changed.update(key for key, state in targets.states.items() if state.may_have_shadows)
         for key, state in targets.states.items() if real else ():
             in_force = {
                 kind: replace(force, undo_pretended=False) if self._world.undos.get(kind) in real else force

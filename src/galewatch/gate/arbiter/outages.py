@@ -84,9 +84,11 @@ class Outages:
 
     def excuse(self, need: Need, culprit: Culprit, deploy: int, since: float) -> None:
         key = self._world.key_of(need)
-        earlier = old if (old := self._targets[key].excuse) and old.deploy == deploy else None
+        earlier = old if (old := self._targets.standing_for(need).excuse) and old.deploy == deploy else None
+        # A shadow that took a real kind's excuse over would hide it from that kind.
+        kind = earlier.kind if earlier and self._targets.is_shadow(need) else need.kind
         since, paused_s = (max(since, earlier.until), earlier.paused_s) if earlier else (since, 0.0)
-        self._put(key, Excuse(culprit, need.kind, deploy, min(since, self._clock.time), paused_s=paused_s))
+        self._put(key, Excuse(culprit, kind, deploy, min(since, self._clock.time), paused_s=paused_s))
         self._excused[culprit].add(key)
         outage = self._rows.get(name := _name(culprit)) or Outage(culprit, 0, idle_since=0.0)
         if outage.idle_since < NEVER:
@@ -122,7 +124,7 @@ class Outages:
                 self._targets.put(key, replace(state, excuse=None))
             return kept_until
         level = self._cases[Need(excuse.kind, split_key(key)[1])].level
-        rollbacks = [rollback for rollback, _ in state.rollbacks]
+        rollbacks = self._targets.standing(key, self._targets.is_pretended(excuse)).rollbacks
         is_outdated = (
             level.notices and current_release(level.notices, rollbacks, within_s).position != excuse.deploy
         )
@@ -139,7 +141,8 @@ class Outages:
         self._put(key, replace(excuse, until=until, paused_s=excuse.paused_s + until - excuse.since))
 
     def _put(self, key: str, excuse: Excuse) -> None:
-        self._targets.put(key, replace(self._targets[key], excuse=excuse, settled_at=self._clock.position))
+        state = replace(self._targets[key], excuse=excuse)
+        self._targets.put(key, state.settled(self._clock.position, self._targets.is_pretended(excuse)))
 
     def _standing(self, key: str, culprit: Culprit) -> Excuse | None:
         excuse = self._targets[key].excuse

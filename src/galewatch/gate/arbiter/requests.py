@@ -50,7 +50,7 @@ class Requests:
             return close(
                 slot, need, "blocked", block.reason, by=by, prefix=request.prefix, rule=block.rule
             ).number
-        if not self._rules.is_shadow(need):
+        if not self._targets.is_shadow(need):
             self._vetoes.lift(need)
         self._veto_what_it_undoes(need, by)
         # A person who names the version has looked at what lies between.
@@ -73,7 +73,7 @@ class Requests:
             raise InvalidInput(f"target: the inventory has no {declared.target} {need.target!r}")
         if declared.reverts_deploy_within_s is None:
             return None
-        rollbacks = self._targets.standing(self._world.key_of(need)).rollbacks
+        rollbacks = self._targets.standing_for(need).rollbacks
         return current_release(self._cases[need].level.notices, rollbacks, declared.reverts_deploy_within_s)
 
     def _complete(self, need: Need, given: Params, release: Release | None) -> Params:
@@ -93,19 +93,25 @@ class Requests:
         return params
 
     def _merges(self, need: Need, params: Params, release: Release | None, request: Request) -> bool:
-        """What is already under way or in force becomes this person's, which the agent never undoes."""
+        """What is already under way or in force becomes this person's, which the agent never undoes.
+
+        Only if it is the same action, and is known to be running its course or to have its whole effect.
+        """
         key, by = self._world.key_of(need), request.author
-        state = self._targets[key]
+        state, is_alike = self._targets[key], self._world.policy.actions[need.kind].is_alike
         act, force = (
             state.unfinished,
             state.in_force.get(need.kind) if need.kind in self._world.undos else None,
         )
-        if act and act.kind == need.kind and (act.params == params or need.kind in self._world.undos):
+        if act and act.kind == need.kind:
+            if act.abort or act.state == "unknown" or not is_alike(act.params, params):
+                return False
             self._targets.put_act(replace(act, by=by))
             self._targets.changed.add(key)
             self._veto_what_it_undoes(need, by)
             return True
-        if force and not force.half_done and not (act and act.kind == self._world.undos[need.kind]):
+        is_whole = force and not (force.half_done or force.half_undone) and is_alike(force.params, params)
+        if force and is_whole and not (act and act.kind == self._world.undos[need.kind]):
             self._targets.put(
                 key, replace(state, in_force=state.in_force | {need.kind: replace(force, by=by)})
             )
@@ -115,7 +121,7 @@ class Requests:
         )
 
     def _was_rolled_back(self, need: Need, release: Release | None) -> bool:
-        rollbacks = self._targets.standing(self._world.key_of(need)).rollbacks
+        rollbacks = self._targets.standing_for(need).rollbacks
         return release is not None and any(rollback.position == release.position for rollback in rollbacks)
 
     def _makes_no_sense(self, need: Need, params: Params, release: Release | None) -> Block | None:

@@ -6,6 +6,7 @@ import msgspec
 
 from galewatch.gate.arbiter.holdings import Holdings, keep_queue, service_queue
 from galewatch.gate.arbiter.targets import Past, Targets
+from galewatch.gate.arbiter.vetoes import is_unapproved
 from galewatch.gate.clock import Clock
 from galewatch.gate.controls import Controls
 from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Params, Rate, bears_on
@@ -49,25 +50,17 @@ class Rules:
             kind: [
                 (name, rule)
                 for name, rule in in_order
-                if isinstance(rule, Exclusive | Budget | Keep) and bears_on(rule, kind)
+                if isinstance(rule, Exclusive | Budget | Keep) and bears_on(rule, kind, world.rules.values())
             ]
             for kind in world.policy.actions
         }
-
-    def is_shadow(self, need: Need) -> bool:
-        """Whether it would only be pretended. So is the undo of an action that was."""
-        undone = self._targets[self._world.key_of(need)].in_force.get(self._undoes(need) or "")
-        return (undone is not None and undone.shadow) or self._controls.mode(need.kind) == "shadow"
-
-    def _undoes(self, need: Need) -> str | None:
-        return self._world.policy.actions[need.kind].undoes
 
     def at_commit(
         self, need: Need, params: Params, *, by_person: bool = False, override_hold_down: bool = False
     ) -> Block | None:
         if block := self.objection(need, by_person):
             return block
-        state, is_shadow = self._targets[self._world.key_of(need)], self.is_shadow(need)
+        state, is_shadow = self._targets[self._world.key_of(need)], self._targets.is_shadow(need)
         if act := state.unfinished:
             reason = f"{act.kind} ({act.id}) is still {act.state}"
             return Block("unfinished", reason, "", math.inf, f"blocked by {act.id}", PAGE_AFTER_S, True)
@@ -89,9 +82,10 @@ class Rules:
         if hold := controls.hold_on(of, need.target):
             return Block("hold", f"{hold.author} put a hold on {need.target}")
         if not by_person and (hold := controls.hold_on(of, need.target, need.kind)):
-            return Block(
-                "operator", f"{need.kind} is held back on {need.target} by {hold.author}: {hold.reason}"
-            )
+            reason = f"{need.kind} is held back on {need.target} by {hold.author}: {hold.reason}"
+            if is_unapproved(hold):  # Nobody has decided to leave the target alone.
+                return Block("operator", reason, page_key=f"unapproved {need.kind}", page_after_s=0)
+            return Block("operator", reason)
         if not by_person and self._world.topology.is_protected(of, need.target):
             reason = f"{need.target} is protected, so only a person may act on it"
             return Block("protected", reason, page_key=f"protected {need.kind}", page_after_s=0)
@@ -118,13 +112,24 @@ class Rules:
         if isinstance(declared, Exclusive) and need.kind in declared.actions and self._world.knows(need):
             block = self._exclusive(rule, declared, need)
             return 0 if block and block.queue == queue else math.inf
-        if not (isinstance(declared, Budget) and declared.action == need.kind and self._world.knows(need)):
+        if not (isinstance(declared, Budget) and self._world.knows(need)):
             return math.inf
-        is_shadow = self.is_shadow(need)
+        if (rule, declared) not in self._of_others[need.kind]:
+            return math.inf
+        is_shadow = self._targets.is_shadow(need)
         if queue != self._holdings.budget_queue(rule, need.target, is_shadow):
             return math.inf  # It no longer belongs there, so its room says nothing of the others'.
         used, limit = self._holdings.budget(rule, need.target, is_shadow)
         return limit - used
+
+    def behind_older(self, name: str, need: Need) -> Block | None:
+        """For a need in a budget's queue, when those before it are enough to take all the room."""
+        if not isinstance(rule := self._world.rules.get(name), Budget):
+            return None
+        reason = (
+            f"older needs wait for what {self._holdings.scope(rule, need.target)} allows of {rule.action}"
+        )
+        return self._queued(name, rule, need, self._targets.is_shadow(need), reason)
 
     def _unread_source(self) -> Block | None:
         """The follower says when it has read the source, so this also holds if it hangs or dies."""
@@ -169,12 +174,14 @@ class Rules:
             return None
         scope = self._holdings.scope(rule, need.target)
         taken = (
-            f"had {used} of {need.kind} in {rule.within_s:g} s"
+            f"had {used} of {rule.action} in {rule.within_s:g} s"
             if rule.within_s
-            else f"{used} under {need.kind}"
+            else f"{used} under {rule.action}"
         )
-        reason = f"{scope} has {taken}, and allows {limit}"
-        page_after_s = 0 if rule.page else PAGE_AFTER_S
+        return self._queued(name, rule, need, is_shadow, f"{scope} has {taken}, and allows {limit}")
+
+    def _queued(self, name: str, rule: Budget, need: Need, is_shadow: bool, reason: str) -> Block:
+        scope, page_after_s = self._holdings.scope(rule, need.target), 0 if rule.page else PAGE_AFTER_S
         page_key = f"{name} {'racks' if rule.per == 'rack' else scope}"  # One alarm can fill every rack's.
         queue = self._holdings.budget_queue(name, need.target, is_shadow)
         return Block(name, reason, queue, math.inf, page_key, page_after_s, is_fleet_wide=rule.per == "fleet")

@@ -80,7 +80,7 @@ class Slots:
             if case.rests != "look_alike":
                 self._close(need, case, "no_action", because, grounds, rule="unless")
             case = Case(case.level, rests="look_alike")
-        elif block := self._rules.at_commit(need, grounds.plan.params):
+        elif block := self._rules.at_commit(need, grounds.plan.params) or self._out_of_turn(need, case):
             case, causes = self._block(case, grounds, block)
         else:
             case = self._count(case, grounds)
@@ -94,6 +94,14 @@ class Slots:
                 case = replace(case, wake_at=soonest(self._clock.time, wake_at))
         self._pages.give(f"need {need.kind}\n{need.target}", causes)
         self._cases.put(need, case if self._is_worth_keeping(need, case.level) else None)
+
+    def _out_of_turn(self, need: Need, case: Case) -> Block | None:
+        """More than its queue can wake a need, as an edit wakes all. Freed room still goes to the oldest."""
+        if case.slot or not case.queue:
+            return None
+        if self._cases.is_among_first(need, self._rules.room(case.rule, need, case.queue)):
+            return None
+        return self._rules.behind_older(case.rule, need)
 
     def _is_worth_keeping(self, need: Need, level: Level) -> bool:
         """An undo's premises hold on every healthy target. They matter where there is, or may soon be,
@@ -124,10 +132,7 @@ class Slots:
         level = self._cases[need].level
         if level.symptoms is None or not self._world.knows(need):
             return None
-        standing, action = (
-            self._targets.standing(self._world.key_of(need)),
-            self._world.policy.actions[need.kind],
-        )
+        standing, action = self._targets.standing_for(need), self._world.policy.actions[need.kind]
         planned = plan(need.kind, action, standing, level.notices, self._clock.time)
         if planned is None or not planned.is_shown_by(level.symptoms):
             return None

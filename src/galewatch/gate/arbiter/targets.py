@@ -12,9 +12,10 @@ from galewatch.evidence.premises import AGENT, Standing
 from galewatch.evidence.releases import Rollback
 from galewatch.gate.actions import Act
 from galewatch.gate.clock import Moment
+from galewatch.gate.controls import Controls
 from galewatch.gate.timers import NEVER, Timers
 from galewatch.policy.schema import Params
-from galewatch.policy.world import World, split_key
+from galewatch.policy.world import Need, World, split_key
 
 
 class Past(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -38,6 +39,11 @@ class Force(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """It started and failed, so nobody knows how much of it took effect."""
     undo_pretended: bool = False
     """Its undo has been decided in shadow mode, which undoes nothing real, and is not decided again."""
+    half_undone: bool = False
+    """Its undo started and failed. It still counts, but may no longer have its effect."""
+    params: Params = {}
+    first_finished: float | None = None
+    """If it repeats an action whose symptom never went: when the first of them finished."""
 
 
 class Window(NamedTuple):
@@ -45,6 +51,17 @@ class Window(NamedTuple):
 
     rule: str
     shadow: bool
+    rack: str | None = None
+    """Where it counts, if not wherever the target is now."""
+
+
+class Spent(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A real action's place in a budget that counts by time, after its target or its kind has gone."""
+
+    rule: str
+    kind: str
+    committed: Moment
+    rack: str | None
 
 
 class Departure(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -58,6 +75,8 @@ class Departure(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     holds_budget: bool
     """The host still has its place in the fleet's budgets."""
     returned: Moment | None = None
+    budgets: tuple[str, ...] = ()
+    """Those that its kind took, if the policy has since dropped that."""
 
 
 class Undone(msgspec.Struct, frozen=True, gc=False):
@@ -84,11 +103,28 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Of earlier subjects of its name, too."""
     excuse: Excuse | None = None
     undone: Undone | None = None
+    spent: tuple[Spent, ...] = ()
+    pretended_at: int = 0
+    """As `settled_at`, for what only shadows are to heed."""
 
     @property
     def is_blank(self) -> bool:
         has_actions = self.unfinished or self.past or self.in_force or self.rollbacks
-        return not (has_actions or self.departures or self.excuse or self.undone)
+        return not (has_actions or self.departures or self.spent or self.excuse or self.undone)
+
+    def settled(self, position: int, is_shadow: bool) -> "TargetState":
+        """Earlier reasoning about it is void, but a shadow voids only that of shadows."""
+        return msgspec.structs.replace(self, **{"pretended_at" if is_shadow else "settled_at": position})
+
+    @property
+    def may_have_shadows(self) -> bool:
+        return bool(
+            self.pretended_at
+            or self.excuse
+            or any(past.shadow for past in self.past)
+            or any(force.shadow for force in self.in_force.values())
+            or any(pretended for _, pretended in self.rollbacks)
+        )
 
 
 UNTOUCHED = TargetState()
@@ -96,8 +132,8 @@ _NO_STANDING = Standing()
 
 
 class Targets:
-    def __init__(self, states: dict[str, TargetState], world: World) -> None:
-        self.states, self._world = states, world
+    def __init__(self, states: dict[str, TargetState], world: World, controls: Controls) -> None:
+        self.states, self._world, self._controls = states, world, controls
         """By `target_key`."""
         self.live = {act.id: act for state in states.values() if (act := state.unfinished)}
         """The unfinished actions, by id."""
@@ -120,7 +156,7 @@ class Targets:
         self.live[act.id] = act
         self.acts.append(act)
 
-    def leave(self, key: str, now: Moment) -> None:
+    def leave(self, key: str, now: Moment, spent: tuple[Spent, ...]) -> None:
         """Its subject has left the inventory. One that returns under its name will be a new one."""
         state, world, is_host = self[key], self._world, split_key(key)[0] == "host"
         held = {kind: (f.action, f.half_done) for kind, f in state.in_force.items() if not f.shadow}
@@ -133,7 +169,8 @@ class Targets:
             if (needs_undoing := half_done or kind in world.undos) or is_out:
                 departures[kind] = Departure(kind, action, now, needs_undoing, holds_budget=is_out)
         past = state.past[-1:] if act else ()
-        self.put(key, TargetState(act, past, has_left=bool(act), departures=tuple(departures.values())))
+        left = TargetState(act, past, has_left=bool(act), departures=tuple(departures.values()), spent=spent)
+        self.put(key, left)
 
     def forget_departure(self, action: str) -> bool:
         """A person has seen to it. False if no target left under that action."""
@@ -153,18 +190,42 @@ class Targets:
             self.states[key] = msgspec.structs.replace(state, wake_at=wake_at)
             self.timers.changed(key, state.wake_at)
 
-    def standing(self, key: str) -> Standing:
+    def is_shadow(self, need: Need) -> bool:
+        """Whether it would only be pretended. So is the undo of an action that was."""
+        undoes = self._world.policy.actions[need.kind].undoes
+        undone = self[self._world.key_of(need)].in_force.get(undoes) if undoes else None
+        return (undone is not None and undone.shadow) or self._controls.mode(need.kind) == "shadow"
+
+    def is_pretended(self, excuse: Excuse) -> bool:
+        return self._controls.mode(excuse.kind) == "shadow"
+
+    def standing_for(self, need: Need) -> Standing:
+        return self.standing(self._world.key_of(need), self.is_shadow(need))
+
+    def standing(self, key: str, with_shadows: bool = False) -> Standing:
+        """Without shadows, it is as if none had ever been decided."""
         state, undos = self.states.get(key), self._world.undos
         if state is None:
             return _NO_STANDING
-        finished = {kind: force.finished for kind, force in state.in_force.items()}
-        finished |= {past.kind: past.finished.time for past in state.past if past.finished}
+        forces = {kind: force for kind, force in state.in_force.items() if with_shadows or not force.shadow}
+        finished = {kind: force.finished for kind, force in forces.items()}
+        finished |= {
+            p.kind: p.finished.time for p in state.past if p.finished and (with_shadows or not p.shadow)
+        }
+        excuse = state.excuse
         return Standing(
-            {k: f.by == AGENT and not f.undo_pretended for k, f in state.in_force.items() if k in undos},
+            {k: f.by == AGENT and not f.undo_pretended for k, f in forces.items() if k in undos},
             state.unfinished.kind if state.unfinished else None,
-            state.settled_at,
+            max(state.settled_at, state.pretended_at) if with_shadows else state.settled_at,
             max(finished.values()) + self._world.hold_down_s if finished else 0,
             finished,
-            tuple(rollback for rollback, _ in state.rollbacks),
-            state.excuse,
+            tuple(rollback for rollback, pretended in state.rollbacks if with_shadows or not pretended),
+            excuse if excuse and (with_shadows or not self.is_pretended(excuse)) else None,
         )
+
+    def shadow_standings(self, key: str) -> dict[str, Standing]:
+        """For each kind that would be pretended on a target that has shadows."""
+        if not self[key].may_have_shadows:
+            return {}
+        standing = self.standing(key, with_shadows=True)
+        return {need.kind: standing for need in self._world.needs_on(*split_key(key)) if self.is_shadow(need)}

@@ -56,7 +56,8 @@ class Unremedied:
             self._rows.pop(need, None)
             return [], NEVER
         key, within_s = self._world.key_of(need), action.reverts_deploy_within_s
-        release = current_release(level.notices, self._targets.standing(key).rollbacks, within_s)
+        standing = self._targets.standing_for(need)
+        release = current_release(level.notices, standing.rollbacks, within_s)
         if row and row.position == release.position:
             if (
                 row.page_key
@@ -71,10 +72,12 @@ class Unremedied:
             return [], NEVER
         self._rows.pop(need, None)
         past = self._targets[key].past
+        if standing.unfinished == need.kind:  # It may yet be cancelled.
+            return [], NEVER
         if is_paged or any(one.kind == need.kind and one.committed.time >= release.ts for one in past):
             self._rows[need] = BadDeploy(release.position)
             return [], NEVER
-        counts_from, expires = window(release, self._targets[key].excuse, within_s)
+        counts_from, expires = window(release, standing.excuse, within_s)
         if time < (bad_at := _bad_at(case, release, counts_from, expires)):
             return [], bad_at
         if case.slot or case.rests == "blocked":  # A slot ends within seconds, and a block has its own page.

@@ -1,11 +1,15 @@
 """When a person goes against an action, the agent does not take it again on that target for the same symptom.
 
 Such a *veto* is an ordinary hold on one kind and target, which can also end by itself: a rollback's at the
-next deploy, and any other at the event by which its symptom has gone. No edit ends one.
+next deploy, and any other when samples from after the veto show that its symptom has gone. No edit ends a
+person's veto, but it is forgotten once its target has been away for a month.
 """
+
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from galewatch.evidence.premises import AGENT
 from galewatch.evidence.releases import current_release
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.targets import Targets
@@ -13,7 +17,17 @@ from galewatch.gate.clock import Clock
 from galewatch.gate.controls import Controls
 from galewatch.gate.levels import Level
 from galewatch.gate.records import Hold
+from galewatch.policy.schema import Target
+from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World
+
+UNAPPROVED = "nobody approved it in time"
+AWAY_S_MAX = 30 * 86_400.0
+
+
+def is_unapproved(hold: Hold) -> bool:
+    """Whether an approval that expired left it, and so nobody's wish."""
+    return (hold.author, hold.reason) == (AGENT, UNAPPROVED)
 
 
 class Vetoes:
@@ -31,6 +45,7 @@ class Vetoes:
         if not self._controls.hold_on(of, need.target, need.kind):
             veto = Hold(of, need.target, True, need.kind, "recovery", author=by, reason=reason)
             self._set(veto if deploy is None else replace(veto, until="deploy", deploy=deploy))
+            self._controls.vetoed_at[veto.name] = self._clock.time
 
     def hear(self, need: Need, level: Level) -> None:
         """Ends the need's veto, if this level shows what it was waiting for."""
@@ -38,26 +53,61 @@ class Vetoes:
         hold = action and self._controls.hold_on(action.target, need.target, need.kind)
         if not (action and hold):
             return
-        if hold.until == "recovery" and level.went_at > self._controls.set_at[hold.name]:
-            self.lift(need)
+        if hold.until == "recovery":
+            if level.went_at > self._controls.set_at[hold.name] and level.went_ts >= self._since(hold):
+                self.lift(need)
         elif hold.until == "deploy" and level.notices and action.reverts_deploy_within_s:
-            rollbacks = self._targets.standing(self._world.key_of(need)).rollbacks
+            rollbacks = self._targets.standing_for(need).rollbacks
             if (
                 current_release(level.notices, rollbacks, action.reverts_deploy_within_s).position
                 != hold.deploy
             ):
                 self.lift(need)
 
+    def follow(self, touched: Touched) -> None:
+        """After a patch. A target that returns is a new one, so its approval may be asked for again."""
+        for hold in self._on(touched.targets):
+            if hold.target not in self._world.targets[hold.of]:
+                self._controls.vetoed_at[hold.name] = self._clock.time
+                if is_unapproved(hold):
+                    self._end(hold)
+
+    def forget_departed(self) -> None:
+        for hold in self._all():
+            is_away = hold.target not in self._world.targets[hold.of]
+            if is_away and self._clock.time - self._since(hold) > AWAY_S_MAX:
+                self._end(hold)
+
+    def awaited(self, targets: Iterable[tuple[Target, str]] | None = None) -> dict[Need, float]:
+        """The needs on these targets, or on all, whose vetoes a healthy run ends, and from when it counts."""
+        holds = self._all() if targets is None else self._on(targets)
+        return {Need(h.kind or "", h.target): self._since(h) for h in holds if h.until == "recovery"}
+
+    def _since(self, hold: Hold) -> float:
+        """A veto from before an upgrade may have no date, and then counts from the upgrade."""
+        return self._controls.vetoed_at.setdefault(hold.name, self._clock.time)
+
+    def _all(self) -> list[Hold]:
+        return [hold for hold in self._controls.holds.values() if hold.until != "release"]
+
+    def _on(self, targets: Iterable[tuple[Target, str]]) -> list[Hold]:
+        kinds, controls = self._world.policy.actions, self._controls
+        holds = (
+            controls.hold_on(*one, kind) for one in (targets if controls.holds else ()) for kind in kinds
+        )
+        return [hold for hold in holds if hold and hold.until != "release"]
+
     def needs(self) -> list[Need]:
         """Those that are under a veto."""
-        holds = (hold for hold in self._controls.holds.values() if hold.until != "release")
-        return [need for hold in holds if self._world.knows(need := Need(hold.kind or "", hold.target))]
+        return [need for hold in self._all() if self._world.knows(need := Need(hold.kind or "", hold.target))]
 
-    def lift(self, need: Need, until: str | None = None) -> None:
-        """With `until`, only a veto that waits for that."""
+    def lift(self, need: Need) -> None:
         hold = self._controls.hold_on(self._world.policy.actions[need.kind].target, need.target, need.kind)
-        if hold and hold.until != "release" and until in (None, hold.until):
-            self._set(Hold(hold.of, hold.target, False, hold.kind))
+        if hold and hold.until != "release":
+            self._end(hold)
+
+    def _end(self, hold: Hold) -> None:
+        self._set(Hold(hold.of, hold.target, False, hold.kind))
 
     def _set(self, hold: Hold) -> None:
         self._controls.hold(hold, self._clock.position)

@@ -17,7 +17,7 @@ from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises
 from galewatch.gate.levels import QUIET, Level
 from galewatch.gate.partition.polls import Dismissal, Electorate, Poll
-from galewatch.gate.partition.watches import Watch
+from galewatch.gate.partition.watches import Watch, is_recovery
 from galewatch.gate.support import Tally, Vote
 from galewatch.gate.timers import NEVER, Timers, soonest
 from galewatch.policy.world import Need
@@ -26,6 +26,9 @@ PROOF_EVERY_S = 60.0
 """For an undo that waits for a sign of life after an alert has resolved."""
 RUN_EVERY_S = 1.0
 """For a need that waits for a newer run. Samples that change no state are not announced."""
+RUN_EVERY_S_MAX = 10.0
+TIMELY_S = 1.0
+"""A sample that is no older than this when it comes speaks of the present."""
 
 _PRESENT = Level(has_gone=False)
 
@@ -55,7 +58,7 @@ class Partition:
 
     # Inputs
 
-    def moved(self, need: Need, position: int, may_have_gone: bool) -> None:
+    def moved(self, need: Need, series: int, position: int, may_have_gone: bool) -> None:
         """An event has changed one of the need's series.
 
         The symptom may go and come back before the next step, so whether it has gone is asked at once.
@@ -64,8 +67,19 @@ class Partition:
         watch, shard = self.watches.get(need), self._shard
         told = watch.told if watch else self._usual_level(need)
         is_news = not told.has_gone and (watch is None or watch.went_at == told.went_at)
-        if may_have_gone and is_news and Premises(need, shard.seen, shard.time).has_recovered():
-            self._watch(need).went_at = position
+        if may_have_gone and is_news and is_recovery(Premises(need, shard.seen, shard.time)):
+            watch, ts = self._watch(need), shard.seen.newest(series)
+            # An alert is called resolved only while it still is, however long ago that began.
+            if ts >= shard.time - TIMELY_S or shard.seen.recovery_is_unproven(series, shard.time):
+                watch.went_at, watch.went_ts = position, NEVER
+            else:
+                watch.went_at, watch.went_ts, watch.absent_since = position, ts, shard.time
+
+    def await_recovery(self, need: Need, since: float) -> None:
+        """For a symptom that was present at this time, of which the evidence may have no memory."""
+        self.due.add(need)
+        watch = self._watch(need)
+        watch.absent_since = max(since, watch.absent_since) if watch.absent_since < NEVER else since
 
     def retell(self, need: Need) -> None:
         """With no watch, only the policy implies what the arbiter was told. So a new policy needs this."""
@@ -165,8 +179,10 @@ class Partition:
     def _next_reading(self, found: Premises, watch: Watch) -> float:
         """When the level could change with no word from the evidence."""
         level = watch.told
-        if level.repeats or watch.absent_since < NEVER:
+        if level.repeats:
             return found.time + RUN_EVERY_S
+        if watch.absent_since < NEVER:  # A bad run takes as long as a healthy one, so this misses none.
+            return found.time + min(max(RUN_EVERY_S, (found.time - watch.absent_since) / 2), RUN_EVERY_S_MAX)
         if not (level.has_gone or level.symptoms or level.is_blind) and found.awaits_proof():
             return found.time + PROOF_EVERY_S
         return NEVER

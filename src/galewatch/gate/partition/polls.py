@@ -109,10 +109,10 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
 
     def _sides(self, began: int, sessions: dict[str, str], time: float) -> tuple[tuple[Vote, ...], ...]:
         """A replica that has not heard of the target's last action is answering an older question."""
-        after, ayes, noes = -1, list[Vote](), list[Vote]()
+        # `after` falls when a target's past is forgotten, so the one to go by is the most recently known.
+        _, after = max(((max(v.reasoned_at, v.after), v.after) for v in self.votes.values()), default=(0, 0))
+        ayes, noes = list[Vote](), list[Vote]()
         for vote in self.votes.values():
-            if vote.after > after:
-                after, ayes, noes = vote.after, [], []
             if (
                 vote.after == after
                 and (vote.shared or vote.reasoned_at >= began)

@@ -155,7 +155,7 @@ class Shard:
             if awaited == "firing" != state and not is_news and need not in partition.watches:
                 continue  # A healthy pod has come or gone, say, or a healthy service repeated its version.
             if not self._is_patching:
-                partition.moved(need, position, may_have_gone=role == "sample" and state != awaited)
+                partition.moved(need, series, position, may_have_gone=role == "sample" and state != awaited)
             elif not world.policy.actions[need.kind].undoes:  # A target that joins has nothing to undo.
                 partition.due.add(need)  # Only an event is a recovery.
 
@@ -170,6 +170,12 @@ class Shard:
         for need in needs:
             if partition := self._partition_of(need):
                 partition.retell(need)
+
+    def await_recoveries(self, needs: dict[Need, float]) -> None:
+        """Tells when a whole healthy run from these times on has come, though no symptom was seen before."""
+        for need, since in needs.items():
+            if (partition := self._partition_of(need)) and self.seen.world.knows(need):
+                partition.await_recovery(need, since)
 
     def forget_levels(self) -> None:
         """With the votes. `examine_all` and `retell` work them out again."""

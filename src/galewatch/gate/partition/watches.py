@@ -4,6 +4,8 @@ A veto or a dismissal lasts until the symptom has *gone*, and only an event can 
 
     present ──an event clears the last instance──────────────────────────▶ gone (`went_at` moves)
        └─────an edit takes the symptom away──▶ absent ──a whole healthy run──▶ gone
+
+An event that comes late shows only that the symptom was gone back then (`went_ts`), so it is also *absent*.
 """
 
 import msgspec
@@ -16,14 +18,21 @@ from galewatch.gate.partition.polls import Poll
 from galewatch.gate.timers import NEVER
 
 
+def is_recovery(found: Premises, since: float | None = None) -> bool:
+    """A target with no instances shows no symptom, and no health either."""
+    has_gone = found.has_recovered() if since is None else found.has_gone(since)
+    return has_gone and all(census.total for census in found.censuses)
+
+
 class Watch(msgspec.Struct, omit_defaults=True, gc=False):
     told: Level
     """The level that the arbiter has."""
     poll: Poll
     went_at: int = 0
     """The position of the last event that showed the symptom gone."""
+    went_ts: float = 0
     absent_since: float = NEVER
-    """The log time at which an edit took the symptom away, until a whole run has confirmed that."""
+    """The log time from which a whole run must confirm that the symptom has gone."""
     patched_at: int = 0
     """The last patch while the premises did not hold. If it made them hold, no earlier prefix shows that."""
     failing_since: float = NEVER
@@ -35,7 +44,10 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
         if self.told.is_quiet and self.absent_since == NEVER and found.is_wide_and_well():
             self.failing_since = NEVER
             return Level(
-                went_at=self.went_at, notices=without_proofs(found.notices), is_stalled=found.is_stalled()
+                went_at=self.went_at,
+                went_ts=self.went_ts,
+                notices=without_proofs(found.notices),
+                is_stalled=found.is_stalled(),
             )
         symptoms = found.symptoms()
         has_gone = symptoms is None and found.has_gone()
@@ -43,14 +55,15 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             self.absent_since = NEVER
         elif not self.told.has_gone and self.went_at == self.told.went_at:
             self.absent_since = found.time
-        elif self.absent_since < NEVER and found.has_gone(self.absent_since):
-            self.absent_since, self.went_at = NEVER, position
+        elif self.absent_since < NEVER and is_recovery(found, self.absent_since):
+            self.absent_since, self.went_at, self.went_ts = NEVER, position, NEVER
         because, stated_at = explaining_fact(found.need, found.seen) if symptoms else (None, 0)
         is_rollback = bool(found.notices)
         return Level(
             symptoms=symptoms,
             has_gone=has_gone,
             went_at=self.went_at,
+            went_ts=self.went_ts,
             is_blind=not (symptoms or has_gone) and found.is_blind(),
             look_alike=because,
             changed_at=max(stated_at, self.patched_at) if symptoms else 0,

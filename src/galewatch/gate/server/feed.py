@@ -42,6 +42,7 @@ class Feed:
         self._edits: list[Edit | Retracted] = []
         self._groups: list[str] | None = None
         self._standings: dict[str, Standing] = {}
+        self._shadow_standings: dict[str, dict[str, Standing]] = {}
         self._questions: dict[Need, Question] = {}
 
     @property
@@ -64,6 +65,9 @@ class Feed:
         self._groups = self._groups if update.groups is None else update.groups
         self._events += sum(piece.count for piece in update.samples)
         self._standings.update(update.standings)
+        for key in update.standings if self._shadow_standings else ():
+            self._shadow_standings.pop(key, None)
+        self._shadow_standings.update(update.shadow_standings)
         self._questions.update((question.need, question) for question in update.questions)
 
     def collect(self) -> Update:
@@ -75,8 +79,9 @@ class Feed:
             list(self._questions.values()),
             self._edits,
             self._groups,
+            self._shadow_standings,
         )
-        self._edits, self._groups = [], None
+        self._edits, self._groups, self._shadow_standings = [], None, {}
         self._samples, self._events, self._standings, self._questions = [], 0, {}, {}
         self.sent_index = update.index
         return update
@@ -142,7 +147,8 @@ class Feeds:
     def open(self, worker: str, session: str, remote: bool = False) -> Feed:
         gate, feed = self._gate, Feed(self, self._gate, worker, session, remote)
         self._seat({**self._feeds, worker: feed})
-        everything = (gate.arbiter.state.targets, gate.shard.watches) if feed.groups else ((), ())
+        needs = gate.shard.watches.keys() | gate.arbiter.state.cases.keys()
+        everything = (gate.arbiter.state.targets, needs) if feed.groups else ((), ())
         feed.add(self._updates([feed], _Audience([feed], gate.world), *everything)[feed])
         return feed
 
@@ -198,9 +204,13 @@ class Feeds:
         gate, clock = self._gate, self._gate.clock
         updates = {feed: Update(clock.index, clock.position, clock.time, [], {}, [], []) for feed in feeds}
         for key in sorted(targets):
-            standing = gate.arbiter.targets.standing(key)
-            for feed in audience.hearers(key):
+            standing, shadows = gate.arbiter.targets.standing(key), gate.arbiter.targets.shadow_standings(key)
+            of, target = split_key(key)
+            # A target that has left has no group, and any feed may still hold an earlier standing of it.
+            for feed in audience.hearers(key) if target in gate.world.targets[of] else audience.feeds:
                 updates[feed].standings[key] = standing
+                if shadows:
+                    updates[feed].shadow_standings[key] = shadows
         for need in sorted(needs):
             case, poll = gate.arbiter.cases[need], gate.shard.poll(need)
             question = Question(need, case.slot is not None, poll.round, poll.mood, case.parked)

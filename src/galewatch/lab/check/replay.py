@@ -211,11 +211,12 @@ class Replay:
     def _apply(self, patch: Patch) -> None:
         world, fleet, named = self._world, self._world.epoch.fleet, subjects_in(patch)
         near = {each for subject in named for each in world.ledger.near(subject)}
+        racks = {one: fleet.hosts[one.id].rack for one in named if one.type == "host" and fleet.knows(one)}
         touched = fleet.apply(patch)
         near.update(each for subject in named for each in world.ledger.near(subject))
         for subject in named:
             if not fleet.knows(subject):
-                world.ledger.forget(subject, self._time)
+                world.ledger.forget(subject, self._time, racks.get(subject))
                 self._at(
                     self._log.first_at(self._time + DEPARTED_COUNTS_S), _Step.REVIEW, self._review_around
                 )
@@ -304,7 +305,8 @@ class Replay:
             taken, outcome := reported if reported in ("refused", "overruled") else state, self._time
         )
         if outcome == "overruled" or (state == "cancelled" and self._turned_down(taken)):
-            world.veto(taken)
+            is_wished = outcome == "overruled" or self._log.orders.cancelled(taken.action.id, self._position)
+            world.veto(taken, is_wished)
         self._review_around(taken.subject)
         self._review_later(taken.subject)
         if (

@@ -32,6 +32,10 @@ class Taken:
     """Its target has left the inventory. One that has that name now waits only for its end."""
     failed: bool = False
     """It started and failed, and nobody has resolved it."""
+    half_undone: bool = False
+    """Its undo started and failed."""
+    left_rack: str | None = None
+    """Where its host was when it left."""
 
 
 @dataclass
@@ -45,6 +49,8 @@ class Standing:
     """When the last action of each kind came to an end."""
     vetoed: set[str] = field(default_factory=set)
     """The kinds that a person undid, overruled, cancelled or left unapproved."""
+    unapproved: set[str] = field(default_factory=set)
+    """Those whose last veto was an approval that expired, which is nobody's wish."""
 
 
 class Protection:
@@ -76,13 +82,13 @@ class Ledger:
         self.left_in_force: dict[Subject, list[Taken]] = defaultdict(list)
         """For each subject that has left, the actions that nothing has undone or resolved."""
 
-    def forget(self, subject: Subject, time: float) -> None:
-        """One that leaves takes its past with it, but for what is unfinished or a person's wish."""
+    def forget(self, subject: Subject, time: float, rack: str | None = None) -> None:
+        """One that leaves takes its past with it, but for what is unfinished, a person's wish, and its place
+        in the budgets."""
         if standing := self.of.get(subject):
-            self.of[subject] = Standing(standing.unfinished, vetoed=standing.vetoed)
+            self.of[subject] = Standing(standing.unfinished, vetoed=standing.vetoed - standing.unapproved)
             for taken in standing.counted:
-                taken.orphaned = True
-                self.commits[taken.action.kind].remove(taken)
+                taken.orphaned, taken.left_rack = True, rack
                 if self.holding[taken.action.kind].get(subject.id) is taken:
                     self.maybe_over.discard(self.holding[taken.action.kind].pop(subject.id))
                     if self.epoch.policy.undo_of(taken.action.kind) and taken not in standing.unfinished:
@@ -108,7 +114,11 @@ class Ledger:
                 case Exclusive():
                     why = self._exclusive(rule, kind, subject)
                 case Budget():
-                    if why := self._budget(rule, subject, time) if rule.action == kind else None:
+                    if (
+                        why := self._budget(rule, subject, time)
+                        if kind in self._sharing_budget(rule)
+                        else None
+                    ):
                         # A target that counts against the budget already takes no more of it.
                         binding = subject.id not in self._users(rule, time, surely=False)
                         binding &= self._budget(rule, subject, time, surely=True) is not None
@@ -154,10 +164,15 @@ class Ledger:
         unready = fleet.unready_hosts - {candidate} if target == "host" else ()
         absent = sum(host in pool and not self._is_taken_out(host, not surely) for host in unready)
         limit = max(rule.at_least, share_of(rule.share, len(pool) - absent))
-        if rule.within_s and len(self.commits[rule.action]) < limit:
+        if rule.within_s and sum(len(self.commits[kind]) for kind in self._sharing_budget(rule)) < limit:
             return True
         users = self._users(rule, time, surely)
-        used = len(users) if rack is None else sum(host in users for host in pool)
+        if rule.within_s and rack is not None:
+            recent = self._recent(rule, time)
+            users = {
+                t.subject.id for t in recent if (t.left_rack == rack if t.orphaned else t.subject.id in pool)
+            }
+        used = len(users) if rack is None or rule.within_s else sum(host in users for host in pool)
         if rack is None and not rule.within_s:
             # A name has one place, however often its host has left and come back.
             kinds, departed = self._sharing_budget(rule), self.departed.items()
@@ -171,11 +186,14 @@ class Ledger:
         pooled = {other.action for other in self.epoch.policy.rules.values() if isinstance(other, Keep)}
         return pooled if rule.action in pooled else {rule.action}
 
+    def _recent(self, rule: Budget, time: float) -> Iterator[Taken]:
+        since = time - (rule.within_s or 0) + ROUNDING_S
+        for commits in (self.commits[kind] for kind in self._sharing_budget(rule)):
+            yield from commits[bisect_right(commits, since, key=lambda taken: taken.time) :]
+
     def _users(self, rule: Budget, time: float, surely: bool) -> Collection[str]:
         if rule.within_s:
-            commits = self.commits[rule.action]
-            first = bisect_right(commits, time - rule.within_s + ROUNDING_S, key=lambda taken: taken.time)
-            return {taken.subject.id for taken in commits[first:]}
+            return {taken.subject.id for taken in self._recent(rule, time)}
         kinds = self._sharing_budget(rule)
         if len(kinds) == 1 and not (surely and self.maybe_over):
             return self.holding[rule.action]

@@ -41,7 +41,9 @@ class World:
     def adopt(self, kind: str, subject: Subject) -> None:
         """An operator asked for this. If it was already in force or under way, that makes it theirs."""
         if undone := self.policy.actions[kind].undoes:
-            self.ledger.of[subject].vetoed.add(undone)
+            if undone not in (standing := self.ledger.of[subject]).vetoed:
+                standing.unapproved.discard(undone)
+            standing.vetoed.add(undone)
         elif taken := self.ledger.holding[kind].get(subject.id):
             taken.by_operator = True
 
@@ -53,6 +55,8 @@ class World:
         if taken.orphaned:
             if outcome not in ("done", "failed"):
                 ledger.departed.pop(taken, None)
+            if outcome == "cancelled":
+                ledger.commits[kind].remove(taken)
             return
         if outcome != "cancelled":
             standing.finished[kind] = time
@@ -64,7 +68,9 @@ class World:
         ):
             del ledger.holding[kind][subject.id]
         if holder := outcome in ("done", "failed") and ledger.holding[kind].get(subject.id):
-            holder.failed = outcome == "failed"
+            holder.failed, holder.half_undone = outcome == "failed", False
+        if outcome == "failed" and (undone := ledger.holding[declared.undoes or ""].get(subject.id)):
+            undone.half_undone = True
         if outcome == "done" and declared.undoes:
             ledger.holding[declared.undoes].pop(subject.id, None)
         if outcome == "done" and declared.reverts_deploy_within_s and self.epoch.fleet.knows(subject):
@@ -104,10 +110,13 @@ class World:
                     return taken.subject
         return None
 
-    def veto(self, taken: Taken) -> None:
+    def veto(self, taken: Taken, is_wished: bool) -> None:
         """A rollback's veto is about its deploy, so there is none if another deploy has come since."""
         if not self.policy.actions[taken.action.kind].reverts_deploy_within_s or self._is_about_latest(taken):
-            self.ledger.of[taken.subject].vetoed.add(taken.action.kind)
+            standing, kind = self.ledger.of[taken.subject], taken.action.kind
+            if kind not in standing.vetoed:
+                (standing.unapproved.discard if is_wished else standing.unapproved.add)(kind)
+            standing.vetoed.add(kind)
 
     def deployed(self, service: Subject) -> None:
         self.ledger.of[service].vetoed -= {
@@ -141,7 +150,11 @@ class World:
         if undone and subject.id not in self.ledger.holding[undone]:
             return "there is nothing to undo"
         holder = self.ledger.holding[name].get(subject.id)
-        if holder and self.policy.undo_of(name) and not (holder.failed and by_operator):
+        if (
+            holder
+            and self.policy.undo_of(name)
+            and not ((holder.failed or holder.half_undone) and by_operator)
+        ):
             return "it is already in force"
         return None
 

@@ -4,20 +4,22 @@ Each shard has its own world and evidence, and runs ahead of the arbiter by a di
 Its batches arrive as bytes, in any order. The decisions must be those of one gate with one partition.
 
 A new policy is the exception: only the arbiter knows if it would orphan an action, so shards wait there.
+So they do for a target that returns, of whose vetoes only the arbiter knows.
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from random import Random
 
 import msgspec
 
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
-from galewatch.gate.levels import Batch
+from galewatch.gate.levels import Batch, joined_targets
 from galewatch.gate.partition.shard import Layout
 from galewatch.log.entries import Entry
 from galewatch.policy.schema import Policy
+from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need
 
 LEAD_ENTRIES_MAX = 200
@@ -52,13 +54,16 @@ class _ShardOnly(Gate):
     def _vet(self, policy: Policy) -> list[Need]:
         return self._real._vet(policy)
 
+    def _vetoed(self, touched: Touched) -> dict[Need, float]:
+        return self._real.arbiter.vetoes.awaited(joined_targets(self.world, touched))
+
 
 def fold_split(entries: Sequence[Entry], partitions: int, shards: int, random: Random) -> Gate:
     """`entries` begin with the log's first. Returns the gate that has the arbiter."""
     arbiter = _ArbiterOnly(random)
     owns = (range(number, partitions, shards) for number in range(min(shards, partitions)))
     ahead = [_ShardOnly(Layout(partitions, own), arbiter) for own in owns]
-    barriers = [at for at, entry in enumerate(entries) if _has_policy(entry)]
+    barriers = list(_barriers(entries))
     while (done := arbiter.clock.index) < len(entries):
         limit = next((at for at in barriers if at > done), len(entries))
         for shard in ahead:
@@ -68,6 +73,16 @@ def fold_split(entries: Sequence[Entry], partitions: int, shards: int, random: R
     return arbiter
 
 
-def _has_policy(entry: Entry) -> bool:
-    record = records.unpack_record(entry.payload) if entry.holds_record else None
-    return isinstance(record, records.Configure) and record.policy is not None
+def _barriers(entries: Sequence[Entry]) -> Iterator[int]:
+    """The entries that have a policy, or that name a target which has ever left."""
+    left = set[str]()
+    for at, entry in enumerate(entries):
+        record = records.unpack_record(entry.payload) if entry.holds_record else None
+        waits = isinstance(record, records.Configure) and record.policy is not None
+        if isinstance(record, records.Configure | records.Change) and record.patch:
+            patch = records.unpack_patch(record.patch)
+            named = [one.id for part in (patch.hosts, patch.tenants, patch.services) for one in part]
+            waits |= not left.isdisjoint(named)
+            left.update(patch.remove.hosts, patch.remove.tenants, patch.remove.services)
+        if waits:
+            yield at

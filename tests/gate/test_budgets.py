@@ -1,0 +1,107 @@
+"""No second kind, departure or edit overdraws or refunds a budget, and freed room goes to the oldest need."""
+
+import random
+
+import pytest
+
+from galewatch.gate import records
+from galewatch.gate.gate import Gate
+from tests.cluster import small_inventory
+from tests.gate.rig import Rig, policy_with
+
+HOSTS = [f"h{number}" for number in range(40)]
+
+
+def policy(*rules, actions=()):
+    text = policy_with(actions=actions).partition(b"\nrules:\n")[0]
+    return text + b"\nrules:\n" + "".join(f"  {rule}\n" for rule in rules).encode()
+
+
+def bare_hosts():
+    """Four to a rack."""
+    hosts = [{"id": host, "rack": f"r{number // 4}"} for number, host in enumerate(HOSTS)]
+    return small_inventory() | {"hosts": hosts, "services": []}
+
+
+def budget(per, limit, more=""):
+    return f"few: {{type: budget, action: drain_host, per: {per}, share: 0, at_least: {limit}{more}}}"
+
+
+CORDON = "cordon: {target: host, when: [{condition: service_slow, is: firing}]}"
+KEEPS = "last: {type: keep, action: drain_host}", "last_too: {type: keep, action: cordon}"
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_no_mix_of_kinds_departures_and_renames_passes_a_timed_budget(seed):
+    rng, per = random.Random(seed), ["fleet", "rack"][seed % 2]
+    text = policy(budget(per, 2, ", within_s: 3600"), *KEEPS, actions=[CORDON])
+    rig, taken, hosts, cordon = Rig(text, bare_hosts()), [], HOSTS[:8], "cordon"
+    for host in rng.sample(hosts, len(hosts)):
+        if rig.request(rng.choice(["drain_host", cordon]), host).action:
+            rig.finish()
+            taken.append(host)
+        if rng.random() < 0.6:
+            rig.patch(remove={"hosts": [host]})
+        if rng.random() < 0.4:
+            cordon += "x"
+            assert rig.configure(text.replace(b"cordon", cordon.encode())).error is None
+            rig.record(records.SetMode(cordon, "live"))
+        rig.gate = Gate(rig.gate.checkpoint())
+    assert len(taken) == (2 if per == "fleet" else 4)
+    assert all(used == 2 for _, _, used, _ in rig.gate.arbiter.holdings.budgets_in_use())
+    rig.wait(3601)
+    assert not rig.gate.arbiter.holdings._used
+    assert rig.request("drain_host", "h39").action
+
+
+@pytest.mark.parametrize("per", ["fleet", "rack"])
+def test_a_second_way_to_drain_waits_for_the_budget_that_it_takes(per):
+    rig = Rig(policy(budget(per, 1), *KEEPS, actions=[CORDON]), bare_hosts())
+    assert rig.request("drain_host", "h0").action
+    assert rig.request("cordon", "h1").rule == "few"
+
+
+def test_renaming_a_kind_does_not_free_the_place_of_a_host_that_left():
+    rig = Rig(text := policy(budget("fleet", 1)), bare_hosts())
+    rig.request("drain_host", "h0")
+    rig.finish()
+    rig.patch(remove={"hosts": ["h0"]})
+    assert rig.configure(text.replace(b" drain_host", b" evacuate")).error is None
+    rig.record(records.SetMode("evacuate", "live"))
+    assert rig.request("evacuate", "h1").rule == "few"
+
+
+@pytest.mark.parametrize("outcome", ["failed", "done"])
+def test_a_kind_with_no_undo_cannot_be_renamed_while_it_counts(outcome):
+    reimage = "reimage: {target: host, when: [{condition: host_faulty, is: firing}]}"
+    rig = Rig(text := policy_with(actions=[reimage]))
+    rig.fail("h5")
+    rig.vote("reimage", "h5")
+    rig.claim(act := rig.last_act())
+    rig.result(act, outcome)
+    renamed = text.replace(b"reimage", b"reinstall")
+    assert f"reimage is in force on the host h5 ({act.id})" in rig.configure(renamed).message
+    rig.record(records.Resolve(act.id, "done"))
+    assert rig.configure(renamed).error is None
+
+
+def test_a_kind_that_gets_another_target_does_not_bring_its_past_into_that_targets_budgets():
+    restart = "restart: {{target: {}, when: [{{condition: service_slow, is: firing}}]}}".format
+    rig = Rig(policy_with(actions=[restart("service")]))
+    rig.request("restart", "s0")
+    rig.finish()
+    rule = "few: {type: budget, action: restart, per: rack, share: 0.2, within_s: 3600}"
+    assert rig.configure(policy_with(actions=[restart("host")], rules=[rule])).error is None
+    assert not list(rig.gate.arbiter.holdings.budgets_in_use())
+
+
+def test_room_that_an_edit_frees_goes_to_the_oldest_whoever_has_votes_first():
+    rig, waiting = Rig(policy(budget("fleet", 0)), bare_hosts()), ["h9", "h3", "h20", "h1", "h7"]
+    for host in waiting:
+        rig.fail(host)
+        rig.wait(0.1)
+    rig.configure(policy(budget("fleet", 2)))
+    for host in reversed(waiting):
+        rig.vote("drain_host", host)
+    assert {act.target for act in rig.live.values()} == set(waiting[:2])
+    assert [rig.outcomes("drain_host", host) for host in waiting[2:]] == [["few"]] * 3

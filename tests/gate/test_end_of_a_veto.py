@@ -1,0 +1,117 @@
+"""What ends a veto, and what only seems to."""
+
+from galewatch.gate import records
+from galewatch.gate.gate import Gate
+from tests.gate.rig import Rig, policy_with
+from tests.gate.test_partitions import without_levels
+
+SPARE = {"id": "spare", "rack": "r0"}
+
+
+def is_vetoed(rig):
+    rig.wait(0)
+    return bool(rig.gate.memory.controls.holds)
+
+
+def cancel_drain(rig, host, after_s=0):
+    rig.fail(host)
+    rig.vote("drain_host", host)
+    rig.wait(after_s)
+    rig.record(records.Approve(rig.last_act().id, False, author="ann"))
+
+
+def test_healthy_samples_from_before_it_do_not_end_it(rig):
+    cancel_drain(rig, "h5", after_s=13)
+    rig.send("hw_errors", 0, 0, 0, host="h5", age_s=12)
+    assert is_vetoed(rig)
+    rig.send("hw_errors", 50, 50, 50, host="h5", age_s=9)
+    assert rig.vote("drain_host", "h5")[-1] == "operator"
+
+
+def test_a_recovery_that_began_before_it_ends_it_once_newer_samples_agree(rig):
+    cancel_drain(rig, "h5", after_s=13)
+    rig.send("hw_errors", 0, 0, 0, host="h5", age_s=12)
+    rig.wait(2)
+    assert is_vetoed(rig)
+    rig.heal("h5")
+    rig.wait(2)
+    assert not is_vetoed(rig)
+
+
+def test_a_service_with_no_instances_has_not_recovered():
+    rig = Rig(
+        policy_with(actions=["restart: {target: service, when: [{condition: service_errors, is: firing}]}"])
+    )
+    hosts = rig.gate.world.topology["s4"].hosts
+    rig.errors("s4")
+    rig.vote("restart", "s4")
+    rig.record(records.Approve(rig.last_act().id, False, author="ann"))
+    rig.move("s4")
+    for _ in range(3):
+        rig.wait(2)
+    rig.move("s4", *hosts)
+    rig.wait(11)
+    assert is_vetoed(rig)
+    rig.errors("s4", 0, instances=len(hosts))
+    rig.wait(11)
+    assert not is_vetoed(rig)
+
+
+def test_a_host_that_was_repaired_while_away_ends_it_by_a_healthy_run(rig):
+    rig.patch(hosts=[SPARE])
+    cancel_drain(rig, "spare")
+    rig.patch(remove={"hosts": ["spare"]})
+    rig.wait(100)
+    rig.patch(hosts=[SPARE])
+    rig.gate = Gate(rig.gate.checkpoint())
+    rig.wait(11)
+    assert is_vetoed(rig)
+    rig.heal("spare")
+    rig.wait(11)
+    assert not is_vetoed(rig)
+
+
+def test_it_is_forgotten_a_month_after_its_host_left(rig):
+    rig.patch(hosts=[SPARE])
+    cancel_drain(rig, "spare")
+    rig.wait(20 * 86_400)
+    rig.patch(remove={"hosts": ["spare"]})
+    rig.wait(29 * 86_400)
+    assert is_vetoed(rig)
+    rig.wait(2 * 86_400)
+    assert not (is_vetoed(rig) or rig.gate.memory.controls.vetoed_at)
+
+
+def leave_unapproved(rig):
+    rig.patch(hosts=[SPARE])
+    rig.record(records.SetMode("drain_host", "approve", 5))
+    rig.fail("spare")
+    rig.vote("drain_host", "spare")
+    rig.wait(6)
+
+
+def test_one_that_nobody_ordered_pages_while_the_symptom_lasts(rig):
+    leave_unapproved(rig)
+    assert list(rig.pages) == ["unapproved drain_host"]
+    rig.heal("spare")
+    assert not (is_vetoed(rig) or rig.pages)
+
+
+def test_one_that_nobody_ordered_leaves_with_its_host(rig):
+    leave_unapproved(rig)
+    rig.patch(remove={"hosts": ["spare"]})
+    assert not (is_vetoed(rig) or rig.pages)
+
+
+def test_an_upgrade_does_not_take_a_host_that_has_yet_to_report_for_healthy(rig):
+    rig.patch(hosts=[SPARE])
+    cancel_drain(rig, "spare")
+    rig.patch(remove={"hosts": ["spare"]})
+    rig.patch(hosts=[SPARE])
+    rig.gate.memory.controls.vetoed_at.clear()
+    rig.gate = without_levels(rig.gate)
+    rig.gate.take_over()
+    assert is_vetoed(rig)
+    rig.heal("spare")
+    rig.wait(2)
+    assert not is_vetoed(rig)

@@ -1,0 +1,74 @@
+"""A kind in shadow mode changes nothing that is real."""
+
+import random
+
+import pytest
+
+from galewatch.gate import records
+from galewatch.gate.server.feed import Feeds
+from galewatch.policy.world import Need
+from tests.gate.rig import Rig, policy_with
+
+TRIALS = policy_with(
+    actions=[
+        "rollback_slow: {target: service, reverts_deploy_within_s: 900,"
+        " when: [{condition: service_slow, is: firing}]}",
+        "reboot: {target: host, when: [{condition: host_faulty, is: firing}]}",
+    ]
+)
+
+
+def with_trials():
+    rig = Rig()
+    assert rig.configure(TRIALS).error is None
+    return rig
+
+
+def test_a_shadow_rollback_does_not_hide_the_real_one():
+    rig = with_trials()
+    rig.errors("s4", 0, instances=3)
+    rig.send("deploy", None, service="s4", text="v2")
+    assert rig.request("rollback_slow", "s4").action.params == {"from": "v2", "to": "v1"}
+    assert rig.last_act().state == "shadow"
+    rig.errors("s4")
+    assert rig.vote("rollback_deploy", "s4", params={"from": "v2", "to": "v1"}) == ["act"]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_shadows_change_no_real_decision_and_nothing_that_real_replicas_are_told(seed):
+    def story(pretends):
+        rig, rng, told = with_trials(), random.Random(seed), []
+        for number in range(2, 30):
+            kind, target = rng.choice([("rollback_slow", "s4"), ("reboot", "h5")])
+            if pretends:
+                rig.record(records.Request(kind, target, rig.head, override_hold_down=True))
+            else:
+                rig.wait(0)
+            if rng.random() < 0.5:
+                rig.send("deploy", None, service="s4", text=f"v{number}")
+            rig.errors("s4", 0, instances=3)
+            kind, target = rng.choice(
+                [("rollback_deploy", "s4"), ("drain_host", "h5"), ("undrain_host", "h5")]
+            )
+            rig.record(records.Request(kind, target, rig.head))
+            for act in list(rig.live.values()):
+                rig.claim(act)
+                rig.result(act, "done")
+            rig.wait(rng.choice([1, 40]))
+            told += [rig.gate.arbiter.targets.standing(key) for key in ("host:h5", "service:s4")]
+        real = [one for one in rig.decisions if one.kind not in ("rollback_slow", "reboot")]
+        assert (len(real) < len(rig.decisions)) == pretends
+        return told, [(one.kind, one.outcome, one.rule, one.action and one.action.params) for one in real]
+
+    assert story(pretends=True) == story(pretends=False)
+
+
+def test_only_the_replicas_of_a_shadow_wait_for_a_shadows_hold_down():
+    rig = with_trials()
+    rig.request("reboot", "h5")
+    update = Feeds(rig.gate).open("n1", "s").collect()
+    assert update.standings["host:h5"].free_at == 0
+    assert {kind: one.free_at for kind, one in update.shadow_standings["host:h5"].items()} == {
+        "reboot": rig.time + 30
+    }
+    assert rig.gate.arbiter.targets.standing_for(Need("drain_host", "h5")).settled_at == 0
