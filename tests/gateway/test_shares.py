@@ -171,3 +171,32 @@ def test_a_large_body_may_hold_only_so_many_facts(one_period):
         running.cancel()
 
     asyncio.run(asyncio.wait_for(scene(), 60))
+
+
+def test_bulky_requests_that_the_leader_holds_back_keep_nobody_else_waiting(one_period):
+    async def scene():
+        backend, appended = StuckGates(), []
+
+        async def append(kind, payload, batches, resend, basis):
+            appended.extend(batch.seq for batch in batches if batch.producer == "bulky")
+            if any(batch.count == 2 for batch in batches):
+                await backend.let_go.wait()
+            return Appended(1, [Stored(1, batch.count) for batch in batches])
+
+        def send(sender, batch, text):
+            columns = np.ones(batch.count, np.int64), np.zeros(batch.count), np.zeros(batch.count)
+            rows = Rows(*columns, [Detail(0, text)], 1)
+            return asyncio.create_task(intake.store_rows(sender, rows, batch, len(text)))
+
+        backend.log.append, intake = append, Intake(backend)
+        running = asyncio.create_task(intake.run())
+        held = [send(FLOOD, Batch(2, "bulky", seq), "x" * (3 << 20)) for seq in range(1, 9)]
+        held.append(send(FLOOD + 10, Batch(1, "bulky", 9), "short"))
+        await asyncio.wait_for(send(MODEST, Batch(1, "modest", 1), "short"), 10)
+        assert not any(one.done() for one in held)
+        backend.let_go.set()
+        await asyncio.gather(*held)
+        assert appended == list(range(1, 10))
+        running.cancel()
+
+    asyncio.run(asyncio.wait_for(scene(), 60))

@@ -86,7 +86,7 @@ def test_a_crowd_is_counted_in_full_and_hides_none_that_lasts():
 
 def test_a_frame_holds_one_epoch():
     def waiting(epoch):
-        return SimpleNamespace(rows=SimpleNamespace(epoch=epoch), footing=epoch, weight=1, size=1)
+        return SimpleNamespace(rows=SimpleNamespace(epoch=epoch), footing=epoch, weight=1, size=1, bulk=0)
 
     queues = [deque(map(waiting, [0, 7])), deque(map(waiting, [0, 0, 7]))]
     frames = [[one.rows.epoch for one in intake._take_frame(queues)] for _ in range(2)]

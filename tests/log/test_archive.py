@@ -282,7 +282,9 @@ def test_a_setting_that_was_read_earlier_or_an_address_that_never_worked_changes
     ]:
         archives = archives.after(ArchiveChange(*change))
     assert archives == Archives("/b", 9, created=False, gathered=False, former=["/a"])
-    assert archives.after(ArchiveChange("set", "/a", 12)).created
+    back = archives.after(ArchiveChange("set", "/a", 12))
+    assert back == Archives("/a", 12, created=False, gathered=False, former=["/a"])
+    assert back.after(ArchiveChange("set", "/c", 15)).former == ["/a"]
 
 
 class _StrictBucket(BaseHTTPRequestHandler):

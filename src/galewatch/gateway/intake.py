@@ -39,6 +39,9 @@ SMALL_FRAME_EVENTS = 4000
 FRAME_EVENTS_MAX = 65_536
 FRAME_BATCHES_MAX = 1024
 FRAME_BYTES_MAX = 8 << 20
+FRAME_BULK_BYTES_MAX = 1 << 20
+BULK_BYTES_PER_SHARE = 4
+"""Texts and labels cost the log's links as samples cost the gates, so they have shares of their own."""
 QUEUED_S_MAX = 0.4
 STATEMENT_WEIGHT = 100
 """A fact or a deploy notice takes the gate through Python, which costs as much as this many samples."""
@@ -65,6 +68,8 @@ class _Waiting(msgspec.Struct, frozen=True):
     weight: int
     """What it costs the gate, in samples."""
     size: int
+    bulk: int
+    """The bytes of its texts, labels and names."""
     basis: Basis
     since: float
     answer: asyncio.Future[Stored | Refused | _Failure]
@@ -86,10 +91,12 @@ class _Lane:
 class Intake:
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
-        self._lanes = _Lane(resend=False), _Lane(resend=True)
+        self._lanes = {(resend, bulky): _Lane(resend) for resend in (False, True) for bulky in (False, True)}
+        """The leader holds back or declines a large frame, so what is bulky travels apart from the rest."""
+        self._last_of_producer: dict[str, tuple[_Lane, _Waiting]] = {}
         self._bell = Bell()
         self._held_bytes = 0
-        self._pace, self._shares = Pace(backend, self._bell), Shares()
+        self._pace, self._shares, self._bulk_shares = Pace(backend, self._bell), Shares(), Shares()
         self._statements_paid_at = -math.inf
         """When those taken so far will have been spread over enough time."""
         self.events_stored = 0
@@ -116,7 +123,7 @@ class Intake:
         self, sender: int, rows: Rows, batch: Batch, size: int, basis: Basis | None = None
     ) -> Stored:
         """`basis` is the backend's when the rows were numbered, if not just now. It may raise `Outdated`."""
-        now, lane = time.monotonic(), self._lanes[batch.producer is not None]
+        now, bulk = time.monotonic(), len(msgspec.msgpack.encode(rows.details)) if rows.details else 0
         if statements := self._statements_in(rows, size):
             self._ration(sender, statements, now)
         weight = batch.count + STATEMENT_WEIGHT * statements
@@ -125,13 +132,16 @@ class Intake:
             batch,
             weight,
             size,
+            bulk,
             basis or self._backend.basis,
             now,
             asyncio.get_running_loop().create_future(),
         )
-        (lane.modest if self._shares.take(sender, weight, now) else lane.others).append(waiting)
-        self._bell.ring()
-        verdict = await waiting.answer
+        is_bulky = bulk > 0 and not self._bulk_shares.take(sender, bulk // BULK_BYTES_PER_SHARE, now)
+        with self._lane_for(waiting, is_bulky) as lane:
+            (lane.modest if self._shares.take(sender, weight, now) else lane.others).append(waiting)
+            self._bell.ring()
+            verdict = await waiting.answer
         if isinstance(verdict, _Failure):
             raise verdict.kind(verdict.message)
         if isinstance(verdict, Refused):
@@ -140,6 +150,21 @@ class Intake:
         self._backend.unmatched.count_matched(self._backend.names.index.catalog, rows.series)
         self._backend.unmatched.suspect(rows.unmatched, rows.unmatched_instances)
         return verdict
+
+    @contextlib.contextmanager
+    def _lane_for(self, waiting: _Waiting, is_bulky: bool) -> Iterator[_Lane]:
+        """A batch follows its producer's last while that is unanswered, so that it cannot overtake it."""
+        producer, lasts = waiting.batch.producer, self._last_of_producer
+        if producer is None:
+            yield self._lanes[False, is_bulky]
+            return
+        lane = lasts[producer][0] if producer in lasts else self._lanes[True, is_bulky]
+        lasts[producer] = lane, waiting
+        try:
+            yield lane
+        finally:
+            if producer in lasts and lasts[producer][1] is waiting:
+                del lasts[producer]
 
     def _ration(self, sender: int, statements: int, now: float) -> None:
         owed_s = max(0.0, self._statements_paid_at - now)
@@ -163,7 +188,7 @@ class Intake:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._pace.run())
-            for lane in self._lanes:
+            for lane in self._lanes.values():
                 tasks.create_task(self._keep_sending(lane, tasks))
 
     def _refuse(self, sender: int, cause: str) -> NoReturn:
@@ -224,15 +249,16 @@ class Intake:
 def _take_frame(queues: list[deque[_Waiting]]) -> list[_Waiting]:
     """All of one epoch, since a frame is read with one catalog, and all authorised by the same tokens."""
     frame: list[_Waiting] = []
-    events = size = 0
+    events = size = bulk = 0
     for queue in queues:
         while (
             queue
             and events < FRAME_EVENTS_MAX
             and (not frame or size + queue[0].size <= FRAME_BYTES_MAX)
+            and (not frame or bulk + queue[0].bulk <= FRAME_BULK_BYTES_MAX)
             and len(frame) < FRAME_BATCHES_MAX
             and (not frame or queue[0].footing == frame[0].footing)
         ):
             frame.append(queue.popleft())
-            events, size = events + frame[-1].weight, size + frame[-1].size
+            events, size, bulk = events + frame[-1].weight, size + frame[-1].size, bulk + frame[-1].bulk
     return frame

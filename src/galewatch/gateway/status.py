@@ -11,6 +11,7 @@ from galewatch.actuators import api as executor_api
 from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate import records
+from galewatch.gate.controls import Controls
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.controls import ControlsView
 from galewatch.gateway.http import BACKEND, authorize, check_tokens_if_able, json_response
@@ -41,7 +42,7 @@ class Status(msgspec.Struct):
     fewest_copies: int | None
     free_bytes: int | None
     archive_moving: bool
-    """Some segments are still only in a former archive."""
+    """Some segments may still be only in a former archive."""
     troubles: list[Trouble]
     warnings: list[Trouble]
     """These do not page."""
@@ -93,7 +94,7 @@ async def read_status(backend: Backend, may_read: bool = False) -> Status:
         waiting_for=waiting_for,
         fewest_copies=log.fewest_copies if log else None,
         free_bytes=log.free_bytes if log else None,
-        archive_moving=log is not None and not log.archives.gathered,
+        archive_moving=_is_archive_moving(log, controls),
         troubles=list(troubles.values()),
         warnings=differences(backend.site.cluster, controls) if controls else [],
         unmatched=backend.unmatched.view(may_read),
@@ -101,6 +102,15 @@ async def read_status(backend: Backend, may_read: bool = False) -> Status:
         gate=gate,
         replicas=replicas,
     )
+
+
+def _is_archive_moving(log: LogStatus | None, controls: Controls | None) -> bool:
+    """The log learns of a setting only after it has been acknowledged. Either view may also be missing."""
+    if log is None:
+        return bool(controls and controls.setting("archive"))
+    archives = log.archives
+    has_changed = controls is None or (controls.setting("archive") or None) != archives.current
+    return not archives.gathered or (has_changed and archives.current is not None)
 
 
 def _last_known_stop(backend: Backend, log: LogStatus | None) -> records.Stop | None:

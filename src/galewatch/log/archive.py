@@ -6,11 +6,13 @@ Invariants:
 - A member removes its copy of something only after it has itself read the very same bytes back.
 - What an earlier archive holds stays readable, and is copied to the present one.
 
-Everything here blocks, so callers run it in threads. Every failure is `Unavailable`.
+Everything here blocks, for a limited time, so callers run it in threads. Every failure is `Unavailable`.
 """
 
-from collections.abc import Sequence
+import contextlib
+from collections.abc import Callable, Sequence
 from functools import partial
+from typing import TypeVar
 
 import xxhash
 
@@ -19,10 +21,13 @@ from galewatch.log import object_store, segment
 from galewatch.log.archive_setting import Archives
 from galewatch.log.disk import Disk, read_file, replace_file
 from galewatch.log.entries import Entry
+from galewatch.log.impatient_store import ImpatientStore
 from galewatch.log.object_store import ObjectStore, check_address
 from galewatch.log.segment import Segment, Span
 
 __all__ = ["Archive", "check_address"]
+
+T = TypeVar("T")
 
 
 class Archive:
@@ -53,50 +58,101 @@ class Archive:
             if _whole(store, name) != data:
                 raise Unavailable(f"the archive did not give back {name} as it was written: may it be read?")
 
-    def fetch(self, name: str) -> bytes:
-        store, size = self._find(name)
-        return store.read(name, 0, size)
+    def look_for_sign(self) -> None:
+        if not self.holds(sign := _sign(self._machine)):
+            raise Unavailable(f"{sign} is gone from {self.archives.current}: is it mounted?")
 
-    def gather(self, name: str) -> None:
-        """Sees to it that the present archive holds what was once archived under that name."""
-        if self._current().size(name) is None:
-            self.keep(name, self.fetch(name))
+    def holds(self, name: str) -> bool:
+        return self._current().size(name) is not None
+
+    def fetch(self, name: str) -> bytes:
+        return self._from_any(self._addresses, name, lambda store, size: store.read(name, 0, size))
 
     def take(self, disk: Disk, local: Segment, generation: int = 0) -> Segment:
         """Returns the marker that may now stand for `local`.
 
         Raises `Malformed` if the local copy is damaged.
         """
-        try:
-            data = read_file(disk, local.name)
-        except OSError as error:
-            raise Malformed(str(error)) from None
-        segment.verify_is(local, data)
-        marker = local._replace(archived=True)
+        data = _read_local(disk, local)
+        marker, by_content = _markers_of(local, data)
         held = _whole(self._current(), marker.object_name)
         if held != data:
             # A copy of this cluster, or this one before it was restored, may have other bytes of that name.
             if generation or (held is not None and _is_sound(held)):
-                marker = marker._replace(digest=xxhash.xxh3_64_hexdigest(data))
+                marker = by_content
             self.keep(marker.object_name, data)
         replace_file(disk, marker.name, b"")
         return marker
 
+    def gather(self, disk: Disk, held: Segment, generation: int = 0) -> None:
+        """Returns once the present archive has given back that segment, under each name that is in use.
+
+        Members may know one segment by different names: see `take`. Raises `Malformed` as that does.
+        """
+        data = self._read_archived(held) if held.archived else _read_local(disk, held)
+        plain, by_content = markers = _markers_of(held, data)
+        used = [marker for marker in markers if self._ask_former(marker.object_name, _size)]
+        # With no former archive to say which names are in use, any that `take` gives may be.
+        wanted = {*(used or (markers if generation else [plain])), held}
+        if plain in wanted and (present := _whole(self._current(), plain.object_name)) != data:
+            if present is None or not _is_sound(present):
+                self.keep(plain.object_name, data)
+            elif held == plain or data in self._ask_former(plain.object_name, _whole):
+                raise Unavailable(
+                    f"{plain.object_name} at {self.archives.current} is from another copy of this cluster"
+                )
+            else:
+                wanted.add(by_content)
+        if by_content in wanted:
+            self.keep(by_content.object_name, data)
+
     def read(self, marker: Segment, span: Span) -> list[Entry]:
         name = marker.object_name
-        store, size = self._find(name)
-        try:
-            return segment.read(partial(store.read, name), size, span)
-        except Malformed as error:
-            raise Unavailable(f"{name} is damaged in the archive: {error}") from None
+        # Until a move has ended, the present archive may hold anything under that name.
+        addresses = self._addresses if self.archives.gathered else self._former_first
+        return self._from_any(
+            addresses, name, lambda store, size: segment.read(partial(store.read, name), size, span)
+        )
 
-    def _find(self, name: str) -> tuple[ObjectStore, int]:
+    @property
+    def _former(self) -> list[str]:
+        return [address for address in self.archives.former if address != self.archives.current]
+
+    @property
+    def _addresses(self) -> list[str | None]:
+        return [self.archives.current, *self._former]
+
+    @property
+    def _former_first(self) -> list[str | None]:
+        return [*self._former, self.archives.current]
+
+    def _read_archived(self, marker: Segment) -> bytes:
+        def checked(store: ObjectStore, size: int) -> bytes:
+            data = store.read(marker.object_name, 0, size)
+            segment.verify_is(marker._replace(archived=False, digest=""), data)
+            if marker not in _markers_of(marker, data):
+                raise Malformed("it has another digest")
+            return data
+
+        return self._from_any(self._former_first, marker.object_name, checked)
+
+    def _ask_former(self, name: str, ask: Callable[[ObjectStore, str], T | None]) -> list[T]:
+        """The answers of those that can be reached, and have that object."""
+        answers = []
+        for address in self._former:
+            with contextlib.suppress(Unavailable):
+                answers.append(ask(self._store(address), name))
+        return [answer for answer in answers if answer is not None]
+
+    def _from_any(self, addresses: list[str | None], name: str, read: Callable[[ObjectStore, int], T]) -> T:
         failures = []
-        for address in filter(None, (self.archives.current, *self.archives.former)):
+        for address in filter(None, addresses):
             try:
                 store = self._store(address)
                 if (size := store.size(name)) is not None:
-                    return store, size
+                    return read(store, size)
+            except Malformed as error:
+                failures.append(f"{name} is damaged in the archive at {address}: {error}")
             except Unavailable as error:
                 failures.append(str(error))
         raise Unavailable("; ".join(failures) or f"the archive has lost {name}, or may not be read")
@@ -108,12 +164,32 @@ class Archive:
 
     def _store(self, address: str) -> ObjectStore:
         if address not in self._stores:
-            self._stores[address] = object_store.connect(address, self._cluster, self._machine)
+            store = object_store.connect(address, self._cluster, self._machine)
+            self._stores[address] = ImpatientStore(store, address)
         return self._stores[address]
 
 
 def _sign(machine: str) -> str:
     return f"seen-by-{machine}"
+
+
+def _read_local(disk: Disk, local: Segment) -> bytes:
+    try:
+        data = read_file(disk, local.name)
+    except OSError as error:
+        raise Malformed(str(error)) from None
+    segment.verify_is(local, data)
+    return data
+
+
+def _markers_of(sealed: Segment, data: bytes) -> tuple[Segment, Segment]:
+    """The one with the plain name, and the one that is named for its content."""
+    plain = sealed._replace(archived=True, digest="")
+    return plain, plain._replace(digest=xxhash.xxh3_64_hexdigest(data))
+
+
+def _size(store: ObjectStore, name: str) -> int | None:
+    return store.size(name)
 
 
 def _whole(store: ObjectStore, name: str) -> bytes | None:

@@ -1,7 +1,8 @@
 """Which archive the log uses. The ledger keeps it, so that every member, a wiped one too, knows the same.
 
-A change has three steps, each an entry of kind `ARCHIVE`: somebody sets the address, the leader creates the
-cluster's place there, and the leader finishes copying what the earlier archives hold.
+A change has three steps, each an entry of kind `ARCHIVE`: somebody sets the address, the members make the
+cluster's place there, and the leader finishes copying what the earlier archives hold. While it copies, it
+repeats the second step to say how far it has got.
 """
 
 from typing import Literal
@@ -18,6 +19,7 @@ class ArchiveChange(msgspec.Struct, frozen=True, array_like=True):
     address: str | None
     position: int
     """Where in the log the setting was read. An older reading never replaces a newer one."""
+    gathered_index: int = 0
 
 
 _CHANGE = msgspec.msgpack.Decoder(ArchiveChange)
@@ -36,7 +38,9 @@ class Archives(msgspec.Struct, frozen=True):
     gathered: bool = True
     """No segment is left only in a former archive."""
     former: list[str] = []
-    """The newest first."""
+    """The newest first. After a move back to one of them, it is among them still."""
+    gathered_index: int = 0
+    """The segments up to this entry have been read back from the present archive."""
 
     def after(self, change: ArchiveChange) -> "Archives":
         if change.position < self.position:
@@ -45,13 +49,13 @@ class Archives(msgspec.Struct, frozen=True):
             return msgspec.structs.replace(
                 self,
                 position=change.position,
-                created=self.created or change.step == "created",
+                created=self.created or change.step != "set",
                 gathered=self.gathered or change.step == "gathered",
+                gathered_index=max(self.gathered_index, change.gathered_index),
             )
         if change.step != "set":
             return self
         used = [self.current, *self.former] if self.current and self.created else self.former
-        former = [address for address in used if address != change.address][:_FORMER_MAX]
-        return Archives(
-            change.address, change.position, change.address in used, not (former or self.current), former
-        )
+        former = list(dict.fromkeys(used))[:_FORMER_MAX]
+        # Even an address that was used before may have been emptied since, so its place is made anew.
+        return Archives(change.address, change.position, False, not (former or self.current), former)

@@ -1,9 +1,16 @@
-"""The server's task that moves old segments to the archive, and notices when that keeps failing."""
+"""The server's tasks that move old segments to the archive, and bring a new archive up to date.
+
+Invariants:
+- `created` is logged only once a majority of the members has been seen to share the archive.
+- `gathered` is logged only once every segment that was sealed before the change of archive has been read back
+  from the new one. A marker for a later segment can only point to the new one.
+- A segment stays on this disk while a gate may need it to start, unless the disk is short of room.
+"""
 
 import asyncio
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import NoReturn, TypeVar
 
@@ -11,10 +18,13 @@ import msgspec
 
 from galewatch.cluster.config import Site
 from galewatch.errors import Malformed, Unavailable
+from galewatch.log import ranges
 from galewatch.log.archive import Archive
 from galewatch.log.archive_setting import ArchiveChange, Archives
 from galewatch.log.disk import Disk, DiskFull
 from galewatch.log.member import Member
+from galewatch.log.ranges import Ranges
+from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
 from galewatch.trouble import Trouble
 
@@ -23,10 +33,32 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _LOOK_S = 0.1
-_IDLE_ROUNDS = 12
-"""With nothing to move, the archive is still checked this many rounds apart."""
-_CALL_S = 120.0
-"""A call that takes longer has hung, as one to a dead network mount does."""
+_ROUNDS_PER_CHECK = 30
+"""With nothing to move, a round only looks for one object, and the full check is this many rounds apart."""
+
+
+class _Duty:
+    """Work that is done in rounds, on a thread of its own, and how it has been faring."""
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._thread = ThreadPoolExecutor(1, "archive")
+        self._worked_at = self._loop.time()
+        self.failure = ""
+        self.failing_since = math.inf
+
+    async def call(self, work: Callable[..., T], *arguments: object) -> T:
+        result = await self._loop.run_in_executor(self._thread, work, *arguments)
+        self._worked_at = self._loop.time()
+        return result
+
+    def failed(self, cause: str) -> None:
+        if cause != self.failure:
+            logger.warning("the archive cannot be used for now: %s", cause)
+        self.failure, self.failing_since = cause, min(self.failing_since, self._worked_at)
+
+    def succeeded(self) -> None:
+        self.failure, self.failing_since, self._worked_at = "", math.inf, self._loop.time()
 
 
 class Archiver:
@@ -40,111 +72,144 @@ class Archiver:
         self._settings = settings
         self._propose = propose
         self._loop = asyncio.get_running_loop()
-        self._thread = ThreadPoolExecutor(1, "archive")
+        self._moving, self._gathering = _Duty(), _Duty()
         self._archive = Archive(Archives(), site.cluster.id, site.machine.name)
         # Each zone keeps one segment more than the last, so one member uploads and the others only check.
         self._kept = settings.segments_kept + site.machine.zone
         self._checked_at = -math.inf
-        self._gathered_index = 0
-        self._failure = ""
-        self._failing_since = math.inf
-        self._hung_at = math.inf
+        self._ungathered: Ranges | None = None
+        """The entries that this member has yet to read back from a new archive, once it has begun to."""
 
     @property
     def archive(self) -> Archive:
         """As the log now has it. The one that `init` named is used until the log says otherwise."""
         archives, first = self._member.store.ledger.archives, self._site.cluster.archive
+        archives = msgspec.structs.replace(archives, gathered_index=0)  # Progress makes it no other archive.
         if first is not None and first not in (archives.current, *archives.former):
             archives = msgspec.structs.replace(archives, former=[*archives.former, first])
         if archives != self._archive.archives:
             self._archive = Archive(archives, self._site.cluster.id, self._site.machine.name)
-            self._checked_at, self._gathered_index = -math.inf, 0
+            self._checked_at, self._ungathered = -math.inf, None
         return self._archive
 
     def troubles(self) -> list[Trouble]:
-        now = self._loop.time()
-        if now < min(self._hung_at, self._failing_since + self._settings.trouble_s):
-            return []
-        cause = "it does not answer" if now >= self._hung_at else self._failure
-        return [Trouble("archive_failing", f"{self._site.machine.name} cannot use the archive: {cause}")]
+        for duty in (self._moving, self._gathering):
+            if self._loop.time() >= duty.failing_since + self._settings.trouble_s:
+                summary = f"{self._site.machine.name} cannot use the archive: {duty.failure}"
+                return [Trouble("archive_failing", summary)]
+        return []
 
-    async def run(self) -> NoReturn:
+    async def run(self) -> None:
+        """Apart, so that a former archive that is slow or dead keeps no segment from the present one."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_doing(self._moving, self._move))
+            tasks.create_task(self._keep_doing(self._gathering, self._gather))
+
+    async def _keep_doing(self, duty: _Duty, do_round: Callable[[Archive], Awaitable[None]]) -> NoReturn:
         while True:
-            archive = self.archive
+            archive, leads = self.archive, self._member.leads
             try:
-                await self._round(archive)
+                await do_round(archive)
             except (Unavailable, DiskFull) as error:
-                if str(error) != self._failure:
-                    logger.warning("keeping segments on this disk for now: %s", error)
-                self._failure, self._failing_since = str(error), min(self._failing_since, self._loop.time())
+                duty.failed(str(error))
             else:
-                self._failure, self._failing_since = "", math.inf
+                duty.succeeded()
             rest_until = self._loop.time() + self._settings.archive_retry_s
-            rest_s = min(_LOOK_S, self._settings.archive_retry_s)
-            leads = self._member.leads
             while self._loop.time() < rest_until and archive is self.archive and leads == self._member.leads:
-                await asyncio.sleep(rest_s)
+                await asyncio.sleep(min(_LOOK_S, self._settings.archive_retry_s))
 
-    async def _round(self, archive: Archive) -> None:
+    async def _move(self, archive: Archive) -> None:
         archives, member, first = archive.archives, self._member, self._site.cluster.archive
         if archives.position < 0 and first is not None:
             self._record(ArchiveChange("set", first, 0))
-        elif archives.current is None:
-            return
-        elif not archives.created:
-            if member.leads and member.census.whole:
-                # Markers show that the first archive has been used before, so its place must be there.
-                if archives.current != first or not member.store.shelf.archived:
-                    await self._in_thread(archive.create)
-                self._record(ArchiveChange("created", archives.current, archives.position))
-        else:
+        elif archives.created:
             await self._move_segments(archive)
-            if not archives.gathered and member.leads and member.census.whole:
-                await self._gather(archive)
+        elif archives.current is not None and member.ready and member.census.whole:
+            # Markers show that the first archive has been used before, so its place must be there.
+            if archives.current != first or archives.former or not member.store.shelf.archived:
+                await self._moving.call(archive.create)
+            await self._check(archive)
+            self._record(ArchiveChange("created", archives.current, archives.position))
+
+    async def _check(self, archive: Archive) -> None:
+        await self._moving.call(archive.check, [voter.name for voter in self._member.members.voters])
+        self._checked_at = self._loop.time()
 
     async def _move_segments(self, archive: Archive) -> None:
-        shelf, now = self._member.store.shelf, self._loop.time()
-        # Before the former archives may go, the new one needs what other zones have already moved to those.
-        is_gathering = self._member.leads and not archive.archives.gathered
-        old = shelf.local[: -1 if is_gathering or self._member.store.short_of_room else -self._kept]
-        idle_s = _IDLE_ROUNDS * self._settings.archive_retry_s
-        if not old and not self._failure and now - self._checked_at < idle_s:
-            return
-        await self._in_thread(archive.check, [voter.name for voter in self._member.members.voters])
-        self._checked_at, generation = now, self._member.members.generation
+        shelf, duty, generation = self._member.store.shelf, self._moving, self._member.members.generation
+        old = self._old_segments()
+        is_due = self._loop.time() - self._checked_at >= _ROUNDS_PER_CHECK * self._settings.archive_retry_s
+        if old or duty.failure or is_due:
+            await self._check(archive)
         for local in old:
             if archive is not self.archive:
                 return
             try:
-                shelf.add(await self._in_thread(archive.take, self._disk, local, generation))
+                shelf.add(await duty.call(archive.take, self._disk, local, generation))
             except Malformed as error:
                 self._member.found_damage(local, str(error))
             else:
-                await self._in_thread(self._disk.remove, local.name)
+                await duty.call(self._disk.remove, local.name)
         # An archive that was emptied or swapped would otherwise be found out only by the next reader.
-        if shelf.archived and (oldest := shelf.holding(shelf.archived[0][0])):
-            await self._in_thread(archive.gather, oldest.object_name)
+        oldest = shelf.holding(shelf.archived[0][0]) if shelf.archived and archive.archives.gathered else None
+        if oldest is None:
+            await duty.call(archive.look_for_sign)
+        elif not await duty.call(archive.holds, oldest.object_name):
+            await duty.call(archive.gather, self._disk, oldest, generation)
+
+    def _old_segments(self) -> list[Segment]:
+        store = self._member.store
+        if store.short_of_room:
+            return store.shelf.local[:-1]
+        old, attested = store.shelf.local[: -self._kept], store.ledger.attested
+        if not attested.confirmed:
+            return old  # No gate has ever read this log.
+        # A gate starts from the newest seal, or from the one before if it cannot get that.
+        needed_after = min((seal.index for seal in attested.seals[-2:]), default=0)
+        return [one for one in old if one.last_index <= needed_after]
 
     async def _gather(self, archive: Archive) -> None:
-        """Copies from the former archives for one round's time, so that new segments keep moving too."""
-        until = self._loop.time() + self._settings.archive_retry_s
-        for held in list(self._member.store.shelf.segments):
-            if held.archived and held.first_index > self._gathered_index:
-                await self._in_thread(archive.gather, held.object_name)
-                if archive is not self.archive:
-                    return
-                self._gathered_index = held.first_index
-                if self._loop.time() > until:
-                    return
-        self._record(ArchiveChange("gathered", archive.archives.current, archive.archives.position))
+        """Goes on past a segment that cannot be had, and logs how far it has got for the next leader."""
+        archives, member, store = archive.archives, self._member, self._member.store
+        if archives.gathered or not archives.created or not member.leads:
+            return
+        if self._ungathered is None:
+            self._ungathered = ranges.span(1, store.sealed_index)
+        known = ranges.union(ranges.span(1, store.ledger.archives.gathered_index), member.census.lost)
+        left = self._ungathered = ranges.difference(self._ungathered, known)
+        await self._gathering.call(archive.check, [voter.name for voter in member.members.voters])
+        failures, told_at = [], self._loop.time()
+        for index in [
+            one.first_index for one in store.shelf.segments if ranges.contains(left, one.first_index)
+        ]:
+            try:
+                done = await self._gather_segment(archive, index)
+            except Unavailable as error:
+                failures.append(str(error))
+                self._gathering.failed(failures[0])
+                done = []
+            if archive is not self.archive or not member.leads:
+                return
+            left = self._ungathered = ranges.difference(left, done)
+            if left and left[0][0] > index and self._loop.time() - told_at >= self._settings.archive_retry_s:
+                told_at = self._loop.time()
+                self._record(ArchiveChange("created", archives.current, archives.position, left[0][0] - 1))
+        if failures:
+            raise Unavailable(f"{len(failures)} segments cannot be copied to it. The first: {failures[0]}")
+        if not left:
+            self._record(ArchiveChange("gathered", archives.current, archives.position))
+
+    async def _gather_segment(self, archive: Archive, index: int) -> Ranges:
+        """Returns its entries, or none if this member's copy has just gone. A peer then supplies another."""
+        if held := self._member.store.shelf.holding(index):
+            try:
+                await self._gathering.call(archive.gather, self._disk, held, self._member.members.generation)
+            except Malformed as error:
+                self._member.found_damage(held, str(error))
+            else:
+                return held.indexes
+        return []
 
     def _record(self, change: ArchiveChange) -> None:
         if self._member.leads:
             self._propose(msgspec.msgpack.encode(change))
-
-    async def _in_thread(self, work: Callable[..., T], *arguments: object) -> T:
-        self._hung_at = self._loop.time() + _CALL_S
-        try:
-            return await self._loop.run_in_executor(self._thread, work, *arguments)
-        finally:
-            self._hung_at = math.inf

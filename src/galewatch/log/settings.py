@@ -82,4 +82,4 @@ class Settings:
     """One sealed segment is read back and checked this often."""
     segments_kept: int = 4
     """With an archive, at least this many of the newest stay on each disk."""
-    archive_retry_s: float = 5.0
+    archive_retry_s: float = 2.0

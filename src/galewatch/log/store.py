@@ -94,6 +94,11 @@ class Store:
         return self.ledger.last.index
 
     @property
+    def sealed_index(self) -> int:
+        """Where the snapshot is, and the newest sealed segment ends."""
+        return max(start for start in self.tail.segment_starts if start <= self.commit_index + 1) - 1
+
+    @property
     def promises_saved(self) -> bool:
         return self._saved_promises is self.promises
 

@@ -52,3 +52,18 @@ def test_a_snapshot_holds_the_rows_that_it_was_given_and_is_the_same_on_every_me
     assert (history.total, history.actions.recent) == (8, decisions(5, 2))
     assert files.content(history.chunk_with_decision(4).name).split() == [r.json for r in decisions(4, 5, 6)]
     assert checkpoint == b"".join(Gate().capture())
+
+
+def test_a_damaged_file_counts_again_once_it_is_put_back_and_not_before(tmp_path):
+    files = Files(tmp_path)
+    name = files.create("decisions", 0, [b"sound"], 1)
+    path = tmp_path / FOLDER / name
+    backup = path.read_bytes()
+    for damaged in backup[:-3], backup[:-5]:
+        path.write_bytes(damaged)
+        assert files.content(name) is None
+        files.look_again()
+        assert name not in files
+    path.write_bytes(backup)
+    files.look_again()
+    assert files.content(name) == b"sound"

@@ -10,6 +10,7 @@ import contextlib
 import hashlib
 import io
 import logging
+import os
 import re
 import threading
 from collections.abc import Callable, Iterator
@@ -25,6 +26,7 @@ from galewatch.log.disk import PARTIAL, Folder
 log = logging.getLogger(__name__)
 
 T = TypeVar("T")
+_Version = tuple[int, int, int]
 
 FOLDER = "seals"
 _NAME = re.compile(r"[a-z]+-(?P<number>\d+)-(?P<hash>[0-9a-f]{64})\.zst", re.ASCII)
@@ -61,6 +63,11 @@ def unpack(name: str, packed: bytes) -> bytes:
     return content.getvalue()
 
 
+def _version_of(file: BinaryIO) -> _Version:
+    status = os.fstat(file.fileno())
+    return status.st_ino, status.st_size, status.st_ctime_ns
+
+
 def _in_pieces(parts: Parts) -> Iterator[memoryview]:
     for part in parts:
         view = memoryview(part).cast("B")
@@ -71,8 +78,8 @@ class Files:
     def __init__(self, data: Path) -> None:
         self._path = data / FOLDER
         self._writing = threading.Lock()
-        self._damaged: set[str] = set()
-        """They stay on disk until a sound copy replaces them."""
+        self._damaged: dict[str, _Version | None] = {}
+        """They stay on disk until a sound copy replaces them. With each, what `look_again` last saw."""
         self._names: set[str] = set()
         self.look_again()
 
@@ -85,11 +92,21 @@ class Files:
             Folder(self._path).close()
 
     def names(self) -> list[str]:
-        return sorted(self._names - self._damaged)
+        return sorted(self._names - self._damaged.keys())
 
     def look_again(self) -> None:
         with self._writing:
             self._names = {path.name for path in self._path.glob("*") if _NAME.fullmatch(path.name)}
+        # A person may have put a file back, or a read error may have passed.
+        for name, damaged in list(self._damaged.items()):
+            with contextlib.suppress(Malformed, OSError), (self._path / name).open("rb") as file:
+                if (version := _version_of(file)) != damaged:
+                    try:
+                        sum(map(len, _checked(name, file)))
+                    except Malformed:
+                        self._damaged[name] = version
+                    else:
+                        self._damaged.pop(name, None)
 
     def content(self, name: str) -> bytes | None:
         """None if the file is absent or damaged."""
@@ -139,7 +156,7 @@ class Files:
             self._names.discard(name)
         except (Malformed, OSError) as error:
             log.error("looking for another copy: %s", error)
-            self._damaged.add(name)
+            self._damaged[name] = None
         return None
 
     def _write(self, packed: Parts, name_when_written: Callable[[], str]) -> str:
@@ -160,5 +177,5 @@ class Files:
                 raise
             folder.sync_folder()
             self._names.add(name)
-            self._damaged.discard(name)
+            self._damaged.pop(name, None)
         return name

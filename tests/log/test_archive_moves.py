@@ -1,0 +1,299 @@
+"""Changes of the archive, with real archivers and folders beside members on the stage."""
+
+import asyncio
+import random
+import shutil
+import threading
+from concurrent.futures import Future
+from functools import partial
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from galewatch.errors import Unavailable
+from galewatch.log import archiver, impatient_store, object_store, records, segment
+from galewatch.log.archive import Archive
+from galewatch.log.archive_setting import ArchiveChange, Archives
+from galewatch.log.attestations import Seal
+from galewatch.log.entries import Kind
+from galewatch.log.messages import TakeOver
+from galewatch.log.segment import Span
+from tests.log.stage import MemoryDisk, Stage
+
+
+class _AtOnce:
+    """The stage's disks are not made for threads."""
+
+    def __init__(self, *_):
+        pass
+
+    def submit(self, work, *arguments):
+        done = Future()
+        try:
+            done.set_result(work(*arguments))
+        except Exception as error:
+            done.set_exception(error)
+        return done
+
+
+class Scene:
+    def __init__(self, folder):
+        self.folder = folder
+        self.stage = Stage.running(
+            3, segment_entries=20, segments_kept=1, archive_retry_s=0.002, trouble_s=0.0, idle_tick_s=1.0
+        )
+        self.archivers, self._tasks = {}, {}
+        self._position = 0
+
+    def start_archivers(self):
+        for zone, name in enumerate(self.stage.names):
+            if name in self._tasks:
+                self._tasks[name].cancel()
+            site = SimpleNamespace(
+                cluster=SimpleNamespace(id="test", archive=None),
+                machine=SimpleNamespace(name=name, zone=zone),
+            )
+            member, propose = self.stage.members[name], partial(self._propose, name)
+            self.archivers[name] = archiver.Archiver(
+                site, member, self.stage.disks[name], self.stage.settings, propose
+            )
+            self._tasks[name] = asyncio.create_task(self.archivers[name].run())
+
+    def _propose(self, name, change):
+        self.stage.submit(change, at=name, kind=Kind.ARCHIVE)
+
+    @property
+    def archives(self):
+        return self.stage.members[self.stage.leader or "a"].store.ledger.archives
+
+    @property
+    def troubles(self):
+        return [trouble.summary for one in self.archivers.values() for trouble in one.troubles()]
+
+    def set(self, name):
+        (self.folder / name).mkdir(exist_ok=True)
+        self._position += 1
+        change = ArchiveChange("set", str(self.folder / name), self._position)
+        self.stage.write(msgspec.msgpack.encode(change), kind=Kind.ARCHIVE)
+
+    def objects(self, name):
+        return sorted((self.folder / name / "test").glob("*.segment"))
+
+    def markers(self):
+        return {one for m in self.stage.members.values() for one in m.store.shelf.segments if one.archived}
+
+    async def until(self, condition):
+        async with asyncio.timeout(30):
+            while not condition():
+                assert not any(task.done() and task.result() for task in self._tasks.values())
+                await asyncio.sleep(0.001)
+
+    async def fill(self, segments):
+        for _ in range(20 * segments):
+            self.stage.write()
+        shelves = [member.store.shelf for member in self.stage.members.values()]
+        await self.until(lambda: all(len(shelf.local) <= 1 + zone for zone, shelf in enumerate(shelves)))
+
+    def restore(self):
+        self.stage.kill(*self.stage.names)
+        self.stage.witnesses = {name: MemoryDisk() for name in self.stage.names}
+        self.stage.start(*self.stage.names)
+        self.stage.until(lambda: all(member.ready for member in self.stage.members.values()))
+        self.start_archivers()
+
+    def change_leader(self):
+        old = self.stage.leader
+        self.stage.run(1)
+        self.stage.members[old].hand_over()
+        self.stage.until(lambda: self.stage.leader not in (old, None))
+
+    def assert_all_is_in(self, name):
+        alone = Archive(Archives(str(self.folder / name)), "test", "a")
+        assert self.markers()
+        for marker in self.markers():
+            assert alone.read(marker, Span(marker.first_index, None, 1 << 20))[-1].index == marker.last_index
+
+
+@pytest.fixture
+def play(tmp_path, monkeypatch):
+    monkeypatch.setattr(archiver, "ThreadPoolExecutor", _AtOnce)
+    monkeypatch.setattr(object_store.Folder, "sync", lambda *_: None)
+    monkeypatch.setattr(object_store.Folder, "sync_folder", lambda *_: None)
+
+    def play(story):
+        async def run():
+            scene = Scene(tmp_path)
+            scene.start_archivers()
+            scene.set("old")
+            await scene.fill(6)
+            await story(scene)
+
+        asyncio.run(run())
+
+    return play
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_once_a_move_has_ended_every_members_markers_lead_to_the_new_archive(play, seed):
+    rng = random.Random(seed)
+
+    async def story(scene):
+        if seed % 2:
+            scene.restore()
+            await scene.fill(rng.randrange(3))
+        for _ in range(rng.randrange(3)):
+            scene.change_leader()
+        if seed % 3 == 0:  # A copy by hand was interrupted.
+            shutil.copytree(scene.folder / "old", scene.folder / "new")
+            cut = rng.choice(scene.objects("new"))
+            cut.write_bytes(cut.read_bytes()[:-100])
+        scene.set("new")
+        for marker in scene.markers():
+            assert scene.archivers["a"].archive.read(marker, Span(marker.first_index, None, 1 << 20))
+        for _ in range(rng.randrange(4)):
+            await asyncio.sleep(rng.uniform(0, 0.005))
+            scene.change_leader()
+        await scene.until(lambda: scene.archives.gathered)
+        scene.assert_all_is_in("new")
+
+    play(story)
+
+
+def test_a_follower_that_comes_to_lead_in_mid_round_does_not_end_the_move_early(play, monkeypatch):
+    async def story(scene):
+        check, stage = Archive.check, scene.stage
+
+        def check_and_win(archive, members):
+            check(archive, members)
+            if archive is scene.archivers["c"].archive and archive.archives.created and stage.leader != "c":
+                stage.members["c"].receive(TakeOver(stage.leader, stage.members["c"].state.term))
+                stage.settle()
+
+        monkeypatch.setattr(Archive, "check", check_and_win)
+        scene.set("new")
+        await scene.until(lambda: scene.archives.gathered)
+        scene.assert_all_is_in("new")
+
+    play(story)
+
+
+def test_the_archive_moves_back_to_a_folder_that_was_emptied(play):
+    async def story(scene):
+        for left, name in ("old", "new"), ("new", "old"):
+            scene.set(name)
+            await scene.until(lambda: scene.archives.gathered)
+            shutil.rmtree(scene.folder / left)
+        await scene.fill(2)
+        scene.assert_all_is_in("old")
+
+    play(story)
+
+
+@pytest.mark.parametrize("harm", ["lost", "another history's"])
+def test_one_segment_that_cannot_be_copied_keeps_the_move_open_and_holds_up_no_other(play, harm):
+    async def story(scene):
+        _, second, *later = scene.objects("old")
+        sound, in_new = second.read_bytes(), scene.folder / "new" / "test" / second.name
+        if harm == "lost":
+            second.unlink()
+        else:
+            in_new.parent.mkdir(parents=True)
+            entries = [msgspec.structs.replace(entry, payload=b"else") for entry in entries_of(sound)]
+            in_new.write_bytes(sealed(entries))
+        scene.set("new")
+        await scene.until(lambda: {one.name for one in later} <= {one.name for one in scene.objects("new")})
+        await scene.until(lambda: any(second.name in trouble for trouble in scene.troubles))
+        assert not scene.archives.gathered
+        in_new.unlink(missing_ok=True)
+        second.write_bytes(sound)
+        await scene.until(lambda: scene.archives.gathered and not scene.troubles)
+        scene.assert_all_is_in("new")
+
+    play(story)
+
+
+def entries_of(data):
+    read_range = lambda offset, length: data[offset : offset + length]  # noqa: E731
+    return segment.read(read_range, len(data), Span(segment.verify(data).first_index, None, 1 << 20))
+
+
+def sealed(entries):
+    data, offsets = bytearray(), [0]
+    for entry in entries:
+        offsets.append(offsets[-1] + records.append(data, entry))
+    return bytes(data) + segment.footer(entries, offsets)
+
+
+@pytest.fixture
+def hanging(monkeypatch):
+    """A set of folders in which a look for an object returns only when the set is emptied."""
+    monkeypatch.setattr(impatient_store, "ANSWER_S", 0.5)
+    size, folders, calls, ended = object_store._SharedFolder.size, set(), [], threading.Event()
+
+    def hang(store, name):
+        calls.append(store._path.parent.name)
+        while store._path.parent.name in folders and not ended.wait(0.01):
+            pass
+        return size(store, name)
+
+    monkeypatch.setattr(object_store._SharedFolder, "size", hang)
+    yield folders, calls
+    ended.set()
+
+
+def test_a_mount_that_hangs_is_a_trouble_and_keeps_nobody_from_a_new_archive(play, hanging):
+    async def story(scene):
+        folders, calls = hanging
+        folders.add("old")
+        await scene.until(lambda: any("does not answer" in trouble for trouble in scene.troubles))
+        calls.clear()
+        for _ in range(100):
+            with pytest.raises(Unavailable, match="does not answer"):
+                scene.archivers["a"].archive.read(min(scene.markers()), Span(1, None, 1000))
+        assert len(calls) < 10
+        scene.set("new")
+        await scene.fill(4)
+        assert not scene.archives.gathered
+        folders.clear()
+        await scene.until(lambda: scene.archives.gathered)
+        scene.assert_all_is_in("new")
+
+    play(story)
+
+
+def test_an_idle_archive_is_looked_at_in_every_round(play, monkeypatch):
+    async def story(scene):
+        one = scene.archivers["a"]
+        monkeypatch.setattr(one, "_checked_at", float("inf"))
+        shutil.rmtree(scene.folder / "old")
+        await scene.until(one.troubles)
+
+    play(story)
+
+
+def test_segments_stay_on_disk_until_two_seals_have_passed_them(play):
+    async def story(scene):
+        members = scene.stage.members.values()
+
+        def seal_at(index):
+            for member in members:
+                attested = member.store.ledger.attested
+                attested.confirmed, attested.seals = (
+                    index,
+                    [*attested.seals, Seal(index, index, 0, "", "", 7)],
+                )
+
+        needed_after = scene.stage.write().index
+        seal_at(needed_after)
+        for _ in range(200):
+            scene.stage.write()
+        seal_at(head := scene.stage.write().index)
+        shelf = scene.stage.members["a"].store.shelf
+        await scene.until(lambda: shelf.local[0].last_index > needed_after)
+        await asyncio.sleep(0.1)
+        assert max(marker.last_index for marker in scene.markers()) <= needed_after
+        seal_at(head + 1)
+        await scene.fill(0)
+
+    play(story)
