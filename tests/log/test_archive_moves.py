@@ -102,6 +102,13 @@ class Scene:
         self.stage.until(lambda: all(member.ready for member in self.stage.members.values()))
         self.start_archivers()
 
+    def elect(self, name):
+        stage = self.stage
+        if stage.leader != name:
+            stage.run(0.1)
+            stage.members[name].receive(TakeOver(stage.leader, stage.members[name].state.term))
+            stage.until(lambda: stage.leader == name)
+
     def change_leader(self):
         old = self.stage.leader
         self.stage.run(1)
@@ -160,17 +167,34 @@ def test_once_a_move_has_ended_every_members_markers_lead_to_the_new_archive(pla
     play(story)
 
 
-def test_a_follower_that_comes_to_lead_in_mid_round_does_not_end_the_move_early(play, monkeypatch):
+def test_a_leader_that_still_holds_a_segment_copies_it_under_the_name_that_the_others_know(play):
     async def story(scene):
-        check, stage = Archive.check, scene.stage
+        scene.restore()
+        scene.elect("c")
+        scene.set("new")
+        await scene.until(lambda: scene.archives.gathered)
+        scene.assert_all_is_in("new")
 
+    play(story)
+
+
+def test_a_follower_that_comes_to_lead_in_mid_round_does_not_end_the_move_early(play, monkeypatch):
+    check, gather = Archive.check, Archive.gather
+
+    async def story(scene):
         def check_and_win(archive, members):
             check(archive, members)
-            if archive is scene.archivers["c"].archive and archive.archives.created and stage.leader != "c":
-                stage.members["c"].receive(TakeOver(stage.leader, stage.members["c"].state.term))
-                stage.settle()
+            if archive._machine == "c" and archive.archives.created:
+                scene.elect("c")
 
+        def gather_only_at_c(archive, *arguments):
+            if archive._machine != "c":
+                raise Unavailable("it has not got round to it")
+            gather(archive, *arguments)
+
+        scene.elect("a")
         monkeypatch.setattr(Archive, "check", check_and_win)
+        monkeypatch.setattr(Archive, "gather", gather_only_at_c)
         scene.set("new")
         await scene.until(lambda: scene.archives.gathered)
         scene.assert_all_is_in("new")
@@ -265,7 +289,9 @@ def test_a_mount_that_hangs_is_a_trouble_and_keeps_nobody_from_a_new_archive(pla
 def test_an_idle_archive_is_looked_at_in_every_round(play, monkeypatch):
     async def story(scene):
         one = scene.archivers["a"]
-        monkeypatch.setattr(one, "_checked_at", float("inf"))
+        await asyncio.sleep(0.1)
+        await scene.until(lambda: not scene.troubles)
+        monkeypatch.setattr(one, "_checked_at", float("inf"))  # No full check will fall due.
         shutil.rmtree(scene.folder / "old")
         await scene.until(one.troubles)
 
