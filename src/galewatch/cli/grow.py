@@ -113,13 +113,19 @@ def replace(
                 answer = await _post(client, f"/{quote(old, safe='')}/successor", {"machine": address})
                 return bool(answer["replaced"])
 
-            if not await replaced():
+            async def list_newcomer() -> None:
                 machines = await _machines(client)
                 if old in machines:
                     machines[name] = parse_machine(address, machines.pop(old).zone, holds_log=True)
                 _rewrite(folder, machines)
+
+            if not await replaced():
+                await list_newcomer()
                 typer.echo(f"{_how_to_start(folder, name)} Waiting for it to copy the log.")
                 while not await replaced():
+                    # Another command has rewritten DIR from the log's list, which still names the old one.
+                    if all(machine.name != name for machine in load_cluster(folder).machines):
+                        await list_newcomer()
                     await asyncio.sleep(POLL_S)
             _rewrite(folder, await _machines(client))
 

@@ -10,10 +10,13 @@ import msgspec
 import typer
 from typer import Argument, Option
 
+from galewatch.actuators import credentials
 from galewatch.cluster.config import ZONES, Cluster, Machine, load_cluster
 from galewatch.cluster.folder import check_machines, client_token, parse_machines, prepare_certificates
 from galewatch.errors import InvalidInput
+from galewatch.executor.settings import credential_files
 from galewatch.recovery.lock import locked
+from galewatch.recovery.logged import Logged, logged_in
 from galewatch.recovery.rebuild import operators_grant, rebuild
 from galewatch.recovery.remains import Remains
 from galewatch.recovery.salvage import Salvage, salvage
@@ -55,9 +58,10 @@ def recover(
         remains = [Remains.read(path) for path in paths]
         old = _load(folder, remains)
         found = salvage(remains)
-        machines = _machines(old, node, found)
+        logged = logged_in(found)
+        machines = _machines(folder, old, node, logged, found)
         tls = old.tls or not all(machine.on_loopback for machine in machines)
-        typer.echo(_report(found, machines))
+        typer.echo(_report(found, machines, logged))
         if not yes:
             typer.confirm("Accept that loss, and rewrite the folder?", abort=True)
         if revoke_tokens is None and not yes:
@@ -69,6 +73,8 @@ def recover(
         cluster = msgspec.structs.replace(old, machines=machines, tls=tls)
         new_authority = prepare_certificates(folder, cluster)
         cluster = rebuild(folder, cluster, found, token, revoke_tokens is not False)
+    for complaint in _gather_credentials(folder, paths, logged):
+        typer.echo(complaint)
     typer.echo(f"Rewrote {folder} as generation {cluster.generation}. Start all five log machines from it.")
     typer.echo("The cluster will be stopped. Compare it with the fleet, and then run `galewatch resume`.")
     if revoke_tokens:
@@ -100,17 +106,25 @@ def _load(folder: Path, remains: list[Remains]) -> Cluster:
     return cluster
 
 
-def _machines(old: Cluster, addresses: list[str] | None, found: Salvage) -> list[Machine]:
-    machines = (
-        parse_machines(addresses or []) or old.machines or (found.members.voters if found.members else [])
-    )
+def _machines(
+    folder: Path, old: Cluster, addresses: list[str] | None, logged: Logged, found: Salvage
+) -> list[Machine]:
+    """DIR is rewritten at every change, so it may be newer than a backup. A machine's copy of it is not."""
+    if addresses:
+        machines = parse_machines(addresses)
+    elif (folder / "client.json").exists() and old.machines:
+        machines = old.machines
+    else:
+        in_folder = {one.name: one for one in old.machines}
+        listed = [in_folder.get(name, one) for name, one in logged.machines.items()]
+        machines = listed or old.machines or (found.members.voters if found.members else [])
     check_machines(machines)
     if sum(machine.holds_log for machine in machines) != ZONES:
         raise InvalidInput(f"the folder does not list {ZONES} log machines: give --node for every machine")
     return machines
 
 
-def _report(found: Salvage, machines: list[Machine]) -> str:
+def _report(found: Salvage, machines: list[Machine], logged: Logged) -> str:
     when = datetime.fromtimestamp(found.last.time, UTC)
     lines = [f"Using {one.data}, which reaches position {one.latest().last.last}." for one in found.sources]
     lines += [
@@ -122,4 +136,22 @@ def _report(found: Salvage, machines: list[Machine]) -> str:
     lines.append(f"The log ends at position {found.last.last}, on {when:%Y-%m-%d at %H:%M:%S} UTC.")
     lines.append(_LOST)
     lines.append("Machines: " + " ".join(f"{one.name}={one.host}:{one.port}" for one in machines))
+    if dropped := logged.machines.keys() - {one.name for one in machines}:
+        lines.append(f"Left out, although the log lists them: {' '.join(sorted(dropped))}")
     return "\n".join(lines)
+
+
+def _gather_credentials(folder: Path, paths: list[Path], logged: Logged) -> list[str]:
+    """Into DIR, from backups and from the folders that hold the data folders. It says which are missing."""
+    places = [place for path in paths for place in (path, path.parent.parent)]
+    complaints = []
+    for name, setting in credential_files(logged.settings).items():
+        for place in places:
+            with contextlib.suppress(InvalidInput):
+                credentials.keep(folder, credentials.read(place, name))
+        if not (path := folder / "secrets" / name).exists():
+            complaints.append(
+                f"{path} is missing, so the {setting} cannot be reached. Copy it from a machine's secrets/ "
+                f"before you make the bundles, or run `galewatch settings set {setting}` after the start."
+            )
+    return complaints

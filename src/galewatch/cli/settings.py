@@ -9,10 +9,13 @@ import msgspec
 import typer
 from typer import Argument, Option
 
-from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption
+from galewatch.actuators import credentials
+from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, folder_of
 from galewatch.cli.orders import Reason, ask
 from galewatch.cli.output import say, say_json, say_table
 from galewatch.errors import InvalidInput
+from galewatch.executor.settings import credential_files
+from galewatch.replica.models import setting as reasoner
 
 Name = enum.StrEnum("Name", ["actuator", "pager", "reasoner", "archive", "inventory"])
 Value = Annotated[
@@ -57,10 +60,21 @@ def set_(
             raise InvalidInput("--model goes only with the reasoner")
         value = msgspec.json.encode({"models": [{"url": value, "name": one} for one in model]}).decode()
     order = {"name": name, "value": value, "reason": reason}
-    say(f"The {name} is now {ask(cluster, token, 'POST', '/v1/settings', order)['value']}")
+    logged = ask(cluster, token, "POST", "/v1/settings", order)["value"]
+    say(f"The {name} is now {logged}")
+    if (folder_of(cluster) / "cluster.json").exists():
+        _keep_credentials(folder_of(cluster), name, value, logged)
     if name == "actuator":
         modes = ask(cluster, token, "GET", "/v1/controls")["modes"]
         say_table("Modes", ["kind", "mode"], ([kind, mode["mode"]] for kind, mode in modes.items()))
+
+
+def _keep_credentials(folder: Path, name: str, value: str, logged: str) -> None:
+    """In DIR too, from which the bundles of a recovered cluster are made."""
+    for file in credential_files({name: logged}):
+        _, taken = reasoner.check(value, file) if name == "reasoner" else credentials.split(value, name, file)
+        if taken:
+            credentials.keep(folder, taken)
 
 
 @app.command("unset")

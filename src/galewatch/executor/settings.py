@@ -2,7 +2,8 @@
 
 import asyncio
 import contextlib
-from typing import NoReturn
+from collections.abc import Mapping
+from typing import Any, NoReturn
 
 from galewatch.actuators import api, credentials
 from galewatch.cluster.config import Port, Site
@@ -16,6 +17,13 @@ from galewatch.wire.fanout import Fanout
 from galewatch.wire.machine import MachineClient
 
 TEND_EVERY_S = 1.0
+
+
+def credential_files(settings: Mapping[Any, str | None]) -> dict[str, str]:
+    """The name of each file in `secrets/` that these settings need, and the setting that needs it."""
+    urls = {credentials.name_in(settings.get(one) or ""): one for one in ("actuator", "pager", "inventory")}
+    files = {name: setting for name, setting in urls.items() if name}
+    return files | dict.fromkeys(secret_names(settings.get("reasoner")), "reasoner")
 
 
 class Settings:
@@ -48,11 +56,7 @@ class Settings:
         executors, supervisor = Fanout(self._site, Port.EXECUTOR), MachineClient(self._site)
         told: bool | None = None
         while True:
-            urls = self.actuator, self.pager, self._values.get("inventory", "")
-            for name in (
-                *filter(None, map(credentials.name_in, urls)),
-                *secret_names(self._values.get("reasoner")),
-            ):
+            for name in credential_files({**self._values, "pager": self.pager}):
                 await self._fetch(name, executors)
             with contextlib.suppress(OSError):  # The disk may be full. It is tried again.
                 if (pager := self.pager) != self._saved_pager:

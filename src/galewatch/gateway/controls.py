@@ -350,10 +350,17 @@ async def _obey_in_log(request: web.Request, order: records.Grant | records.Revo
 async def post_token(request: web.Request) -> web.Response:
     given = await _read(request, TokenOrder)
     signed, roles = _signed(request, given), sorted(set(given.roles))
-    # A repeat must show the same token, so it follows from the key. The key itself is then not logged.
-    token = base64.urlsafe_b64encode(_derived(request, signed["key"], given.name)).decode().rstrip("=")
-    signed["key"] = token_digest(signed["key"])
-    await _obey_in_log(request, records.Grant(given.name, token_digest(token), roles, **signed))
+    key = signed.pop("key")
+
+    def made_from(*parts: str) -> tuple[str, records.Grant]:
+        """A repeat must show the same token, so it follows from the key, which is then not logged."""
+        token = base64.urlsafe_b64encode(_derived(request, key, given.name, *parts)).decode().rstrip("=")
+        return token, records.Grant(given.name, token_digest(token), roles, key=token_digest(key), **signed)
+
+    token, grant = made_from()  # Up to 0.6.0 the key and the name alone made it.
+    if content_hash(grant) not in request.app[BACKEND].tokens.table.receipts:
+        token, grant = made_from(given.reason, *roles)  # Another request must not bring a revoked one back.
+    await _obey_in_log(request, grant)
     return json_response(Token(given.name, roles, signed["author"], token))
 
 

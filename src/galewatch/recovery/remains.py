@@ -29,7 +29,7 @@ class Remains:
         """A wiped folder has empty remains. One that holds other things is more likely a wrong path."""
         folder = data / "log"
         if not folder.is_dir() and any(
-            path.name not in (*PARTS, "lock", "lost+found") for path in data.iterdir()
+            path.name not in (*PARTS, "lock", "lost+found", "secrets") for path in data.iterdir()
         ):
             raise InvalidInput(f"{data} is no log member's data folder: it has no log/")
         found = origin(data)

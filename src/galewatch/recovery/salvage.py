@@ -89,7 +89,7 @@ def salvage(folders: list[Remains]) -> Salvage:
         return Salvage(sources, outdated, sealed, ledger, tail, latest.members, generation, old_gate)
 
     for seal in reversed(latest.attested.seals):
-        if _has_snapshot(seal, sources) and seal in (found := starting_at(seal.index)).seals:
+        if snapshot_of(seal, sources) and seal in (found := starting_at(seal.index)).seals:
             return found
     for index, data in _old_checkpoints(sources):
         found = starting_at(index, data / "gate")
@@ -100,12 +100,11 @@ def salvage(folders: list[Remains]) -> Salvage:
     return found
 
 
-def _has_snapshot(seal: Seal, sources: list[Remains]) -> bool:
+def snapshot_of(seal: Seal, sources: list[Remains]) -> bytes | None:
     for remains in sources:
         with contextlib.suppress(OSError, Malformed):
-            files.unpack(seal.snapshot, (remains.data / files.FOLDER / seal.snapshot).read_bytes())
-            return True
-    return False
+            return files.unpack(seal.snapshot, (remains.data / files.FOLDER / seal.snapshot).read_bytes())
+    return None
 
 
 def _old_checkpoints(sources: list[Remains]) -> list[tuple[int, Path]]:
