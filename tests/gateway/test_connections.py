@@ -22,6 +22,7 @@ from galewatch.gateway.http import as_json_errors
 from galewatch.gateway.transfers import Transfers
 from galewatch.log.basis import Basis
 from galewatch.log.entries import Batch
+from tests.programs import free_port
 
 MIB = 1 << 20
 GET = b"GET / HTTP/1.1\r\nHost: x\r\n"
@@ -60,14 +61,11 @@ async def serving(tls, most=100, room=4 * MIB):
     app.add_routes([web.route("*", path, handle) for path in ("/", "/wait")])
     runner, held = web.AppRunner(app, read_bufsize=connections.READ_AHEAD_BYTES), Connections(most, int, room)
     await runner.setup()
-    (server,) = held.listen(runner.server, "127.0.0.1", 0, tls[0])
-    address = server.getsockname()
+    await held.listen(runner.server, *(address := ("127.0.0.1", free_port())), tls[0])
     try:
         async with asyncio.timeout(120):
             yield held, send
     finally:
-        asyncio.get_running_loop().remove_reader(server)
-        server.close()
         for writer in writers:
             writer.transport.abort()
 

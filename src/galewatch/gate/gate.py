@@ -306,8 +306,11 @@ class Gate:
 
     def _configure(self, configure: records.Configure) -> Answer:
         world, memory = self.world, self.memory
+        if configure.refusal:
+            code, message = configure.refusal
+            return Answer(error=code, message=message)
         if not (configure.policy or configure.patch):
-            return Answer(unchanged=True)
+            return Answer(unchanged=True, version=configure.in_force_at)
         if configure.replaces != world.version:
             cause = f"the configuration is now at version {world.version}"
             raise Refusal(

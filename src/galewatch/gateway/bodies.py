@@ -17,6 +17,7 @@ from galewatch.gateway.transfers import STEP_BYTES, Room, Transfers
 
 UPLOADS = web.AppKey("uploads", Transfers)
 DOWNLOADS = web.AppKey("downloads", Transfers)
+GARBAGE = web.AppKey("garbage", Garbage)
 
 UPLOAD_ROOM_BYTES = 64 << 20
 DOWNLOAD_ROOM_BYTES = 128 << 20
@@ -55,8 +56,6 @@ _CODECS: dict[str, Callable[[bytes, mmap.mmap], int]] = {
 }
 _OUT_OF_ROOM = "failed to write whole buffer", "is smaller than required"
 """cramjam has one exception for everything, so only its words tell a body that is too large."""
-garbage = Garbage()
-"""One for the process, as the collector is."""
 _threads = asyncio.Semaphore(2)
 _compressed = Room(COMPRESSED_ROOM_BYTES, "compressed bodies")
 
@@ -93,7 +92,7 @@ async def read_body(request: web.Request, limit: int) -> bytes:
         with _compressed.hold(len(body)):
             async with _threads:
                 body = await asyncio.to_thread(inflate, body, encoding, limit)
-    garbage.note(len(body))
+    request.app[GARBAGE].note(len(body))
     return body
 
 

@@ -23,7 +23,7 @@ HEADERS_PATIENCE_S = 60.0
 """From a request's first byte, or from a new connection's start."""
 READ_AHEAD_BYTES = 64 << 10
 """The server stops reading a body at twice this, until its route takes some."""
-_ACCEPTED_AT_ONCE = 64
+_BACKLOG, _ACCEPTED_AT_ONCE = 4096, 64
 _FRAMING_BYTES = 16
 """Allowed for each line of a request's head, besides its words."""
 
@@ -48,22 +48,25 @@ class Connections:
     def __len__(self) -> int:
         return len(self._idle) + len(self._busy)
 
-    def listen(
+    async def listen(
         self, http: Callable[[], asyncio.Protocol], host: str, port: int, tls: ssl.SSLContext | None
-    ) -> list[socket.socket]:
-        """The loop's own server would hide each connection until its TLS handshake ended, if it ever did."""
-        loop, listeners = asyncio.get_running_loop(), []
+    ) -> None:
+        loop = asyncio.get_running_loop()
+        if not tls:
+            await loop.create_server(lambda: _Connection(self, http()), host, port, backlog=_BACKLOG)
+            return
 
+        # The loop's own server would hide each connection until its handshake ended, if it ever did.
         def accept(listener: socket.socket) -> None:
             with contextlib.suppress(OSError):  # No more are waiting, or one has gone already.
                 for _ in range(_ACCEPTED_AT_ONCE):
-                    self.add(_Connection(self, listener.accept()[0], http(), tls))
+                    accepted, _ = listener.accept()
+                    _Connection(self, http()).shake_hands(accepted, tls)
 
         for family, *_, address in set(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)):
-            listeners.append(listener := socket.create_server(address, family=family, backlog=4096))
+            listener = socket.create_server(address, family=family, backlog=_BACKLOG)
             listener.setblocking(False)
             loop.add_reader(listener, accept, listener)
-        return listeners
 
     def add(self, connection: "_Connection") -> None:
         """A new one always gets in, since it may bring a stop. The larger crowd gives up its oldest."""
@@ -99,13 +102,7 @@ class Connections:
 
 
 class _Connection(asyncio.Protocol):
-    def __init__(
-        self,
-        connections: Connections,
-        accepted: socket.socket,
-        http: asyncio.Protocol,
-        tls: ssl.SSLContext | None,
-    ) -> None:
+    def __init__(self, connections: Connections, http: asyncio.Protocol) -> None:
         self._connections, self._http = connections, http
         self._transport: asyncio.Transport | None = None
         self._deadline: asyncio.TimerHandle | None = None
@@ -114,19 +111,27 @@ class _Connection(asyncio.Protocol):
         """The latest that is being read, by its route or to be thrown away."""
         self._chunk_framing = 0
         """Charged for that body's chunk sizes and trailers."""
-        self._accepted = accepted
-        self._opening = asyncio.create_task(self._open(tls))
-        self._await_headers()
+        self._accepted: socket.socket | None = None
 
-    async def _open(self, tls: ssl.SSLContext | None) -> None:
-        try:
-            await asyncio.get_running_loop().connect_accepted_socket(lambda: self, self._accepted, ssl=tls)
-        except OSError:
-            self._forget()
+    def shake_hands(self, accepted: socket.socket, tls: ssl.SSLContext) -> None:
+        async def shake() -> None:
+            try:
+                await asyncio.get_running_loop().connect_accepted_socket(lambda: self, accepted, ssl=tls)
+            except OSError:
+                self._forget()
+
+        self._accepted, self._handshake = accepted, asyncio.create_task(shake())
+        self._enter()
+
+    def _enter(self) -> None:
+        self._connections.add(self)
+        self._await_headers()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._http.connection_made(transport)
+        if not self._accepted:
+            self._enter()
 
     def data_received(self, data: bytes) -> None:
         body = self._body
@@ -154,7 +159,7 @@ class _Connection(asyncio.Protocol):
         self._forget()
         if self._transport:
             self._transport.abort()
-        else:  # Whoever has the socket by now sees its end, and closes it.
+        elif self._accepted:  # Whoever has the socket by now sees its end, and closes it.
             with contextlib.suppress(OSError):
                 self._accepted.shutdown(socket.SHUT_RDWR)
 

@@ -25,6 +25,7 @@ from galewatch.gateway import (
     why,
 )
 from galewatch.gateway.backend import Backend
+from galewatch.gateway.garbage import Garbage
 from galewatch.gateway.haste import Haste
 from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors, name_generation, with_current_tokens
 from galewatch.gateway.intake import Intake
@@ -60,6 +61,7 @@ async def serve(site: Site) -> None:
     app.on_response_prepare.append(name_generation)
     app[bodies.UPLOADS] = Transfers(bodies.UPLOAD_ROOM_BYTES)
     app[bodies.DOWNLOADS] = Transfers(bodies.DOWNLOAD_ROOM_BYTES)
+    garbage = app[bodies.GARBAGE] = Garbage()
     backend = app[BACKEND] = Backend(site)
     intake = app[INTAKE] = Intake(backend)
     app[metrics.METERS], app[configuration.ONE_INVENTORY] = metrics.Meters(), asyncio.Lock()
@@ -77,10 +79,10 @@ async def serve(site: Site) -> None:
     )
     await runner.setup()
     assert runner.server
-    bounded = connections.Connections(connections.connections_allowed(), bodies.garbage.note)
-    bounded.listen(runner.server, site.machine.host, site.machine.port + Port.HTTP, tls)
+    bounded = connections.Connections(connections.connections_allowed(), garbage.note)
+    await bounded.listen(runner.server, site.machine.host, site.machine.port + Port.HTTP, tls)
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(bodies.garbage.keep_collecting())
+        tasks.create_task(garbage.keep_collecting())
         tasks.create_task(backend.watch_unmatched())
         for job in backend.keep_current(), backend.found(), machines.keep_roster(backend), intake.run():
             tasks.create_task(job)

@@ -112,10 +112,8 @@ class Leader:
 
     def _take(self, write: Write) -> None:
         state, (request, kind, payload, batches, basis, _) = self._state, write
-        if declined := self._obstacle(kind):
+        if declined := self._obstacle(kind) or self._sequencer.objection(kind, payload, basis):
             state.requests.answer(request, declined)
-        elif basis and (lack := basis.lacks(self._latest(), self._sequencer.times()[0])):
-            state.requests.answer(request, Declined(f"{lack}, and this machine is behind", outdated=True))
         else:
             state.requests.answer_on_commit(request, *self._append(kind, payload, batches))
 

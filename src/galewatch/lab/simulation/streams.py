@@ -92,6 +92,9 @@ class Stream(asyncio.Transport):
         self.peer._unsent.clear()
         self.close()
 
+    def get_protocol(self) -> asyncio.Protocol:
+        return self._protocol
+
     def is_closing(self) -> bool:
         return self._closed_at is not None
 
