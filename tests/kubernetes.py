@@ -173,7 +173,8 @@ def control_plane(folder, with_controllers=True):
         --audit-policy-file=audit.json --audit-log-path=audit.log --client-ca-file=client.crt
         --tls-sni-cert-key=named.crt,accounts.key"""
     controllers = """--kubeconfig=admin.kubeconfig --secure-port=0 --bind-address=127.0.0.1
-        --leader-elect=false --controllers=deployment,replicaset,statefulset,disruption,resourcequota"""
+        --leader-elect=false
+        --controllers=deployment,replicaset,statefulset,daemonset,disruption,resourcequota"""
 
     with ExitStack() as stack:
 

@@ -105,7 +105,13 @@ class Targets:
         self, setting: str, in_force: list[Standing], permit: Callable[[Standing], Awaitable[None]]
     ) -> dict[str, str]:
         target = self._targets.get(setting)
-        return await target.actuator.tend(in_force, permit) if target and target.actuator else {}
+        if target is None or target.actuator is None:
+            return {}
+        try:
+            return await target.actuator.tend(in_force, permit)
+        except Exception as error:
+            target.note(Reply(Outcome.LOST, target.surprised_by(error)), time.monotonic())
+            return {}
 
     def troubles(self) -> Iterator[Trouble]:
         for setting, target in self._targets.items():

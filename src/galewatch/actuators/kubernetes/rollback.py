@@ -90,7 +90,7 @@ class Rollback(Change):
             await self.api.write(self.collection, target)
             return Reply(Outcome.RUNNING, workload.progress)  # What was read is out of date now.
         if headroom := await Headroom.under_throttle(self.api, self._namespace):
-            await headroom.lend(await workload.pods_lacking())
+            await headroom.lend_to(self.name)
         obstacle = await self._unblock(target, leftovers) or workload.obstacle
         return Reply(
             Outcome.RUNNING, f"{BLOCKED}{obstacle}; {workload.progress}" if obstacle else workload.progress

@@ -3,20 +3,39 @@
 The quota stops the namespace from growing. It must not stop a workload from replacing its pods, which a
 rolling update does by starting new ones first. So the throttle records each workload's size, and while it is
 in force, room is lent to a workload that is within that size and its rollout's surge.
+
+A quota cannot say whom its room is for, so another pod may take a loan. Two things keep that small. A
+controller whose loan was taken is woken as soon as there is room again, and a workload that gets nowhere
+is lent room only a few times, and then ever more rarely.
 """
 
-from collections import defaultdict
-from dataclasses import dataclass
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import xxhash
 
 from galewatch.actuators.base import Outcome, Reply
 from galewatch.actuators.kubernetes.api import Api, ApiError, Object
-from galewatch.actuators.kubernetes.change import LIVE_PODS, Change, annotations, checked, controller
+from galewatch.actuators.kubernetes.change import LIVE_PODS, Change, annotations, checked, is_terminating
+from galewatch.actuators.kubernetes.demands import Demand, demands_in
 
 QUOTA_NAME = "galewatch-throttle"
 LIMIT_ANNOTATION = "galewatch.io/throttled-at"  # The limit to go back to. Present only while it is raised.
+RAISED_ANNOTATION = "galewatch.io/raised-to"  # Any other limit is then a person's.
+LOANS_ANNOTATION = "galewatch.io/loans"  # Such as "web=5c0ffee5,2,1799100004": the fields of `_Loans`.
+CONTESTED_ANNOTATION = "galewatch.io/contested"  # Present once a loan has gone to another pod.
+WOKEN_ANNOTATION = "galewatch.io/woken"
 SIZES_ANNOTATION = "galewatch.io/sizes"  # Such as "web=3 db=1".
 SIZES_CHARACTERS_MAX = 200_000  # An object's annotations may hold 256 KiB.
-DESIRED_ANNOTATION = "deployment.kubernetes.io/desired-replicas"
+PROMPT_LOANS = 3
+LOAN_BACKOFF_S = 120.0
+"""The wait before the next loan after those, which then doubles."""
+ENFORCED_WITHIN_S = 2.0
+ENFORCED_POLL_S = 0.02
 
 
 class _QuotaChange(Change):
@@ -31,9 +50,12 @@ class Throttle(_QuotaChange):
     async def edit(self, target: Object) -> Reply:
         namespace = self.attempt.target
         pods = await self.api.items(f"api/v1/namespaces/{namespace}/pods", fieldSelector=LIVE_PODS)
-        _set_limit(target, str(len(pods)))
-        demands = await _demands(self.api, namespace)
-        sizes = " ".join(f"{name}={demand.has}" for name, demand in demands.items() if demand.has)
+        # A pod that is ending may not count against the quota, and its successor is counted or lent room.
+        _set_limit(target, str(sum(not is_terminating(pod) for pod in pods)))
+        demands = await demands_in(self.api, namespace, pods)
+        sizes = " ".join(
+            f"{name}={size}" for name, one in demands.items() if (size := one.has + one.replacing)
+        )
         annotations(target).pop(SIZES_ANNOTATION, None)
         if len(sizes) <= SIZES_CHARACTERS_MAX:
             annotations(target)[SIZES_ANNOTATION] = sizes
@@ -45,13 +67,11 @@ class Throttle(_QuotaChange):
             living = f"metadata.name={self.attempt.target},status.phase=Active"
             is_alive = await self.api.items("api/v1/namespaces", fieldSelector=living)
             return f"someone removed the quota {QUOTA_NAME}" if is_alive else None
-        headroom, demands = (
-            Headroom(self.api, self.attempt.target, target),
-            await _demands(self.api, self.attempt.target),
-        )
+        headroom = Headroom(self.api, self.attempt.target, target)
+        demands = await demands_in(self.api, self.attempt.target)
         sizes = _recorded_sizes(target) or {name: demand.has for name, demand in demands.items()}
-        if owed := sum(demand.owed(sizes.get(name, 0)) for name, demand in demands.items()):
-            await headroom.lend(owed)
+        if any(demand.owed(sizes.get(name, 0)) for name, demand in demands.items()):
+            await headroom.lend(demands, sizes)
         elif all(demand.revisions < 2 for demand in demands.values()):
             await headroom.take_back()
         return None
@@ -64,6 +84,20 @@ class Unthrottle(_QuotaChange):
         _set_limit(target, None)  # The empty quota stays, because it holds the mark.
         annotations(target).pop(SIZES_ANNOTATION, None)
         return Reply(Outcome.DONE)
+
+
+class _Loans(NamedTuple):
+    """Those that one workload has had since it last made progress."""
+
+    state: str
+    number: int = 0
+    last: int = 0
+    """Unix time."""
+
+    @property
+    def allow_another(self) -> bool:
+        late = self.number - PROMPT_LOANS
+        return late < 0 or time.time() >= self.last + LOAN_BACKOFF_S * 2.0 ** min(late, 16)
 
 
 class Headroom:
@@ -85,56 +119,82 @@ class Headroom:
             return None  # An agent that may not read the quota cannot have set it.
         return cls(api, namespace, quota) if _has_limit(quota) else None
 
-    async def lend(self, pods: int) -> None:
-        """Raise the limit so that `pods` more fit."""
+    async def lend_to(self, workload: str) -> None:
+        """Whatever its size was."""
+        await self.lend(await demands_in(self._api, self._namespace), {workload: math.inf}, only=workload)
+
+    async def lend(self, demands: dict[str, Demand], sizes: Mapping[str, float], only: str = "") -> None:
+        """Raises the limit so that the pods fit which workloads of these sizes are owed."""
+        notes, limits = annotations(self._quota), self._quota["spec"]["hard"]
+        loans = self._loans(demands)
+        owed = {
+            name: pods
+            for name, past in loans.items()
+            if only in ("", name) and past.allow_another and (pods := demands[name].owed(sizes.get(name, 0)))
+        }
         used = self._quota.get("status", {}).get("used", {}).get("pods")
-        limits = self._quota["spec"]["hard"]
-        if pods > 0 and used is not None and _count(used) + pods > _count(limits["pods"]):
-            annotations(self._quota).setdefault(LIMIT_ANNOTATION, limits["pods"])
-            limits["pods"] = str(_count(used) + pods)
-            await self._api.write(_quotas(self._namespace), self._quota)
+        if not owed or used is None or (limit := _count(used) + sum(owed.values())) <= _count(limits["pods"]):
+            return
+        if any(loans[name].number for name in owed):
+            notes[CONTESTED_ANNOTATION] = "true"
+        loans |= {name: _Loans(loans[name].state, loans[name].number + 1, int(time.time())) for name in owed}
+        notes[LIMIT_ANNOTATION] = self._limit_without_loans()
+        notes[RAISED_ANNOTATION] = limits["pods"] = str(limit)
+        notes[LOANS_ANNOTATION] = " ".join(
+            f"{name}={','.join(map(str, past))}" for name, past in loans.items() if past.number
+        )
+        await self._api.write(_quotas(self._namespace), self._quota)
+        if CONTESTED_ANNOTATION in notes:
+            await self._wake([one for name in owed for one in demands[name].lacking], limit)
 
     async def take_back(self) -> None:
         """A rollout that still needs room is lent it again at the next look."""
-        if limit := annotations(self._quota).get(LIMIT_ANNOTATION):
-            _set_limit(self._quota, limit)
+        if LIMIT_ANNOTATION in annotations(self._quota):
+            self._quota["spec"]["hard"]["pods"] = self._limit_without_loans()
+            for name in LIMIT_ANNOTATION, RAISED_ANNOTATION, LOANS_ANNOTATION:
+                annotations(self._quota).pop(name, None)
             await self._api.write(_quotas(self._namespace), self._quota)
 
+    def _limit_without_loans(self) -> str:
+        """A limit that a person has set since the last loan replaces the throttle's own."""
+        notes, limit = annotations(self._quota), str(self._quota["spec"]["hard"]["pods"])
+        is_ours = _count(notes.get(RAISED_ANNOTATION, limit)) == _count(limit)
+        return notes.get(LIMIT_ANNOTATION, limit) if is_ours else limit
 
-@dataclass
-class _Demand:
-    """One workload's pods."""
+    def _loans(self, demands: dict[str, Demand]) -> dict[str, _Loans]:
+        """Of each workload that lacks pods."""
+        loans = {
+            name: _Loans(xxhash.xxh32_hexdigest(one.state.encode()))
+            for name, one in demands.items()
+            if one.lacking
+        }
+        for name, text in _pairs(self._quota, LOANS_ANNOTATION).items():
+            with contextlib.suppress(ValueError):
+                state, number, last = text.split(",")
+                if name in loans and loans[name].state == state:
+                    loans[name] = _Loans(state, int(number), int(last))
+        return loans
 
-    has: int = 0
-    wants: int = 0
-    """What its controller is working towards now. In a rolling update, that is more than `desired`."""
-    desired: int = 0
-    revisions: int = 0
-    """How many of its ReplicaSets want pods."""
+    async def _wake(self, controllers: list[tuple[str, Object]], limit: int) -> None:
+        """A controller that was refused waits ever longer to try again, unless its object changes."""
+        deadline = time.monotonic() + ENFORCED_WITHIN_S
+        while time.monotonic() < deadline:
+            status = (await _read_quota(self._api, self._namespace)).get("status", {})
+            if _count(status.get("hard", {}).get("pods", "0")) >= limit:  # Admission goes by the status.
+                break
+            await asyncio.sleep(ENFORCED_POLL_S)
+        for collection, found in controllers:
+            annotations(found)[WOKEN_ANNOTATION] = f"{time.time():.3f}"
+            with contextlib.suppress(ApiError):  # After a conflict it has changed anyway.
+                await self._api.write(collection, found)
 
-    def owed(self, size: int) -> int:
-        """The pods that it lacks, but for those by which it would outgrow `size`."""
-        surge = max(0, self.wants - self.desired)
-        return max(0, min(self.wants, size + surge) - self.has)
 
-
-async def _demands(api: Api, namespace: str) -> dict[str, _Demand]:
-    demands = defaultdict[str, _Demand](_Demand)
-    for plural in "replicasets", "statefulsets":
-        for each in await api.items(f"apis/apps/v1/namespaces/{namespace}/{plural}"):
-            owner = controller(each) if plural == "replicasets" else None
-            demand = demands[(owner or each["metadata"])["name"]]
-            demand.has += each["status"]["replicas"]
-            if wants := each["spec"]["replicas"]:
-                desired = annotations(each).get(DESIRED_ANNOTATION, "")
-                demand.wants, demand.revisions = demand.wants + wants, demand.revisions + 1
-                demand.desired = max(demand.desired, int(desired) if desired.isdecimal() else wants)
-    return demands
+def _pairs(quota: Object, annotation: str) -> dict[str, str]:
+    return dict(pair.partition("=")[::2] for pair in annotations(quota).get(annotation, "").split())
 
 
 def _recorded_sizes(quota: Object) -> dict[str, int]:
-    pairs = (pair.partition("=") for pair in annotations(quota).get(SIZES_ANNOTATION, "").split())
-    return {name: int(size) for name, _, size in pairs if size.isdecimal()}
+    return {name: int(size) for name, size in _pairs(quota, SIZES_ANNOTATION).items() if size.isdecimal()}
 
 
 def _quotas(namespace: str) -> str:
@@ -157,7 +217,8 @@ def _has_limit(quota: Object) -> bool:
 
 def _set_limit(quota: Object, pods: str | None) -> None:
     quota["spec"] = {} if pods is None else {"hard": {"pods": pods}}
-    annotations(quota).pop(LIMIT_ANNOTATION, None)
+    for name in LIMIT_ANNOTATION, RAISED_ANNOTATION, LOANS_ANNOTATION, CONTESTED_ANNOTATION:
+        annotations(quota).pop(name, None)
 
 
 def _count(quantity: str) -> int:

@@ -42,10 +42,6 @@ class Workload(abc.ABC):
     async def history(self) -> dict[int, Object | None]:
         """The pod template of each revision. None for one that is known to have been deleted."""
 
-    @abc.abstractmethod
-    async def pods_lacking(self) -> int:
-        """How many pods its controller is trying to create."""
-
     @property
     @abc.abstractmethod
     def standstill(self) -> str | None:
@@ -107,10 +103,6 @@ class Deployment(Workload):
             templates |= {int(number): template for number in numbers if number.isdecimal()}
         return dict.fromkeys(number - 1 for number in templates) | templates
 
-    async def pods_lacking(self) -> int:
-        replica_sets = await self._owned("apis/apps/v1", "replicasets")
-        return sum(max(0, each["spec"]["replicas"] - each["status"]["replicas"]) for each in replica_sets)
-
     @property
     def standstill(self) -> str | None:
         return "someone paused the Deployment" if self._spec.get("paused") else None
@@ -148,9 +140,6 @@ class StatefulSet(Workload):
         for revision in revisions:
             revision["data"]["spec"]["template"].pop("$patch", None)
         return {each["revision"]: each["data"]["spec"]["template"] for each in revisions}
-
-    async def pods_lacking(self) -> int:
-        return int(max(0, self._spec["replicas"] - self._count("replicas")))
 
     @property
     def standstill(self) -> str | None:

@@ -1,0 +1,162 @@
+"""A throttle keeps a namespace from growing and lets rollouts through, though others take its room."""
+
+import json
+
+import pytest
+
+from galewatch.actuators.base import Outcome, Withheld
+from tests.actuators.kubernetes.scene import action, execute, pod, quota, roll_back, settle, tend
+from tests.kubelet import images_of, pods_in, running_pods, serving, workload
+from tests.programs import eventually
+
+
+def start(plane, namespace, replicas, kind="Deployment", grace_s=0, **spec):
+    manifest = workload(namespace, "web", "web:v1", replicas, kind)
+    manifest["spec"] = manifest["spec"] | spec
+    manifest["spec"]["template"]["spec"]["terminationGracePeriodSeconds"] = grace_s
+    if kind == "DaemonSet":
+        del manifest["spec"]["replicas"]
+        manifest["spec"]["template"]["spec"] |= {
+            "nodeSelector": {"kubernetes.io/hostname": namespace},
+            "tolerations": [{"operator": "Exists"}],
+        }
+    plane.create(manifest)
+    with running_pods(plane, namespace, [namespace]):
+        plane.kubectl("rollout", "status", f"{kind}/web", "-n", namespace, "--timeout=60s")
+        eventually(lambda: len(serving(plane, namespace)) == replicas, "the pods")
+
+
+def throttled(plane, namespace):
+    throttle = action("throttle_tenant", namespace)
+    assert execute(plane, throttle) == Outcome.DONE
+    eventually(lambda: quota(plane, namespace)["status"].get("used"), "the quota")
+    return throttle
+
+
+def limit(plane, namespace):
+    return int(quota(plane, namespace)["spec"]["hard"]["pods"])
+
+
+def release(plane, namespace, kind="deployment"):
+    plane.kubectl("set", "image", f"{kind}/web", "app=web:v2", "-n", namespace)
+
+
+def web(plane, namespace):
+    return [images_of(one) for one in pods_in(plane, namespace) if images_of(one).startswith("web:")]
+
+
+def test_pods_that_are_stuck_ending_leave_no_room(plane, name):
+    plane.create(pod(name, "web"), pod(name, "stuck", grace_s=1))
+    plane.kubectl("delete", "pod/stuck", "-n", name, "--wait=false")
+    throttled(plane, name)
+    assert limit(plane, name) == 1
+
+
+@pytest.mark.parametrize("for_a_rollback", [False, True])
+def test_a_rollout_that_cannot_use_its_room_is_not_lent_more_and_more(plane, name, for_a_rollback):
+    start(plane, name, 1)
+    if for_a_rollback:
+        with running_pods(plane, name, [name]):
+            release(plane, name)
+            eventually(lambda: web(plane, name) == ["web:v2"], "v2")
+    throttle = throttled(plane, name)
+    plane.kubectl("label", "namespace", name, "pod-security.kubernetes.io/enforce=restricted")
+    eventually(
+        lambda: "PodSecurity" in plane.try_kubectl("run", "x", "--image=x", "-n", name).stderr, "refusals"
+    )
+    if for_a_rollback:
+        execute(plane, rollback := roll_back(name, "v2", "v1"))
+    else:
+        release(plane, name)
+    eventually(lambda: "ReplicaFailure" in json.dumps(plane.get("deployment/web", "-n", name)), "a refusal")
+
+    safe = {"runAsNonRoot": True, "allowPrivilegeEscalation": False, "capabilities": {"drop": ["ALL"]}}
+    safe["seccompProfile"] = {"type": "RuntimeDefault"}
+    for number in range(8):
+        settle(plane, rollback) if for_a_rollback else tend(plane, throttle)
+        eventually(lambda: (now := quota(plane, name))["status"]["hard"] == now["spec"]["hard"], "the limit")
+        task = pod(
+            name, f"task-{number}", None, containers=[{"name": "a", "image": "a", "securityContext": safe}]
+        )
+        plane.try_kubectl("create", "--filename=-", stdin=json.dumps(task))
+    assert 2 <= len(pods_in(plane, name)) <= 4
+
+
+def test_a_recreation_that_had_stopped_its_pods_gets_them_back(plane, name):
+    start(plane, name, 3, grace_s=300, strategy={"type": "Recreate"})
+    release(plane, name)
+    eventually(
+        lambda: not plane.get("deployment/web", "-n", name)["status"].get("replicas"), "the old pods to end"
+    )
+    throttle = throttled(plane, name)
+    assert quota(plane, name)["metadata"]["annotations"]["galewatch.io/sizes"] == "web=3"
+
+    with running_pods(plane, name, [name]):
+        eventually(lambda: tend(plane, throttle) or web(plane, name) == ["web:v2"] * 3, "the new pods")
+
+
+def test_a_controller_whose_room_was_taken_is_woken_at_the_next_loan(plane, name):
+    start(plane, name, 1)
+    throttle = throttled(plane, name)
+    plane.kubectl("create", "quota", "own", "--hard=requests.cpu=1", "-n", name)  # It refuses web's pods.
+    eventually(lambda: plane.get("quota/own", "-n", name)["status"].get("used"), "the tenant's own quota")
+    release(plane, name)
+    eventually(lambda: tend(plane, throttle) or limit(plane, name) == 2, "the loan")
+    eventually(lambda: quota(plane, name)["status"]["hard"] == {"pods": "2"}, "the limit")
+    sized = [{"name": "a", "image": "a", "resources": {"requests": {"cpu": "1m"}}}]
+    eventually(
+        lambda: (
+            not plane.try_kubectl(
+                "create", "-f-", stdin=json.dumps(pod(name, "thief", None, containers=sized))
+            ).returncode
+        ),
+        "the theft",
+    )
+    plane.kubectl("delete", "quota/own", "-n", name)
+
+    assert (tend(plane, throttle), limit(plane, name)) == (None, 3)
+    assert "galewatch.io/woken" in json.dumps(plane.get("replicasets", "-n", name))
+    eventually(lambda: "web:v2" in web(plane, name), "the new pod")
+
+
+def test_a_daemonset_gets_room_for_its_surge(plane, name):
+    start(
+        plane,
+        name,
+        1,
+        "DaemonSet",
+        updateStrategy={"rollingUpdate": {"maxSurge": "10%", "maxUnavailable": 0}},
+    )
+    throttle = throttled(plane, name)
+    release(plane, name, "daemonset")
+
+    with running_pods(plane, name, [name]):
+        eventually(lambda: tend(plane, throttle) or web(plane, name) == ["web:v2"], "the update")
+    eventually(lambda: tend(plane, throttle) or limit(plane, name) == 1, "the old limit")
+
+
+def test_nothing_is_lent_without_a_permit(plane, name):
+    async def refuse(_):
+        asked.append(True)
+        raise Withheld("stopped")
+
+    start(plane, name, 1)
+    throttle, asked = throttled(plane, name), []
+    release(plane, name)
+    eventually(lambda: tend(plane, throttle, refuse) or asked, "a loan to be due")
+    assert limit(plane, name) == 1
+
+
+def test_a_limit_that_a_person_set_during_a_loan_stays(plane, name):
+    start(plane, name, 1)
+    throttle = throttled(plane, name)
+    release(plane, name)
+    eventually(lambda: tend(plane, throttle) or limit(plane, name) == 2, "the loan")
+    hard = {"pods": "50", "services": "5"}
+    plane.kubectl("patch", "quota/galewatch-throttle", "-n", name, "-p", json.dumps({"spec": {"hard": hard}}))
+
+    with running_pods(plane, name, [name]):
+        eventually(
+            lambda: tend(plane, throttle) or "throttled-at" not in json.dumps(quota(plane, name)), "the end"
+        )
+    assert quota(plane, name)["spec"] == {"hard": hard}
