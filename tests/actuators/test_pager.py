@@ -4,6 +4,7 @@ import asyncio
 import json
 import socket
 import time
+from datetime import UTC, datetime
 
 import pytest
 from aiohttp import web
@@ -131,6 +132,29 @@ def test_each_address_of_an_alertmanagers_name_gets_the_page(monkeypatch):
 
     asyncio.run(scenario())
     assert sorted(reached) == [(address, f"peers.test:{port}") for address in addresses]
+
+
+@pytest.mark.parametrize("raised_again", [False, True])
+def test_a_peer_that_missed_a_resolve_gets_it_later(raised_again):
+    async def scenario():
+        pager = Pager(lambda: [URL(f"{peer.url}/api/v2/alerts") for peer in (sound, cut)])
+        cut.answer = lambda _: missed.append(1) or (503, {})
+        assert await pager.update(PAGE, resolved=True) is None
+        while not missed:
+            await asyncio.sleep(0.01)
+        await pager.resend_resolves()
+        cut.answer = lambda _: (200, {})
+        if raised_again:
+            await pager.page(PAGE)
+        for _ in range(2):
+            await pager.resend_resolves()
+        await pager.close()
+
+    missed = []
+    with running_receiver() as sound, running_receiver() as cut:
+        asyncio.run(scenario())
+    ended = [datetime.fromisoformat(alert["endsAt"]) < datetime.now(UTC) for (alert,) in cut.taken]
+    assert ended == [not raised_again]
 
 
 def test_a_url_that_cannot_go_on_the_wire_is_a_failure_to_page_and_no_crash():

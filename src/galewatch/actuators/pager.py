@@ -6,6 +6,7 @@ Unlike an action, a page is better sent twice than never. Its key and number let
 import asyncio
 import re
 import socket
+import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from dataclasses import dataclass, field
@@ -20,6 +21,9 @@ from galewatch.errors import InvalidInput
 ALERTMANAGER_PATH = "/api/v2/alerts"
 ALERT_LIFETIME = timedelta(hours=4)
 """Far longer than the time between two sendings, so that an outage of ours does not resolve an alert."""
+TROUBLE_LIFETIME = timedelta(minutes=15)
+"""Only the machine that raised a trouble can resolve it, and it may never come back."""
+RESOLVES_AT_ONCE = 500
 PEERS_MAX = 16
 KEY_MAX, TEXT_MAX, DETAILS_MAX = 255, 1024, 32
 BRIEF_MAX = 100
@@ -47,6 +51,8 @@ class Pager:
         self._caller, self._peer_callers = Caller(), defaultdict[tuple[URL, str | None], Caller](Caller)
         """Each peer has connections of its own, so that one which hangs cannot use up the others'."""
         self._calls: set[asyncio.Task[str | None]] = set()
+        self._owed: dict[URL, dict[tuple[str, int], tuple[Page, float]]] = {}
+        """For each URL, the resolves that not all its peers are known to have, and when each was sent."""
 
     async def page(self, page: Page) -> str | None:
         """Why no receiver took the page, or `None` if one did."""
@@ -66,6 +72,32 @@ class Pager:
         failures = await asyncio.gather(*(self._to_alertmanager(url, []) for url in peers))
         return [f"{url.origin()} ({why})" for url, why in zip(peers, failures, strict=True) if why]
 
+    async def resend_resolves(self) -> None:
+        """A resolve counts as sent once one peer has taken it, and another would go on firing for hours.
+
+        So each is sent again, in a batch, until all the peers behind a URL have taken it.
+        """
+        try:
+            urls = self._urls()
+        except InvalidInput:
+            return
+        self._owed = {url: owed for url, owed in self._owed.items() if url in urls}
+        await asyncio.gather(*map(self._resend_to, self._owed))
+
+    async def _resend_to(self, url: URL) -> None:
+        owed, expired = self._owed[url], time.monotonic() - ALERT_LIFETIME.total_seconds()
+        for name in [name for name, (_, since) in owed.items() if since < expired]:
+            del owed[name]
+        names = list(owed)
+        for first in range(0, len(names), RESOLVES_AT_ONCE):
+            batch = {name: owed[name] for name in names[first : first + RESOLVES_AT_ONCE] if name in owed}
+            alerts = [_as_alert(page, resolved=True) for page, _ in batch.values()]
+            if any(await asyncio.gather(*await self._calls_to(url, alerts))):
+                return
+            for name, sent in batch.items():
+                if owed.get(name) is sent:
+                    del owed[name]
+
     async def close(self) -> None:
         await asyncio.gather(*self._calls)
         for caller in self._caller, *self._peer_callers.values():
@@ -77,16 +109,26 @@ class Pager:
         except InvalidInput as error:
             return str(error)
         if is_alertmanager(urls[0]):
+            for url in urls:
+                owed = self._owed.setdefault(url, {})
+                owed.pop((page.key, page.number), None)
+                if resolved:
+                    owed[page.key, page.number] = page, time.monotonic()
             alerts = [_as_alert(page, resolved)]
             return await self._any_of(self._to_alertmanager(url, alerts) for url in urls)
         return await _why_not(self._to_webhook(urls[0], page)) if first else None
 
     async def _to_alertmanager(self, url: URL, alerts: list[dict[str, object]]) -> str | None:
+        return await self._any_of(await self._calls_to(url, alerts))
+
+    async def _calls_to(
+        self, url: URL, alerts: list[dict[str, object]]
+    ) -> list[Coroutine[None, None, str | None]]:
         """Peers do not pass alerts on, so a name with several addresses is sent them at each."""
-        return await self._any_of(
+        return [
             _why_not(self._peer_callers[url.origin(), address].call("POST", url, alerts, address=address))
             for address in await _addresses_of(url)
-        )
+        ]
 
     async def _any_of(self, calls: Iterable[Coroutine[None, None, str | None]]) -> str | None:
         """Makes all the calls, and returns as soon as one has succeeded. The others go on."""
@@ -152,7 +194,8 @@ def _as_alert(page: Page, resolved: bool) -> dict[str, object]:
     # Before 0.27, it refuses an annotation whose name is not an identifier.
     notes = {re.sub(r"^\d|\W", "_", name, flags=re.ASCII): text for name, text in _details(page).items()}
     # Its clock may be behind ours, and an alert that ends in its future is still firing.
-    ends = datetime.now(UTC) + (-timedelta(minutes=1) if resolved else ALERT_LIFETIME)
+    lifetime = ALERT_LIFETIME if page.number else TROUBLE_LIFETIME
+    ends = datetime.now(UTC) + (-timedelta(minutes=1) if resolved else lifetime)
     return {
         "labels": labels | {"number": str(page.number)},
         "annotations": notes | {"summary": shorten(page.summary, TEXT_MAX)},

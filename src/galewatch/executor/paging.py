@@ -15,9 +15,10 @@ from galewatch.actuators.pager import Page, Pager
 from galewatch.bell import Bell
 from galewatch.cluster.config import ZONES, Port, Site
 from galewatch.errors import Unavailable
+from galewatch.executor import troubles
 from galewatch.executor.deliveries import Deliveries, Delivery, Step
 from galewatch.executor.settings import Settings
-from galewatch.executor.troubles import TroublePages
+from galewatch.executor.unresolved import Unresolved
 from galewatch.gate import work
 from galewatch.gate.client import GateClient
 from galewatch.gate.records import Paged
@@ -28,6 +29,7 @@ from galewatch.wire.fanout import Fanout
 log = logging.getLogger(__name__)
 
 LOOK_EVERY_S = 1.0
+SAVE_EVERY_S = 0.5
 CONFIRM_EVERY_S = 10.0
 """How often a listing of pages that has not changed is checked against the head of the log."""
 PROBE_PEERS_EVERY_S = 15.0
@@ -42,7 +44,8 @@ class Paging:
         self.troubles: list[Trouble] = []
         self._of_gate = Deliveries((site.machine.zone + 1) / ZONES)
         self._of_machine = Deliveries(1)
-        self.trouble_pages = TroublePages(site.machine.name)
+        self.trouble_pages = troubles.TroublePages(site.machine.name)
+        self._unresolved = Unresolved(site.data / "troubles")
         self.paged_index = 0
         """When the gate's pages last changed."""
         self._unlogged: dict[int, Delivery] = {}
@@ -88,12 +91,20 @@ class Paging:
     async def follow_machine(self, gather: Callable[[], Awaitable[list[Trouble]]]) -> NoReturn:
         executors = Fanout(self._site, Port.EXECUTOR)
         others = [machine for machine in self._site.cluster.machines if machine != self._site.machine]
+        started = time.monotonic()
         while True:
             present = await gather()
             told = await executors.ask(others, api.TROUBLES, None) if present else {}
             now = time.monotonic()
-            for page in self.trouble_pages.step(present, told, now, time.time()):
+            pages = self.trouble_pages.step(present, told, now, time.time())
+            self._unresolved.add(pages)
+            for page in pages:
                 self._of_machine.show(page, now)
+            if now - started > troubles.LINGER_S:
+                for page in self._unresolved.take_inherited():
+                    self._of_machine.show(
+                        page, now, taken=True
+                    )  # The next listing lacks it, and resolves it.
             self._of_machine.keep_only_shown(now, set())
             self._tell()
             await asyncio.sleep(LOOK_EVERY_S)
@@ -119,12 +130,21 @@ class Paging:
         elif not why_not and step == "page":
             self.trouble_pages.delivered(page)
             log.warning("page: %.1000s", page.summary)
+        elif not why_not and step == "resolve" and not delivery.stands:
+            self._unresolved.resolved(page)
         deliveries.finish(delivery, step, time.monotonic(), taken=why_not is None)
         self._tell()
+
+    async def keep_saving(self) -> NoReturn:
+        """On its own, so that a disk that hangs delays no page."""
+        while True:
+            await self._unresolved.save()
+            await asyncio.sleep(SAVE_EVERY_S)
 
     async def watch_peers(self) -> NoReturn:
         failed_before = False
         while True:
+            await self._pager.resend_resolves()
             failing = await self._pager.failing_peers()
             trouble = Trouble("pager_peer", f"An Alertmanager takes no pages: {', '.join(failing)}")
             self.troubles = [trouble] if failing and failed_before else []  # A restart is no trouble.

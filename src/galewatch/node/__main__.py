@@ -40,6 +40,7 @@ def main(role: str, folder: str, name: str, data: str) -> None:
         uvloop.run(serve(Site.load(Path(folder), name, Path(data))))
     except Exception:
         logging.getLogger("galewatch").exception("stopping")
+        logging.shutdown()
         os._exit(1)
 
 
