@@ -43,6 +43,8 @@ class Attempt:
     """For a rollback, the versions between `to` and `from` that were seen failing."""
     templates: Mapping[str, str] = field(default_factory=dict)
     """For a rollback, the service's `templates` in the inventory."""
+    by_person: bool = False
+    """Protection holds back only the agent's own actions."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -14,7 +14,8 @@ from typing import NamedTuple
 import msgspec
 from msgspec import field
 
-from galewatch.discovery.source import ALIASES_MAX, DEFAULT, SYSTEM_NAMESPACES_PREFIX, is_protected
+from galewatch.actuators.kubernetes import is_protected
+from galewatch.discovery.source import ALIASES_MAX, DEFAULT, SYSTEM_NAMESPACES_PREFIX
 from galewatch.discovery.table import Table
 from galewatch.errors import InvalidInput
 from galewatch.ingest.subjects import NOTHING_KNOWN, Directory, Subjects, first

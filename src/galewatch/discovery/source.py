@@ -44,8 +44,3 @@ class Source(Protocol):
         """
 
     async def close(self) -> None: ...
-
-
-def is_protected(label: str | None, by_default: bool = False) -> bool:
-    """A word that is not a clear no protects."""
-    return by_default if label is None else label.lower() not in ("false", "no")

@@ -1,6 +1,7 @@
 """A drain never evicts a workload's last ready pod. The tests place the pods, and say which are ready."""
 
 import random
+from dataclasses import replace
 
 import pytest
 
@@ -122,6 +123,21 @@ def test_two_drains_do_not_rely_on_each_others_pods(plane, name):
 
     assert ["last ready pod" in reply(plane, "settle", drain).note for drain in drains] == [True, True]
     assert plane.evictions(name) == []
+
+
+@pytest.mark.parametrize("kind", ["pod", "deployment", "namespace"])
+def test_only_a_persons_drain_evicts_a_protected_pod(plane, name, kind):
+    here, _ = run(plane, name, "web", "Deployment", name, "elsewhere")
+    plane.create(pod(name, "other"))
+    plane.kubectl("label", "pod/other", "-n", name, "galewatch.io/protected=false")
+    labelled = {"pod": here, "deployment": "web", "namespace": name}[kind]
+    plane.kubectl("label", kind, labelled, "-n", name, "galewatch.io/protected=true")
+    drain = begin(plane, name)
+
+    note = reply(plane, "settle", drain).note
+    assert (note.startswith("blocked: "), f"{here} is protected" in note) == (True, True)
+    assert plane.evictions(name) == ["other"]
+    eventually(lambda: settle(plane, replace(drain, by_person=True)) == Outcome.DONE, "the drain")
 
 
 def test_each_write_of_a_drain_needs_its_own_permit(plane, name):

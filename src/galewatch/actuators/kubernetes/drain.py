@@ -106,13 +106,17 @@ class Drain(_NodeChange):
         for pod in pods:
             if is_terminating(pod):
                 continue
-            family = await peers.family_of(pod) if is_serving(pod) else None
-            peer = await peers.peer_in(family) if family else None
+            family = await peers.family_of(pod)
+            if not self.attempt.by_person and await peers.is_protected(pod, family):
+                obstacle = obstacle or f"; {_name(pod)} is protected, so only a person may evict it"
+                continue
+            needs_peer = family is not None and is_serving(pod)
+            peer = await peers.peer_in(family) if family and needs_peer else None
             asked = time.monotonic()
             node, is_covered = await asyncio.gather(self.read(), peers.still_serves(peer))
             if Mark.on(node) != mark or _overruled(node):
                 break  # The next call finds out how the drain stands.
-            if family and not is_covered:
+            if needs_peer and not is_covered:
                 obstacle = obstacle or f"; evicting {_name(pod)} could take its workload's last ready pod"
                 continue
             try:

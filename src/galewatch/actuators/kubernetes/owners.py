@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from galewatch.actuators.base import Outcome
+from galewatch.actuators.kubernetes import PROTECTED_LABEL, is_protected
 from galewatch.actuators.kubernetes.api import Api, ApiError, Object, Page
 from galewatch.actuators.kubernetes.change import controller, is_serving, labels
 from galewatch.actuators.kubernetes.mark import MARK_LABEL
@@ -29,6 +30,8 @@ class Family(NamedTuple):
     selector: str
     owners: frozenset[str]
     """The UIDs of their controllers. A Deployment has a ReplicaSet for each revision."""
+    protected: str | None = None
+    """The workload's own label."""
 
 
 class Peers:
@@ -39,6 +42,8 @@ class Peers:
         self._families: dict[str, Family | None] = {}
         self._found: dict[Family, Object | None] = {}
         self._is_draining: dict[str, bool] = {}
+        self._namespaces: dict[str, bool] = {}
+        """Whether each is protected."""
 
     async def family_of(self, pod: Object) -> Family | None:
         """None for a pod that has no owner, or that runs to an end, as a Job's does."""
@@ -48,6 +53,16 @@ class Peers:
         if owner["uid"] not in self._families:
             self._families[owner["uid"]] = await self._family(pod["metadata"]["namespace"], owner)
         return self._families[owner["uid"]]
+
+    async def is_protected(self, pod: Object, family: Family | None) -> bool:
+        """By a label on its workload, on itself or on its namespace. The first that there is decides."""
+        for label in family.protected if family else None, labels(pod).get(PROTECTED_LABEL):
+            if label is not None:
+                return is_protected(label)
+        if (name := pod["metadata"]["namespace"]) not in self._namespaces:
+            found = await self._api.items("api/v1/namespaces", fieldSelector=f"metadata.name={name}")
+            self._namespaces[name] = any(is_protected(labels(each).get(PROTECTED_LABEL)) for each in found)
+        return self._namespaces[name]
 
     async def peer_in(self, family: Family) -> Object | None:
         """A ready pod on a node that is not being drained.
@@ -101,12 +116,12 @@ class Peers:
             return None
         parent = controller(found)
         if owner["kind"] == "StatefulSet" or not parent:
-            return Family(namespace, selector_of(found), alone)
+            return Family(namespace, selector_of(found), alone, labels(found).get(PROTECTED_LABEL))
         deployment = parent["kind"] == "Deployment" and await self._deployment(apps, parent)
         selector = selector_of(deployment) if deployment else ""
         revisions = await self._api.items(f"{apps}/replicasets", labelSelector=selector)
         kin = {each["metadata"]["uid"] for each in revisions if controller(each).get("uid") == parent["uid"]}
-        return Family(namespace, selector, alone | kin)
+        return Family(namespace, selector, alone | kin, labels(deployment or found).get(PROTECTED_LABEL))
 
     async def _deployment(self, apps: str, reference: Object) -> Object | None:
         try:

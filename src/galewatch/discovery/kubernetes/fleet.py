@@ -7,15 +7,16 @@ object touches, and `find` works that out again. So a pod's change costs the sam
 from collections import defaultdict
 from typing import NamedTuple, TypeVar
 
+from galewatch.actuators.kubernetes import PROTECTED_LABEL, is_protected
 from galewatch.actuators.kubernetes.workloads import WORKLOADS
 from galewatch.discovery.kubernetes import objects
-from galewatch.discovery.kubernetes.labels import PROTECTED_LABEL, LabelKeys
+from galewatch.discovery.kubernetes.labels import LabelKeys
 from galewatch.discovery.kubernetes.nodes import Nodes
 from galewatch.discovery.kubernetes.objects import WorkloadKey
 from galewatch.discovery.kubernetes.pods import Instances, Pod
 from galewatch.discovery.kubernetes.progress import Progress
 from galewatch.discovery.kubernetes.release import Census, Release, Revision, Spec
-from galewatch.discovery.source import SYSTEM_NAMESPACES_PREFIX, Deploy, Found, is_protected
+from galewatch.discovery.source import SYSTEM_NAMESPACES_PREFIX, Deploy, Found
 from galewatch.discovery.table import Changed, Table
 from galewatch.ingest.subjects import first
 from galewatch.policy.inventory import Rollout, Service, Tenant

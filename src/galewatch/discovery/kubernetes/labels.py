@@ -6,8 +6,6 @@ import msgspec
 
 from galewatch.errors import InvalidInput
 
-PROTECTED_LABEL = "galewatch.io/protected"
-
 
 class LabelKeys(msgspec.Struct, frozen=True):
     """In each list, the first label that an object has is used."""

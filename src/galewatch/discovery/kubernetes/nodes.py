@@ -4,9 +4,10 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
-from galewatch.discovery.kubernetes.labels import PROTECTED_LABEL, LabelKeys
+from galewatch.actuators.kubernetes import PROTECTED_LABEL, is_protected
+from galewatch.discovery.kubernetes.labels import LabelKeys
 from galewatch.discovery.kubernetes.objects import Node
-from galewatch.discovery.source import ALIASES_MAX, DEFAULT, is_protected
+from galewatch.discovery.source import ALIASES_MAX, DEFAULT
 from galewatch.ingest.subjects import first
 from galewatch.policy.inventory import Host
 
