@@ -21,6 +21,7 @@ import xxhash
 from galewatch.actuators.base import BLOCKED, Attempt, Outcome, Reply
 from galewatch.actuators.pager import shorten
 from galewatch.cluster.config import ZONES, Machine
+from galewatch.evidence.premises import AGENT
 from galewatch.gate.actions import Act
 from galewatch.gate.records import Claim, Learnt, Result
 from galewatch.gate.work import Work
@@ -239,7 +240,15 @@ class Executor:
     def _call(self, job: Job, verb: Verb) -> Call:
         act = job.act
         attempt = Attempt(
-            act.id, act.attempt, act.fence, act.kind, act.target, act.params, act.known_bad, act.templates
+            act.id,
+            act.attempt,
+            act.fence,
+            act.kind,
+            act.target,
+            act.params,
+            act.known_bad,
+            act.templates,
+            act.by != AGENT,
         )
         return Call(verb, attempt, self._actuator_of(act), job.ticket, act.abort)
 
