@@ -1,11 +1,13 @@
 """Changes of the archive, with real archivers and folders beside members on the stage."""
 
 import asyncio
+import dataclasses
 import random
 import shutil
 import threading
 from concurrent.futures import Future
 from functools import partial
+from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
@@ -14,7 +16,7 @@ import pytest
 from galewatch.errors import Unavailable
 from galewatch.log import archiver, impatient_store, object_store, records, segment
 from galewatch.log.archive import Archive
-from galewatch.log.archive_setting import ArchiveChange, Archives
+from galewatch.log.archive_setting import ArchiveChange, Archives, change_in
 from galewatch.log.attestations import Seal
 from galewatch.log.entries import Kind
 from galewatch.log.messages import TakeOver
@@ -61,6 +63,8 @@ class Scene:
             self._tasks[name] = asyncio.create_task(self.archivers[name].run())
 
     def _propose(self, name, change):
+        if (proposed := change_in(change)).step == "gathered" and self.markers():
+            self.assert_all_is_in(Path(proposed.address).name)
         self.stage.submit(change, at=name, kind=Kind.ARCHIVE)
 
     @property
@@ -119,7 +123,11 @@ class Scene:
         alone = Archive(Archives(str(self.folder / name)), "test", "a")
         assert self.markers()
         for marker in self.markers():
-            assert alone.read(marker, Span(marker.first_index, None, 1 << 20))[-1].index == marker.last_index
+            try:
+                entries = alone.read(marker, Span(marker.first_index, None, 1 << 20))
+            except Unavailable as error:
+                raise AssertionError(str(error)) from None
+            assert entries[-1].index == marker.last_index
 
 
 @pytest.fixture
@@ -184,7 +192,7 @@ def test_a_follower_that_comes_to_lead_in_mid_round_does_not_end_the_move_early(
     async def story(scene):
         def check_and_win(archive, members):
             check(archive, members)
-            if archive._machine == "c" and archive.archives.created:
+            if archive._machine == "c" and archive.archives.created and not archive.archives.gathered:
                 scene.elect("c")
 
         def gather_only_at_c(archive, *arguments):
@@ -193,6 +201,8 @@ def test_a_follower_that_comes_to_lead_in_mid_round_does_not_end_the_move_early(
             gather(archive, *arguments)
 
         scene.elect("a")
+        scene.stage.settings = dataclasses.replace(scene.stage.settings, archive_retry_s=0.5)
+        scene.start_archivers()
         monkeypatch.setattr(Archive, "check", check_and_win)
         monkeypatch.setattr(Archive, "gather", gather_only_at_c)
         scene.set("new")

@@ -53,7 +53,7 @@ def test_the_other_followers_serve_entries_soon_and_sync_them_a_little_later():
     stores = [stage.members[name].store for name in others]
     stage.run(0.02)
     assert all(store.commit_index == index for store in stores)
-    stage.run(stage.settings.witness_sync_s + 0.02)
+    stage.run(stage.settings.lazy_sync_s + 0.02)
     assert all(store.durable_index >= index for store in stores)
 
 

@@ -8,7 +8,7 @@ from galewatch.log.disk import Folder
 from galewatch.log.entries import Kind
 from galewatch.log.messages import Append
 from tests.log.stage import MemoryDisk, Stage, records
-from tests.log.test_lying_disks import wipe, wipe_witness_too, with_history
+from tests.log.test_lying_disks import cut_the_log_short, wipe, wipe_witness_too, with_history
 
 
 def wipe_and_garble_witness(stage, name, _):
@@ -21,7 +21,6 @@ def wipe_and_garble_witness(stage, name, _):
 @pytest.mark.parametrize("harm", [wipe, wipe_and_garble_witness])
 def test_empty_folders_found_nothing_while_any_witness_remembers_a_log(harm, witnesses_left):
     stage = with_history()
-    stage.run(1)
     stage.kill(*stage.names)
     volumes = dict(stage.disks)
     for number, name in enumerate(stage.names):
@@ -50,6 +49,20 @@ def test_a_member_with_no_witness_holds_candidates_to_the_witnesses_of_the_other
     stage.start(*stage.names)
     stage.run(10)
     assert stage.leader is None
+
+
+def test_an_acknowledged_entry_that_a_power_cut_takes_does_not_pass_for_a_torn_write():
+    stage = with_history()
+    a, b, c, d, e = stage.cast
+    stage.partition([a, b, c], [d, e])
+    stage.write(b"only on three")
+    stage.lose_power(c)
+    cut_the_log_short(stage, c, None)
+    stage.partition([a, b], [c, d, e])
+    stage.start(c)
+    stage.run(6)
+    stage.heal()
+    assert b"only on three" in records(stage.converge())
 
 
 @pytest.mark.parametrize("steps", range(8))

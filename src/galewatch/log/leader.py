@@ -9,6 +9,7 @@ Invariants:
   committed an entry. A leader never removes itself: it hands over first.
 - A member that is short of room is sent nothing while a majority can do without it. Once none can, only stops
   and what they need are appended, and go to everyone. So the reserves are spent on nothing else.
+  Meanwhile segments are kept short, so that a snapshot and a few entries bring such a member up to date.
 """
 
 import math
@@ -33,6 +34,7 @@ from galewatch.log.sequencer import Sequencer
 from galewatch.log.settings import SLOWEST_BYTES_PER_S
 from galewatch.log.sluggishness import Sluggishness
 from galewatch.log.state import READING_LASTS_S, State
+from galewatch.log.tail import SEGMENT_END
 
 _DURABLE, _ROUND = attrgetter("durable"), attrgetter("round")
 _ERA_BYTES = 4
@@ -200,6 +202,8 @@ class Leader:
         due = state.now - self._marked_at >= (settings.busy_tick_s if self._busy else settings.idle_tick_s)
         if due and not self._obstacle(Kind.TICK):
             self._append(Kind.TICK, b"")
+        if self._has_backlog_for_the_full() and not self._obstacle(Kind.TICK):
+            self._append(Kind.MARK, SEGMENT_END)
         if state.members.leaving is not None and self._may_change_members():
             self._continue_replacement()
 
@@ -271,6 +275,13 @@ class Leader:
             return False
         able = sum(stream.answers and not (stream.short_of_room or stream.stalled) for stream in followers)
         return able + (not state.store.short_of_room) < state.members.majority
+
+    def _has_backlog_for_the_full(self) -> bool:
+        store = self._state.store
+        if not any(stream.short_of_room for stream in self._by_speed):
+            return False
+        unsealed = store.tail.weight_between(store.tail.segment_starts[-1] - 1, store.tail.last.index)
+        return unsealed > max(self._state.settings.backlog_bytes_max, len(store.snapshot))
 
     def _obstacle(self, kind: Kind) -> Declined | None:
         state, store = self._state, self._state.store

@@ -1,7 +1,8 @@
 """The leader's stream of entries to one follower.
 
 It sends ahead without waiting, up to a window. After a rejection it probes, with empty appends, for the last
-entry that both logs share. If that is older than the tail, it sends the snapshot.
+entry that both logs share. If that is older than the tail, it sends the snapshot. So it does to a
+follower that has no room for the entries that the snapshot sums up.
 """
 
 import math
@@ -36,6 +37,9 @@ class Stream:
     def pump(self, through: int) -> None:
         """Sends as much as the window allows, up to that index."""
         state, tail, settings = self._state, self._state.store.tail, self._state.settings
+        if self.short_of_room and self._is_far_behind_snapshot():
+            self._send_snapshot()
+            return
         if self.sent < tail.base_index:
             self.sent, self._probing = tail.base_index, True
         while (
@@ -55,7 +59,7 @@ class Stream:
             self.sent, self._probing = accepted.matched, False
 
     def on_rejected(self, rejected: Rejected) -> None:
-        state, tail = self._state, self._state.store.tail
+        tail = self._state.store.tail
         if self._probing and rejected.previous_index != self.sent:
             return
         self.durable = min(self.durable, rejected.hint.last_index)
@@ -63,7 +67,17 @@ class Stream:
         self.sent = self._window_start = tail.last_that_may_match(rejected.hint).last_index
         if rejected.previous_index > tail.base_index:
             self._send(through=self.sent)
-        elif state.now - self._snapshot_sent_at >= state.settings.snapshot_resend_s:
+        else:
+            self._send_snapshot()
+
+    def _is_far_behind_snapshot(self) -> bool:
+        store = self._state.store
+        skipped = store.tail.weight_between(min(self.sent, store.sealed_index), store.sealed_index)
+        return skipped > len(store.snapshot)
+
+    def _send_snapshot(self) -> None:
+        state = self._state
+        if state.now - self._snapshot_sent_at >= state.settings.snapshot_resend_s:
             self._snapshot_sent_at = state.now
             state.send(self._to, Install(state.name, state.term, state.store.snapshot))
 

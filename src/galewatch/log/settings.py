@@ -50,7 +50,8 @@ class Settings:
     """
     caution_s: float = 2.0
     """How long a starting member holds candidates to what those answers said, before it thinks again."""
-    witness_sync_s: float = 0.25
+    lazy_sync_s: float = 0.25
+    """How long entries that arrive already committed may wait to be written."""
 
     segment_bytes: int = 32 << 20
     segment_entries: int = 16_384
@@ -83,3 +84,8 @@ class Settings:
     segments_kept: int = 4
     """With an archive, at least this many of the newest stay on each disk."""
     archive_retry_s: float = 2.0
+
+    @property
+    def backlog_bytes_max(self) -> int:
+        """Of the entries that a full member must write from its reserve before it can help with a stop."""
+        return self.reserve_bytes // 4

@@ -1,8 +1,8 @@
 """A member's durable state. It changes at once in memory, and reaches the disk through jobs.
 
 The driver runs one job at a time, away from the event loop, and reports back. Whatever changes meanwhile goes
-into the next job, which is all that group commit is. Entries that arrive already committed wait for the
-witness's next sync.
+into the next job, which is all that group commit is. Entries that arrive already committed may wait a
+moment for more.
 
 Invariants:
 - A job writes the promises first, then the log's changes in the order they were made, then the witness.
@@ -86,8 +86,8 @@ class Store:
         self._unwritten = bytearray()
         """Records for the end of the last open segment."""
         self._identity: str | None = None
-        self._witness_due_at = 0.0
-        self._witness_unsynced = False
+        self._due_at = 0.0
+        """When to write the records that could wait, and to look at the disk."""
 
     @property
     def commit_index(self) -> int:
@@ -195,7 +195,7 @@ class Store:
     def take_job(self, now: float) -> Job | None:
         if self.running is not None:
             return None
-        job, due = self._next, now >= self._witness_due_at
+        job, due = self._next, now >= self._due_at
         if not due and not job.steps and self.promises_saved and self._records_can_wait():
             return None
         self._queue_records()
@@ -203,16 +203,14 @@ class Store:
             job.steps.appendleft(partial(replace_file, self._disk, PROMISES, records.encode(self.promises)))
         if not job.steps and not due:
             return None
-        sync = due or not self.promises_saved
-        job.writes = bool(job.steps) or self._witness_unsynced
+        job.writes = bool(job.steps)
         if job.writes:
-            self._queue_testimony(self.tail.end, sync)
-        self._witness_unsynced = not sync
-        if sync:
-            self._witness_due_at = now + self._settings.witness_sync_s
+            self._queue_testimony(self.tail.end)
+        if due:
+            self._due_at = now + self._settings.lazy_sync_s
             if self.promises.doubt is None:
                 job.steps.append(partial(self._renew_identity, self.promises, self.tail.end))
-        if sync or job.size >= self._settings.message_bytes:
+        if due or not self.promises_saved or job.size >= self._settings.message_bytes:
             job.steps.append(self.reserve.top_up)
         job.promises, job.last_index, job.started_at = self.promises, self.tail.last.index, now
         self.running, self._next = job, Job(self.reserve)
@@ -248,7 +246,7 @@ class Store:
 
     def _retreat_to(self, index: int) -> None:
         self._queue_records()
-        self._queue_testimony(self.tail.end_at(index), sync=True)
+        self._queue_testimony(self.tail.end_at(index))
         self.durable_index = min(self.durable_index, index)
         if self.running is not None:
             self.running.last_index = min(self.running.last_index, index)
@@ -271,22 +269,22 @@ class Store:
             partial(self._disk.rename, name, sealed.name),
         ]
 
-    def _queue_testimony(self, end: LogEnd, sync: bool) -> None:
+    def _queue_testimony(self, end: LogEnd) -> None:
         """While the disk is in doubt, the witness keeps what it knew of the time before."""
         if self.promises.doubt is None:
-            self._next.steps.append(partial(self._testify, self.promises, end, sync))
+            self._next.steps.append(partial(self._testify, self.promises, end))
 
     def _renew_identity(self, promises: Promises, end: LogEnd) -> None:
         """`chown` and `chmod` change a file's identity. Only the process that holds it open knows better."""
         if self._identity is not None and (identity := self._disk.identity(IDENTITY)) != self._identity:
-            self._witness.record(identity, promises.term, promises.vote is not None, end, sync=True)
+            self._witness.record(identity, promises.term, promises.vote is not None, end)
             self._identity = identity
 
-    def _testify(self, promises: Promises, end: LogEnd, sync: bool) -> None:
+    def _testify(self, promises: Promises, end: LogEnd) -> None:
         if self._identity is None:
             if IDENTITY not in self._disk.names():
                 self._disk.write(IDENTITY, 0, records.encode(promises.cluster))
             self._disk.sync(IDENTITY)
             self._disk.sync_folder()
             self._identity = self._disk.identity(IDENTITY)
-        self._witness.record(self._identity, promises.term, promises.vote is not None, end, sync)
+        self._witness.record(self._identity, promises.term, promises.vote is not None, end)

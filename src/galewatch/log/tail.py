@@ -12,6 +12,9 @@ from galewatch.log.messages import LogEnd
 from galewatch.log.segment import Span, check_follows
 from galewatch.log.settings import Settings
 
+SEGMENT_END = b"\x91\xabsegment_end"
+"""The payload of a `Kind.MARK` entry with which the leader ends a segment early. Gates pass over it."""
+
 
 def weight(entry: Entry) -> int:
     """Roughly what an entry costs in memory. Segments end by this measure, so it is part of the format."""
@@ -90,6 +93,7 @@ class Tail:
         if (
             entry.index - before >= self._settings.segment_entries
             or self.weight_between(before, entry.index) >= self._settings.segment_bytes
+            or (entry.kind == Kind.MARK and entry.payload == SEGMENT_END)
         ):
             self.segment_starts.append(entry.index + 1)
 

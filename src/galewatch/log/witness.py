@@ -1,8 +1,8 @@
 """A note, kept outside the data folder, of how far that folder had got.
 
 A folder that was restored from a copy, or lost the end of a file, looks healthy by itself. It cannot match
-this. The note is written after every sync and before the acknowledgement, but is itself synced only a few
-times a second. So it never claims more than the disk held, and only a power cut makes it claim less.
+this. The note is written and synced after the entries are, and before they are acknowledged. So it never
+claims more than the disk held, or less than was acknowledged. That is what tells a loss from a torn write.
 """
 
 import contextlib
@@ -30,7 +30,7 @@ _TESTIMONY = msgspec.msgpack.Decoder(Testimony)
 
 
 class Witness:
-    """The file has two slots. Writes go to one until it is synced, so a crash cannot tear the other."""
+    """The file has two slots. Writes go to each in turn, so a crash cannot tear both."""
 
     def __init__(self, disk: Disk, name: str, cluster: str) -> None:
         self._disk = disk
@@ -55,7 +55,7 @@ class Witness:
         )
         """It said that the folder had held entries, or it was there and could not be made out."""
 
-    def record(self, identity: str, term: int, voted: bool, end: LogEnd, sync: bool) -> None:
+    def record(self, identity: str, term: int, voted: bool, end: LogEnd) -> None:
         self._serial += 1
         record = records.encode(Testimony(self._serial, self._cluster, identity, term, voted, end))
         if not self._synced:
@@ -63,9 +63,8 @@ class Witness:
             self._synced = True
             return
         self._disk.write(self._name, self._slot * _SLOT_BYTES, record)
-        if sync:
-            self._disk.sync(self._name)
-            self._slot = 1 - self._slot
+        self._disk.sync(self._name)
+        self._slot = 1 - self._slot
 
     def _fill(self, both: bytes) -> None:
         """Either slot might be the only durable one. Filling both, in a new file, needs no guess."""
