@@ -1,9 +1,12 @@
 """The webhook actuator, against servers that answer well and badly."""
 
 import asyncio
+import base64
+import html
 import json
 import socket
 from contextlib import asynccontextmanager
+from urllib.parse import quote, unquote
 
 import pytest
 from aiohttp import web
@@ -12,6 +15,7 @@ from yarl import URL
 
 from galewatch.actuators.base import Attempt, Outcome
 from galewatch.actuators.http import ANSWER_BYTES_MAX
+from galewatch.actuators.pager import Page, Pager
 from galewatch.actuators.webhook import Webhook
 from galewatch.errors import InvalidInput
 
@@ -162,6 +166,32 @@ def test_an_abort_is_a_settle_with_a_reason():
     reply, received = ask("abort", respond(200, b'{"state": "failed", "note": "2 of 5 moved"}'), "on hold")
     assert (reply.outcome, reply.note) == (Outcome.FAILED, "2 of 5 moved")
     assert received == [("/settle", {"id": "a-1", "attempt": 2, "abort": "on hold"})]
+
+
+@pytest.mark.parametrize(
+    "escape", [html.escape, quote, unquote, lambda text: json.dumps(unquote(text)).replace("/", "\\/")]
+)
+def test_no_part_of_a_urls_credentials_is_quoted_however_the_answer_escapes_them(escape):
+    async def repeat(request):
+        login = request.headers["Authorization"]
+        said = f"{request.raw_path} {login} {base64.b64decode(login.split()[1]).decode()}"
+        return web.Response(status=301, text=f"moved: {escape(said)}")
+
+    async def scenario():
+        async with serving(repeat) as (url, _):
+            url = (
+                url.replace("//", "//Someone:Open%26Sesame@") + "/PathKey?code=First%2FSecond%3D%3D&pin=4711"
+            )
+            actuator, pager = Webhook(lambda: URL(url, encoded=True)), Pager(lambda: [URL(url, encoded=True)])
+            said = (await actuator.settle(ATTEMPT)).note, await pager.page(Page("key", "", 0))
+            await actuator.close()
+            await pager.close()
+            return said
+
+    note, why_not = asyncio.run(scenario())
+    secrets = "Someone", "Open", "Sesame", "First", "Second", "4711", "U29tZW9uZTpPcGVuJlNlc2FtZQ"
+    assert [secret for secret in secrets if secret in note + why_not] == []
+    assert ("moved" in note, "PathKey" in note, "PathKey" in why_not) == (True, True, False)
 
 
 def test_a_target_that_allows_no_abort_is_still_settled():

@@ -1,6 +1,8 @@
 """HTTP calls that are sent at most once, and that tell "never left" from "no answer"."""
 
+import base64
 import json
+import re
 import ssl
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -16,7 +18,10 @@ CONNECT_TIMEOUT_S = 3.0
 ANSWER_TIMEOUT_S = 10.0
 ANSWER_BYTES_MAX = 16 << 20
 QUOTED_MAX = 300
+SECRET_CHARS_MIN = 4
 CONNECTIONS_MAX = 256  # Further calls wait for a place, and count as unsent if none comes in time.
+
+_RUN = re.compile(r"[A-Za-z0-9]+")
 
 
 @dataclass(frozen=True, slots=True)
@@ -25,6 +30,7 @@ class Answer:
     body: bytes
     retry_after_s: float
     url: URL = field(repr=False)
+    path_is_secret: bool = False
 
     @property
     def quoted(self) -> str:
@@ -34,13 +40,29 @@ class Answer:
         return f"{self.status}: {' '.join(words)[:QUOTED_MAX]}" if words else str(self.status)
 
     def redact(self, text: str) -> str:
-        """Error pages and redirects often repeat the request, and what we quote from them is logged."""
+        """Error pages and redirects often repeat the request, and what we quote from them is logged.
+
+        They escape it in many ways, none of which changes letters and digits. So each run of those goes too.
+        """
         url = self.url
-        secrets = [url.raw_query_string, url.raw_password, url.password]
-        # A short value, such as the 1 of `v=1`, is no secret, and hiding it would garble the text.
-        for secret in filter(None, secrets + [value for value in url.query.values() if len(value) >= 8]):
-            text = text.replace(secret, "***")
-        return text
+        login = [url.user or "", url.password or ""]
+        values = [*login, *url.query.values(), url.path if self.path_is_secret else ""]
+        secrets = {*login, url.raw_user or "", url.raw_password or "", *url.raw_query_string.split("&")}
+        # A short value, such as the 1 of `v=1`, goes only with its name, or the text would be garbled.
+        secrets |= {f"{name}={value}" for name, value in url.query.items()}
+        secrets |= {
+            part
+            for value in values
+            for part in (value, *_RUN.findall(value))
+            if len(part) >= SECRET_CHARS_MIN
+        }
+        for encoding in ("latin-1", "utf-8") if any(login) else ():
+            secrets.add(base64.b64encode(":".join(login).encode(encoding, "replace")).decode().rstrip("="))
+        patterns = [
+            re.escape(secret) if len(secret) >= SECRET_CHARS_MIN else rf"(?<!\w){re.escape(secret)}(?!\w)"
+            for secret in sorted(secrets - {""}, key=len, reverse=True)
+        ]
+        return re.sub("|".join(patterns), "***", text) if patterns else text
 
 
 class NoAnswer(Exception):
@@ -95,8 +117,10 @@ class Caller:
         tls: ssl.SSLContext | bool = True,
         timeout_s: float = ANSWER_TIMEOUT_S,
         bytes_max: int = ANSWER_BYTES_MAX,
+        *,
+        path_is_secret: bool = False,
     ) -> None:
-        self._tls, self._bytes_max = tls, bytes_max
+        self._tls, self._bytes_max, self._path_is_secret = tls, bytes_max, path_is_secret
         self._timeout = aiohttp.ClientTimeout(total=CONNECT_TIMEOUT_S + timeout_s, connect=CONNECT_TIMEOUT_S)
         self._session: aiohttp.ClientSession | None = None  # A session can be made only on a running loop.
 
@@ -134,7 +158,8 @@ class Caller:
             ) as response:
                 wait = response.headers.get("Retry-After", "")
                 wait_s = float(wait) if wait.isascii() and wait.isdigit() else 0
-                return Answer(response.status, await read_bounded(response, self._bytes_max), wait_s, url)
+                answered = await read_bounded(response, self._bytes_max)
+                return Answer(response.status, answered, wait_s, url, self._path_is_secret)
         # These errors' own texts may quote the whole URL, and so its credentials.
         except aiohttp.ClientConnectorError as error:
             raise NoAnswer(Outcome.UNSENT, f"cannot connect to {url.origin()}: {error.__cause__}") from error

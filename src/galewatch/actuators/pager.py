@@ -11,6 +11,7 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
+from functools import partial
 
 import xxhash
 from yarl import URL
@@ -48,7 +49,8 @@ class Pager:
     def __init__(self, urls: Callable[[], list[URL]]) -> None:
         """`urls` gives one webhook, which gets each page as JSON, or the peers of an Alertmanager cluster."""
         self._urls = urls
-        self._caller, self._peer_callers = Caller(), defaultdict[tuple[URL, str | None], Caller](Caller)
+        caller = partial(Caller, path_is_secret=True)
+        self._caller, self._peer_callers = caller(), defaultdict[tuple[URL, str | None], Caller](caller)
         """Each peer has connections of its own, so that one which hangs cannot use up the others'."""
         self._calls: set[asyncio.Task[str | None]] = set()
         self._owed: dict[URL, dict[tuple[str, int], tuple[Page, float]]] = {}
