@@ -1,9 +1,11 @@
 """A process that hangs is a trouble of its machine."""
 
 import asyncio
+import dataclasses
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from galewatch.errors import Unavailable
 from galewatch.executor import health
@@ -35,3 +37,20 @@ def test_a_silent_discovery_is_named_unless_something_else_explains_it(
 
     monkeypatch.setattr(health, "OUTAGE_S", 0)
     assert [trouble.key for trouble in asyncio.run(scenario())] == keys
+
+
+@pytest.mark.parametrize("has_quorum", [False, True])
+def test_a_machine_with_no_log_says_when_it_reaches_no_majority(tmp_path, monkeypatch, has_quorum):
+    async def barrier():
+        if not has_quorum:
+            raise Unavailable("no answer")
+
+    async def scenario():
+        site = site_in(tmp_path)
+        site = dataclasses.replace(site, machine=replace(site.machine, holds_log=False))
+        watch = health.Health(site, SimpleNamespace(barrier=barrier), answering())
+        watch._supervisor = watch._replicas = answering()
+        return await watch.troubles(False)
+
+    monkeypatch.setattr(health, "OUTAGE_S", 0)
+    assert [trouble.key for trouble in asyncio.run(scenario())] == ["no_quorum"] * (not has_quorum)

@@ -46,6 +46,11 @@ class Health:
             with contextlib.suppress(Unavailable):
                 found += (await self._gates.ask(api.STATUS, None)).troubles
                 outages.discard(_GATE_SILENT)
+        else:
+            try:
+                await self._log.barrier()
+            except Unavailable:
+                outages = {_NO_QUORUM}
         try:
             if discovers:
                 found += (await self._discovery.call(discovery_api.STATUS, None, api.WAIT_S)).troubles
