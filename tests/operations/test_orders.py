@@ -215,6 +215,18 @@ def test_an_order_that_was_overtaken_is_stale(cluster, tighten, loosen):
         cluster.json("POST", path, body)
 
 
+@pytest.mark.parametrize(
+    ("tighten", "loosen", "body"),
+    [("/v1/stop", "/v1/resume", {}), ("/v1/hold", "/v1/release", {"target": "h297"})],
+)
+def test_a_lift_that_names_no_position_cannot_choose_between_two_orders(cluster, tighten, loosen, body):
+    for reason in "first", "second":
+        cluster.json("POST", tighten, body | {"reason": reason})
+    status, answer = cluster.http("POST", loosen, body)[:2]
+    assert (status, b"`prefix`" in answer) == (409, True)
+    cluster.json("POST", loosen, body | {"prefix": cluster.json("GET", "/v1/head")["position"]})
+
+
 def test_an_order_that_is_sent_again_under_its_key_takes_effect_once(cluster):
     orders = [("/v1/stop", {"key": "s"}), ("/v1/hold", {"target": "h298", "key": "h"})]
     first = [cluster.json("POST", *order, on="n1") for order in orders]

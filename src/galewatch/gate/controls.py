@@ -8,6 +8,7 @@ import msgspec
 
 from galewatch.actuators import kubernetes
 from galewatch.errors import InvalidInput, Refusal
+from galewatch.evidence.premises import AGENT
 from galewatch.gate.clock import Moment
 from galewatch.gate.records import (
     Follow,
@@ -40,6 +41,8 @@ class Controls(msgspec.Struct):
     set_at: dict[str, int] = {}
     """The position of the stop, and of each hold and mode."""
     founded_with: dict[SettingName, str] = {}
+    renewed: dict[str, None] = {}
+    """The stop and the holds that one person's order set on top of a different one."""
     vetoed_at: dict[str, float] = {}
     """For each veto, the log time of its casting or of its target's leaving. No earlier sample ends it."""
     set_aside_at: tuple[float, ...] = ()
@@ -75,6 +78,7 @@ class Controls(msgspec.Struct):
 
     def set_stop(self, order: Stop, position: int) -> None:
         self._admit("stop", order, order.stopped, position)
+        self._note_renewal("stop", self.stop, order if order.stopped else None)
         self.stop = order if order.stopped else None
 
     def hold(self, order: Hold, position: int) -> None:
@@ -82,6 +86,7 @@ class Controls(msgspec.Struct):
             what = f"{order.kind} for " if order.kind else ""
             raise InvalidInput(f"there is no hold on {what}{order.of} {order.target!r}")
         self._admit(order.name, order, order.held, position)
+        self._note_renewal(order.name, self.holds.get(order.name), order if order.held else None)
         self.vetoed_at.pop(order.name, None)
         if order.held:
             self.holds[order.name] = order
@@ -92,10 +97,17 @@ class Controls(msgspec.Struct):
         self._admit(f"mode {order.kind}", order, True, position)
         self.modes[order.kind] = order
 
+    def _note_renewal(self, name: str, old: Switch | None, new: Switch | None) -> None:
+        if not (old and new) or new.author == AGENT:
+            self.renewed.pop(name, None)
+        elif old.author != AGENT and (old.author, old.reason) != (new.author, new.reason):
+            self.renewed[name] = None
+
     def _admit(self, name: str, order: Switch, stays: bool, position: int) -> None:
         """Refuses an order that was overtaken on its way."""
         if order.prefix is not None and order.prefix < self.set_at.get(name, 0):
-            raise Refusal("stale", f"someone set this after position {order.prefix}: look, and order again")
+            cause = f"someone set this after position {order.prefix}"
+            raise Refusal("stale", f"{cause}: look, and order again with the head as your `prefix`")
         if stays:
             self.set_at[name] = position
         else:

@@ -202,6 +202,17 @@ def _prefix(request: web.Request, given: SwitchOrder) -> int:
     return head if given.prefix is None else min(head, given.prefix)
 
 
+async def _prefix_to_lift(request: web.Request, given: SwitchOrder, name: str) -> int:
+    """If two different orders stand behind a switch, a request with no prefix may have known only the first.
+
+    The gate still judges it, since it may be a repeat that has its answer.
+    """
+    is_unclear = (
+        given.prefix is None and name in (await settings_at_head(request.app[BACKEND])).controls.renewed
+    )
+    return 0 if is_unclear else _prefix(request, given)
+
+
 # The stop switch, holds and modes
 
 
@@ -224,7 +235,8 @@ async def post_stop(request: web.Request) -> web.Response:
 @routes.post("/v1/resume")
 async def post_resume(request: web.Request) -> web.Response:
     given = await _read(request, SwitchOrder, SwitchOrder())
-    await obey(request, records.Stop(False, prefix=_prefix(request, given), **_signed(request, given)))
+    prefix = await _prefix_to_lift(request, given, "stop")
+    await obey(request, records.Stop(False, prefix=prefix, **_signed(request, given)))
     return json_response({"stopped": False})
 
 
@@ -233,7 +245,8 @@ async def post_resume(request: web.Request) -> web.Response:
 async def post_hold(request: web.Request) -> web.Response:
     hold, held = await _read(request, HoldOrder), request.path == "/v1/hold"
     of = hold.of or await _likely_type(hold.target, request.app[BACKEND])
-    prefix, signed = None if held else _prefix(request, hold), _signed(request, hold)
+    name, signed = records.hold_name(of, hold.target, hold.kind), _signed(request, hold)
+    prefix = None if held else await _prefix_to_lift(request, hold, name)
     order = records.Hold(of, hold.target, held, hold.kind, is_guess=not hold.of, prefix=prefix, **signed)
     return json_response({"of": (await obey(request, order)).of or of, "target": hold.target, "held": held})
 

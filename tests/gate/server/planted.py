@@ -17,6 +17,7 @@ def plant_in_gate(name):
     import msgspec
 
     from galewatch.errors import Unavailable
+    from galewatch.gate.arbiter.slots import Slots
     from galewatch.gate.gate import Gate
     from galewatch.gate.history import rows
     from galewatch.gate.server import fold, handover, suspects
@@ -50,6 +51,11 @@ def plant_in_gate(name):
             noted.write("" if noted.tell() else str(entries[0].index))
         return apply(gate, list(map(read_as_planted, entries)), *rest)
 
+    def planted_consider(slots, need, consider=Slots.consider):
+        if need.target == "t1" and "undecidable" in slots._world.policy.signals:
+            raise OverflowError("planted")
+        consider(slots, need)
+
     def planted_load(content):
         if upgraded and (HERE / "cannot-load").exists():
             raise ValueError("planted")
@@ -70,7 +76,7 @@ def plant_in_gate(name):
             raise Unavailable("the archive is down")
         return await read(log, from_index, *limits)
 
-    handover.load = planted_load
+    handover.load, Slots.consider = planted_load, planted_consider
     Gate.apply, Folder.write, LogClient.entries = planted_apply, planted_write, planted_read
 
 

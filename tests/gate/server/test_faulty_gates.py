@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from tests.cluster import samples
+from tests.gate.rig import policy_with
 from tests.gate.server.conftest import ALL, await_seal, decide, gate_of, order, stopped
 from tests.programs import eventually
 
@@ -75,6 +76,25 @@ def test_a_record_that_every_gate_fails_on_is_set_aside_and_stops_actions_until_
     cluster.send(samples("hw_errors", 50, host=later))
     assert cluster.ended(cluster.decided("drain_host", later)) == "done"
     assert host not in called(cluster)
+
+
+def test_gates_that_fail_at_every_step_halt_until_a_person_puts_the_policy_back(cluster):
+    def put(policy):
+        version = cluster.json("GET", "/v1/policy")["version"]
+        cluster.json("PUT", f"/v1/policy?replaces={version}", policy)
+
+    def is_halted():
+        status, text = cluster.http("GET", "/v1/controls")
+        return status == 200 and b"keep failing" in text
+
+    put(policy_with(signals=["undecidable: {of: host}"]))
+    cluster.send(samples("quota_used", 2, tenant="t1"))
+    eventually(is_halted, "the gates to halt")
+    cluster.wait_ready()
+    assert any("keep failing" in page["summary"] for page in cluster.json("GET", "/v1/overview")["pages"])
+    put(policy_with())
+    cluster.json("POST", "/v1/resume", {})
+    assert cluster.ended(cluster.decided("throttle_tenant", "t1")) == "done"
 
 
 def test_gates_that_replay_from_an_older_seal_pass_over_the_same_records(cluster):
