@@ -130,12 +130,14 @@ class Leader:
     def replace(self, old: str, new: Machine) -> bool:
         """Starts the replacement unless it is under way. Returns whether it is complete."""
         members = self._state.members
+        if members.joining and members.leaving != old and members.votes(old):
+            raise InvalidInput(
+                f"{members.joining.name} is replacing {members.leaving}: finish that before the next"
+            )
         if not self._may_change_members():
             return False
-        if new in members.voters and members.leaving in (None, old) and members.joining is None:
-            if members.leaving is None and members.votes(old):
-                raise InvalidInput(f"{new.name} holds the log already")
-            return members.leaving is None
+        if new in members.voters and not members.votes(old):
+            return True
         if members.leaving is not None and members.joining is None:
             return False
         if not members.votes(old):
