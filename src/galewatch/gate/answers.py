@@ -57,8 +57,9 @@ class Answers:
             if receipt.content != content:
                 raise _name_is_taken(order, receipt.answer)
             return receipt.answer
-        if receipt := receipts.get(fingerprint):
-            return receipt.answer
+        for known_as in fingerprint, *(str(content_hash(one)) for one in _as_0_5_0_kept(order)):
+            if receipt := receipts.get(known_as):
+                return receipt.answer
         # This refusal leaves no receipt: after a gap, a producer is meant to send the same patch again.
         if producer is not None and seq != (last := memory.last_numbers.get(producer, 0)) + 1:
             refused = out_of_turn(producer, seq, last)
@@ -125,6 +126,16 @@ def _as_sent(order: records.Order) -> object:
         case records.Configure() | records.Retract():
             return type(order).__name__, order.author, order.key  # The key ends in a hash of the request.
     return order
+
+
+def _as_0_5_0_kept(order: records.Order) -> list[records.Order]:
+    """Its receipts are hashes, so they cannot be converted. They cover what its gateways had filled in."""
+    match order:
+        case records.Hold(is_guess=True):
+            return [replace(order, prefix=None, of=of, is_guess=False) for of in ("service", "tenant")]
+        case records.Setting(name="reasoner", value=str(text)):
+            return [replace(order, value=text.replace(',"calls":"eager"', ""))]
+    return []
 
 
 def _refusal(error: InvalidInput) -> Answer:

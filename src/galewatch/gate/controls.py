@@ -28,6 +28,8 @@ class Controls(msgspec.Struct):
     generation: int = 0
     generation_after: int = 0
     """How many decisions there were when the generation began."""
+    untagged_generation: int = 0
+    """The one whose series numbers carry no tag: the first, or that in which 0.5.0 gave them out."""
     settings: dict[SettingName, Setting] = {}
     follower: Follow | None = None
     source_read: Moment = Moment(0.0, 0.0)

@@ -26,6 +26,7 @@ def memory_from_0_5_0(old: dict[str, Any]) -> dict[str, Any]:
             patch_receipts.append((patch_name(producer, seq), [digest, {"position": position}]))
             last_numbers[producer] = seq
     controls = {name: value for name, value in old["controls"].items() if "token" not in name}
+    controls["untagged_generation"] = controls.get("generation", 0)
     return new | {
         "controls": controls,
         "receipts": receipts,

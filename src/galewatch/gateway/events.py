@@ -61,7 +61,11 @@ async def post_events(request: web.Request) -> web.Response:
         authorize(request, "send")  # Again, by the copy that the basis speaks of.
         basis, index = backend.basis, backend.names.index
         try:
-            rows = columns.rows(index, basis.generation) if columns else index.rows_of_lines(body)
+            rows = (
+                columns.rows(index, _tagged(backend, basis.generation))
+                if columns
+                else index.rows_of_lines(body)
+            )
         except InvalidInput as error:
             if columns and not is_current:  # Another machine may have given out a number that is news here.
                 raise Outdated(str(error)) from None
@@ -122,7 +126,9 @@ async def post_series(request: web.Request) -> web.Response:
     names = await read_json(request, list[SeriesName], BODY_BYTES_MAX)
     keys = [(name.signal, name.service, name.host, name.tenant) for name in names]
     instances = [name.instance for name in names]
-    numbers = numbers_of(keys, backend.names.index, bits, backend.basis.generation, instances)
+    numbers = numbers_of(
+        keys, backend.names.index, bits, _tagged(backend, backend.basis.generation), instances
+    )
     return json_response(numbers.tolist())
 
 
@@ -184,3 +190,8 @@ def _describe(entry: Entry) -> dict[str, object]:
     elif isinstance(whole := fields.pop("patch", fields.pop("inventory", None)), bytes):
         fields["inventory_digest"] = xxhash.xxh3_64_hexdigest(whole)
     return fields
+
+
+def _tagged(backend: Backend, generation: int) -> int:
+    """The generation whose tag the series' numbers carry."""
+    return 0 if generation == backend.settings.controls.untagged_generation else generation
