@@ -23,6 +23,7 @@ from galewatch.gateway.controls import IDEMPOTENCY_KEY, key_of, key_with_content
 from galewatch.gateway.haste import Haste
 from galewatch.gateway.http import (
     BACKEND,
+    MESSAGE_CHARACTERS_MAX,
     authorize,
     authorize_for_now,
     check_tokens,
@@ -32,9 +33,10 @@ from galewatch.gateway.http import (
     read_body,
     takes_turns,
 )
+from galewatch.gateway.replacement import Replacement
 from galewatch.gateway.settings import check_kinds
 from galewatch.gateway.transfers import Room
-from galewatch.log.basis import Outdated
+from galewatch.log.basis import Basis, Outdated
 from galewatch.policy.inventory import (
     INVENTORY_BYTES_MAX,
     REPLACEMENT_TIMES_MAX,
@@ -53,7 +55,7 @@ ENTRIES_POSITIONS_MAX = 1_000_000
 PATCH_BYTES_MAX = 16 << 20
 WAITING_BYTES_MAX = 64 << 20
 WAITING_BYTES_EACH = 4096
-DIFFERENCES_TRIED = 3
+REPLACEMENTS_TRIED = 4
 
 ONE_INVENTORY = web.AppKey("one_inventory", asyncio.Lock)
 """Each can take a few hundred megabytes while it is parsed."""
@@ -105,11 +107,14 @@ async def _replace_policy(request: web.Request, text: bytes, author: str, replac
     configure = await asyncio.to_thread(backend.configure, replaces, author, text)
     key, settings = f"{key_with_content(request, text)} {replaces}", await settings_at_head(backend)
     if configure.policy_text == settings.policy_text:
-        return await _apply(request, backend.configure(replaces, author), key, settings.version)
+        return await _leave_as_it_is(request, backend.configure(replaces, author), key, settings.version)
     assert configure.policy
-    check_kinds(settings.controls.setting("actuator"), configure.policy)
-    await asyncio.to_thread(try_out, configure, await _world(backend))
-    return await _apply(request, configure, key, settings.version)
+    try:
+        check_kinds(settings.controls.setting("actuator"), configure.policy)
+        await asyncio.to_thread(try_out, configure, await _world(backend))
+    except InvalidInput as error:
+        return await _refuse(request, backend.configure(replaces, author), key, error)
+    return await _apply(request, configure, key)
 
 
 @routes.get("/v1/inventory")
@@ -124,29 +129,36 @@ async def get_inventory(request: web.Request) -> web.Response:
 async def put_inventory(request: web.Request) -> web.Response:
     """Logs only how it differs from the inventory in force, as one record."""
     author, backend, replaces = authorize(request, "operate"), request.app[BACKEND], _replaces(request)
+    _turn(request)  # Saves reading it in vain. The turn is not held while its sender may stall.
+    text = await read_body(request, INVENTORY_BYTES_MAX)
     async with _turn(request):
-        text = await read_body(request, INVENTORY_BYTES_MAX)
         inventory, key = await asyncio.to_thread(parse_inventory, text), key_with_content(request, text)
         del text
-        configure = backend.configure(replaces, author)
-        for attempt in range(1, DIFFERENCES_TRIED):
-            # A patch that came in between may not go with the difference, which is then taken again.
-            with contextlib.suppress(Refusal):
-                return await _replace(request, configure, inventory, f"{key} {replaces} {attempt}")
-        return await _replace(request, configure, inventory, f"{key} {replaces}")
+        return await _replace(request, backend.configure(replaces, author), inventory, f"{key} {replaces}")
 
 
 async def _replace(
     request: web.Request, configure: records.Configure, inventory: Inventory, key: str
 ) -> web.Response:
-    world = await _world(request.app[BACKEND])
-    version = world.version
-    patch = await asyncio.to_thread(lambda: Patch.between(world.topology.inventory(), inventory))
-    patch.check_size(REPLACEMENT_TIMES_MAX)
-    if patch != Patch():
-        configure = replace(configure, patch=await asyncio.to_thread(records.pack_patch, patch))
-        await asyncio.to_thread(try_out, configure, world)
-    return await _apply(request, configure, key, version)
+    backend = request.app[BACKEND]
+    head, world = await backend.log.barrier(), await _world(backend)
+    difference = await asyncio.to_thread(lambda: Patch.between(world.topology.inventory(), inventory))
+    if difference == Patch():
+        return await _leave_as_it_is(request, configure, key, world.version)
+    try:
+        difference.check_size(REPLACEMENT_TIMES_MAX)
+        packed = await asyncio.to_thread(records.pack_patch, difference)
+        await asyncio.to_thread(try_out, replace(configure, patch=packed), world)
+    except InvalidInput as error:
+        return await _refuse(request, configure, key, error)
+    replacement = Replacement(inventory, difference, head)
+    await replacement.catch_up(backend.log)  # The first stretch of the log is the long one.
+    for _ in range(REPLACEMENTS_TRIED):
+        basis = await replacement.catch_up(backend.log)
+        packed = await asyncio.to_thread(lambda: records.pack_patch(replacement.patch()))
+        with contextlib.suppress(Outdated):
+            return await _apply(request, replace(configure, patch=packed), key, basis)
+    raise Unavailable("patches kept arriving faster than this machine could take them into account")
 
 
 @routes.patch("/v1/inventory")
@@ -216,14 +228,32 @@ def _replaces(request: web.Request) -> int:
     return version
 
 
-async def _apply(request: web.Request, configure: records.Configure, key: str, version: int) -> web.Response:
+async def _leave_as_it_is(
+    request: web.Request, configure: records.Configure, key: str, version: int
+) -> web.Response:
     """Under a key, even one that changes nothing is logged. A late copy then cannot undo what came since."""
-    if not (configure.policy or configure.patch or IDEMPOTENCY_KEY in request.headers):
+    if IDEMPOTENCY_KEY not in request.headers:
         return json_response(Applied(version, changed=False))
-    answer = await obey(request, replace(configure, key=key), SLOW_S)
-    return json_response(
-        Applied(version if answer.unchanged else configure.replaces + 1, not answer.unchanged)
-    )
+    return await _apply(request, replace(configure, in_force_at=version), key)
+
+
+async def _refuse(
+    request: web.Request, configure: records.Configure, key: str, error: InvalidInput
+) -> web.Response:
+    """Under a key the gate answers, since another copy may have been applied, or may yet arrive."""
+    if IDEMPOTENCY_KEY not in request.headers:
+        raise error
+    code = error.code if isinstance(error, Refusal) else "invalid"
+    return await _apply(request, replace(configure, refusal=(code, str(error)[:MESSAGE_CHARACTERS_MAX])), key)
+
+
+async def _apply(
+    request: web.Request, configure: records.Configure, key: str, basis: Basis | None = None
+) -> web.Response:
+    answer = await obey(request, replace(configure, key=key), SLOW_S, basis)
+    if answer.unchanged:  # The receipts of 0.6.0 have no version.
+        return json_response(Applied(answer.version or configure.replaces, changed=False))
+    return json_response(Applied(configure.replaces + 1, changed=True))
 
 
 async def _packed_world(backend: Backend) -> bytes:
