@@ -116,6 +116,20 @@ def test_a_new_connection_gets_in_however_many_are_left_open(tls, leaked):
     uvloop.run(scenario())
 
 
+def test_idle_connections_keep_only_so_many_large_tls_buffers(tls, monkeypatch):
+    async def scenario():
+        async with serving(tls) as (held, send):
+            for _ in range(30):
+                reader, _ = await send(
+                    b"POST / HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n" % MIB + bytes(MIB)
+                )
+                assert await answer(reader) == (200, b"%d" % MIB)
+            assert len(held) == (10 if tls[0] else 30)
+
+    monkeypatch.setattr(connections, "TLS_BUFFER_BYTES_MAX", 8 * MIB)
+    uvloop.run(scenario())
+
+
 def test_unfinished_headers_have_a_deadline_and_an_idle_connection_has_none(tls, monkeypatch):
     async def scenario():
         async with serving(tls) as (_, send):

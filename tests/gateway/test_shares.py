@@ -79,6 +79,9 @@ class StuckGates:
     async def _append(self, kind, payload, batches, resend, basis):
         return Appended(1, [Stored(1, batch.count) for batch in batches])
 
+    async def head_index(self):
+        return 1
+
     async def _wait(self, *_):
         await self.let_go.wait()
 
@@ -144,7 +147,7 @@ def test_facts_wait_for_the_gates_by_what_they_cost(one_period):
 
 
 def test_a_flood_of_facts_is_rationed_and_a_modest_senders_are_not(one_period, monkeypatch):
-    monkeypatch.setattr("galewatch.gateway.intake.STATEMENTS_PER_S", 1e-3)
+    monkeypatch.setattr("galewatch.gateway.statements.PER_S", 1e-3)
 
     async def scene():
         (backend := StuckGates()).let_go.set()
@@ -161,9 +164,46 @@ def test_a_flood_of_facts_is_rationed_and_a_modest_senders_are_not(one_period, m
     asyncio.run(asyncio.wait_for(scene(), 60))
 
 
-def test_a_large_body_may_hold_only_so_many_facts(one_period):
+def test_after_the_gates_were_behind_many_facts_wait_for_votes_and_nothing_else_does(one_period, monkeypatch):
+    monkeypatch.setattr("galewatch.gateway.statements.BEHIND_S_HARMLESS", 0.3)
+    monkeypatch.setattr("galewatch.gateway.statements.VOTING_S", 3600)
+    monkeypatch.setattr("galewatch.gateway.statements.PATIENCE_S", 1.5)
+
+    async def scene():
+        intake = Intake(backend := StuckGates())
+        running = asyncio.create_task(intake.run())
+        await store(intake, FLOOD, 5000, "deploy")
+        second = store(intake, FLOOD, 5000, "deploy")
+        await asyncio.sleep(0.1)
+        await asyncio.sleep(0.7)  # In two steps, so that the gates are asked first on a busy host too.
+        backend.let_go.set()
+        with pytest.raises(Unavailable, match="busy with facts"):
+            await second
+        await store(intake, FLOOD, 20_000, "hw_errors")
+        await store(intake, MODEST, 10, "deploy")
+        running.cancel()
+
+    asyncio.run(asyncio.wait_for(scene(), 60))
+
+
+def test_a_large_body_of_facts_is_not_added_to_what_other_gateways_gave_the_gates(one_period, monkeypatch):
+    monkeypatch.setattr("galewatch.gateway.statements.PATIENCE_S", 1.5)
+
     async def scene():
         intake = Intake(StuckGates())
+        running = asyncio.create_task(intake.run())
+        with pytest.raises(Unavailable, match="busy with facts"):
+            await store(intake, FLOOD, 45_000, "burn_in")
+        await store(intake, FLOOD, 1000, "burn_in")
+        running.cancel()
+
+    asyncio.run(asyncio.wait_for(scene(), 60))
+
+
+def test_a_large_body_may_hold_only_so_many_facts(one_period):
+    async def scene():
+        (backend := StuckGates()).let_go.set()
+        intake = Intake(backend)
         running = asyncio.create_task(intake.run())
         with pytest.raises(web.HTTPRequestEntityTooLarge):
             await store(intake, FLOOD, 50_001, "burn_in", size=(4 << 20) + 1)

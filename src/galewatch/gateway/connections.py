@@ -19,6 +19,9 @@ from aiohttp.typedefs import Handler
 CONNECTIONS_MAX = 10_000
 UNREAD_BYTES_MAX = 64 << 20
 """Of headers, and of the starts of bodies that no route is reading yet."""
+TLS_BUFFER_BYTES_MAX = 256 << 20
+"""Of all connections. Each one's buffers stay as large as its largest request or answer made them."""
+_TLS_BYTES_LEAST, _TLS_BYTES_MOST = 48 << 10, 768 << 10
 HEADERS_PATIENCE_S = 60.0
 """From a request's first byte, or from a new connection's start."""
 READ_AHEAD_BYTES = 64 << 10
@@ -43,10 +46,14 @@ class Connections:
         self._busy: dict[_Connection, None] = {}
         """Those whose request is with its route. In each, the one that has been there longest comes first."""
         self._holding: dict[_Connection, int] = {}
-        self.unread_bytes = 0
+        self._tls_buffers: dict[_Connection, int] = {}
+        self.unread_bytes = self._tls_bytes = 0
 
     def __len__(self) -> int:
         return len(self._idle) + len(self._busy)
+
+    def __contains__(self, connection: "_Connection") -> bool:
+        return connection in self._idle or connection in self._busy
 
     async def listen(
         self, http: Callable[[], asyncio.Protocol], host: str, port: int, tls: ssl.SSLContext | None
@@ -69,11 +76,23 @@ class Connections:
             loop.add_reader(listener, accept, listener)
 
     def add(self, connection: "_Connection") -> None:
-        """A new one always gets in, since it may bring a stop. The larger crowd gives up its oldest."""
+        """A new one always gets in, since it may bring a stop."""
         if len(self) >= self._most:
-            crowd = self._idle if len(self._idle) >= len(self._busy) else self._busy
-            next(iter(crowd)).cut_off()
+            self._displace_one()
         self._idle[connection] = None
+
+    def _displace_one(self) -> None:
+        """The larger crowd gives up its oldest."""
+        crowd = self._idle if len(self._idle) >= len(self._busy) else self._busy
+        next(iter(crowd)).cut_off()
+
+    def buffered(self, connection: "_Connection", size: int) -> None:
+        """A request or answer of this size has passed through its TLS buffers, which hold it twice."""
+        size = min(_TLS_BYTES_LEAST + 2 * size, _TLS_BYTES_MOST)
+        if connection in self and (growth := size - self._tls_buffers.get(connection, 0)) > 0:
+            self._tls_buffers[connection], self._tls_bytes = size, self._tls_bytes + growth
+            while self._tls_bytes > TLS_BUFFER_BYTES_MAX:
+                self._displace_one()
 
     def mark(self, connection: "_Connection", *, busy: bool) -> None:
         old, new = (self._idle, self._busy) if busy else (self._busy, self._idle)
@@ -82,7 +101,7 @@ class Connections:
 
     def charge(self, connection: "_Connection", size: int) -> int:
         """Adds to its unread bytes, and returns them. When there are too many, the largest holders go."""
-        if connection not in self._idle and connection not in self._busy:
+        if connection not in self:
             return 0
         before = self._holding.pop(connection, 0)
         if held := max(0, before + size):
@@ -99,6 +118,7 @@ class Connections:
         self._idle.pop(connection, None)
         self._busy.pop(connection, None)
         self.unread_bytes -= self._holding.pop(connection, 0)
+        self._tls_bytes -= self._tls_buffers.pop(connection, 0)
 
 
 class _Connection(asyncio.Protocol):
@@ -112,6 +132,8 @@ class _Connection(asyncio.Protocol):
         self._chunk_framing = 0
         """Charged for that body's chunk sizes and trailers."""
         self._accepted: socket.socket | None = None
+        """Only with TLS."""
+        self._request_bytes = 0
 
     def shake_hands(self, accepted: socket.socket, tls: ssl.SSLContext) -> None:
         async def shake() -> None:
@@ -122,6 +144,11 @@ class _Connection(asyncio.Protocol):
 
         self._accepted, self._handshake = accepted, asyncio.create_task(shake())
         self._enter()
+        self.buffered(0)
+
+    def buffered(self, size: int) -> None:
+        if self._accepted:
+            self._connections.buffered(self, size)
 
     def _enter(self) -> None:
         self._connections.add(self)
@@ -138,6 +165,8 @@ class _Connection(asyncio.Protocol):
         is_in_body, body_bytes = not body.is_eof(), body.total_bytes
         self._connections.on_bytes(len(data))
         self._http.data_received(data)
+        self._request_bytes += len(data)
+        self.buffered(self._request_bytes)
         unread = len(data) - (body.total_bytes - body_bytes)
         if not body.is_eof():
             self._chunk_framing += unread
@@ -190,7 +219,7 @@ class _Connection(asyncio.Protocol):
 
     def end(self, request: web.Request) -> None:
         """Whatever is still charged afterwards is the start of a later request."""
-        self._is_busy = False
+        self._is_busy, self._request_bytes = False, 0
         self.read(request.content)
         lines = [(request.method, request.raw_path), *request.raw_headers, ("", "")]
         self._connections.mark(self, busy=False)
@@ -219,6 +248,8 @@ async def counted(request: web.Request, handler: Handler) -> web.StreamResponse:
         return await handler(request)  # Its sender has gone.
     connection.begin()
     try:
-        return await handler(request)
+        response = await handler(request)
+        connection.buffered(response.content_length or 0)
+        return response
     finally:
         connection.end(request)

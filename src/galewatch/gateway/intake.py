@@ -9,7 +9,6 @@ senders go first and are not held back.
 import asyncio
 import contextlib
 import logging
-import math
 import time
 from collections import deque
 from collections.abc import Iterator, Sequence
@@ -21,9 +20,10 @@ from aiohttp import web
 from galewatch.bell import Bell
 from galewatch.errors import Refusal, Unavailable
 from galewatch.evidence.frame import Rows, pack_frame
+from galewatch.gateway import statements
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.pace import Pace
-from galewatch.gateway.shares import RESERVED_EVENTS, Shares
+from galewatch.gateway.shares import Shares
 from galewatch.log.basis import Basis, Outdated
 from galewatch.log.entries import Batch, Kind, Refused, Stored
 
@@ -48,9 +48,6 @@ STATEMENT_WEIGHT = 100
 STATEMENTS_MAX = 50_000
 """In one request, since nothing is decided while it is folded. A body of up to 4 MiB may have more."""
 ALWAYS_TAKEN_BYTES = 4 << 20
-STATEMENTS_PER_S = 3000
-"""At one gateway, after a burst of `STATEMENTS_MAX`. Waiting for the gates is not enough: a flood would keep
-them and the replicas just busy enough for no vote to be fresh."""
 
 log = logging.getLogger(__name__)
 
@@ -97,8 +94,7 @@ class Intake:
         self._bell = Bell()
         self._held_bytes = 0
         self._pace, self._shares, self._bulk_shares = Pace(backend, self._bell), Shares(), Shares()
-        self._statements_paid_at = -math.inf
-        """When those taken so far will have been spread over enough time."""
+        self._statements = statements.Statements(backend)
         self.events_stored = 0
 
     def admit(self, sender: int, size: int = 0) -> None:
@@ -123,17 +119,26 @@ class Intake:
         self, sender: int, rows: Rows, batch: Batch, size: int, basis: Basis | None = None
     ) -> Stored:
         """`basis` is the backend's when the rows were numbered, if not just now. It may raise `Outdated`."""
+        basis = basis or self._backend.basis
+        if not (count := self._statements_in(rows, size)):
+            return await self._store(sender, rows, batch, batch.count, size, basis)
+        is_few = count < statements.MANY and self._shares.is_modest(sender, time.monotonic())
+        if not (is_few or self._statements.is_in_ration(count)):
+            self._refuse(sender, f"it takes {statements.PER_S:,} facts and deploy notices a second")
+        async with self._statements.turn(count):
+            return await self._store(sender, rows, batch, batch.count + STATEMENT_WEIGHT * count, size, basis)
+
+    async def _store(
+        self, sender: int, rows: Rows, batch: Batch, weight: int, size: int, basis: Basis
+    ) -> Stored:
         now, bulk = time.monotonic(), len(msgspec.msgpack.encode(rows.details)) if rows.details else 0
-        if statements := self._statements_in(rows, size):
-            self._ration(sender, statements, now)
-        weight = batch.count + STATEMENT_WEIGHT * statements
         waiting = _Waiting(
             rows,
             batch,
             weight,
             size,
             bulk,
-            basis or self._backend.basis,
+            basis,
             now,
             asyncio.get_running_loop().create_future(),
         )
@@ -166,13 +171,6 @@ class Intake:
             if producer in lasts and lasts[producer][1] is waiting:
                 del lasts[producer]
 
-    def _ration(self, sender: int, statements: int, now: float) -> None:
-        owed_s = max(0.0, self._statements_paid_at - now)
-        is_few = statements * STATEMENT_WEIGHT < RESERVED_EVENTS and self._shares.is_modest(sender, now)
-        if owed_s and owed_s * STATEMENTS_PER_S + statements > STATEMENTS_MAX and not is_few:
-            self._refuse(sender, f"it takes {STATEMENTS_PER_S:,} facts and deploy notices a second")
-        self._statements_paid_at = now + owed_s + statements / STATEMENTS_PER_S
-
     def _statements_in(self, rows: Rows, size: int) -> int:
         """How many are facts or deploy notices, which always carry their names."""
         signals = self._backend.settings.policy.signals if rows.details else {}
@@ -188,6 +186,7 @@ class Intake:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._pace.run())
+            tasks.create_task(self._statements.run())
             for lane in self._lanes.values():
                 tasks.create_task(self._keep_sending(lane, tasks))
 
