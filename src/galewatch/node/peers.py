@@ -61,10 +61,10 @@ class Peers:
             while True:
                 self.roster = roster.read(self._site)
                 wanted = self._wanted()
-                for peer in wanted - askers.keys():
+                for peer in [peer for peer in wanted if peer not in askers]:
                     self._links[peer] = Link(self._site, peer, Port.SUPERVISOR)
                     askers[peer] = group.create_task(self._keep_asking(self._links[peer]))
-                for peer in askers.keys() - wanted:
+                for peer in [peer for peer in askers if peer not in wanted]:
                     askers.pop(peer).cancel()
                     del self._links[peer]
                     self._statuses.pop(peer, None)
@@ -86,11 +86,12 @@ class Peers:
     def _has_heard_a_majority(self) -> bool:
         return len(self._members_heard) + self._site.machine.holds_log > ZONES // 2
 
-    def _wanted(self) -> set[Machine]:
+    def _wanted(self) -> dict[Machine, None]:
+        """In order, unlike a set, so that a simulated run repeats."""
         own, lists = self._site.machine, [status.roster for status in self._members_heard.values()]
         newest = max([self.roster, *filter(None, lists)], key=lambda one: one.index)
         listed = map(self._site.locate, newest.machines)
-        return {one for one in listed if one.name != own.name and (one.holds_log or own.holds_log)}
+        return {one: None for one in listed if one.name != own.name and (one.holds_log or own.holds_log)}
 
     async def _keep_asking(self, link: Link) -> NoReturn:
         with contextlib.closing(link):
