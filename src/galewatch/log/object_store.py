@@ -2,18 +2,20 @@
 
 import base64
 import contextlib
+import functools
 import hashlib
 import re
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING, Protocol
+from typing import TYPE_CHECKING, Protocol, cast
 from urllib.parse import urlsplit
 
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.log.disk import Folder, replace_file
 
 if TYPE_CHECKING:
+    from botocore.loaders import Loader
     from types_boto3_s3 import S3Client
 
 RECONNECT_EVERY_S = 10.0
@@ -161,8 +163,16 @@ class _Bucket:
                 raise
 
 
+@functools.cache
+def _service_models() -> "Loader":
+    """Shared, since each session would parse megabytes of them anew, and leave that as cyclic garbage."""
+    from botocore.loaders import create_loader
+
+    return create_loader()
+
+
 def _new_client(endpoint: str | None) -> "S3Client":
-    import boto3  # Here, because it takes longer to import than all the rest of the log.
+    import botocore.session  # Here, because it takes longer to import than all the rest of the log.
     from botocore.config import Config
 
     config = Config(
@@ -173,4 +183,6 @@ def _new_client(endpoint: str | None) -> "S3Client":
         request_checksum_calculation="when_required",
         response_checksum_validation="when_required",
     )
-    return boto3.Session().client("s3", endpoint_url=endpoint, config=config)
+    session = botocore.session.get_session()
+    session.register_component("data_loader", _service_models())
+    return cast("S3Client", session.create_client("s3", endpoint_url=endpoint, config=config))
