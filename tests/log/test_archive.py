@@ -149,8 +149,9 @@ def archive_at(address, machine="a"):
 
 def test_a_damaged_object_is_replaced_but_another_historys_is_left_alone(tmp_path):
     disk, local = sealed_by_a_log_of(b"ours")
-    shelf, stored = archive_at(tmp_path), tmp_path / "test" / local.name
+    shelf = archive_at(tmp_path)
     marker = shelf.take(disk, local)
+    stored = tmp_path / "test" / marker.object_name
     stored.write_bytes(stored.read_bytes().replace(b"ours", b"rot!", 1))
     with pytest.raises(Unavailable, match="damaged in the archive"):
         shelf.read(marker, Span(1, None, 1000))
@@ -165,8 +166,21 @@ def test_a_damaged_object_is_replaced_but_another_historys_is_left_alone(tmp_pat
 
 def test_a_copy_of_the_cluster_leaves_the_plain_names_to_the_original(tmp_path):
     disk, local = sealed_by_a_log_of(b"copy")
-    marker = archive_at(tmp_path).take(disk, local, generation=1)
+    marker = archive_at(tmp_path).take(disk, local)
     assert [file.name for file in (tmp_path / "test").iterdir()] == [marker.object_name] != [local.name]
+
+
+def test_two_copies_that_upload_one_segment_at_once_do_not_overwrite_each_other(tmp_path, monkeypatch):
+    (our_disk, ours), (their_disk, theirs) = sealed_by_a_log_of(b"ours"), sealed_by_a_log_of(b"else")
+    our_archive, their_archive, markers = archive_at(tmp_path), archive_at(tmp_path), []
+
+    def keep_after_ours(name, data):
+        markers.append(our_archive.take(our_disk, ours))
+        Archive.keep(their_archive, name, data)
+
+    monkeypatch.setattr(their_archive, "keep", keep_after_ours)
+    their_archive.take(their_disk, theirs)
+    assert our_archive.read(markers[0], Span(3, None, 1000))[0].payload == b"ours"
 
 
 def test_no_marker_is_left_unless_good_bytes_came_back(tmp_path, monkeypatch):

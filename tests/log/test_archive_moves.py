@@ -99,6 +99,15 @@ class Scene:
         shelves = [member.store.shelf for member in self.stage.members.values()]
         await self.until(lambda: all(len(shelf.local) <= 1 + zone for zone, shelf in enumerate(shelves)))
 
+    def name_as_0_6_0_did(self):
+        for marker in self.markers():
+            plain, folder = marker._replace(digest=""), self.folder / "old" / "test"
+            (folder / marker.object_name).rename(folder / plain.object_name)
+            for name, member in self.stage.members.items():
+                if marker in member.store.shelf.segments:
+                    self.stage.disks[name].rename(marker.name, plain.name)
+                    member.store.shelf.add(plain)
+
     def restore(self):
         self.stage.kill(*self.stage.names)
         self.stage.witnesses = {name: MemoryDisk() for name in self.stage.names}
@@ -155,6 +164,7 @@ def test_once_a_move_has_ended_every_members_markers_lead_to_the_new_archive(pla
 
     async def story(scene):
         if seed % 2:
+            scene.name_as_0_6_0_did()
             scene.restore()
             await scene.fill(rng.randrange(3))
         for _ in range(rng.randrange(3)):
@@ -177,6 +187,7 @@ def test_once_a_move_has_ended_every_members_markers_lead_to_the_new_archive(pla
 
 def test_a_leader_that_still_holds_a_segment_copies_it_under_the_name_that_the_others_know(play):
     async def story(scene):
+        scene.name_as_0_6_0_did()
         scene.restore()
         scene.elect("c")
         scene.set("new")
@@ -227,6 +238,7 @@ def test_the_archive_moves_back_to_a_folder_that_was_emptied(play):
 @pytest.mark.parametrize("harm", ["lost", "another history's"])
 def test_one_segment_that_cannot_be_copied_keeps_the_move_open_and_holds_up_no_other(play, harm):
     async def story(scene):
+        scene.name_as_0_6_0_did()
         _, second, *later = scene.objects("old")
         sound, in_new = second.read_bytes(), scene.folder / "new" / "test" / second.name
         if harm == "lost":

@@ -68,32 +68,26 @@ class Archive:
     def fetch(self, name: str) -> bytes:
         return self._from_any(self._addresses, name, lambda store, size: store.read(name, 0, size))
 
-    def take(self, disk: Disk, local: Segment, generation: int = 0) -> Segment:
+    def take(self, disk: Disk, local: Segment) -> Segment:
         """Returns the marker that may now stand for `local`.
 
         Raises `Malformed` if the local copy is damaged.
         """
         data = _read_local(disk, local)
-        marker, by_content = _markers_of(local, data)
-        held = _whole(self._current(), marker.object_name)
-        if held != data:
-            # A copy of this cluster, or this one before it was restored, may have other bytes of that name.
-            if generation or (held is not None and _is_sound(held)):
-                marker = by_content
-            self.keep(marker.object_name, data)
+        _, marker = _markers_of(local, data)
+        self.keep(marker.object_name, data)
         replace_file(disk, marker.name, b"")
         return marker
 
-    def gather(self, disk: Disk, held: Segment, generation: int = 0) -> None:
+    def gather(self, disk: Disk, held: Segment) -> None:
         """Returns once the present archive has given back that segment, under each name that is in use.
 
-        Members may know one segment by different names: see `take`. Raises `Malformed` as that does.
+        Raises `Malformed` if `held` is a local copy, and damaged.
         """
         data = self._read_archived(held) if held.archived else _read_local(disk, held)
         plain, by_content = markers = _markers_of(held, data)
         used = [marker for marker in markers if self._ask_former(marker.object_name, _size)]
-        # With no former archive to say which names are in use, any that `take` gives may be.
-        wanted = {*(used or (markers if generation else [plain])), held}
+        wanted = {*(used or markers), held}  # If no former archive says which are in use, either may be.
         if plain in wanted and (present := _whole(self._current(), plain.object_name)) != data:
             if present is None or not _is_sound(present):
                 self.keep(plain.object_name, data)
@@ -183,7 +177,10 @@ def _read_local(disk: Disk, local: Segment) -> bytes:
 
 
 def _markers_of(sealed: Segment, data: bytes) -> tuple[Segment, Segment]:
-    """The one with the plain name, and the one that is named for its content."""
+    """The plain one that earlier releases left, and the one that is named for its content.
+
+    A copy of this cluster, or this one before it was restored, may have other bytes under the plain name.
+    """
     plain = sealed._replace(archived=True, digest="")
     return plain, plain._replace(digest=xxhash.xxh3_64_hexdigest(data))
 

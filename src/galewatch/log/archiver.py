@@ -136,7 +136,7 @@ class Archiver:
         self._checked_at = self._loop.time()
 
     async def _move_segments(self, archive: Archive) -> None:
-        shelf, duty, generation = self._member.store.shelf, self._moving, self._member.members.generation
+        shelf, duty = self._member.store.shelf, self._moving
         old = self._old_segments()
         is_due = self._loop.time() - self._checked_at >= _ROUNDS_PER_CHECK * self._settings.archive_retry_s
         if old or duty.failure or is_due:
@@ -145,7 +145,7 @@ class Archiver:
             if archive is not self.archive:
                 return
             try:
-                shelf.add(await duty.call(archive.take, self._disk, local, generation))
+                shelf.add(await duty.call(archive.take, self._disk, local))
             except Malformed as error:
                 self._member.found_damage(local, str(error))
             else:
@@ -155,7 +155,7 @@ class Archiver:
         if oldest is None:
             await duty.call(archive.look_for_sign)
         elif not await duty.call(archive.holds, oldest.object_name):
-            await duty.call(archive.gather, self._disk, oldest, generation)
+            await duty.call(archive.gather, self._disk, oldest)
 
     def _old_segments(self) -> list[Segment]:
         store = self._member.store
@@ -203,7 +203,7 @@ class Archiver:
         """Returns its entries, or none if this member's copy has just gone. A peer then supplies another."""
         if held := self._member.store.shelf.holding(index):
             try:
-                await self._gathering.call(archive.gather, self._disk, held, self._member.members.generation)
+                await self._gathering.call(archive.gather, self._disk, held)
             except Malformed as error:
                 self._member.found_damage(held, str(error))
             else:

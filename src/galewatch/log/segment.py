@@ -37,7 +37,7 @@ class Segment(NamedTuple):
     archived: bool = False
     """The bytes are in the archive, and the local file is an empty marker."""
     digest: str = ""
-    """Of a marker's bytes, if the plain name in the archive may be another history's."""
+    """Of the bytes that a marker stands for. Earlier releases mostly left it out."""
 
     @property
     def name(self) -> str:
