@@ -1,5 +1,6 @@
 """No state keeps the gates down: a person can always read, put a policy back, and resume."""
 
+import msgspec
 import pytest
 
 from galewatch.gate import records
@@ -7,6 +8,8 @@ from galewatch.gate.arbiter.aftercare import Aftercare
 from galewatch.gate.arbiter.slots import Slots
 from galewatch.gate.gate import Gate
 from galewatch.gate.partition.watches import Watch
+from galewatch.log.attestations import Failure, MarkWithRows
+from galewatch.log.entries import Kind
 from galewatch.policy.parse import default_policy_text
 from tests.gate.rig import WORKERS, Rig, policy_with
 
@@ -105,3 +108,21 @@ def test_a_halted_gate_aborts_what_runs_and_keeps_its_result(monkeypatch):
     rig.record(records.Stop(False))
     rig.rejoin()
     assert rig.vote("undrain_host", "h5") == ["act"]
+
+
+def test_a_resume_that_could_not_know_of_the_gates_own_stop_does_not_lift_it(rig):
+    def state(statement):
+        rig.append(Kind.MARK, msgspec.msgpack.encode(statement), count=0)
+        rig.gate = Gate(rig.gate.checkpoint())
+
+    rig.take(rig.gate.set_aside(failed := rig.entry(Kind.EVENTS, b"not a frame", 3)))
+    state(MarkWithRows("n1", 0, failed.index, failed.index - 1))
+    state(Failure("n1", 0, failed.index, "it died"))
+    assert rig.record(records.Stop(False, prefix=rig.head)).error == "stale"
+    too_soon = rig.head
+    rig.wait(1)
+    state(MarkWithRows("n1", 1, failed.index, len(rig.entries)))
+    seen = rig.head
+    rig.fail("h5")
+    assert rig.record(records.Stop(False, prefix=too_soon)).error == "stale"
+    assert rig.record(records.Stop(False, prefix=seen)).error is None

@@ -59,7 +59,7 @@ def decode(content: bytes) -> Checkpoint:
 # Lasting state
 
 _WORKING = (
-    *(f"memory.{name}" for name in ("digest", "clock", "roster", "chores_steady")),
+    *(f"memory.{name}" for name in ("digest", "clock", "roster", "chores_steady", "stop_seen_at")),
     "arbiter.silent_hosts",
     "arbiter.silent_series",
 )

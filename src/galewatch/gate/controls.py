@@ -49,6 +49,9 @@ class Controls(msgspec.Struct):
     """For each veto, the log time of its casting or of its target's leaving. No earlier sample ends it."""
     set_aside_at: tuple[float, ...] = ()
     """The steady times of the last few entries that were set aside."""
+    unseen_stop: int = 0
+    """The index of an entry whose setting aside stopped all actions, until some gate has said so. The log may
+    have gone far past it by then, and no `resume` in between knew of this stop."""
     is_halted: bool = False
     """Deciding has failed again and again, so none is tried until the stop is lifted."""
 
@@ -79,6 +82,10 @@ class Controls(msgspec.Struct):
         return [of for of in get_args(Target) if any(self.hold_on(of, target, k) for k in (None, *kinds))]
 
     def set_stop(self, order: Stop, position: int) -> None:
+        if self.unseen_stop and order.prefix is not None and not order.stopped:
+            raise Refusal(
+                "stale", "the gates stopped all actions while this was on its way: look, and order again"
+            )
         self._admit("stop", order, order.stopped, position)
         self._note_renewal("stop", self.stop, order if order.stopped else None)
         self.stop = order if order.stopped else None

@@ -10,6 +10,7 @@ A gate that keeps failing is *halted*: it folds evidence and obeys orders, and r
 So no state can keep it from taking the policy that mends it. Lifting the stop works everything out afresh.
 """
 
+import contextlib
 from collections.abc import Iterable
 from operator import attrgetter
 
@@ -33,6 +34,7 @@ from galewatch.gate.memory import Answer, Memory, Retracted, remember
 from galewatch.gate.output import Output, Revision, Step
 from galewatch.gate.pages import Cause
 from galewatch.gate.partition.shard import Layout, Shard
+from galewatch.log.attestations import Mark
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy.inventory import Patch
 from galewatch.policy.schema import Policy
@@ -101,6 +103,8 @@ class Gate:
             self._advance(entry)
             if is_step:
                 self._step(entry)
+            elif entry.kind is Kind.MARK and self.memory.controls.unseen_stop:
+                self._read_mark(entry)
         fold_before(self.clock.position + 1)
         self._output.samples.append(samples)
         output, self._output = self._output, Output()
@@ -128,11 +132,24 @@ class Gate:
                 self.shard.forget_levels()
                 cause += ". The gates keep failing, so they decide nothing. Undo any recent edit first"
             self.arbiter.orders.stop_unasked(f"set aside {entry.first}", cause)
+            controls.unseen_stop, self.memory.stop_seen_at = entry.index, 0
             self.arbiter.wind_down("the gates failed on an entry, and stopped all actions")
         self._output.ordered = True
         self._collect()
         output, self._output = self._output, Output()
         return output
+
+    def _read_mark(self, entry: Entry) -> None:
+        with contextlib.suppress(msgspec.DecodeError):  # Another sort of statement.
+            through = msgspec.msgpack.decode(entry.payload, type=Mark).through
+            if through >= self.memory.controls.unseen_stop and not self.memory.stop_seen_at:
+                self.memory.stop_seen_at = self.clock.position
+
+    def _date_the_stop(self) -> None:
+        memory, controls = self.memory, self.memory.controls
+        if controls.stop:
+            controls.set_at["stop"] = max(controls.set_at["stop"], memory.stop_seen_at)
+        controls.unseen_stop = memory.stop_seen_at = 0
 
     def take_over(self) -> Output:
         """For a gate that was rebuilt with no levels, at a change of rules. It decides nothing."""
@@ -166,6 +183,8 @@ class Gate:
         is_catching_up = entry.index <= self.decides_after
         if is_catching_up and isinstance(record, records.Join | records.Report):
             record = None  # Those votes were cast under other rules.
+        if self.memory.stop_seen_at:
+            self._date_the_stop()
         self._do_chores()
         if self.memory.controls.is_halted:
             self._obey_while_halted(record)

@@ -66,6 +66,8 @@ class Memory(msgspec.Struct, dict=True):
     retractions: dict[int, Retraction] = {}
     """The latest, by position."""
     chores_steady: float = 0
+    stop_seen_at: int = 0
+    """Where a mark has covered `controls.unseen_stop` since the last step. Only a step may change controls."""
 
     @cached_property
     def answers(self) -> dict[int, Answer]:
