@@ -83,9 +83,7 @@ class Controls(msgspec.Struct):
 
     def set_stop(self, order: Stop, position: int) -> None:
         if self.unseen_stop and order.prefix is not None and not order.stopped:
-            raise Refusal(
-                "stale", "the gates stopped all actions while this was on its way: look, and order again"
-            )
+            raise Refusal("stale", "the gates stopped all actions meanwhile: look, and order again")
         self._admit("stop", order, order.stopped, position)
         self._note_renewal("stop", self.stop, order if order.stopped else None)
         self.stop = order if order.stopped else None
