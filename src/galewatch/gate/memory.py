@@ -67,7 +67,7 @@ class Memory(msgspec.Struct, dict=True):
     """The latest, by position."""
     chores_steady: float = 0
     stop_seen_at: int = 0
-    """Where a mark has covered `controls.unseen_stop` since the last step. Only a step may change controls."""
+    """Where a mark has covered `controls.unseen_stop` since the last step. Only steps change controls."""
 
     @cached_property
     def answers(self) -> dict[int, Answer]:
