@@ -39,6 +39,16 @@ def test_bulky_senders_wait_or_are_declined_and_the_rest_goes_on():
     assert stage.leader == leader
 
 
+def test_several_records_in_a_row_pass_between_two_frames_that_are_slow_to_send():
+    stage = with_links(20)
+    first = stage.submit(FRAME, [Batch(1)])
+    stage.run(2.5)
+    stage.submit(FRAME, [Batch(1)])
+    stage.until(lambda: first in stage.answers)
+    stage.run(0.5)
+    assert sum(seconds_to_store(stage) for _ in range(5)) < 0.5
+
+
 def test_a_burst_that_the_links_can_carry_is_not_declined():
     stage = with_links(10_000)
     requests = [stage.submit(FRAME, [Batch(1)]) for _ in range(30)]

@@ -5,7 +5,8 @@ many bytes as it has lately been committing in half a second. The rest wait here
 declining them still means that they were not stored.
 
 - Records never wait here, and small frames go ahead of large ones.
-- A large frame goes in once the log has all but caught up, however large it is.
+- A large frame goes in once the log has all but caught up, however large it is. If that was slow, a gap
+  follows, in which the several rounds of a decision can pass.
 - No frame overtakes an earlier one of the same producer.
 """
 
@@ -23,6 +24,8 @@ OVERLOADED = Declined("overloaded: the log's disks or links are not keeping up",
 SMALL_FRAME_BYTES = 64 << 10
 _MEASURED_S = 1.0
 _QUEUED_S = 0.5
+_GAP_S_MAX = 1.25
+"""Less than a frame may wait, so that a lone sender is not declined for it."""
 
 
 class Write(NamedTuple):
@@ -43,6 +46,7 @@ class Admission:
         self._committed_bytes = 0
         """The sum of those."""
         self._last_large_index = 0
+        self._last_large_at = self._gap_until = state.now
 
     def add(self, write: Write) -> None:
         if sum(len(one.payload) for one in self._waiting) >= self._state.settings.uncommitted_bytes_max:
@@ -55,6 +59,9 @@ class Admission:
         self._commits.append((self._state.now, size))
         self._committed_bytes += size
         self._forget_old_commits()
+        if entries[0].index <= self._last_large_index <= entries[-1].index:
+            late_s = self._state.now - self._last_large_at - _QUEUED_S
+            self._gap_until = self._state.now + min(late_s, _GAP_S_MAX)
 
     def admitted(self) -> Iterator[Write]:
         """The caller appends each before it takes the next."""
@@ -68,7 +75,7 @@ class Admission:
             if in_turn and self._has_room(len(write.payload)) and state.wall_clock():
                 yield write
                 if not is_small:
-                    self._last_large_index = state.store.tail.last.index
+                    self._last_large_index, self._last_large_at = state.store.tail.last.index, state.now
             elif state.now - write.came_at >= state.settings.admission_s:
                 state.requests.answer(write.request, OVERLOADED)
             else:
@@ -89,7 +96,7 @@ class Admission:
             since = max(store.commit_index, self._last_large_index)
             return store.tail.weight_between(since, store.tail.last.index) <= room
         queued = store.tail.weight_between(store.commit_index, store.tail.last.index)
-        return queued <= floor / 2 or queued + size <= room
+        return queued + size <= room or (queued <= floor / 2 and self._state.now >= self._gap_until)
 
     def _forget_old_commits(self) -> None:
         while self._commits and self._state.now - self._commits[0][0] > _MEASURED_S:
