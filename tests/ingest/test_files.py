@@ -193,3 +193,64 @@ def test_the_user_settles_the_order_of_day_and_month():
 def test_doubtful_times_are_refused(text, zone, message):
     with pytest.raises(InvalidInput, match=message):
         read_time(text, Spelling(zone=zone))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "2027-01-31 13:00:00 UTC+01:00",
+        "2027-01-31T13:00:00UTC+1",
+        "2027-01-31 07:00 GMT-5",
+        "2027-01-31 07:00 gmt \u221205:00",
+        "2027-01-31 17:30 (UTC+5:30)",
+        "1/31/2027 7:00:00 AM-05:00",
+        "Sun Jan 31 2027 13:00:00 GMT+0100 (Central European Standard Time)",
+        "Sun, 31 Jan 2027 09:00:00 -0300 (BRT)",
+        "31-Jan-2027 12:00 GMT",
+    ],
+)
+def test_an_offset_is_east_of_greenwich_however_it_is_spelt(text):
+    assert read_time(text, Spelling()) == NOON
+
+
+@pytest.mark.parametrize("text", ["Mon, 2027-02-01 12:00", "12:00 2027-02-01", "2027.02.01 12:00"])
+def test_a_date_that_begins_with_its_year_has_its_month_next(text):
+    assert read_time(text, Spelling(zone=UTC, day_first=True)) == NOON + 86_400
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("2027-01-06 13.45", "colons"),
+        ("2027-01-06T13:45,5", "colons"),
+        ("31.01.2027 13.45", "colons"),
+        ("2027-01-06+01:00", "neither|needs|colons"),
+        ("27-01-06 13:45", "two readings"),
+        ("2027-01-06 13:45 CET+1", "could be one of several"),
+        ("9999-12-31T00:00:00Z", "too far"),
+    ],
+)
+def test_times_that_a_parser_would_guess_at_are_refused(text, message):
+    with pytest.raises(InvalidInput, match=message):
+        read_time(text, Spelling(zone=UTC))
+
+
+def test_a_byte_order_mark_is_no_part_of_a_heading():
+    one = f"\ufeffhost,ts,signal,value\nh1,{NOON},a,1\n"
+    assert read(one + one) == [Event(NOON, "a", host="h1", value=1)] * 2
+    with pytest.raises(InvalidInput, match="is UTF-8"):
+        read(one.encode().decode("cp1252"))
+
+
+@pytest.mark.parametrize("values", [("0,5", "1.234"), ("1.234", "0,5")])
+def test_a_point_is_in_doubt_in_a_file_that_has_decimal_commas(values):
+    text = "ts\tsignal\tvalue\n" + "".join(f"{NOON}\ta\t{value}\n" for value in values)
+    with pytest.raises(InvalidInput, match="pass --decimal"):
+        read(text)
+    assert sorted(event.value for event in read(text, decimal=",")) == [0.5, 1234]
+
+
+@pytest.mark.parametrize(("header", "columns"), [("time,h1,,h2", ["host"]), ("time,host,,value", [])])
+def test_cells_under_no_heading_are_not_dropped(header, columns):
+    with pytest.raises(InvalidInput, match="line 2: column 3 has no heading"):
+        read(f"{header}\n{NOON},1,2,3\n", {"signal": "a"}, columns)

@@ -49,7 +49,7 @@ def send(
         bool | None, Option("--day-first/--month-first", help="In dates like 01/02/2027.")
     ] = None,
     decimal: Annotated[Literal[".", ","] | None, Option(help="The mark in numbers like 1,234.")] = None,
-    encoding: str = "utf-8-sig",
+    encoding: str = "utf-8",
     again: Annotated[
         bool, Option("--again", help="Store the events though this file was sent before.")
     ] = False,

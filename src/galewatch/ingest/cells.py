@@ -1,5 +1,6 @@
 """Numbers and times as spreadsheets spell them. Where a spelling has two readings, the user must choose."""
 
+import contextlib
 import math
 import re
 from dataclasses import dataclass
@@ -17,8 +18,20 @@ _NUMBER = {
     decimal: re.compile(rf"[-+]?([1-9]\d{{0,2}}(\{group}\d{{3}})+|\d*)(\{decimal}\d*)?([eE][-+]?\d+)?")
     for decimal, group in (".,", ",.")
 }
+_HAS_DECIMAL_COMMA = re.compile(r"[^,]*,[^,.]*").fullmatch
+_MAY_BE_THOUSANDS = re.compile(r"[-+\u2212]?[1-9]\d{0,2}\.\d{3}").fullmatch
 _DIGITS_ONLY = re.compile(r"[-+]?[\d,.' \u00a0\u202f]+([eE][-+]?\d+)?")
 _DOTTED_DATE = re.compile(r"\d{1,4}\.\d{1,2}\.\d{2}(\d{2})?\b(?!\.)")
+_ISO = re.compile(r"[\dW-]{7,10}([Tt ]\d.*)?")
+_FRACTION_OF_NO_SECOND = re.compile(r"[Tt ]\d\d?(:?\d\d)?[.,]\d+(?![.\d])\s*([A-Za-z]{0,4}|[-+][\d:]+)$")
+"""13.45 is a quarter to two for people, and a fraction of an hour in ISO 8601. Parsers make seconds of it."""
+_NAME_BEFORE_OFFSET = re.compile(
+    r"(:\d\d(?:[.,]\d+)?\s*+(?:[AP]M)?)[\s(]*(?![AP]?M\b)([A-Z]{1,5})\s*([-+]\d[\d:]*)\)?(?:\s*\(.*\))?",
+    re.IGNORECASE,
+)
+"""As in 12:00 GMT+1. dateutil would read that as POSIX does, west of Greenwich."""
+_YEAR_FIRST = re.compile(r"^\d{4}|\b\d{4}[-/.]\d\d?[-/.]\d")
+_YEAR_MAY_BE_FIRST = re.compile(r"\b\d\d([-/.])\d\d\1\d\d\b")
 _UNIX_SECONDS = (1e8, FINER_THAN_SECONDS[0])  # From 1973. Below are spreadsheet serial dates.
 _UNLIKE_DATES = datetime(2000, 1, 1), datetime(2004, 3, 3, 1)
 
@@ -30,6 +43,22 @@ class Spelling:
     decimal: str | None = None
     day_first: bool | None = None
     zone: tzinfo | None = None
+
+
+class Values:
+    """Reads one file's numbers. A decimal comma anywhere in it puts every 1.234 in doubt."""
+
+    def __init__(self, decimal: str | None, *, point_is_usual: bool) -> None:
+        self._decimal, self._point_is_usual = decimal, point_is_usual
+        self._has_comma, self._doubtful = False, ""
+
+    def read(self, text: str) -> float | None:
+        number = read_number(text, self._decimal, point_is_usual=self._point_is_usual)
+        self._has_comma |= _HAS_DECIMAL_COMMA(text) is not None
+        self._doubtful = self._doubtful or text * bool(_MAY_BE_THOUSANDS(text))
+        if self._has_comma and self._doubtful:
+            read_number(self._doubtful, self._decimal, point_is_usual=False)
+        return number
 
 
 def read_number(text: str, decimal: str | None, *, point_is_usual: bool) -> float | None:
@@ -65,10 +94,9 @@ def read_time(text: str, spelling: Spelling) -> float:
         raise InvalidInput("the time is missing")
     if _DIGITS_ONLY.fullmatch(text) and not _DOTTED_DATE.match(text):
         return _unix_seconds(text, spelling)
-    try:
-        moment = datetime.fromisoformat(text)
-    except ValueError:
-        moment = _written_time(text, spelling.day_first)
+    if _FRACTION_OF_NO_SECOND.search(text):
+        raise InvalidInput(f"the time of day in {text!r} has two readings: write it with colons, as 13:45:30")
+    moment = _iso_time(text) or _written_time(text, spelling.day_first)
     if moment.tzinfo is None:
         if spelling.zone is None:
             raise InvalidInput(
@@ -77,7 +105,16 @@ def read_time(text: str, spelling: Spelling) -> float:
         moment = moment.replace(tzinfo=spelling.zone)
         if moment.utcoffset() != moment.replace(fold=1).utcoffset():
             raise InvalidInput(f"the time {text!r} falls in a change of the clocks: give it an offset")
-    return moment.timestamp()
+    if (seconds := moment.timestamp()) >= _UNIX_SECONDS[1]:
+        raise InvalidInput(f"the time {text!r} is too far in the future")
+    return seconds
+
+
+def _iso_time(text: str) -> datetime | None:
+    """Python takes any character between the date and the time, so an offset could pass for a time."""
+    with contextlib.suppress(ValueError):
+        return datetime.fromisoformat(text) if _ISO.fullmatch(text) else None
+    return None
 
 
 def _unix_seconds(text: str, spelling: Spelling) -> float:
@@ -93,22 +130,45 @@ def _unix_seconds(text: str, spelling: Spelling) -> float:
 
 def _written_time(text: str, day_first: bool | None) -> datetime:
     """Parse with each order of day and month, and with unlike defaults, which shows up any missing part."""
-    orders = [False] if re.match(r"\d{4}", text) else [False, True] if day_first is None else [day_first]
+    plain = _NAME_BEFORE_OFFSET.sub(_offset_alone, text.replace("\u2212", "-"))
+    if _YEAR_FIRST.search(text):
+        orders = ["month"]
+    elif day_first is None:
+        orders = ["month", "day", *["year"] * bool(_YEAR_MAY_BE_FIRST.search(text))]
+    else:
+        orders = ["day" if day_first else "month"]
     try:
         by_order = [
-            {parser.parse(text, default=default, dayfirst=order, tzinfos=_zone) for default in _UNLIKE_DATES}
-            for order in orders
+            {
+                parser.parse(
+                    plain, default=default, dayfirst=one == "day", yearfirst=one == "year", tzinfos=_zone
+                )
+                for default in _UNLIKE_DATES
+            }
+            for one in orders
         ]
     except (ValueError, OverflowError):
         raise InvalidInput(f"{text!r} is neither Unix seconds nor a date and time") from None
     if len(by_order[0]) > 1:
         raise InvalidInput(f"the time {text!r} needs a year, month, day and time of day")
-    if by_order[0] != by_order[-1]:
-        raise InvalidInput(f"the date in {text!r} has two readings: pass --day-first or --month-first")
+    if any(reading != by_order[0] for reading in by_order):
+        advice = "pass --day-first or --month-first" + ", or write the year in full" * ("year" in orders)
+        raise InvalidInput(f"the date in {text!r} has two readings: {advice}")
     return by_order[0].pop()
+
+
+def _offset_alone(found: re.Match[str]) -> str:
+    time_of_day, name, offset = found.groups()
+    if name.upper() not in ("UTC", "GMT", "UT", "Z"):
+        raise _unclear_zone(name + offset)
+    return f"{time_of_day} {offset}"
+
+
+def _unclear_zone(name: str) -> InvalidInput:
+    return InvalidInput(f"the zone {name!r} could be one of several: give an offset, such as +01:00")
 
 
 def _zone(name: str | None, offset_s: int | None) -> tzinfo | None:
     if offset_s is None and name:
-        raise InvalidInput(f"the zone {name!r} could be one of several: give an offset, such as +01:00")
+        raise _unclear_zone(name)
     return None if offset_s is None else tz.tzoffset(None, offset_s)

@@ -1,5 +1,6 @@
 """Events from the lines of a JSON Lines or CSV file."""
 
+import codecs
 import itertools
 import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -25,7 +26,7 @@ def read_events(
 
     The content says which format it is. The `suffix` only decides which error it gets if it is neither.
     """
-    rest = iter(lines)
+    rest = (line.removeprefix("\ufeff") for line in lines)  # Files that were joined have several marks.
     head = []
     for line in rest:  # However long a comment at the top is.
         head.append(line)
@@ -33,6 +34,8 @@ def read_events(
             break
     first = head[-1].strip() if head and _has_content(head[-1]) else ""
     head += itertools.islice(rest, HEADER_WITHIN_LINES)
+    if head and head[0].startswith(codecs.BOM_UTF8.decode("latin-1")):
+        raise InvalidInput("this file is UTF-8: leave out --encoding")
     if _JSON_ARRAY(first):
         raise InvalidInput("this is a JSON array, not one event a line: convert it with jq -c '.[]'")
     if first == "{":

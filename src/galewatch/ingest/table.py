@@ -3,11 +3,11 @@
 import csv
 import itertools
 import re
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.event import Event
-from galewatch.ingest.cells import Spelling, read_number, read_time
+from galewatch.ingest.cells import Spelling, Values, read_time
 
 HEADER_WITHIN_LINES = 50
 DELIMITERS = ",;\t|"
@@ -45,6 +45,7 @@ class Table:
     def read(self, lines: Iterator[str]) -> Iterator[Event]:
         head = list(itertools.islice(lines, HEADER_WITHIN_LINES))
         anchor, self._delimiter = _find_time_heading(head)
+        self._values = Values(self._spelling.decimal, point_is_usual=self._delimiter != ";")
         # Titles are free text, so each is split alone, and a stray quote in one swallows nothing.
         above = [_split(line, self._delimiter) for line in head[:anchor]]
         rows = self._rows(itertools.chain(head[anchor:], lines), anchor)
@@ -73,7 +74,7 @@ class Table:
             raise InvalidInput(f"only the time has a heading in this row. {_WIDE_HINT}")
         # A further header row, such as one of units, holds no digit, and so no time.
         data = itertools.dropwhile(lambda row: not any(map(_HAS_DIGIT, row)), rows)
-        for row in _checked(data, [header], max(columns) + 1):
+        for row in _checked(data, [header], columns.keys()):
             cells = {name: row[at] for at, name in columns.items() if row[at]}
             if "value" not in names and "text" not in cells:
                 for name, cell in cells.items():
@@ -98,7 +99,7 @@ class Table:
                 break
             header.append(row)
         columns = self._value_columns(above, header, shared)
-        for row in _checked(itertools.chain(first, rows), above + header, max(*columns, *shared) + 1):
+        for row in _checked(itertools.chain(first, rows), above + header, {*columns, *shared}):
             cells = {name: row[at] for at, name in shared.items() if row[at]}
             yield from (
                 self._event(cells | named | {"value": row[at]}) for at, named in columns.items() if row[at]
@@ -138,9 +139,7 @@ class Table:
         ts = read_time(cells.pop("ts", ""), self._spelling)
         if "signal" not in cells:
             raise InvalidInput("the signal is missing: add a signal column, or pass --signal")
-        value = read_number(
-            cells.pop("value", ""), self._spelling.decimal, point_is_usual=self._delimiter != ";"
-        )
+        value = self._values.read(cells.pop("value", ""))
         service, host, tenant, text = (
             cells.pop(name, None) for name in ("service", "host", "tenant", "text")
         )
@@ -192,9 +191,17 @@ def _distinct(columns: dict[int, str]) -> dict[int, str]:
     return {at: name for name, at in seen.items()}
 
 
-def _checked(rows: Iterable[Row], header: list[Row], width: int) -> Iterator[Row]:
+def _checked(rows: Iterable[Row], header: list[Row], headed: Set[int]) -> Iterator[Row]:
+    """The first column may have no heading, as where pandas has numbered the rows."""
+    width = max(headed) + 1
+    unheaded = [at for at in range(1, width) if at not in headed]
     for row in rows:
         if row not in header:  # Files that were joined repeat their header.
             if len(row) < width or any(row[width:]):
                 raise InvalidInput(f"the row has {len(row)} cells, but the header names {width}")
+            for at in unheaded:
+                if row[at]:
+                    raise InvalidInput(
+                        f"column {at + 1} has no heading, but holds {row[at][:40]!r}. {_WIDE_HINT}"
+                    )
             yield row
