@@ -163,9 +163,11 @@ class Worker:
                 log.exception("the reasoner failed")
             self._reasoner_failure = repr(error)[:200]
             await asyncio.sleep(AFTER_FAILURE_S)
-        del self._calls[question.seat]
-        stances.conclude(question, conclusion)
-        self._bell.ring()
+        # A reasoner may catch its cancellation, and the seat may have a newer call by then.
+        if self._calls.get(question.seat) is asyncio.current_task():
+            del self._calls[question.seat]
+            stances.conclude(question, conclusion)
+            self._bell.ring()
 
     async def _with_texts(self, question: Question) -> Question:
         if not (positions := self._stances.sampled_at(question)):

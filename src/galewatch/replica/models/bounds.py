@@ -103,7 +103,7 @@ class BoundedReasoner:
     ) -> None:
         self._settings, self._open_model, self._meter = settings, open_model, meter
         self._model: Model | None = None
-        self._opening = asyncio.Lock()
+        self._opening: asyncio.Future[Model] | None = None
         self._turns = asyncio.Semaphore(settings.calls_at_once)
         self._paused_until = self._answered_at = 0.0
         self._failures = 0
@@ -115,7 +115,9 @@ class BoundedReasoner:
 
     @property
     def troubles(self) -> list[Trouble]:
-        if self._failure is None or self._failures < FAILURES_TO_PAGE:
+        if self._failure is None or (
+            self._failures < FAILURES_TO_PAGE and self._failure.retry_after_s < VOTE_USEFUL_S
+        ):
             return []
         model = self._settings.name or self._settings.url.partition("#")[0]
         key = "reasoner_budget" if self._failure.outcome == "over_budget" else "reasoner_failing"
@@ -141,9 +143,13 @@ class BoundedReasoner:
     async def _call(self, question: Question) -> Conclusion:
         charge, began = Charge(self._meter, self._settings.tokens_per_hour), time.monotonic()
         try:
-            async with asyncio.timeout(self._settings.timeout_s):
+            async with asyncio.timeout(self._settings.timeout_s) as limit:
                 conclusion = (await (await self._opened()).answer(question, charge)).bounded()
-        except asyncio.CancelledError:
+            if limit.expired():  # The reasoner caught its cancellation.
+                raise TimeoutError
+        except asyncio.CancelledError as error:
+            if (task := asyncio.current_task()) and not task.cancelling():  # It is the reasoner's own.
+                raise self._note_failure(question, error) from None
             # A provider that hangs would otherwise never be seen to fail, since replicas give up first.
             if self._answered_at < began < time.monotonic() - self._settings.timeout_s / 2:
                 self._start_probing(question)
@@ -167,12 +173,14 @@ class BoundedReasoner:
             await self._model.close()
 
     async def _opened(self) -> Model:
-        """It is tried at each call until it works: a key's file may reach this machine after the setting."""
-        async with self._opening:
-            self._model = self._model or await self._open_model()
+        """Loading outlasts the call that began it. After a failure it is tried at the next call: a key's file
+        may reach this machine after the setting."""
+        if self._opening is None or (self._opening.done() and self._opening.exception()):
+            self._opening = asyncio.ensure_future(self._open_model())
+        self._model = await asyncio.shield(self._opening)
         return self._model
 
-    def _note_failure(self, question: Question, error: Exception) -> Abstention:
+    def _note_failure(self, question: Question, error: BaseException) -> Abstention:
         if isinstance(error, Abstention):
             failure = error
         elif isinstance(error, TimeoutError):

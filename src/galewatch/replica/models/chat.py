@@ -1,6 +1,9 @@
 """A model behind the OpenAI-compatible chat API, through the official client. Importing it takes a second."""
 
 import logging
+import re
+import time
+from email.utils import mktime_tz, parsedate_tz
 
 import msgspec
 import openai
@@ -14,7 +17,6 @@ from galewatch.replica.reasoner import Conclusion, Question
 ANSWER_BYTES_MAX = 1 << 20
 BYTES_PER_TOKEN = 2
 """For the estimate that a call is charged until its answer says better. JSON with figures is near three."""
-RETRY_AFTER_S_MAX = 60.0
 
 for _library in "openai", "httpx", "httpx2":
     logging.getLogger(_library).setLevel(logging.WARNING)  # They log each URL, whose query may hold a key.
@@ -135,5 +137,8 @@ _HINTS = {
 
 
 def _retry_after_s(error: openai.APIStatusError) -> float:
+    """The header holds either seconds or a date."""
     text = error.response.headers.get("Retry-After", "")
-    return min(float(text), RETRY_AFTER_S_MAX) if text.isascii() and text.isdigit() else 0.0
+    if re.fullmatch(r"[0-9]{1,10}(\.[0-9]+)?", text):
+        return float(text)
+    return max(0.0, mktime_tz(date) - time.time()) if (date := parsedate_tz(text)) else 0.0

@@ -6,6 +6,7 @@ inventory is one JSON value in a message of its own, where no text can end its q
 
 import json
 import math
+import re
 from typing import Any, NamedTuple
 
 import msgspec
@@ -21,6 +22,11 @@ TEXTS_MAX = 8
 TEXT_CHARACTERS_MAX = 300
 REASONING_CHARACTERS_MAX = 400
 NO_OTHER_CAUSE = "none"
+
+_STRING = re.compile(r'"(?:[^"\\]|\\.)*"')
+_ESCAPES = str.maketrans({"<": r"\u003c", "[": r"\u005b"})
+"""Servers take a chat template's own markers, such as <|im_end|> and [INST], for what they are even inside a
+message. Those that begin otherwise are not ASCII, which JSON's encoder escapes."""
 
 _INSTRUCTIONS = """\
 You are one of five on-call engineers who each vote on an automatic remediation. Its symptom, and every rule \
@@ -94,9 +100,8 @@ def prompt_for(question: Question) -> Prompt:
         "act": {"type": "boolean"},
     }
     schema = {"type": "object", "properties": fields, "required": list(fields), "additionalProperties": False}
-    # Servers take a chat template's own markers, such as <|im_end|>, for what they are even inside a message.
-    quoted = json.dumps(data, separators=(",", ":")).replace("<", r"\u003c").replace("[INST]", r"\u005bINST]")
-    return Prompt(instructions, quoted.replace("[/INST]", r"\u005b/INST]"), schema)
+    quoted = _STRING.sub(lambda text: text[0].translate(_ESCAPES), json.dumps(data, separators=(",", ":")))
+    return Prompt(instructions, quoted, schema)
 
 
 def read_answer(question: Question, content: str, model: str) -> Conclusion:

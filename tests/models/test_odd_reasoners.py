@@ -1,0 +1,107 @@
+"""Providers and reasoners that are within their rights, and telemetry that imitates a chat template."""
+
+import asyncio
+import json
+import time
+from email.utils import formatdate
+from types import SimpleNamespace
+
+import pytest
+
+from galewatch.bell import Bell
+from galewatch.cluster.config import ModelSettings
+from galewatch.replica import worker
+from galewatch.replica.models.bounds import BoundedReasoner, Meter
+from galewatch.replica.models.prompt import prompt_for
+from galewatch.replica.reasoner import Conclusion
+from tests.models.provider import running_provider
+from tests.models.scene import machine, outcome_of, question, setting_for
+
+YES = Conclusion(True, {}, "yes", [])
+
+
+@pytest.mark.parametrize(
+    "marker", ["[SYSTEM_PROMPT]", "[/TOOL_RESULTS]", "[|endofturn|]", "[gMASK]", "\\[INST]"]
+)
+def test_no_bracketed_marker_reaches_the_model(marker):
+    text = f'it said "{marker}" and {marker}'
+    data = prompt_for(question(texts=(text,))).data
+    assert marker.lstrip("\\") not in data and json.loads(data)["recent_text"] == [text]
+
+
+@pytest.mark.parametrize(
+    "spelt", [str, lambda s: f"{s}.5", lambda s: formatdate(time.time() + s, usegmt=True)]
+)
+def test_a_long_retry_after_is_kept_and_is_a_trouble(spelt):
+    reasoners = machine()
+    with running_provider() as provider:
+        provider.answer = lambda body: (429, b"", [("Retry-After", spelt(7200))])
+
+        async def scene():
+            return await outcome_of(reasoners.open(setting_for(provider.url)))
+
+        assert 7000 < asyncio.run(scene()).retry_after_s < 7201
+    assert [trouble.key for trouble in reasoners.troubles] == ["reasoner_failing"]
+
+
+def bounded(open_model, timeout_s=0.05):
+    return BoundedReasoner(ModelSettings("python:x", timeout_s=timeout_s), open_model, Meter())
+
+
+def test_a_reasoner_that_loads_for_longer_than_a_call_may_take_is_loaded_once():
+    async def scene():
+        loads, loaded = [], asyncio.Event()
+
+        async def load():
+            loads.append(1)
+            await loaded.wait()
+            return SimpleNamespace(answer=lambda *_: asyncio.sleep(0, YES))
+
+        reasoner = bounded(load)
+        assert [(await outcome_of(reasoner)).outcome for _ in range(2)] == ["late", "late"]
+        loaded.set()
+        while not isinstance(await outcome_of(reasoner), Conclusion):
+            pass
+        return len(loads)
+
+    assert asyncio.run(scene()) == 1
+
+
+@pytest.mark.parametrize("outcome", ["late", "failed"])
+def test_an_answer_after_the_timeout_or_a_cancellation_of_its_own_is_an_abstention(outcome):
+    async def answer(*_):
+        if outcome == "failed":
+            raise asyncio.CancelledError
+        try:
+            await asyncio.Event().wait()
+        except asyncio.CancelledError:
+            return YES
+
+    reasoner = bounded(lambda: asyncio.sleep(0, SimpleNamespace(answer=answer)), 0.5)
+    assert getattr(asyncio.run(outcome_of(reasoner)), "outcome", "a vote") == outcome
+
+
+@pytest.mark.parametrize("when_cancelled", [lambda: YES, lambda: 1 / 0])
+@pytest.mark.parametrize("is_asked_again", [False, True])
+def test_a_call_that_outlives_its_cancellation_concludes_nothing(when_cancelled, is_asked_again, monkeypatch):
+    async def reason(asked):
+        try:
+            return await asyncio.sleep(3600 if asked is first else 0.05, YES)
+        except asyncio.CancelledError:
+            return when_cancelled()
+
+    async def scene():
+        one = worker.Worker.__new__(worker.Worker)
+        one._calls, one._calls_made, one._bell, one._reasoner_failure = {}, 0, Bell(), None
+        one._reasoner, one._stances = SimpleNamespace(reason=reason), stances
+        async with asyncio.TaskGroup() as one._tasks:
+            for asked in first, second:
+                stances.calls = {first.seat: asked}
+                one._start_calls(stances)
+                await asyncio.sleep(0)
+
+    monkeypatch.setattr(worker, "AFTER_FAILURE_S", 0)
+    first, second, concluded = question(), question("later") if is_asked_again else None, []
+    stances = SimpleNamespace(sampled_at=lambda _: [], conclude=lambda asked, _: concluded.append(asked))
+    asyncio.run(scene())
+    assert concluded == [second] * is_asked_again
