@@ -13,6 +13,9 @@ ones go first, and one that has waited 1.5 s is declined, unstored. A caller kee
 committing, so a single entry that takes longer than 2.3 s is no longer stored twice. A stop is never declined for
 overload, and has a connection without bulk. A gateway sends bulky requests in frames of their own.
 
+At first, large frames went in back to back. At 20 Mbit/s nothing jammed, but two of three drains escalated, since every
+vote waited until it was stale. A gap after each slow frame cured that, and the case now passes from 10 to 500 Mbit/s.
+
 **Tests.** `tests/log/test_overload.py` and `tests/gateway/test_shares.py`. In the case the log holds as many batches as
 were acknowledged, and the drains and the stop are on time.
 

@@ -39,14 +39,19 @@ def test_bulky_senders_wait_or_are_declined_and_the_rest_goes_on():
     assert stage.leader == leader
 
 
-def test_several_records_in_a_row_pass_between_two_frames_that_are_slow_to_send():
+def test_a_frame_that_was_slow_to_commit_is_followed_by_a_gap_for_decisions():
     stage = with_links(20)
-    first = stage.submit(FRAME, [Batch(1)])
-    stage.run(2.5)
+    tail = stage.members[stage.leader].store.tail
+
+    def frames():
+        return sum(entry.payload == FRAME for entry in tail.between(tail.base_index, tail.last.index))
+
+    assert seconds_to_store(stage, FRAME, [Batch(1)]) > 1.5
     stage.submit(FRAME, [Batch(1)])
-    stage.until(lambda: first in stage.answers)
+    stage.run(0.9)
+    assert frames() == 1
     stage.run(0.5)
-    assert sum(seconds_to_store(stage) for _ in range(5)) < 0.5
+    assert frames() == 2
 
 
 def test_a_burst_that_the_links_can_carry_is_not_declined():
