@@ -103,6 +103,15 @@ def test_what_cannot_be_encoded_costs_no_event_before_it(tmp_path, call, odd):
     run(tmp_path, scenario)
 
 
+def test_a_column_of_another_shape_is_not_paired_with_every_series(tmp_path):
+    async def scenario(gateway, client):
+        with pytest.raises(BatchRejected, match=r"shapes are \(3,\) and \(3, 1\)"):
+            await Producer(client).send_columns([1, 2, 3], 1, [[0], [50], [0]])
+        assert not gateway.keys
+
+    run(tmp_path, scenario)
+
+
 def test_a_wait_longer_than_the_patience_is_no_outage(tmp_path, faults, monkeypatch):
     async def scenario(gateway, client):
         faults[:] = [1.5]

@@ -136,9 +136,11 @@ class Producer:
     async def send_columns(self, series: ArrayLike, ts: ArrayLike, value: ArrayLike) -> Stored:
         """The cheapest way in, for both ends. `Client.series` gives the series' numbers."""
         try:
-            columns = np.broadcast_arrays(
-                np.asarray(ts, "<f8"), np.asarray(value, "<f8"), np.asarray(series, "<u8")
-            )
+            given = np.asarray(ts, "<f8"), np.asarray(value, "<f8"), np.asarray(series, "<u8")
+            # NumPy would pair each item of a row with each item of a column.
+            if len(shapes := {column.shape for column in given if column.size != 1}) > 1:
+                raise ValueError(f"their shapes are {' and '.join(map(str, sorted(shapes)))}")
+            columns = np.broadcast_arrays(*given)
         except (ValueError, TypeError, OverflowError) as error:
             cause = f"the columns must be numbers, and equally long: {error}"
             raise BatchRejected(400, "invalid", cause, []) from None

@@ -29,17 +29,17 @@ UNFOLDED_MAX = 4000
 """With so many on their way through the gates, the next request waits."""
 LARGE = 10_000
 SPREAD_S = 1.0
-"""A large request looks at the gates after a random time of up to this, so that one gateway comes first."""
+"""Each pause is longer by a random time of up to this, so that one gateway comes first."""
 PROMPT_S = 0.5
 """Gates that reach the head of the log within this time have caught up."""
 BEHIND_S_HARMLESS = 1.0
-BEHIND_S_MAX = 12.0
-"""Gates that are behind for longer are so for another reason, which must not keep facts out."""
+BEHIND_S_MAX, PAUSE_S_MAX = 12.0, 30.0
+"""Gates that stay behind are so for another reason, which must not keep facts out for good."""
 REPLICAS_S_MIN = 3.0
 """Replicas take about as long as the gates, but a gateway may have seen only the end of that."""
 VOTING_S = 3.0
 PATIENCE_S = 10.0
-_WAKING_S = 0.005
+_WATCH_EVERY_S = 0.25
 
 
 class Statements:
@@ -50,7 +50,7 @@ class Statements:
         self._unfolded = self._stored = 0
         """Of requests with many. The second counts those of the first whose appends have ended."""
         self._large_waiting = 0
-        self._are_gates_idle = False
+        self._may_large_go = False
 
     def is_in_ration(self, count: int) -> bool:
         owed_s = self._paid_at - time.monotonic()
@@ -72,7 +72,7 @@ class Statements:
 
     async def _wait(self, is_large: bool) -> None:
         def may_go() -> bool:
-            return self._unfolded < UNFOLDED_MAX and (self._are_gates_idle or not is_large)
+            return self._unfolded < UNFOLDED_MAX and (self._may_large_go or not is_large)
 
         deadline = time.monotonic() + PATIENCE_S
         self._large_waiting += is_large
@@ -89,17 +89,31 @@ class Statements:
             if not await self._bell.wait(lambda: self._stored or self._large_waiting, 60):
                 continue
             count, self._stored = self._stored, 0
-            if not count:
-                await asyncio.sleep(random.uniform(0, SPREAD_S))
+            if count:
+                behind_s = await self._until_gates_catch_up()
+                if behind_s > BEHIND_S_HARMLESS and (self._unfolded >= UNFOLDED_MAX or self._large_waiting):
+                    await self._until_quiet(behind_s)
+                self._unfolded -= count
+                self._bell.ring()
+            else:
+                await self._until_quiet(0)
+                self._may_large_go = True
+                self._bell.ring()
+                await asyncio.sleep(_WATCH_EVERY_S)
+                self._may_large_go = False
+
+    async def _until_quiet(self, behind_s: float) -> None:
+        """Returns once votes have had time since the gates were last behind, for any gateway's sake."""
+        began = time.monotonic()
+        until = began + random.uniform(0, SPREAD_S)
+        while True:
+            if behind_s:
+                pause_s = max(behind_s, REPLICAS_S_MIN) + VOTING_S + random.uniform(0, SPREAD_S)
+                until = min(time.monotonic() + pause_s, began + PAUSE_S_MAX)
+            if (left_s := until - time.monotonic()) <= 0:
+                return
+            await asyncio.sleep(min(left_s, _WATCH_EVERY_S))
             behind_s = await self._until_gates_catch_up()
-            had_many = self._unfolded >= UNFOLDED_MAX and behind_s > BEHIND_S_HARMLESS
-            if had_many or (self._large_waiting and behind_s):
-                await asyncio.sleep(max(behind_s, REPLICAS_S_MIN) + VOTING_S)
-            self._unfolded -= count
-            self._are_gates_idle = not (count or behind_s)
-            self._bell.ring()
-            await asyncio.sleep(_WAKING_S)
-            self._are_gates_idle = False
 
     async def _until_gates_catch_up(self) -> float:
         """Returns how long they were behind."""
