@@ -23,7 +23,7 @@ def hurried(monkeypatch):
     monkeypatch.setattr(troubles, "LINGER_S", 0.1)
 
 
-def run_executor(folder, pager, present, until):
+def run_executor(folder, pager, present, until, settings=None):
     async def gather():
         return present
 
@@ -32,7 +32,9 @@ def run_executor(folder, pager, present, until):
         site = SimpleNamespace(
             machine=machine, folder=folder, data=folder, cluster=SimpleNamespace(machines=[])
         )
-        pages = paging.Paging(site, None, None, SimpleNamespace(pager=f"{pager.url}/api/v2/alerts"))
+        pages = paging.Paging(
+            site, None, None, settings or SimpleNamespace(pager=f"{pager.url}/api/v2/alerts")
+        )
         async with asyncio.timeout(30), asyncio.TaskGroup() as tasks:
             jobs = pages.follow_machine(gather), pages.keep_sending(tasks), pages.keep_saving()
             running = list(map(tasks.create_task, jobs))
@@ -59,3 +61,16 @@ def test_a_trouble_that_went_during_a_restart_is_resolved(tmp_path):
         for (one,) in pager.taken
     ]
     assert sent == [("trouble actuator n1", False), ("trouble actuator n1", True)]
+
+
+def test_a_trouble_that_stands_is_sent_to_a_pager_that_is_set_later(tmp_path, caplog):
+    settings = SimpleNamespace(pager="")
+
+    def is_sent():
+        if "page: " in caplog.text:
+            settings.pager = pager.url
+        return pager.taken
+
+    with running_receiver() as pager:
+        run_executor(tmp_path, pager, [Trouble("actuator", "It is down.")], is_sent, settings)
+    assert "It is down." in pager.taken[0]["summary"]

@@ -4,6 +4,8 @@ import asyncio
 import json
 from unittest import mock
 
+from msgspec.structs import replace
+
 from galewatch.gate import api
 from galewatch.gate.retractions import series_about
 from galewatch.gateway import why
@@ -97,3 +99,17 @@ def test_a_decision_is_still_explained_once_its_kind_has_another_type_of_target(
     premise = {"condition": "host_faulty", "subject": "h5", "state": "firing", "since": 9}
     shown = asyncio.run(why._evidence(backend, mock.Mock(kind="restart", subject="h5"), premise))
     assert (shown["premise"], shown["series"]) == (premise, [])
+
+
+def test_a_vote_is_found_though_its_service_changed_group_while_the_slot_was_open():
+    rig = Rig()
+    rig.errors("s4", 0, instances=3)
+    rig.bad_deploy("s4", "v2")
+    rig.wait(0)
+    service = rig.gate.world.topology["s4"]
+    rig.patch(services=[replace(service, group=next(g for g in rig.gate.world.groups if g != service.group))])
+    assert rig.vote("rollback_deploy", "s4", params={"from": "v2", "to": "v1"}) == ["act"]
+    decision, voter = rig.decisions[-1], rig.decisions[-1].supporters[0]
+    backend = mock.AsyncMock()
+    backend.log.entries_at.return_value = [entry for entry in rig.entries if entry.first == voter.position]
+    assert asyncio.run(why.read_proposal(backend, decision, voter)).call == voter.call

@@ -91,8 +91,11 @@ class Paging:
     async def follow_machine(self, gather: Callable[[], Awaitable[list[Trouble]]]) -> NoReturn:
         executors = Fanout(self._site, Port.EXECUTOR)
         others = [machine for machine in self._site.cluster.machines if machine != self._site.machine]
-        started = time.monotonic()
+        started, had_pager = time.monotonic(), bool(self._settings.pager)
         while True:
+            if self._settings.pager and not had_pager:
+                self._of_machine = Deliveries(1)  # What it took for sent went nowhere.
+            had_pager = bool(self._settings.pager)
             present = await gather()
             told = await executors.ask(others, api.TROUBLES, None) if present else {}
             now = time.monotonic()

@@ -152,6 +152,14 @@ class Pages:
             if (key := self._undelivered.pop(number, None)) is not None:
                 listed[key], self.changed = replace(listed[key], delivered=True), True
 
+    def raise_again(self) -> None:
+        """For a pager that was not there when the standing pages were raised."""
+        for key in sorted(self._standing):
+            self._forget(page := self._state.listed[key])
+            self._state.raised = number = self._state.raised + 1
+            self._state.listed[key] = replace(page, number=number, delivered=False)
+            self._undelivered[number] = key
+
     def review(self) -> None:
         """Call it about once a second."""
         listed, news, steady = self._state.listed, self._state.news, self._clock.steady

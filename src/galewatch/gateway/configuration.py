@@ -279,8 +279,16 @@ async def get_world(request: web.Request) -> web.Response:
 async def get_entries(request: web.Request) -> web.Response:
     authorize(request, "read")
     backend, position = request.app[BACKEND], query_number(request, "from", 1, 1)
-    count = min(ENTRIES_POSITIONS_MAX, (await backend.log.barrier()).position - position + 1)
+    head = await backend.log.barrier()
+    count = min(ENTRIES_POSITIONS_MAX, head.position - position + 1)
     entries = await backend.log.entries_at(position, count) if count > 0 else []
     # A token's digest is for no reader's eyes, and a replay has no use for records.
-    stripped = [entry if entry.batches else msgspec.structs.replace(entry, payload=b"") for entry in entries]
+    # An entry that was set aside only keeps its place, as it does for the gates.
+    set_aside = (await backend.log.attested(head.index)).set_aside
+    stripped = [
+        entry
+        if entry.batches and entry.index not in set_aside
+        else msgspec.structs.replace(entry, payload=b"", batches=[])
+        for entry in entries
+    ]
     return web.Response(body=msgspec.msgpack.encode(stripped), content_type=ENTRIES)

@@ -57,9 +57,9 @@ async def read_proposal(backend: Backend, decision: Decision, voter: Voter) -> P
     (entry,) = [entry for entry in await backend.log.entries_at(voter.position, 1) if entry.count]
     report = unpack_record(entry.payload)
     assert isinstance(report, Report)
-    group, owner = (name.rpartition("/")[0] for name in (voter.replica, decision.slot))
-    need = decision.kind, decision.subject
-    return next(p for p in report.proposals if p.need == need and (p.second or owner) == group)
+    # An owner's proposal names no group, and the slot may be named after an earlier owner.
+    by_seat = {p.second: p for p in report.proposals if p.need == (decision.kind, decision.subject)}
+    return by_seat.get(voter.replica.rpartition("/")[0]) or by_seat[""]
 
 
 async def _vote(backend: Backend, decision: Decision, voter: Voter) -> dict[str, object]:

@@ -11,6 +11,8 @@ An event that comes late shows only that the symptom was gone back then (`went_t
 import msgspec
 
 from galewatch.evidence import redeploys
+from galewatch.evidence.census import NARROW_SERIES_MAX
+from galewatch.evidence.conditions import State
 from galewatch.evidence.premises import Premises, explaining_fact
 from galewatch.evidence.releases import without_proofs
 from galewatch.gate.levels import Level
@@ -20,8 +22,27 @@ from galewatch.gate.timers import NEVER
 
 def is_recovery(found: Premises, since: float | None = None) -> bool:
     """A target with no instances shows no symptom, and no health either."""
+    if _is_plainly_present(found):
+        return False
     has_gone = found.has_recovered() if since is None else found.has_gone(since)
     return has_gone and all(census.total for census in found.censuses)
+
+
+def _is_plainly_present(found: Premises) -> bool:
+    """Whether each premise has a series that bears it out, or is unknown, with all its pods taken together.
+
+    That takes no census. A narrow target's is made anew for each event, and may be of thousands of pods.
+    """
+    seen, world, of, target = found.seen, found.seen.world, found.action.target, found.need.target
+    if of == "tenant" or len(world.topology.instances_of(of, world.targets[of][target])) > NARROW_SERIES_MAX:
+        return False
+    return all(
+        any(
+            seen.reading(series, premise.condition).state in (premise.state, State.UNKNOWN)
+            for series in world.series_about(world.policy.conditions[premise.condition].signal, of, target)
+        )
+        for premise in found.action.when
+    )
 
 
 class Watch(msgspec.Struct, omit_defaults=True, gc=False):

@@ -88,7 +88,7 @@ class Rehearsal:
 
     def replay(self, entry: Entry) -> None:
         """Logs a stored entry's events again, at the time at which they were stored."""
-        if entry.kind is Kind.EVENTS and entry.count:
+        if entry.kind is Kind.EVENTS and entry.count and entry.batches:
             self.run_until(entry.time)
             self._append(Kind.EVENTS, entry.payload, entry.count, entry.batches, entry.skipped)
 

@@ -1,0 +1,38 @@
+"""What the gate pays for asking whether a symptom has gone, and that the answer never depends on a restart."""
+
+from galewatch.evidence import census
+from galewatch.evidence.event import Event
+from galewatch.evidence.frame import pack_frame
+from galewatch.log.entries import Kind
+from galewatch.policy.world import Need
+from tests.cluster import small_inventory
+from tests.gate.rig import Rig, policy_with
+
+RESTART = Need("restart", "s0")
+
+
+def service_on(hosts):
+    inventory = small_inventory()
+    inventory["services"][0]["hosts"] = [f"h{number}" for number in range(hosts)]
+    declared = "restart: {target: service, when: [{condition: service_errors, is: firing}]}"
+    return Rig(policy_with(actions=[declared]), inventory)
+
+
+def scrape(rig, values):
+    """By host and pod."""
+    rig.wait(1)
+    events = [
+        Event(rig.time, "error_rate", "s0", host, value=v, instance=pod) for (host, pod), v in values.items()
+    ]
+    rig.append(Kind.EVENTS, pack_frame([rig.index().rows(events)]), len(events))
+
+
+def test_new_pods_beside_a_failing_one_cost_no_census_each(monkeypatch):
+    rig, taken, take = service_on(4), [], census.Census.__init__
+    for _ in range(4):
+        scrape(rig, {(f"h{pod % 4}", f"old-{pod}"): 0.5 * (pod == 0) for pod in range(200)})
+    rig.wait(0)
+    monkeypatch.setattr(census.Census, "__init__", lambda *given: taken.append(take(*given)))
+    scrape(rig, {(f"h{pod % 4}", f"new-{pod}"): 0 for pod in range(200)})
+    rig.wait(0)
+    assert 0 < len(taken) < 10
