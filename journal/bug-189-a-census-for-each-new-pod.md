@@ -10,3 +10,5 @@
 
 **Not changed.** A tenant, and a premise that is `clear` while only some pods on every host fire, still take a census for each pod that changes.
 The default policy has neither on instances.
+
+**Measured.** In the case, the unrelated host was drained in 0.4 s (load 35), and by 0.6.0 in 31.6 s (load 45). One run each.

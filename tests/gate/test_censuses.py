@@ -1,4 +1,4 @@
-"""What the gate pays for asking whether a symptom has gone, and that the answer never depends on a restart."""
+"""What it costs to ask whether a symptom has gone, and that no restart changes the answer."""
 
 from galewatch.evidence import census
 from galewatch.evidence.event import Event
