@@ -5,7 +5,9 @@ import base64
 import html
 import json
 import socket
+import time
 from contextlib import asynccontextmanager
+from email.utils import formatdate
 from urllib.parse import quote, unquote
 
 import pytest
@@ -160,6 +162,16 @@ def test_a_reply_quotes_the_target_without_its_credentials():
     reply, _ = ask("execute", echo, path="/?token=hunter2hunter2")
     assert reply.note.startswith("the target answered 429: no such host; see /execute?***!")
     assert (len(reply.note) < 400, reply.wait_s) == (True, 7)
+
+
+def test_a_wait_may_be_given_as_a_date():
+    def wait_s(text):
+        return ask("execute", respond(429, **{"Retry-After": text}))[0].wait_s
+
+    assert 1800 < wait_s(formatdate(time.time() + 3600, usegmt=True)) <= 3600
+    assert (
+        list(map(wait_s, [formatdate(0, usegmt=True), "Wed, 06 Jan 99999 00:00:00 GMT", "soon"])) == [0] * 3
+    )
 
 
 def test_an_abort_is_a_settle_with_a_reason():

@@ -4,8 +4,10 @@ import base64
 import json
 import re
 import ssl
+import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from email.utils import mktime_tz, parsedate_tz
 
 import aiohttp
 from aiohttp.abc import AbstractStreamWriter
@@ -94,6 +96,17 @@ class _PermittedBody(aiohttp.BytesPayload):
         await super().write_with_length(writer, content_length)
 
 
+def retry_after_s(headers: Mapping[str, str]) -> float:
+    """The header holds either seconds or a date. Anything else asks for no wait."""
+    text = headers.get("Retry-After", "")
+    if re.fullmatch(r"[0-9]{1,10}(\.[0-9]+)?", text):
+        return float(text)
+    try:
+        return max(0.0, mktime_tz(date) - time.time()) if (date := parsedate_tz(text)) else 0.0
+    except (ValueError, OverflowError):  # Such as a year of five digits.
+        return 0.0
+
+
 def parse_http_url(text: str, role: str) -> URL:
     """Parse the address of an HTTP service. `role` names it in the error."""
     try:
@@ -156,8 +169,7 @@ class Caller:
                 allow_redirects=False,
                 server_hostname=tls_name,
             ) as response:
-                wait = response.headers.get("Retry-After", "")
-                wait_s = float(wait) if wait.isascii() and wait.isdigit() else 0
+                wait_s = retry_after_s(response.headers)
                 answered = await read_bounded(response, self._bytes_max)
                 return Answer(response.status, answered, wait_s, url, self._path_is_secret)
         # These errors' own texts may quote the whole URL, and so its credentials.

@@ -193,6 +193,14 @@ def test_one_actuator_outlives_a_missing_an_expired_and_a_rotated_token(plane, n
     asyncio.run(scenario())
 
 
+@pytest.mark.parametrize("content", ["", "\n"])
+def test_an_empty_token_file_is_no_login(plane, name, configure, content):
+    (plane.folder / "empty.token").write_text(content)
+    configure({"tokenFile": "empty.token"})
+    answer = reply(plane, "execute", action("drain_host", name))
+    assert (answer.outcome, "tokenFile is empty" in answer.note) == (Outcome.UNSENT, True)
+
+
 def test_an_api_server_that_is_down_leaves_the_attempt_unsent(plane, name, configure):
     with socket.socket() as closed:
         closed.bind(("127.0.0.1", 0))

@@ -85,6 +85,11 @@ class Kubeconfig:
                 raise InvalidInput(f"kubeconfig {self.path}: {error}") from error
             # A token file may end in a newline.
             configuration.api_key = {name: token.strip() for name, token in configuration.api_key.items()}
+            # The server would take the caller for anonymous, and its 403 would fail the action for good.
+            if "tokenFile" in user and not configuration.api_key.get("BearerToken", "").removeprefix(
+                "Bearer"
+            ):
+                raise InvalidInput(f"kubeconfig {self.path}: its tokenFile is empty")
             # Python 3.13 demands certificate extensions that older cluster authorities lack.
             configuration.disable_strict_ssl_verification = True
             configuration.trust_env = False  # Only the file names a proxy or a password.

@@ -1,14 +1,12 @@
 """A model behind the OpenAI-compatible chat API, through the official client. Importing it takes a second."""
 
 import logging
-import re
-import time
-from email.utils import mktime_tz, parsedate_tz
 
 import msgspec
 import openai
 from yarl import URL
 
+from galewatch.actuators.http import retry_after_s
 from galewatch.cluster.config import ModelSettings
 from galewatch.replica.models.bounds import Abstention, Charge
 from galewatch.replica.models.prompt import Unusable, prompt_for, read_answer
@@ -65,12 +63,14 @@ class ChatModel:
             completion = await self._complete(question, charge)
         except openai.RateLimitError as error:
             charge.settle(0, 0)
-            raise Abstention("rate_limited", "it answers 429", _retry_after_s(error)) from None
+            raise Abstention(
+                "rate_limited", "it answers 429", retry_after_s(error.response.headers)
+            ) from None
         except openai.APIStatusError as error:
             charge.settle(0, 0)
             hint = _HINTS.get(error.status_code, "")
             raise Abstention(
-                "failed", f"it answers {error.status_code}{hint}", _retry_after_s(error)
+                "failed", f"it answers {error.status_code}{hint}", retry_after_s(error.response.headers)
             ) from None
         except openai.APIError as error:
             if type(error.__cause__).__name__ == "ConnectError":
@@ -134,11 +134,3 @@ _HINTS = {
     403: ": check its key",
     404: ": check the URL, which usually ends in /v1, and the model's name",
 }
-
-
-def _retry_after_s(error: openai.APIStatusError) -> float:
-    """The header holds either seconds or a date."""
-    text = error.response.headers.get("Retry-After", "")
-    if re.fullmatch(r"[0-9]{1,10}(\.[0-9]+)?", text):
-        return float(text)
-    return max(0.0, mktime_tz(date) - time.time()) if (date := parsedate_tz(text)) else 0.0
