@@ -1,5 +1,6 @@
 """What `recover` must find beyond the log's entries: the machines that were added, and the settings' keys."""
 
+import asyncio
 import shutil
 from contextlib import contextmanager
 
@@ -60,3 +61,9 @@ def test_a_token_made_anew_under_an_old_key_is_not_the_revoked_one(tmp_path):
         cluster.json("POST", "/v1/tokens/revoke", {"name": "job"})
         new = create(roles=["operate"])
         assert [cluster.ask("GET", "/v1/tokens", token=one)[0] for one in (leaked, new)] == [401, 200]
+
+        kill_all(cluster)
+        succeeds("recover", cluster.folder, "--data", cluster.folder / "data" / "n1", "--yes")
+        asyncio.run(cluster.start_all())
+        newest = create(roles=["operate"])
+        assert [cluster.ask("GET", "/v1/tokens", token=one)[0] for one in (new, newest)] == [401, 200]

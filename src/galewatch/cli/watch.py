@@ -31,13 +31,14 @@ def status(cluster: ClusterOption = HERE, token: TokenOption = None, json: JsonO
             return await asyncio.gather(machines, _overview(client, ROWS_MAX if json else ROWS_SHOWN))
 
     machines, overview = asyncio.run(read())
+    can_decide = overview is not None and not overview["cannot_decide"]
     if json:
         say_json({"machines": machines, "overview": overview})
     else:
-        _say_machines(machines, overview is not None)
+        _say_machines(machines, can_decide)
         if overview:
             _say_overview(overview)
-    raise typer.Exit(0 if overview else 1)
+    raise typer.Exit(0 if can_decide else 1)
 
 
 async def _machine(client: Client, name: str) -> Json:
@@ -55,7 +56,7 @@ async def _overview(client: Client, limit: int) -> Json | None:
     return overview
 
 
-def _say_machines(machines: list[Json], has_quorum: bool) -> None:
+def _say_machines(machines: list[Json], can_decide: bool) -> None:
     def row(machine: Json) -> list[object]:
         if "error" in machine:
             return [machine["node"], plain("no answer", "red"), *[""] * 5]
@@ -70,8 +71,8 @@ def _say_machines(machines: list[Json], has_quorum: bool) -> None:
 
     ready = f"{sum(machine['ready'] for machine in machines)} of {len(machines)} machines are ready"
     say(
-        f"{ready}." if has_quorum else f"{ready}, and nothing can be decided.",
-        style="" if has_quorum else "bold red",
+        f"{ready}." if can_decide else f"{ready}, and nothing can be decided.",
+        style="" if can_decide else "bold red",
     )
     say_table(
         "Machines",
@@ -101,6 +102,8 @@ def _say_machines(machines: list[Json], has_quorum: bool) -> None:
 def _say_overview(overview: Json) -> None:
     controls, counts = overview["controls"], overview["counts"]
     say()
+    if cause := overview["cannot_decide"]:
+        say(f"Nothing can be decided: {cause}.", style="bold red")
     if stop := controls["stop"]:
         say(f"Stopped by {stop['author']}: {stop.get('reason', 'no reason given')}", style="bold red")
     if controls["actuator"]:

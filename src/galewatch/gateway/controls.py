@@ -23,7 +23,7 @@ from msgspec.structs import replace
 
 from galewatch.actuators.api import KEEP_CREDENTIALS, Credentials
 from galewatch.cluster.config import ZONES, Machine, Port, token_digest
-from galewatch.errors import InvalidInput, Unavailable
+from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.memory import Answer
 from galewatch.gateway import settings
@@ -48,6 +48,8 @@ HANG_UP_S = 0.005
 
 T = TypeVar("T")
 KindName = Annotated[str, Meta(min_length=1, max_length=200)]
+
+_WHETHER_IT_RAN = {"done": ": it ran", "claimed": ": it has started", "cancelled": ": it never ran"}
 
 routes = web.RouteTableDef()
 
@@ -281,16 +283,26 @@ async def post_mode(request: web.Request) -> web.Response:
 async def post_approval(request: web.Request) -> web.Response:
     given, backend = await _read(request, Reasoned, Reasoned()), request.app[BACKEND]
     action = (await read_action(backend, request.match_info["id"])).id
-    await obey(request, records.Approve(action, request.path.endswith("/approve"), **_signed(request, given)))
-    return json_response(await read_action(backend, action))
+    is_approved = request.path.endswith("/approve")
+    return await _obey_on_action(request, records.Approve(action, is_approved, **_signed(request, given)))
 
 
 @routes.post("/v1/actions/{id}/resolve")
 async def post_resolution(request: web.Request) -> web.Response:
     given, backend = await _read(request, Resolution), request.app[BACKEND]
     action = (await read_action(backend, request.match_info["id"])).id
-    await obey(request, records.Resolve(action, given.state, **_signed(request, given)))
-    return json_response(await read_action(backend, action))
+    return await _obey_on_action(request, records.Resolve(action, given.state, **_signed(request, given)))
+
+
+async def _obey_on_action(request: web.Request, order: records.Approve | records.Resolve) -> web.Response:
+    """Whoever is too late needs to know whether it ran."""
+    backend = request.app[BACKEND]
+    try:
+        await obey(request, order)
+    except Refusal as error:
+        state = (await read_action(backend, order.action)).state
+        raise Refusal(error.code, f"{error}. Its state is {state}{_WHETHER_IT_RAN.get(state, '')}") from None
+    return json_response(await read_action(backend, order.action))
 
 
 # Settings
@@ -363,7 +375,7 @@ async def _obey_in_log(request: web.Request, order: records.Grant | records.Revo
 async def post_token(request: web.Request) -> web.Response:
     given = await _read(request, TokenOrder)
     signed, roles = _signed(request, given), sorted(set(given.roles))
-    key = signed.pop("key")
+    key, tokens = signed.pop("key"), request.app[BACKEND].tokens
 
     def made_from(*parts: str) -> tuple[str, records.Grant]:
         """A repeat must show the same token, so it follows from the key, which is then not logged."""
@@ -371,8 +383,9 @@ async def post_token(request: web.Request) -> web.Response:
         return token, records.Grant(given.name, token_digest(token), roles, key=token_digest(key), **signed)
 
     token, grant = made_from()  # Up to 0.6.0 the key and the name alone made it.
-    if content_hash(grant) not in request.app[BACKEND].tokens.table.receipts:
-        token, grant = made_from(given.reason, *roles)  # Another request must not bring a revoked one back.
+    if content_hash(grant) not in tokens.table.receipts:
+        # Another request, or the same one after a recovery, must not bring a revoked token back.
+        token, grant = made_from(str(tokens.basis.generation), signed["author"], given.reason, *roles)
     await _obey_in_log(request, grant)
     return json_response(Token(given.name, roles, signed["author"], token))
 

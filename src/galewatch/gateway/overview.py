@@ -9,6 +9,8 @@ from aiohttp import web
 from galewatch.actuators import api as executor_api
 from galewatch.cluster.config import Port
 from galewatch.gate import api
+from galewatch.gate.controls import Controls
+from galewatch.gateway import neighbours
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.controls import ControlsView
 from galewatch.gateway.decisions import ActionState
@@ -30,6 +32,10 @@ class Counts(msgspec.Struct):
     in_force: int
     shadows: int
     """Those among `in_force` that were never executed."""
+    half_done: int
+    """Those among `in_force` that were left so."""
+    departed: int
+    pages: int
     open_slots: int
     blocked: int
     silent_series: int
@@ -42,6 +48,9 @@ class Counts(msgspec.Struct):
             unfinished=len(seen.unfinished),
             in_force=len(seen.in_force),
             shadows=sum(force.shadow for force in seen.in_force),
+            half_done=sum(force.half_done for force in seen.in_force),
+            departed=len(seen.departed),
+            pages=len(seen.pages),
             open_slots=seen.open_slots,
             blocked=seen.blocked,
             silent_series=seen.silent_series,
@@ -66,6 +75,8 @@ class OverviewView(msgspec.Struct):
     version: int
     """Of the policy and inventory."""
     decisions: int
+    cannot_decide: str | None
+    """Why nothing can be decided, although the log has its majority."""
     controls: ControlsView
     machines: list[MachineView]
     counts: Counts
@@ -88,7 +99,11 @@ async def get_overview(request: web.Request) -> web.Response:
     backend, limit = request.app[BACKEND], query_number(request, "limit", 100, 1, LIST_LIMIT_MAX)
     index = head_of(request).index
     await backend.names.reach_settings(index)
-    problems = await _problems_of_members(backend)
+    problems, gateways = await asyncio.gather(
+        _problems_of_members(backend), neighbours.answering(request.app, backend.settings.machines)
+    )
+    silent = (machine.name for machine in backend.settings.machines if machine.name not in gateways)
+    problems = dict.fromkeys(silent, "No answer from its gateway.") | problems
     seen = await backend.gates.ask_any(api.OVERVIEW, index)
     unfinished = sorted(seen.unfinished, key=lambda a: (a.state != "unknown", a.approve_by is None, a.fence))
     pages = sorted(seen.pages, key=lambda page: (page.resolved, -page.number))
@@ -98,6 +113,7 @@ async def get_overview(request: web.Request) -> web.Response:
         OverviewView(
             version=backend.settings.version,
             decisions=(await backend.gates.ask_any(api.DECISIONS, api.Read(index, 2**62, 1))).total,
+            cannot_decide=_why_undecided(seen.workers, backend.settings.controls),
             controls=ControlsView.of(backend.settings),
             machines=[_machine(worker, problems.get(worker.name)) for worker in seen.workers],
             counts=Counts.of(seen),
@@ -108,6 +124,15 @@ async def get_overview(request: web.Request) -> web.Response:
             pages=msgspec.convert(pages[:limit], list[PageView], from_attributes=True),
         )
     )
+
+
+def _why_undecided(workers: list[api.WorkerView], controls: Controls) -> str | None:
+    if controls.is_halted:
+        return "deciding has failed again and again"
+    with_groups = [worker for worker in workers if worker.groups] or workers
+    if len({worker.zone for worker in with_groups if worker.voting}) < 2:
+        return "an action takes votes from two zones, and the replicas of fewer are voting"
+    return None
 
 
 def _machine(worker: api.WorkerView, problem: str | None) -> MachineView:

@@ -17,6 +17,7 @@ from galewatch.gateway import (
     events,
     machines,
     metrics,
+    neighbours,
     openapi,
     overview,
     retractions,
@@ -58,6 +59,7 @@ async def serve(site: Site) -> None:
             bodies.bounded_answers,
         ]
     )
+    app.cleanup_ctx.append(neighbours.connected)
     app.on_response_prepare.append(name_generation)
     app[bodies.UPLOADS] = Transfers(bodies.UPLOAD_ROOM_BYTES)
     app[bodies.DOWNLOADS] = Transfers(bodies.DOWNLOAD_ROOM_BYTES)

@@ -19,7 +19,7 @@ export class Refused extends Error {
 async function request(path, options) {
   const headers = { Authorization: `Bearer ${encodeURI(token.get())}`, "Content-Type": "application/json" };
   const response = await fetch(path, { headers, signal: AbortSignal.timeout(PATIENCE_MS), ...options });
-  if (!response.ok) throw new Refused(response.status, await response.json());
+  if (!response.ok) throw new Refused(response.status, await response.json().catch(() => ({ message: `HTTP ${response.status}` })));
   return response;
 }
 

@@ -4,14 +4,16 @@ import { actionOf, followActions, outcomeBadge } from "./actions.js";
 import { get, getLines, post, token } from "./api.js";
 import { showDecision } from "./decision.js";
 import { byId, clock, html, quiet, show } from "./dom.js";
-import { forgetStop, showHealth, showOverview } from "./overview.js";
+import { forgetStop, rowsWanted, showHealth, showOverview, showSwitch } from "./overview.js";
 
 const POLL_MS = 1000;
 const DECISIONS_KEPT = 500;
 const DECISIONS_SHOWN = 60;
+const TOKEN_CHARACTERS_MAX = 1000;
 const OVERTAKEN = "Nothing was lifted: someone has set this again since you opened the dialog. Go back and look.";
 
 let decisions = [];
+let decisionsTotal = null;
 let generation = null;
 let wake = () => {};
 let dialogsOpened = 0;
@@ -25,15 +27,17 @@ function inFeed() {
 
 function showFeed() {
   const listed = inFeed();
+  const ifEmpty = decisions.length ? "None of the latest has this outcome." : decisionsTotal === 0 ? "None yet." : "Reading…";
   const row = (d) =>
     html("a", { href: `#${d.number}`, "aria-current": d.number === chosen() && "true" },
       html("strong", {}, d.kind), outcomeBadge(d, actionOf(d)),
       html("span", { class: "name" }, d.subject), html("time", {}, clock(d.time)));
-  show("decisions", [listed.map((d) => [d.number, actionOf(d)]), chosen()], () =>
-    listed.length ? listed.map(row) : quiet(decisions.length ? "None of the latest has this outcome." : "None yet."));
+  show("decisions", [listed.map((d) => [d.number, actionOf(d)]), chosen(), ifEmpty], () =>
+    listed.length ? listed.map(row) : quiet(ifEmpty));
 }
 
 async function readDecisions(total) {
+  decisionsTotal = total;
   const known = decisions.at(-1)?.number ?? 0;
   if (total > known) {
     const fresh = await getLines(`/v1/decisions?after=${Math.max(known, total - DECISIONS_KEPT)}&limit=${DECISIONS_KEPT}`);
@@ -48,7 +52,8 @@ async function readDecisions(total) {
 
 // Asks for a reason, and sends one order. If that fails, the dialog stays open with the cause.
 // `body` is fixed when the dialog opens, so its `prefix` is that of the stop or hold that the person saw.
-function order(title, path, body = {}) {
+// `shortfall` says from the answer what an order that was taken has not achieved.
+function order(title, path, body = {}, shortfall = () => "") {
   const opening = ++dialogsOpened;
   // Every order uses the one dialog, so an answer may touch it only while it still shows this order.
   const isShown = () => opening === dialogsOpened && byId("confirm").open;
@@ -58,16 +63,18 @@ function order(title, path, body = {}) {
   byId("confirm-form").onsubmit = async (event) => {
     event.preventDefault();
     byId("confirm-send").disabled = true;
+    let cause;
     try {
-      await post(path, { ...body, reason: byId("reason").value });
-      if (isShown()) byId("confirm").close();
+      cause = shortfall(await (await post(path, { ...body, reason: byId("reason").value })).json());
     } catch (error) {
       const doubt = error.status < 500 ? "" : ". It may or may not have taken effect.";
-      const cause = error.code === "stale" ? OVERTAKEN : error.message + doubt;
-      if (isShown()) byId("confirm-error").textContent = cause;
-      else showLateFailure(title, cause);
+      cause = error.code === "stale" ? OVERTAKEN : error.message + doubt;
     }
-    if (isShown()) byId("confirm-send").disabled = false;
+    if (isShown()) {
+      byId("confirm-error").textContent = cause;
+      byId("confirm-send").disabled = false;
+      if (!cause) byId("confirm").close();
+    } else if (cause) showLateFailure(title, cause);
     wake();
   };
   byId("confirm").showModal();
@@ -84,18 +91,22 @@ async function refresh() {
   try {
     status = await get("/v1/status");
     if (!token.get()) return showHealth(status, null, null);
-    const overview = await get("/v1/overview");
+    const overview = await get(`/v1/overview?limit=${rowsWanted()}`);
     if (!token.get()) return;
     // After a restore, the numbers and positions that this page remembers may stand for other things.
     if (status.ready && (generation ??= status.generation) !== status.generation) return location.reload();
     showHealth(status, overview, null);
-    showOverview(status, overview, order);
+    showOverview(status, overview, order, () => wake());
     showSignedIn(true);
     await readDecisions(overview.decisions);
     showDecision(chosen());
   } catch (error) {
     if (error.status === 401 || error.status === 403) signOut(error.message);
     else showHealth(status, null, error.message);
+  } finally {
+    // A stop needs only the log, so its button does not wait for an overview.
+    byId("sign-out").hidden = byId("switch").hidden = !token.get();
+    showSwitch(order);
   }
 }
 
@@ -113,8 +124,10 @@ function signOut(cause) {
 
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  token.set(byId("token").value.trim());
+  const given = byId("token").value.trim();
   byId("token").value = byId("sign-in-error").textContent = "";
+  if (given.length > TOKEN_CHARACTERS_MAX) return signOut(`That is no token: it has ${given.length} characters.`);
+  token.set(given);
   wake();
 });
 byId("sign-out").addEventListener("click", () => signOut(""));
@@ -126,6 +139,8 @@ addEventListener("hashchange", () => {
 });
 
 byId("sign-in").hidden = Boolean(token.get());
+byId("sign-out").hidden = byId("switch").hidden = !token.get();
+showSwitch(order);
 for (;;) {
   await refresh();
   await new Promise((resolve) => setTimeout((wake = resolve), POLL_MS));

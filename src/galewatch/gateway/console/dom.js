@@ -21,7 +21,7 @@ const shown = new Map();
 
 // Rebuilds a part of the page only if its data has changed, so that focus and selected text survive a poll.
 export function show(id, data, build) {
-  const key = JSON.stringify(data);
+  const key = JSON.stringify([data, today()]);
   if (shown.get(id) !== key) {
     shown.set(id, key);
     byId(id).replaceChildren(...present(build(data)));
@@ -29,6 +29,8 @@ export function show(id, data, build) {
 }
 
 export const number = (value) => value.toLocaleString("en");
-export const clock = (time) => new Date(time * 1000).toISOString().slice(11, 19);
+const today = () => new Date().toISOString().slice(0, 10);
+// In UTC, with the date unless it is today's.
+export const clock = (time) => new Date(time * 1000).toISOString().slice(0, 19).replace("T", " ").replace(`${today()} `, "");
 export const badge = (state, text = state) => html("span", { class: "badge", "data-state": state }, text);
 export const quiet = (...text) => html("p", { class: "quiet" }, text);

@@ -1,0 +1,139 @@
+"""The console says what is so, and all that waits for a person can be reached. In a real Chromium."""
+
+from datetime import UTC, datetime
+
+import pytest
+
+from tests.cluster import running_cluster, small_inventory
+from tests.operations.stage import faulty, galewatch, healthy, ok
+from tests.operations.test_console import browser, console  # noqa: F401
+from tests.programs import eventually
+
+# ruff: noqa: F811
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, target):
+    """Its own, since these tests leave vetoes and resolved pages that the others would count."""
+    folder = tmp_path_factory.mktemp("console")
+    with running_cluster(folder, inventory=small_inventory(300), actuator=target.url) as running:
+        yield running
+
+
+@pytest.fixture
+def waiting(cluster):
+    """Makes a drain wait three days for approval."""
+    hosts = []
+
+    def drain(host):
+        hosts.append(host)
+        cluster.send(faulty(host))
+        return cluster.decided("drain_host", host)["action"]["id"]
+
+    ok(cluster, "mode", "drain_host", "approve", "--expires", 3 * 86_400)
+    yield drain
+    cluster.send([event for host in hosts for event in healthy(host)])
+    ok(cluster, "mode", "drain_host", "live")
+
+
+def test_a_machine_whose_gateway_hangs_is_not_green(console, cluster):
+    console.sign_in(cluster.access["token"])
+    eventually(lambda: console.state(".machine", "n5") == "ready", "green")
+    with cluster.paused("gateway", "n5"):
+        console.shows("#banners", "n5: No answer from its gateway")
+    eventually(lambda: console.state(".machine", "n5") == "ready", "green again")
+
+
+def test_with_no_replicas_the_console_and_status_say_that_nothing_can_be_decided(console, cluster):
+    console.sign_in(cluster.access["token"])
+    with cluster.paused("replicas", "n1", "n3", "n4", "n5"):
+        console.shows("#banners", "Nothing can be decided: an action takes votes from two zones")
+        ran = galewatch(cluster, "status")
+        assert ran.code == 1 and "nothing can be decided" in ran.out
+    cluster.wait_ready()
+    eventually(lambda: galewatch(cluster, "status").code == 0, "status to be well")
+
+
+def test_a_cancel_that_comes_too_late_says_what_became_of_the_action(console, cluster, target, waiting):
+    console.sign_in(cluster.access["token"])
+    target.stalls.add("h240")
+    target.proceed.clear()
+    action = waiting("h240")
+    expires = datetime.fromtimestamp(cluster.json("GET", f"/v1/actions/{action}")["approve_by"], UTC)
+    console.shows("#waiting", f"Expires {expires:%Y-%m-%d %H:%M:%S} UTC")
+    console.click("#waiting button", "Cancel")
+    try:
+        ok(cluster, "approve", action)
+        eventually(lambda: target.kinds("h240"), "the call")
+        console.confirm()
+        console.shows("#confirm-error", "Too late")
+    finally:
+        target.proceed.set()
+    assert cluster.ended({"action": {"id": action}}) == "done"
+    target.proceed.clear()
+    console.confirm()
+    console.shows("#confirm-error", "Its state is done: it ran")
+
+
+def test_every_hold_can_be_reached(console, cluster):
+    hosts = [f"h{number}" for number in range(250, 258)]
+    for host in hosts:
+        ok(cluster, "hold", host)
+    console.sign_in(cluster.access["token"])
+    console.click("#controls button", "more")
+    console.shows("#controls", "Hold on h257")
+    for host in hosts:
+        ok(cluster, "release", host)
+
+
+def test_an_action_whose_target_left_waits_for_a_person(console, cluster):
+    cluster.json("PATCH", "/v1/inventory", {"hosts": [{"id": "spare", "rack": "spares"}]})
+    cluster.send(faulty("spare"))
+    assert cluster.ended(cluster.decided("drain_host", "spare")) == "done"
+    cluster.json("PATCH", "/v1/inventory", {"remove": {"hosts": ["spare"]}})
+    console.sign_in(cluster.access["token"])
+    console.shows("#waiting", "drain_host spare\nIts target left the inventory")
+    console.click("#waiting button", "It ran")
+    console.confirm()
+    eventually(lambda: not cluster.json("GET", "/v1/overview")["departed"], "it to be resolved")
+
+
+def test_stop_works_with_the_gates_down(console, cluster):
+    console.sign_in(cluster.access["token"])
+    console.shows("#figures", "Decisions")
+    with cluster.paused("gate", *cluster.names):
+        console.browser.refresh()
+        console.shows(
+            "#banners", "nothing can be decided. This one cannot tell whether actions have been stopped"
+        )
+        console.click("#switch button", "Stop all actions")
+        console.confirm()
+        console.shows("#banners", "Someone stopped all actions")
+    cluster.wait_ready()
+    ok(cluster, "resume")
+
+
+def test_resume_is_within_reach_on_a_phone_whatever_the_reason(console, cluster):
+    screen = {"width": 390, "height": 720, "deviceScaleFactor": 1, "mobile": True}
+    console.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
+    ok(cluster, "stop", "-m", "WWW " * 250)
+    try:
+        console.sign_in(cluster.access["token"])
+        console.click("#switch button", "Resume")
+        box = console.browser.execute_script(
+            "return arguments[0].getBoundingClientRect()", *console.all("#confirm-send")
+        )
+        assert box["bottom"] <= 720 and box["right"] <= 390
+    finally:
+        console.browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+        ok(cluster, "resume")
+
+
+def test_an_overlong_token_leaves_the_form(console, cluster):
+    console.shows("#sign-in", "Sign in")
+    console.browser.execute_script("document.getElementById('token').value = 'x'.repeat(9000)")
+    console.all("#token")[0].send_keys("\n")
+    console.shows("#sign-in-error", "That is no token")
+    console.browser.refresh()
+    console.sign_in(cluster.access["token"])
+    console.shows("#figures", "Decisions")
