@@ -98,7 +98,16 @@ def test_a_policy_is_tried_on_stored_evidence_and_then_applied(cluster, target, 
         assert (own["action"]["params"], cluster.ended(own)) == ({"fans": 2}, "done")
         assert "is a number" in galewatch(cluster, "act", "replace_fan", "h103", "--param", "fans=all").err
         assert "h110" in [force["target"] for force in cluster.json("GET", "/v1/overview")["in_force"]]
+        refused = galewatch(cluster, "policy", "apply", file(DEFAULT), "--yes")
+        assert "replace_fan is in force on the host h101" in refused.err
     finally:
+        cluster.send(samples("fan_rpm", 1000, host="h101"))
+        eventually(
+            lambda: all(
+                one["kind"] != "replace_fan" for one in cluster.json("GET", "/v1/overview")["in_force"]
+            ),
+            "the fan's symptom to go",
+        )
         ok(cluster, "policy", "apply", file(DEFAULT), "--yes")
 
 
