@@ -187,7 +187,7 @@ class Follower:
         change = records.Change(patch, producer, self._changes + 1, self.session, author=author, key=key)
         while True:
             with contextlib.suppress(Unavailable):
-                await self._gates.order(change, resend=True, patience_s=PATIENCE_S, answered_by=api.CHANGED)
+                await self._gates.order(change, resend=True, patience_s=PATIENCE_S)
                 self._changes += 1
                 return
             self._fail("the log does not take its changes")

@@ -291,8 +291,6 @@ SETTINGS: Method[Known, Settings | None] = Method("settings", Known, Settings | 
 DECISIONS: Method[Read, Decisions] = Method("decisions", Read, Decisions)
 ACTION: Method[ActionLookup, bytes | None] = Method("action", ActionLookup, bytes | None)
 ANSWER: Method[Lookup, Answer | None] = Method("answer", Lookup, Answer | None)
-CHANGED: Method[Lookup, Answer | None] = Method("changed", Lookup, Answer | None)
-"""The answer to a `Change`. An acceptance, like that of evidence, waits for no marks. A refusal does."""
 NEWS: Method[NewsWanted, News] = Method("news", NewsWanted, News)
 """All that a gateway lacks after its cursor. It does not wait for something to happen."""
 CLOSED_CATALOG: Method[int, bytes | None] = Method("closed_catalog", int, bytes | None)

@@ -56,7 +56,6 @@ class GateClient:
         *,
         resend: bool = False,
         patience_s: float = 2,
-        answered_by: Method[api.Lookup, Answer | None] = api.ANSWER,
         hurry: bool = True,
         basis: Basis | None = None,
     ) -> Answer:
@@ -71,7 +70,7 @@ class GateClient:
         answer = None
         while answer is None and asyncio.get_running_loop().time() < deadline:
             with contextlib.suppress(Unavailable):
-                answer = await self.ask_any(answered_by, lookup)
+                answer = await self.ask_any(api.ANSWER, lookup)
             if answer is None:
                 await asyncio.sleep(0.1)
         if answer is None:

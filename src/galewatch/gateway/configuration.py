@@ -189,7 +189,6 @@ async def _order_change(request: web.Request, change: records.Change, patience_s
             change,
             resend=resend,
             patience_s=patience_s,
-            answered_by=api.CHANGED,
             hurry=hurry,
             basis=backend.tokens.basis,
         )

@@ -154,17 +154,22 @@ def on_gate(cluster, name, work):
     return asyncio.run(run())
 
 
+async def log_change(gates, **parts):
+    return await gates.append(records.Change(records.pack_patch(parse_patch(msgspec.json.encode(parts)))))
+
+
 async def change(gates, **parts):
-    appended = await gates.append(records.Change(records.pack_patch(parse_patch(msgspec.json.encode(parts)))))
-    answer = await gates.ask(api.CHANGED, api.Lookup(appended.index, appended.verdicts[0].first))
+    appended = await log_change(gates, **parts)
+    answer = await gates.ask(api.ANSWER, api.Lookup(appended.index, appended.verdicts[0].first))
     assert answer.error is None, answer.message
     return appended.index
 
 
-def test_a_change_is_answered_by_one_gate_alone_and_its_numbers_only_once_they_are_confirmed(cluster):
+def test_a_change_is_answered_and_its_numbers_are_told_only_once_it_cannot_be_set_aside(cluster):
     async def add_a_host(gates, log):
         settings = await gates.ask(api.SETTINGS, api.Known(0, -1))
-        index = await change(gates, hosts=hosts("late", 1))
+        index = (await log_change(gates, hosts=hosts("late", 1))).index
+        await gates.ask(api.REACH, index)
         assert await gates.ask(api.SETTINGS, api.Known(settings.index, settings.version)) is None
         with pytest.raises(Unavailable, match="confirm"):
             await catalog_at(gates, index)
@@ -172,6 +177,7 @@ def test_a_change_is_answered_by_one_gate_alone_and_its_numbers_only_once_they_a
 
     with cluster.paused("gate", *ALL[1:]):
         index = on_gate(cluster, "n1", add_a_host)
+        assert cluster.http("PATCH", "/v1/inventory", {"hosts": hosts("later", 1)}, on="n1")[0] == 503
     await_seal(cluster)
     assert "late0" in on_gate(cluster, "n1", lambda gates, _: catalog_at(gates, index)).hosts
 

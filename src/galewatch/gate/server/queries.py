@@ -6,7 +6,6 @@ feeds, which only lead to proposals, and the acceptance of a change of the inven
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from itertools import takewhile
 from typing import Any
 
 import msgspec
@@ -33,8 +32,7 @@ class Queries:
         self._fold, self._gate, self._bell = follower.fold, follower.fold.gate, follower.bell
         self._dispatcher = Dispatcher(self._gate)
         self._names = RecentNames(self._gate, self._fold.confirmer.epoch)
-        self._ordered_index = self._refused_index = self._gate.clock.index
-        self._published_position = self._gate.clock.position
+        self._ordered_index = self._gate.clock.index
         follower.on_output = self._publish
 
     async def answer(self, method: Method[Any, Any], request: object) -> object:
@@ -53,10 +51,6 @@ class Queries:
         self._names.publish(output)
         if output.ordered:
             self._ordered_index = self._gate.clock.index
-        answers, before = self._gate.memory.answers, self._published_position
-        if any(answers[position].error for position in takewhile(before.__lt__, reversed(answers))):
-            self._refused_index = self._gate.clock.index
-        self._published_position = self._gate.clock.position
 
     async def _wait(self, condition: Callable[[], object], timeout_s: float = api.WAIT_S) -> bool:
         came_true = await self._bell.wait(condition, timeout_s)
@@ -173,13 +167,6 @@ class Queries:
         await self._confirmed(lookup.index)  # Even a refusal must not be set aside later.
         return answer
 
-    async def _changed(self, lookup: api.Lookup) -> Answer | None:
-        """A refusal is final only once it is confirmed: a later release might accept that patch. The same
-        holds for the acceptance of any patch after it, which the refused one could have made impossible."""
-        answer = await self._logged_answer(lookup)
-        await self._confirmed(min(lookup.index, self._refused_index))
-        return answer
-
     async def _logged_answer(self, lookup: api.Lookup) -> Answer | None:
         if not lookup.hurry:
             await self._wait(lambda: self._gate.clock.index >= lookup.index, passes.LINGER_S)
@@ -244,7 +231,6 @@ UNHELD: _Table = {
     api.OPEN_FEED: Queries._open_feed,
     api.PULL_FEED: Queries._pull_feed,
     api.REACH: Queries._reach,
-    api.CHANGED: Queries._changed,
     api.NEWS: Queries._news,  # It holds back what it must by itself.
     api.CLOSED_CATALOG: Queries._closed_catalog,
     api.DECISIONS: Queries._decisions,  # It reads only those that have been released.
