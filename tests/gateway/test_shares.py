@@ -164,7 +164,10 @@ def test_a_flood_of_facts_is_rationed_and_a_modest_senders_are_not(one_period, m
     asyncio.run(asyncio.wait_for(scene(), 60))
 
 
-def test_after_the_gates_were_behind_many_facts_wait_for_votes_and_nothing_else_does(one_period, monkeypatch):
+@pytest.mark.parametrize("count", [5000, 400])
+def test_after_the_gates_were_behind_many_facts_wait_for_votes_and_nothing_else_does(
+    count, one_period, monkeypatch
+):
     monkeypatch.setattr("galewatch.gateway.statements.BEHIND_S_HARMLESS", 0.3)
     monkeypatch.setattr("galewatch.gateway.statements.VOTING_S", 3600)
     monkeypatch.setattr("galewatch.gateway.statements.PATIENCE_S", 1.5)
@@ -173,7 +176,7 @@ def test_after_the_gates_were_behind_many_facts_wait_for_votes_and_nothing_else_
         intake = Intake(backend := StuckGates())
         running = asyncio.create_task(intake.run())
         await store(intake, FLOOD, 5000, "deploy")
-        second = store(intake, FLOOD, 5000, "deploy")
+        second = store(intake, FLOOD, count, "deploy")
         await asyncio.sleep(0.1)
         await asyncio.sleep(0.7)  # In two steps, so that the gates are asked first on a busy host too.
         backend.let_go.set()

@@ -125,7 +125,8 @@ class Intake:
         is_few = count < statements.MANY and self._shares.is_modest(sender, time.monotonic())
         if not (is_few or self._statements.is_in_ration(count)):
             self._refuse(sender, f"it takes {statements.PER_S:,} facts and deploy notices a second")
-        async with self._statements.turn(count):
+        # A busy sender's samples must not wait for the odd fact among them.
+        async with self._statements.turn(count, is_flood=not is_few and 2 * count >= batch.count):
             return await self._store(sender, rows, batch, batch.count + STATEMENT_WEIGHT * count, size, basis)
 
     async def _store(

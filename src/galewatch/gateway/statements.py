@@ -24,7 +24,7 @@ BURST = 50_000
 PER_S = 3000
 """After the burst."""
 MANY = 500
-"""A request with fewer never waits here."""
+"""A request with fewer waits only as part of a flood."""
 UNFOLDED_MAX = 4000
 """With so many on their way through the gates, the next request waits."""
 LARGE = 10_000
@@ -57,9 +57,9 @@ class Statements:
         return owed_s <= 0 or owed_s * PER_S + count <= BURST
 
     @contextlib.asynccontextmanager
-    async def turn(self, count: int) -> AsyncIterator[None]:
-        """For the block that stores them."""
-        many = count if count >= MANY else 0
+    async def turn(self, count: int, is_flood: bool) -> AsyncIterator[None]:
+        """For the block that stores them. A flood waits however small its requests are."""
+        many = count if is_flood or count >= MANY else 0
         if many:
             await self._wait(is_large=count >= LARGE)
         self._paid_at = max(self._paid_at, time.monotonic()) + count / PER_S
