@@ -1,7 +1,9 @@
 """`why`, `act`, `decisions` and `status` say what the gate did, and no more."""
 
 import asyncio
+import functools
 import json
+import time
 from unittest import mock
 
 from msgspec.structs import replace
@@ -97,7 +99,9 @@ def test_a_decision_is_still_explained_once_its_kind_has_another_type_of_target(
     backend = mock.AsyncMock(settings=mock.Mock(policy=world.policy), **{"gates.ask_any": ask_any})
     backend.names.refresh.return_value.catalog = world.catalog
     premise = {"condition": "host_faulty", "subject": "h5", "state": "firing", "since": 9}
-    shown = asyncio.run(why._evidence(backend, mock.Mock(kind="restart", subject="h5"), premise))
+    shown = asyncio.run(
+        why._evidence(backend, mock.Mock(kind="restart", subject="h5"), premise, backend.settings.policy)
+    )
     assert (shown["premise"], shown["series"]) == (premise, [])
 
 
@@ -113,3 +117,44 @@ def test_a_vote_is_found_though_its_service_changed_group_while_the_slot_was_ope
     backend = mock.AsyncMock()
     backend.log.entries_at.return_value = [entry for entry in rig.entries if entry.first == voter.position]
     assert asyncio.run(why.read_proposal(backend, decision, voter)).call == voter.call
+
+
+def test_each_disk_of_a_host_is_a_series_of_its_own_and_the_failing_one_comes_first(cluster):
+    for bad in 0, 0, 0, 51, 52, 53:
+        points = [
+            {
+                "timeUnixNano": str(time.time_ns()),
+                "asDouble": bad if disk == 12 else 0,
+                "attributes": [
+                    {"key": key, "value": {"stringValue": value}}
+                    for key, value in (("host", "h275"), ("disk", f"d{disk}"))
+                ],
+            }
+            for disk in range(24)
+        ]
+        scope = {"metrics": [{"name": "hw_errors", "gauge": {"dataPoints": points}}]}
+        body = {"resourceMetrics": [{"scopeMetrics": [scope]}]}
+        cluster.json("POST", "/v1/metrics", body, headers={"Content-Type": "application/json"})
+    decision = cluster.decided("drain_host", "h275")
+    (found,) = cluster.json("GET", f"/v1/decisions/{decision['number']}/why")["evidence"]
+    assert [sample["value"] for sample in found["series"][0]["samples"]] == [0, 0, 0, 51, 52, 53]
+    assert found["series_total"] == 24
+
+
+def test_a_decision_is_explained_by_the_policy_of_its_time(cluster):
+    def apply(text):
+        cluster.json(
+            "PUT", f"/v1/policy?replaces={cluster.json('GET', '/v1/policy')['version']}", text.encode()
+        )
+
+    cluster.send(faulty("h285"))
+    decision, before = cluster.decided("drain_host", "h285"), cluster.json("GET", "/v1/policy")["text"]
+    changes = ("{above: 10}", "{above: 99}"), ("seconds: 30", "seconds: 45"), ("hw_errors", "faults")
+    apply(functools.reduce(lambda text, change: text.replace(*change), changes, before))
+    try:
+        found = cluster.json("GET", f"/v1/decisions/{decision['number']}/why")
+        assert found["evidence"][0]["fires"]["above"] == 10 and found["policy"] == "its own"
+        assert [sample["leads"] for sample in found["evidence"][0]["series"][0]["samples"]] == ["firing"] * 3
+        assert checks(cluster, decision)["hold_down"] == (True, "30 s between actions on one target")
+    finally:
+        apply(before)

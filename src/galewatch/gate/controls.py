@@ -42,6 +42,8 @@ class Controls(msgspec.Struct):
     modes: dict[str, SetMode] = {}
     set_at: dict[str, int] = {}
     """The position of the stop, and of each hold and mode."""
+    policies_at: tuple[int, ...] = ()
+    """Where the latest policies were accepted, so that a decision can be read under its own."""
     founded_with: dict[SettingName, str] = {}
     renewed: dict[str, None] = {}
     """The stop and the holds that one person's order set on top of a different one."""

@@ -44,6 +44,7 @@ from galewatch.policy.world import Edit, Need, World
 PAGES_EVERY_S = 1.0
 PLACE_EVERY_S = 5.0
 VETOES_EVERY_S = 3600.0
+POLICIES_MAX = 1000
 FAILURES_TO_HALT, FAILURES_WITHIN_S = 3, 3600.0
 WHOLE = Layout()
 
@@ -342,6 +343,8 @@ class Gate:
         self.shard.retell(in_play)
         self.world.version += 1
         memory.cluster, memory.policy_text = configure.cluster, configure.policy_text or memory.policy_text
+        if policy:
+            memory.controls.policies_at = (*memory.controls.policies_at, self.clock.position)[-POLICIES_MAX:]
         for name, value in configure.settings.items():
             memory.controls.settings[name] = records.Setting(name, value, author=configure.author)
             memory.controls.founded_with[name] = value

@@ -19,9 +19,8 @@ from galewatch.gateway.backend import Backend
 from galewatch.gateway.controls import Reasoned, key_with_content, obey
 from galewatch.gateway.decisions import read_decision
 from galewatch.gateway.http import BACKEND, authorize, json_response, read_json, takes_turns
-from galewatch.gateway.scan import PARTS, Sought, scan
+from galewatch.gateway.scan import PARTS, Sought, entry_at, scan
 from galewatch.gateway.why import read_proposal
-from galewatch.log.entries import Entry
 from galewatch.policy.catalog import Key
 from galewatch.policy.inventory import Id
 from galewatch.policy.schema import Policy, Target
@@ -56,7 +55,7 @@ async def post_retraction(request: web.Request) -> web.Response:
     subject = {of: name for of in PARTS if (name := getattr(wanted, of)) is not None}
     if wanted.last is None:
         await _refuse_possible_repeat(backend, wanted, subject)
-    span = Retraction([], wanted.first, last, (await _entry_at(backend, last)).time)
+    span = Retraction([], wanted.first, last, (await entry_at(backend, last)).time)
     key = key_with_content(request, msgspec.json.encode(wanted), wanted.key)
     answer = await obey(
         request, Retract(wanted.signal, subject, span, author=author, reason=wanted.reason, key=key)
@@ -68,7 +67,7 @@ async def _refuse_possible_repeat(backend: Backend, wanted: Wanted, subject: dic
     """Up to 0.5.0 no retraction's key was kept. Sent again now, one would take later evidence too."""
     for position, taken in (await _recent(backend)).items():
         if taken.first == wanted.first:
-            earlier = unpack_record((await _entry_at(backend, position)).payload)
+            earlier = unpack_record((await entry_at(backend, position)).payload)
             assert isinstance(earlier, Retract)
             if not earlier.key and (earlier.signal, earlier.subject) == (wanted.signal, subject):
                 raise Refusal(
@@ -103,14 +102,9 @@ async def _recent(backend: Backend) -> dict[int, Retraction]:
     return {one.position: one.retraction for one in recent}
 
 
-async def _entry_at(backend: Backend, position: int) -> Entry:
-    (entry,) = [entry for entry in await backend.log.entries_at(position, 1) if entry.count]
-    return entry
-
-
 async def _read(backend: Backend, position: int, recent: dict[int, Retraction]) -> Retract:
     """With its series. The gate has forgotten those of an old one, so today's stand in for them."""
-    entry = await _entry_at(backend, position)
+    entry = await entry_at(backend, position)
     record = unpack_record(entry.payload) if entry.holds_record else None
     is_forgotten = len(recent) == RETRACTIONS_MAX and position < min(recent)
     if not isinstance(record, Retract) or not (position in recent or is_forgotten):

@@ -1,6 +1,7 @@
 """Finds a few series' events near a position. The log has no index by series, so every scan is bounded."""
 
 import asyncio
+import functools
 import math
 from bisect import bisect_right
 from collections.abc import AsyncGenerator, Collection, Iterator, Mapping
@@ -9,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from galewatch.evidence.frame import Frame
+from galewatch.evidence.variants import MARKS, PLAIN
 from galewatch.gateway.backend import Backend
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry, Kind
@@ -43,6 +45,8 @@ class Found(NamedTuple):
     value: float
     text: str | None
     source: str | None
+    variant: int
+    labels: dict[str, str] | None
 
     def reading(self, unknown_after_s: float) -> float:
         """Its value as conditions take it: one that arrived too late leads to neither state."""
@@ -81,6 +85,11 @@ async def scan(
             reading.exception()
 
 
+async def entry_at(backend: Backend, position: int) -> Entry:
+    (entry,) = [entry for entry in await backend.log.entries_at(position, 1) if entry.count]
+    return entry
+
+
 async def _read(log: LogClient, positions: range) -> tuple[range, list[Entry]]:
     first, entries = positions.start, []
     while first < positions.stop:
@@ -110,16 +119,17 @@ class _Search:
             wanted = self._series[catalog.epoch_start] = np.append(catalog.series_among(*sought), STRAY)
         rows = np.flatnonzero(np.isin(columns[1], wanted))
         firsts = [frame.entry.first for frame in frames]
+        variants = functools.cache(lambda at: frames[at].variants())
         positions, _, times, values = (column[rows].tolist() for column in columns)
         for position, key, ts, value in zip(
             positions, catalog.keys_of(columns[1][rows]), times, values, strict=True
         ):
-            frame = frames[bisect_right(firsts, position) - 1]
+            frame = frames[at := bisect_right(firsts, position) - 1]
             detail = frame.details.get(row := position - frame.entry.first)
             if key is None and detail and detail.key and sought.includes(detail.key):
                 key = needed_names(detail.key, sought.of)
             if key:
                 source = next(source for start, source in reversed(frame.sources()) if start <= row)
-                yield Found(
-                    position, frame.entry.time, key, ts, value, detail.text if detail else None, source
-                )
+                variant = PLAIN if (column := variants(at)) is None else column.item(row) & ~MARKS
+                text, labels = (detail.text, detail.labels) if detail else (None, None)
+                yield Found(position, frame.entry.time, key, ts, value, text, source, variant, labels)

@@ -7,14 +7,16 @@ from aiohttp import web
 
 from galewatch.evidence.conditions import leads_to
 from galewatch.evidence.premises import AGENT
+from galewatch.evidence.variants import PLAIN
 from galewatch.gate import api
 from galewatch.gate.clock import LAG_ENTRIES_MAX, LAG_S_MAX
 from galewatch.gate.decisions import Decision, Voter
-from galewatch.gate.records import Proposal, Report, unpack_record
+from galewatch.gate.records import Configure, Proposal, Report, unpack_record
 from galewatch.gateway.backend import Backend
+from galewatch.gateway.controls import settings_at_head
 from galewatch.gateway.decisions import read_action, read_decision
 from galewatch.gateway.http import BACKEND, authorize, json_response, query_number
-from galewatch.gateway.scan import PARTS, Found, Sought, scan
+from galewatch.gateway.scan import PARTS, Found, Sought, entry_at, scan
 from galewatch.policy.catalog import Key
 from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Policy, Rule, bears_on
 
@@ -24,6 +26,8 @@ CONTEXT_S = 45.0
 """How far from a premise's position its samples are looked for."""
 
 Premise = dict[str, str | int]
+Series = tuple[Key, int]
+"""Its names, and its variant."""
 
 routes = web.RouteTableDef()
 
@@ -42,20 +46,32 @@ async def get_why(request: web.Request) -> web.Response:
     decision = msgspec.json.decode(line, type=Decision)
     voters = sorted(decision.supporters + decision.others, key=lambda voter: voter.replica)
     premises = decision.premises if with_evidence else []
+    own = await _policy_at(backend, decision.position)
+    policy = own or backend.settings.policy
     return json_response(
         {
             "decision": decision,
             "action": await read_action(backend, decision.action.id) if decision.action else None,
             "votes": [await _vote(backend, decision, voter) for voter in voters],
-            "checks": _checks(decision, backend.settings.policy),
-            "evidence": [await _evidence(backend, decision, premise) for premise in premises],
+            "checks": _checks(decision, policy),
+            "policy": "its own" if own else "today's",
+            "evidence": [await _evidence(backend, decision, premise, policy) for premise in premises],
         }
     )
 
 
+async def _policy_at(backend: Backend, position: int) -> Policy | None:
+    """None if it was applied under an earlier release, or very many policies ago."""
+    earlier = [at for at in (await settings_at_head(backend)).controls.policies_at if at <= position]
+    if not earlier:
+        return None
+    record = unpack_record((await entry_at(backend, earlier[-1])).payload)
+    assert isinstance(record, Configure)
+    return record.policy
+
+
 async def read_proposal(backend: Backend, decision: Decision, voter: Voter) -> Proposal:
-    (entry,) = [entry for entry in await backend.log.entries_at(voter.position, 1) if entry.count]
-    report = unpack_record(entry.payload)
+    report = unpack_record((await entry_at(backend, voter.position)).payload)
     assert isinstance(report, Report)
     # An owner's proposal names no group, and the slot may be named after an earlier owner.
     by_seat = {p.second: p for p in report.proposals if p.need == (decision.kind, decision.subject)}
@@ -74,7 +90,7 @@ async def _vote(backend: Backend, decision: Decision, voter: Voter) -> dict[str,
 
 
 def _checks(decision: Decision, policy: Policy) -> list[Check]:
-    """What the gate recorded when it closed the slot. The present policy supplies only the wording."""
+    """What the gate recorded when it closed the slot. The policy supplies only the wording."""
     checks, by_agent = [], decision.by == AGENT
     if decision.supporters or not by_agent:
         behind = decision.position - 1 - decision.prefix
@@ -121,8 +137,10 @@ def _describe(rule: Rule) -> str:
     return f"the same action{same} at most {rule.times} times in {rule.per_s:g} s"
 
 
-async def _evidence(backend: Backend, decision: Decision, premise: Premise) -> dict[str, object]:
-    policy, since = backend.settings.policy, int(premise["since"])
+async def _evidence(
+    backend: Backend, decision: Decision, premise: Premise, policy: Policy
+) -> dict[str, object]:
+    since = int(premise["since"])
     condition, action = (
         policy.conditions.get(str(premise.get("condition"))),
         policy.actions.get(decision.kind),
@@ -130,11 +148,12 @@ async def _evidence(backend: Backend, decision: Decision, premise: Premise) -> d
     signal = condition.signal if condition else None
     if "deploy" in premise:
         signal = next((name for name, s in policy.signals.items() if s.role == "deploy"), None)
-    index, samples = await backend.head_index(), dict[Key, list[Found]]()
-    # An edit may since have given the kind another type of target, or the condition another signal.
+    index, samples = await backend.head_index(), dict[Series, list[Found]]()
+    # Under today's policy, an edit may have given the kind another target, or the condition another signal.
     if signal and action and since and policy.signals[signal].of in (action.target, "instance"):
         about, subject = policy.signals[signal].of, {action.target: decision.subject}
-        series = await backend.gates.ask_any(api.SERIES, api.About(signal, subject))
+        is_declared = backend.settings.policy.signals.get(signal) == policy.signals[signal]
+        series = await backend.gates.ask_any(api.SERIES, api.About(signal, subject)) if is_declared else []
         catalog = (await backend.names.refresh(index)).catalog
         present = await backend.names.keys_of(series, catalog.version)
         sought = Sought(signal, about, {action.target: {decision.subject}})
@@ -147,13 +166,14 @@ async def _evidence(backend: Backend, decision: Decision, premise: Premise) -> d
         if condition:
             after = await _collect(backend, sought, len(present), since + 1, decision.position, SAMPLES_AFTER)
             samples |= {key: samples.get(key, []) + found for key, found in after.items()}
-        if samples.keys() <= set(present):  # Otherwise it has moved since, and these may have come later.
-            samples = {key: samples.get(key, []) for key in present}
+        # Unless it has moved since, in which case the silent ones may have come later.
+        if (heard := {key for key, _ in samples}) <= set(present):
+            samples |= {(key, PLAIN): [] for key in present if key not in heard}
 
     def leads(found: Found) -> str | None:
         return leads_to(condition, found.reading(policy.unknown_after_s)) if condition else None
 
-    def agreeing(key: Key) -> int:
+    def agreeing(key: Series) -> int:
         return sum(leads(found) == premise.get("state") for found in samples[key])
 
     shown = sorted(samples, key=agreeing, reverse=True)[:SERIES_SHOWN_MAX]
@@ -171,7 +191,8 @@ async def _evidence(backend: Backend, decision: Decision, premise: Premise) -> d
         "series_total": len(samples),
         "series": [
             {
-                **dict(zip(PARTS, key[1:], strict=True)),
+                **dict(zip(PARTS, key[0][1:], strict=True)),
+                "labels": next((found.labels for found in samples[key] if found.labels), None),
                 "samples": [
                     {
                         "position": found.position,
@@ -180,7 +201,7 @@ async def _evidence(backend: Backend, decision: Decision, premise: Premise) -> d
                         "text": found.text,
                         "leads": leads(found),
                         "retracted": any(
-                            one.covers(found.position) and key in keys for one, keys in retracted
+                            one.covers(found.position) and key[0] in keys for one, keys in retracted
                         ),
                     }
                     for found in samples[key]
@@ -193,13 +214,13 @@ async def _evidence(backend: Backend, decision: Decision, premise: Premise) -> d
 
 async def _collect(
     backend: Backend, sought: Sought, expected: int, start: int, end: int, most: int
-) -> dict[Key, list[Found]]:
+) -> dict[Series, list[Found]]:
     """It stops early once the expected number of series have `most` samples each."""
-    samples: dict[Key, list[Found]] = {}
+    samples: dict[Series, list[Found]] = {}
     async with backend.log_readers, aclosing(scan(backend, sought, start, end, CONTEXT_S)) as steps:
         async for step in steps:
             for found in step:
-                if len(its := samples.setdefault(found.key, [])) < most:
+                if len(its := samples.setdefault((found.key, found.variant), [])) < most:
                     its.append(found)
             if sum(map(len, samples.values())) == most * max(expected, len(samples), 1):
                 break

@@ -39,6 +39,7 @@ function render({ number: wanted, why, action, trouble }) {
         html("div", {},
           html("h3", {}, "Evidence"),
           why.evidence.length ? why.evidence.map((e) => evidence(e, why.decision)) : quiet("It rests on no symptom."),
+          why.policy === "today's" && quiet("Thresholds and rules are today's: the policy of its time is not known."),
           html("h3", {}, "The gate's checks"),
           why.checks.map(check)),
         html("div", {},
