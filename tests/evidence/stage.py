@@ -110,6 +110,7 @@ class Stage:
         self.seen.expire(self.time, self.head)
 
     def release(self, *rollbacks, service="cart"):
+        self.seen.expire(self.time, self.head)  # As a step does, at which versions are judged.
         return current_release(self.seen.notices(service), rollbacks, 900)
 
     def edit(self, policy=None, inventory=None, lagging=False):

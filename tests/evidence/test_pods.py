@@ -5,6 +5,7 @@ import math
 import pytest
 
 from galewatch.evidence.event import Event, pod_number
+from galewatch.evidence.traces import Standing, traces_of, word_of
 from galewatch.evidence.variants import ENDED, Origin, variant
 from tests.evidence.stage import Stage
 
@@ -82,8 +83,13 @@ def test_a_deploy_resets_every_pod_but_those_that_were_firing(late_s):
     scrape(stage, late_s, a=0.03, b=0.5)
     stage.seen.reset([stage.series("error_rate")], moment, stage.head + 1)
     assert scrape(stage, a=0.03, b=0.5) == {"a": "firing", "b": "firing" if late_s else "clear"}
-    before = stage.seen.fired_before(stage.series("error_rate"), "service_errors", moment)
-    assert [pod.state for pod in before if pod.counts] == ["firing", "clear"]
+    table, slots = (
+        stage.seen.tables.by_condition["service_errors"],
+        stage.seen.tables.slots_of([stage.series("error_rate")]),
+    )
+    (traces,) = traces_of(table, slots).values()
+    before = [word_of(one, table.rule, (0, 0), moment, True, ()).standing for one in traces]
+    assert before == [Standing.FAILING, Standing.WELL]
     assert [pod.fired_ts < moment[0] for pod in pods(stage)] == [True, False]
 
 

@@ -6,7 +6,8 @@ import math
 import pytest
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.releases import NOTICES_MAX, Notice, Release, Rollback, current_release
+from galewatch.evidence.releases import Notice, Release, Rollback, Verdict, current_release
+from galewatch.evidence.timeline import STINTS_MAX as NOTICES_MAX
 from tests.evidence.stage import Stage, fleet
 
 FAILING = ("service_errors",)
@@ -131,7 +132,8 @@ def test_a_notice_dates_a_version_that_the_inventory_learnt_first(ago_s):
     stage = Stage()
     stage.edit(inventory=fleet(version="v2"))
     assert (versions(stage.release()), stage.release().ts) == (("v2", "v1"), -math.inf)
-    position = stage.deploy("v2", ago_s=ago_s)
+    position = stage.release().position
+    stage.deploy("v2", ago_s=ago_s)
     assert stage.release() == Release("v2", stage.time - ago_s, position, "v1")
 
 
@@ -185,5 +187,9 @@ def test_a_build_number_may_come_as_the_value():
 
 
 def test_a_version_that_was_rolled_back_is_no_good_though_another_was_deployed_meanwhile():
-    notices = [Notice("v0", -math.inf, 0), Notice("v1", 10, 1, 10), Notice("v2", 21, 2, 21)]
+    notices = [
+        Notice("v0", -math.inf, 0),
+        Notice("v1", 10, 1, 10),
+        Notice("v2", 21, 2, 21, before=Verdict("v1", 10, 21)),
+    ]
     assert versions(current_release(notices, [Rollback(1, 22, "v0")], 900)) == ("v2", "v0")

@@ -9,7 +9,7 @@ import pytest
 from galewatch.evidence.observations import Observations, Observed
 from galewatch.evidence.samples import Samples
 from galewatch.evidence.upgrade import observed_from_0_5_0
-from galewatch.evidence.upgrade_notices import notices_from_0_5_0
+from galewatch.evidence.upgrade_notices import notices_from_0_5_0, notices_from_0_6_0
 from galewatch.evidence.variants import Origin, variant
 from galewatch.policy.parse import default_policy_text
 from galewatch_0_5_0.evidence import observations as old_observations
@@ -37,6 +37,7 @@ def upgraded(stage):
     old.fold(old_samples.Samples(*run.columns, run.spans, run.versions, run.variants & (1 << 48) - 1))
     plain = observed_from_0_5_0(msgspec.msgpack.decode(msgspec.msgpack.encode(old.save())), stage.world)
     plain["notices"] = notices_from_0_5_0(plain["notices"], stage.world)
+    notices_from_0_6_0(plain, stage.world)
     new = Observations(stage.world, Notes())
     new.restore(msgspec.msgpack.decode(msgspec.msgpack.encode(plain), type=Observed))
     return new

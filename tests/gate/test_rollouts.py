@@ -2,6 +2,7 @@
 
 import pytest
 
+from galewatch.evidence import verdicts
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.variants import Origin, variant
 from galewatch.gate import records
@@ -456,11 +457,12 @@ def test_a_dismissal_pages_and_ends_with_the_next_deploy(web):
 
 
 def test_pods_that_each_announce_their_version_cost_a_few_surveys(monkeypatch):
-    web, reads, read = Web(100), [], Observations.fired_before
+    web, reads, read = Web(100), [], verdicts.traces_of
     web.scrape(bad=range(100))
-    monkeypatch.setattr(Observations, "fired_before", lambda *args: reads.append(1) or read(*args))
+    monkeypatch.setattr(verdicts, "traces_of", lambda table, slots: reads.extend(slots) or read(table, slots))
     for turn in range(50):
         web.send("deploy", None, service="web", text=f"v{2 - turn % 2}")
+        web.wait(0.001)
     assert 100 <= len(reads) <= 800
 
 

@@ -95,6 +95,7 @@ class Scribe:
         memory = self.replica(zone)
         memory.beliefs.seen.facts.clear()
         memory.beliefs.seen.histories.by_series.clear()
+        memory.beliefs.seen.histories.ledgers.clear()
         return memory
 
     def excerpt(self, replica, *deltas):

@@ -114,6 +114,8 @@ def test_local_and_remote_workers_know_what_the_gate_does(seed, monkeypatch):
         local.groups == set(world.groups)
         and local.beliefs.world.topology.inventory() == world.topology.inventory()
     )
+    for seen in rig.gate.seen, local.beliefs.seen, remote.beliefs.seen:
+        seen.expire(rig.time, rig.head)  # Versions are judged at steps, and each takes its own.
     assert known(local.beliefs.seen, None) == known(rig.gate.seen, None)
     its = world.series_read_by([group for group in world.groups if group not in others])
     assert known(remote.beliefs.seen, its) == known(rig.gate.seen, its)

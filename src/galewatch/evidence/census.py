@@ -48,6 +48,8 @@ class Instance(NamedTuple):
     """It is a named pod with no listed version."""
     is_dark: bool
     """It is unknown, and not merely because of a stale marker or missed scrapes within the silence limit."""
+    alerted_ts: float
+    """When its alert began, if that alone makes it fire. Otherwise infinity."""
 
 
 class Census:
@@ -148,6 +150,7 @@ class Census:
                     it.dated,
                     keeps,
                     it.state is State.UNKNOWN and not it.may_resume,
+                    it.alerted_ts if it.state is State.FIRING else math.inf,
                 )
                 instances.append(instance)
                 self._count(instance, 1)

@@ -57,8 +57,6 @@ class Reading(msgspec.Struct, frozen=True, gc=False):
     """The `ts` of its first sample."""
     proof: tuple[int, int] = 0, 0
     """The first and last position of the run that brought it to this state."""
-    resumed: float = math.inf
-    """The least `ts` that came with a value since the series' newest deploy."""
     resolved_ts: float = -math.inf
     """When the last of its alerts that stand resolved was heard."""
     alerted_ts: float = -math.inf

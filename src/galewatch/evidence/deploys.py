@@ -1,51 +1,39 @@
-"""What a deploy's notice does: it records what was failing just before it, and resets conditions.
+"""Keeps each service's timeline up to date, as notices, patches, late samples and retractions come.
 
-`rollouts.py` has what a patch of the inventory says of versions.
+Each of those is only recorded. The timeline is then derived afresh (`timeline.py`), and at the next step each
+version that was lately replaced is judged afresh (`verdicts.py`). So their order makes no difference.
+`rollouts.py` records what a patch says.
 """
 
 from __future__ import annotations
 
+import heapq
 import math
-from collections import Counter
-from collections.abc import Iterable, Sequence
-from itertools import chain
-from operator import attrgetter
+from itertools import pairwise
 from typing import TYPE_CHECKING
 
+import numpy as np
 from msgspec.structs import replace
 
+from galewatch.evidence import timeline
 from galewatch.evidence.census import NARROW_SERIES_MAX, listing
-from galewatch.evidence.conditions import State
-from galewatch.evidence.releases import (
-    Failure,
-    Headcount,
-    History,
-    Notice,
-    Proof,
-    bounded,
-    failures,
-    resets,
-    with_notice,
-)
-from galewatch.evidence.serving import Serving
+from galewatch.evidence.ledger import BLANK, KEPT_S, Ledger, Stay
+from galewatch.evidence.releases import History, Notice, Verdict, bounded, failures, resets
+from galewatch.evidence.retraction import Retraction
+from galewatch.evidence.traces import LATE_S, traces_in
+from galewatch.evidence.verdicts import Judge
+from galewatch.native.table import VARIANTS_MAX
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import World
 
 if TYPE_CHECKING:
     from galewatch.evidence.observations import Observations
-    from galewatch.evidence.retraction import Retraction
 
-SURVEYS_MAX, SURVEYS_EVERY_S = 3, 10.0
-"""Every pod may announce its version. A wide service is surveyed only this often, at most."""
-_OF_THE_ROLLOUT = (
-    "never_heard",
-    "left_failing",
-    "unready_since",
-    "cut_short",
-    "cut_short_since",
-    "counts_from",
-    "lingering",
-)
+POLL_S, IDLE_POLL_S = 1.0, 10.0
+"""Healthy samples are not announced, so a verdict that awaits some is retaken: sooner if anything fires."""
+REST_S_PER_INSTANCE = 0.0005
+"""Which keeps the judging of a wide service to about a tenth of the time."""
+RETRACTIONS_KEPT = 256
 
 
 def rollback_symptoms(policy: Policy) -> dict[str, float]:
@@ -59,11 +47,14 @@ def rollback_symptoms(policy: Policy) -> dict[str, float]:
 
 
 class Histories:
-    """Each service's notices, by its deploy series. One that never had a deploy may have no entry."""
+    """Each service's timeline and ledger, by its deploy series. One with nothing to tell has no entry."""
 
     def __init__(self, world: World) -> None:
         self.world = world
         self.by_series: dict[int, History] = {}
+        self.ledgers: dict[int, Ledger] = {}
+        self._reviews: list[tuple[float, int]] = []
+        """A heap, which may also hold times that no longer stand."""
 
     def series_of(self, service: str) -> int | None:
         """None if the policy has no signal for deploys."""
@@ -74,64 +65,117 @@ class Histories:
         history = self.by_series.get(self.series_of(service) or -1)
         return history or (Notice(bounded(self.world.topology.version_of(service)), -math.inf, 0),)
 
+    def put(self, series: int, ledger: Ledger) -> None:
+        if ledger.review_at not in (math.inf, self.ledgers.get(series, BLANK).review_at):
+            heapq.heappush(self._reviews, (ledger.review_at, series))
+        if ledger == BLANK:
+            self.ledgers.pop(series, None)
+        else:
+            self.ledgers[series] = ledger
+
+    def forget(self, series: int) -> bool:
+        """Whether it had a timeline."""
+        self.ledgers.pop(series, None)
+        return self.by_series.pop(series, None) is not None
+
+    def take_due(self, time: float) -> list[int]:
+        due = set()
+        while self._reviews and self._reviews[0][0] <= time:
+            series = heapq.heappop(self._reviews)[1]
+            if self.ledgers.get(series, BLANK).review_at <= time:
+                due.add(series)
+        return sorted(due)
+
     def carry(self, old: Histories) -> None:
-        """Takes over the notices that were kept under another policy."""
+        """Takes over what was kept under another policy."""
         before, world = old.world, self.world
         was, now = rollback_symptoms(before.policy), rollback_symptoms(world.policy)
-        if world.deploy_signal == before.deploy_signal and was == now:
-            self.by_series = old.by_series
+        names = {name: [name] if name in now else [one for one in now if one not in was] for name in was}
+        conditions = before.policy.conditions, world.policy.conditions
+        kept = was.keys() & now.keys()
+        is_same = was == now and all(conditions[0][name] == conditions[1][name] for name in kept)
+        same_layout = {name for name in kept if conditions[0][name].samples == conditions[1][name].samples}
+        if world.deploy_signal == before.deploy_signal and is_same:
+            self.by_series, self.ledgers, self._reviews = old.by_series, old.ledgers, old._reviews
             return
-        for series, history in old.by_series.items():
-            if (moved := self.series_of(before.subject_name(series, "service"))) is not None:
-                self.by_series[moved] = tuple(_renamed(notice, was, now) for notice in history)
+        for series in sorted(old.by_series.keys() | old.ledgers.keys()):
+            if (moved := self.series_of(before.subject_name(series, "service"))) is None:
+                continue
+            if history := old.by_series.get(series):
+                self.by_series[moved] = tuple(_notice_renamed(one, names) for one in history)
+            ledger = old.ledgers.get(series, BLANK)
+            self.put(
+                moved,
+                replace(
+                    ledger, departed=tuple(_stay_renamed(s, names, same_layout) for s in ledger.departed)
+                ),
+            )
 
 
-def _renamed(notice: Notice, before: dict[str, float], now: dict[str, float]) -> Notice:
+def _notice_renamed(notice: Notice, names: dict[str, list[str]]) -> Notice:
     """A version that was failing is no better because rollbacks now rest on another condition."""
-    added = [name for name in now if name not in before]
+    if (verdict := notice.before) is None:
+        return notice
     fields = {
         field: tuple(
             replace(one, condition=name)
-            for one in getattr(notice, field)
-            for name in ([one.condition] if one.condition in now else added)
+            for one in getattr(verdict, field)
+            for name in names.get(one.condition, ())
         )
-        for field in ("failing", "proofs", "headcounts", "left_failing")
+        for field in ("failing", "seeming", "doubted", "proofs", "headcounts")
     }
-    return replace(notice, **fields)
+    return replace(
+        notice, before=replace(verdict, **fields, is_final=verdict.is_final or bool(verdict.failing))
+    )
+
+
+def _stay_renamed(stay: Stay, names: dict[str, list[str]], same_layout: set[str]) -> Stay:
+    traces = {new: its for old, its in stay.traces.items() for new in names[old]}
+    series = {new: its for old, its in stay.series.items() for new in names[old]}
+    rows = {name: its for name, its in stay.rows.items() if name in same_layout}
+    return replace(stay, traces=traces, series=series, rows=rows)
 
 
 class Deploys:
     def __init__(self, seen: Observations) -> None:
         self._seen, self._histories, self._world = seen, seen.histories, seen.world
-        self.shares = rollback_symptoms(seen.world.policy)
-        self.serving = Serving(seen)
-        self._late: dict[int, dict[int, dict[int, list[Proof]]]] = {}
-        """New proofs, until `flush`: by deploy series, by a notice's position, and by series."""
+        policy = seen.world.policy
+        self.shares = rollback_symptoms(policy)
+        self._symptom_signals = {policy.conditions[name].signal for name in self.shares}
+        self.signals = [
+            name
+            for name, one in policy.signals.items()
+            if one.role == "sample" and one.of in ("instance", "service")
+        ]
+        """Those whose samples speak of a version."""
+        self._window_s = max((one.reverts_deploy_within_s or 0 for one in policy.actions.values()), default=0)
+
+    # The timeline
 
     def notice(self, series: int, new: Notice, position: int) -> None:
         """Takes a notice when the log is at `position`."""
-        self.flush()
-        service = self._world.subject_name(series, "service")
-        old = self._histories.of(service)
-        history = with_notice(old, replace(new, never_ready=self.serving.is_unready(service, new.version)))
-        if history == old:
-            return
-        if at := next((at for at, one in enumerate(history) if one.position == new.position), 0):
-            history = self._with_service_before(service, history, at)
-        self.store(series, history, position)
-        topology = self._world.topology
-        has_unversioned = None in topology.census(topology.targets["service"][service])
-        is_last_repeat = (
-            history[-1].position == new.position and old[-1].version == new.version and old[-1].sent_ts
-        )
-        for moment in () if is_last_repeat else sorted(set(resets(history)).difference(resets(old))):
-            for signal in self.serving.signals:
-                if has_unversioned or self._world.policy.signals[signal].of == "service":
-                    self.reset(self._world.series_about(signal, "service", service), moment, position)
+        old = self._histories.of(self._world.subject_name(series, "service"))
+        if (history := timeline.with_notice(old, new)) is not old:
+            self.derive(series, old, history, self._histories.ledgers.get(series, BLANK), position)
 
-    def store(self, series: int, history: History, position: int) -> None:
+    def derive(self, series: int, old: History, history: History, ledger: Ledger, position: int) -> None:
+        """Stores the timeline that follows from the notices of `history`, and from a ledger."""
+        service, topology = self._world.subject_name(series, "service"), self._world.topology
+        census = topology.census(slot := topology.targets["service"][service])
+        history, shown = timeline.arranged(history, ledger.shown)
+        ledger = replace(ledger, shown=shown)
+        listed = census if topology.lists_instances(slot) else None
+        history = _with_standing_verdicts(timeline.with_rollouts(history, ledger, listed, self._window_s))
+        is_unjudged = any(_is_stale(first, one) for first, one in _periods(history))
+        self._histories.put(series, _stirred(ledger) if is_unjudged else ledger)
+        if history == old and (series in self._histories.by_series or not shown):
+            return
         self._histories.by_series[series] = history
         self._seen.note(series, position)
+        for moment in sorted(set(resets(history)).difference(resets(old))):
+            for signal in self.signals:
+                if None in census or self._world.policy.signals[signal].of == "service":
+                    self.reset(self._world.series_about(signal, "service", service), moment, position)
 
     def reset(self, series: list[int], moment: tuple[float, int], position: int) -> None:
         """Gives a deploy to one service's series of a signal. Their conditions know if it resets them.
@@ -143,142 +187,160 @@ class Deploys:
         elif unversioned := [one for one in series if listing(one, self._world)[0] is None]:
             self._seen.reset(unversioned, moment, position, spares_named=True)
 
-    def _with_service_before(self, service: str, history: History, at: int) -> History:
-        """Adds what a new notice must remember of the time before it."""
-        earlier, new, later = history[:at], history[at], history[at + 1 :]
-        previous = earlier[-1]
-        series, is_repeat = self._symptoms_of(service), new.version == previous.version
-        width = max(map(len, series.values()), default=0)
-        if is_hasty := width > NARROW_SERIES_MAX and _is_one_of_many(earlier, new, width):
-            new = replace(
-                new, failing=previous.failing, proofs=previous.proofs, headcounts=previous.headcounts
-            )
-        elif previous.left_failing or any(self._may_have_fired(its, is_repeat) for its in series.values()):
-            proofs, headcounts = self.survey(series, (new.ts, new.position))
-            new = self._judged(replace(new, headcounts=headcounts), proofs, previous)
-        if is_repeat:
-            new = replace(new, **{field: getattr(previous, field) for field in _OF_THE_ROLLOUT})
-        elif not (later or is_hasty):
-            earlier = self.serving.with_heard(earlier, self.serving.series_of(service), new.ts)
-            is_dated = new.sent_ts is not None
-            new = replace(
-                new,
-                never_heard=is_dated
-                and (
-                    any(one.never_heard or one.had_reported for one in earlier)
-                    or self.serving.had_reported(service, new.ts)
-                ),
-            )
-        return (*earlier, new, *later)
+    # What can change a verdict
 
-    def _symptoms_of(self, service: str) -> dict[str, list[int]]:
-        conditions, world = self._world.policy.conditions, self._world
-        return {name: world.series_about(conditions[name].signal, "service", service) for name in self.shares}
-
-    def _may_have_fired(self, series: list[int], is_repeat: bool) -> bool:
-        """One that has fired and cleared again has changed. A repeat is asked only about what fires now."""
-        return (not is_repeat and any(map(self._seen.changed_at, series))) or bool(self._seen.firing(series))
-
-    # What was failing
-
-    def survey(
-        self,
-        series: dict[str, list[int]],
-        moment: tuple[float, int],
-        version: str | None = None,
-    ) -> tuple[list[Proof], tuple[Headcount, ...]]:
-        """How some series of each condition stood at a moment. `version` is in place of their listed one."""
-        proofs, counts = [], Counter[tuple[str, str | None]]()
-        for name, its in series.items():
-            for one in its:
-                listed, is_named = listing(one, self._world)
-                listed = version or listed
-                for pod in self._seen.fired_before(one, name, moment):
-                    counts[name, listed] += pod.counts
-                    if pod.counts and pod.state is State.FIRING:
-                        fired_ts = pod.fired_ts if listed is None and (is_named or pod.pod) else math.inf
-                        proofs.append(
-                            Proof(name, one, pod.proof, min(pod.dated, moment[0]), listed, fired_ts)
-                        )
-        return proofs, tuple(Headcount(*key, count) for key, count in counts.items())
-
-    def _judged(self, notice: Notice, proofs: Sequence[Proof], previous: Notice | None) -> Notice:
-        listed = {one.version for one in notice.headcounts}
-        left: Iterable[Failure] = previous.left_failing if previous else ()
-        failing = (
-            *failures(proofs, notice.headcounts, self.shares),
-            *(f for f in left if f.version not in listed),
-        )
-        return replace(notice, failing=failing, proofs=tuple(proofs))
-
-    def changed(self, series: int, position: int) -> None:
-        """An instance with a listed version is given no deploys, so its late samples show only here."""
-        if not (self._world.topology.listed and self._histories.by_series):
+    def changed(self, series: int, ts: float) -> None:
+        """A sample with this `ts` has changed how a series stands, or stood."""
+        if not self._histories.by_series or self._world.signal_of(series) not in self._symptom_signals:
             return
-        history = self._histories.by_series.get(self._world.deploy_series_of(series))
-        if history and listing(series, self._world)[0] and self._seen.newest(series) < history[-1].ts:
-            self.late_sample(series, position)
+        history = self._histories.by_series.get(deploys := self._world.deploy_series_of(series), ())
+        if any(ts < one.ts or (one.before and one.before.settles_at > -math.inf) for one in history[1:]):
+            self._histories.put(deploys, _stirred(self._histories.ledgers.get(deploys, BLANK)))
 
-    def late_sample(self, series: int, position: int) -> None:
-        """A series turns out to have stood otherwise before a notice. `flush` must follow."""
-        deploys, signal = self._world.deploy_series_of(series), self._world.signal_of(series)
-        names = [name for name in self.shares if self._world.policy.conditions[name].signal == signal]
-        if names and (history := self._histories.by_series.get(deploys)):
-            known_from = min(resets(history)[-2:], default=(-math.inf, 0))  # A series remembers two deploys.
-            late = self._late.setdefault(deploys, {})
-            for at, notice in enumerate(history):
-                if at and (moment := (notice.ts, notice.position)) >= known_from:
-                    if not notice.headcounts:  # Nothing had fired when it came, so nobody was counted.
-                        _, headcounts = self.survey(
-                            self._symptoms_of(self._world.subject_name(deploys, "service")), moment
-                        )
-                        history = (*history[:at], replace(notice, headcounts=headcounts), *history[at + 1 :])
-                        self._histories.by_series[deploys] = history
-                    proofs, _ = self.survey({name: [series] for name in names}, moment)
-                    late.setdefault(notice.position, {})[series] = proofs
-            self._seen.note(deploys, position)
-
-    def flush(self) -> None:
-        """Judges each notice once, however many series had late samples."""
-        while self._late:
-            deploys, late = self._late.popitem()
-            revised = {}
-            for notice in self._histories.by_series[deploys]:
-                if (new := late.get(notice.position)) is not None:
-                    proofs = [proof for proof in notice.proofs if proof.series not in new]
-                    revised[notice.position] = sorted(chain(proofs, *new.values()), key=attrgetter("series"))
-            self._revise(deploys, revised)
+    def latecomer(
+        self, series: int, variant: int, ts: float, value: float, position: int, time: float
+    ) -> bool:
+        """Takes a sample of an instance that has left. False if no more of that series are of any use."""
+        ledger = self._histories.ledgers.get(deploys := self._world.deploy_series_of(series), BLANK)
+        slot, stays = self._world.instance_of(series), ledger.departed
+        at = next((at for at in reversed(range(len(stays))) if stays[at].slot == slot), None)
+        if at is None or time > (stay := stays[at]).left + LATE_S:
+            return False
+        names = [name for name in stay.rows if stay.series[name] == series]
+        if names and time - self._world.policy.unknown_after_s <= ts <= stay.left and not math.isnan(value):
+            rows, traces = dict(stay.rows), dict(stay.traces)
+            for name in names:
+                table = self._seen.tables.by_condition[name]
+                filed = table.with_late_sample(rows[name], variant, ts, value, position)
+                if len(copies := np.frombuffer(filed, table.row_type)) <= VARIANTS_MAX:
+                    rows[name] = filed
+                    traces[name] = [one for its in traces_in(table, copies).values() for one in its]
+            departed = *stays[:at], replace(stay, rows=rows, traces=traces), *stays[at + 1 :]
+            self._histories.put(deploys, _stirred(replace(ledger, departed=departed)))
+        return bool(names)
 
     def retract(self, retraction: Retraction, position: int) -> None:
-        taken, histories = set(retraction.series), self._histories.by_series
-        for deploys in sorted(histories.keys() & map(self._world.deploy_series_of, taken)):
-            revised = {}
-            for notice in histories[deploys]:
-                left = [
-                    p
-                    for p in notice.proofs
-                    if not (p.series in taken and retraction.undermines(p.positions, p.dated))
-                ]
-                if len(left) < len(notice.proofs):
-                    revised[notice.position] = left
-            if revised:
-                self._revise(deploys, revised)
-                self._seen.note(deploys, position)
+        world, histories = self._world, self._histories
+        taken = {one for one in retraction.series if world.signal_of(one) in self._symptom_signals}
+        for deploys in sorted(set(map(world.deploy_series_of, taken))):
+            if not world.present[deploys]:
+                continue
+            ledger = histories.ledgers.get(deploys, BLANK)
+            its = replace(retraction, series=sorted(s for s in taken if world.deploy_series_of(s) == deploys))
+            retractions = (*ledger.retractions, its)[-RETRACTIONS_KEPT:]
+            histories.put(deploys, _stirred(replace(ledger, retractions=retractions)))
+            old = histories.by_series.get(deploys, ())
+            self._store(deploys, tuple(self._without(one, retraction, taken) for one in old), position)
 
-    def _revise(self, deploys: int, proofs: dict[int, list[Proof]]) -> None:
-        """Gives some of a service's notices other proofs, by position."""
-        old = self._histories.by_series[deploys]
-        self._histories.by_series[deploys] = tuple(
-            self._judged(notice, proofs[notice.position], previous) if notice.position in proofs else notice
-            for previous, notice in zip((None, *old), old, strict=False)
+    def _without(self, notice: Notice, retraction: Retraction, taken: set[int]) -> Notice:
+        """The traces behind an old verdict are gone, but it keeps its proofs."""
+        if (verdict := notice.before) is None:
+            return notice
+        proofs = tuple(
+            one
+            for one in verdict.proofs
+            if not (one.series in taken and retraction.undermines(one.positions, one.dated))
         )
+        if proofs == verdict.proofs:
+            return notice
+        failing = tuple(failures(proofs, verdict.headcounts, self.shares))
+        return replace(notice, before=replace(verdict, failing=failing, proofs=proofs))
+
+    def _store(self, series: int, history: History, position: int) -> None:
+        if history != self._histories.by_series.get(series, ()):
+            self._histories.by_series[series] = history
+            self._seen.note(series, position)
+
+    # Judging
+
+    def review(self, time: float, position: int) -> None:
+        for series in self._histories.take_due(time):
+            ledger = replace(self._histories.ledgers[series], review_at=math.inf)
+            if history := self._histories.by_series.get(series):
+                history, ledger = self._judged(series, history, ledger, time)
+                self._store(series, history, position)
+            self._histories.put(series, self._pruned(series, ledger, time))
+
+    def _judged(self, series: int, history: History, ledger: Ledger, time: float) -> tuple[History, Ledger]:
+        service, judge = self._world.subject_name(series, "service"), None
+        symptoms = [self._world.series_about(signal, "service", service) for signal in self._symptom_signals]
+        has_ailed = ledger.departed or any(self._seen.changed_at(one) for its in symptoms for one in its)
+        judged = [history[0]]
+        for previous, (first, notice) in zip(history, _periods(history), strict=False):
+            if notice.version == previous.version and not (has_ailed or notice.before):
+                # It could only follow a rollback, and nothing has failed.
+                notice = replace(notice, before=Verdict(first.version, first.ts, notice.ts))
+            elif _is_stale(first, notice) or (
+                time <= notice.ts + KEPT_S and not (notice.before and notice.before.is_final)
+            ):
+                slot = self._world.targets["service"][service]
+                judge = judge or Judge(self._seen, slot, ledger, self.shares, time)
+                notice = replace(notice, before=_better(notice.before, judge.verdict(first, notice), time))
+            judged.append(notice)
+        if judge:
+            rests_until = time + judge.width * REST_S_PER_INSTANCE
+            is_wide = judge.width > NARROW_SERIES_MAX
+            ledger = replace(
+                ledger, reported=judge.reported, rests_until=rests_until if is_wide else -math.inf
+            )
+        if awaited := [its for one in judged if one.before and (its := one.before.settles_at) > time]:
+            poll_s = POLL_S if any(map(self._seen.firing, symptoms)) else IDLE_POLL_S
+            ledger = replace(ledger, review_at=max(ledger.rests_until, min(time + poll_s, *awaited)))
+        return tuple(judged), ledger
+
+    def _pruned(self, series: int, ledger: Ledger, time: float) -> Ledger:
+        """The last instances of a version that no dated notice has replaced are kept until one does."""
+        if not (ledger.departed or ledger.joined):
+            return ledger
+        service, topology = self._world.subject_name(series, "service"), self._world.topology
+        history, census = self._histories.of(service), topology.census(topology.targets["service"][service])
+        dated = max((at for at, one in enumerate(history) if one.sent_ts is not None), default=0)
+        unreplaced = {None, *(one.version for one in history if one.ts > time - KEPT_S)}
+        unreplaced |= {one.version for one, later in pairwise(history) if later.ts > time - KEPT_S}
+        gone = (unreplaced | {one.version for one in history[dated:]}) - {v and bounded(v) for v in census}
+        last_left = {one.version: one.left for one in ledger.departed if one.version in gone}
+        departed = tuple(
+            replace(one, rows={}) if one.rows and one.left + LATE_S < time else one
+            for one in ledger.departed
+            if one.left + KEPT_S > last_left.get(one.version, time)
+        )
+        joined = {slot: since for slot, since in ledger.joined.items() if since + KEPT_S > time}
+        is_changing = joined or any(max(one.left, history[-1].ts) + KEPT_S > time for one in departed)
+        review_at = min(ledger.review_at, time + KEPT_S if is_changing else math.inf)
+        return replace(ledger, departed=departed, joined=joined, review_at=review_at)
 
 
-def _is_one_of_many(earlier: History, new: Notice, width: int) -> bool:
-    """Whether the service has had its share of surveys in this stretch of time, or of the log."""
-    if len(earlier) > SURVEYS_MAX and 0 < new.position - earlier[-SURVEYS_MAX].position < width:
-        return True
-    return (
-        len(earlier) > SURVEYS_MAX
-        and earlier[-SURVEYS_MAX].ts // SURVEYS_EVERY_S == new.ts // SURVEYS_EVERY_S
+def _periods(history: History) -> list[tuple[Notice, Notice]]:
+    """Each notice but the first, after the one that began the stint before it."""
+    periods, first = [], history[0]
+    for notice in history[1:]:
+        periods.append((first, notice))
+        first = first if notice.version == first.version else notice
+    return periods
+
+
+def _is_stale(first: Notice, notice: Notice) -> bool:
+    return notice.before is None or notice.before.start != first.ts
+
+
+def _with_standing_verdicts(history: History) -> History:
+    """A verdict is void once its period ends otherwise, or is another version's."""
+    return history[0], *(
+        replace(one, before=None)
+        if one.before and (one.before.version, one.before.end) != (first.version, one.ts)
+        else one
+        for first, one in _periods(history)
     )
+
+
+def _better(old: Verdict | None, new: Verdict, time: float) -> Verdict:
+    """Traces blur and instances are forgotten, which is no reason to doubt what was once plain."""
+    if old is None or old.doubted or not old.heard:
+        is_forgotten = new.heard is False and time > new.end + KEPT_S and not (old and old.heard is False)
+        return replace(new, heard=None) if is_forgotten else new
+    has_faded = (new.doubted and new.settles_at < time) or not new.heard
+    return replace(old, start=new.start) if has_faded or old.is_final or time > new.end + KEPT_S else new
+
+
+def _stirred(ledger: Ledger) -> Ledger:
+    return replace(ledger, review_at=min(ledger.review_at, max(ledger.rests_until, 0.0)))

@@ -128,6 +128,9 @@ class SeriesIndex:
         if rows:
             found, of_row = self.find(fuller_keys, fuller_ids), np.array(rows)
             chosen = ~self._absent.take(found)
+            # An instance that has left is still known by its id, and its late samples speak of its version.
+            is_lacking = np.bincount(of_row[chosen], minlength=len(keys)).take(of_row) == 0
+            chosen |= is_lacking & (np.array(marks) == NO_HOST) & (found != STRAY)
             chosen &= np.bincount(of_row[chosen], minlength=len(keys)).take(of_row) == 1
             series[of_row[chosen]], pods[of_row[chosen]] = found[chosen], np.array(marks)[chosen]
         return series, pods

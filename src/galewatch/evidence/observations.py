@@ -21,12 +21,13 @@ from galewatch.evidence.conditions import Moment, Reading, State, reading_of
 from galewatch.evidence.deploys import Deploys, Histories
 from galewatch.evidence.early import Awaited, Early, WaitingRoom
 from galewatch.evidence.facts import Facts, Statement
+from galewatch.evidence.ledger import Ledger
 from galewatch.evidence.releases import Notice
 from galewatch.evidence.rollouts import Rollouts
 from galewatch.evidence.samples import Resolver, Samples
 from galewatch.evidence.tables import StoredTable, Tables
 from galewatch.evidence.variants import EARLY, UNLABELLED
-from galewatch.native.fold import CHANGED, REVISED, STATEMENT, Fold
+from galewatch.native.fold import CHANGED, LATECOMER, REVISED, STATEMENT, Fold
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import STRAY, Key, needed_names
 from galewatch.policy.schema import Subject
@@ -52,9 +53,10 @@ class Observed(msgspec.Struct, frozen=True):
     changes: memoryview
     """Pairs of a series that has changed, and the position where it last did."""
     time: float
+    ledgers: dict[int, Ledger] = {}
 
 
-OBSERVED_BULK = "records", "facts", "notices", "awaited", "changes"
+OBSERVED_BULK = "records", "facts", "notices", "ledgers", "awaited", "changes"
 """The fields that a capture may encode later."""
 
 
@@ -106,11 +108,6 @@ class Observations:
         """One or more. Those whose `counts` is true are the series' instances, and at least one is."""
         table, slot = self.tables.by_condition[condition], self.tables.slots.item(series)
         return list(map(reading_of, table.read_pods(slot, self.time if time is None else time)))
-
-    def fired_before(self, series: int, condition: str, deploy: Moment) -> list[Reading]:
-        """Its pods as they stood at a deploy. Each is firing or else clear, unless it was silent."""
-        table, slot = self.tables.by_condition[condition], self.tables.slots.item(series)
-        return list(map(reading_of, table.read_pods(slot, *deploy)))
 
     def run_dated(self, series: int, condition: str) -> float:
         """`Reading.dated`, as it stood when the series last reported."""
@@ -165,8 +162,8 @@ class Observations:
         for signal, _, table in self.tables:
             if len(slots := table.expire(self.time)):
                 changed.update(self.world.series[signal][slots].tolist())
-        for series in sorted(changed):
-            self.note(series, position)
+        self._note_all(changed, position)
+        self.deploys.review(self.time, position)
 
     def next_silence(self, series: int, time: float) -> float:
         """When it may next read otherwise with no event."""
@@ -217,8 +214,7 @@ class Observations:
         for table in self.tables.by_signal.get(signal, {}).values():
             slots = table.add_reset(self.tables.slots_of(chosen), deploy, spares_named, position)
             changed.update(self.world.series[signal][slots].tolist())
-        for one in sorted(changed):
-            self.note(one, position)
+        self._note_all(changed, position)
 
     def inherit(self, left: int, joined: int, position: int, time: float) -> bool:
         """An instance that left while firing counts as failing in its successor's place, until that has had
@@ -245,6 +241,13 @@ class Observations:
         self.censuses.moved(series)
         self._watcher.moved(series, position)
 
+    def _note_all(self, changed: set[int], position: int) -> None:
+        """The watcher may take a census at each note, and a kept one must then say the same as a new one."""
+        for series in changed:
+            self.censuses.moved(series)
+        for series in sorted(changed):
+            self.note(series, position)
+
     # The fold
 
     def fold(self, samples: Samples) -> None:
@@ -267,15 +270,22 @@ class Observations:
                 at = cursor.next
                 if why & CHANGED:
                     self.note(numbers.item(at), positions.item(at))
-                    self.deploys.changed(numbers.item(at), positions.item(at))
-                if why & REVISED:
-                    self.deploys.late_sample(numbers.item(at), positions.item(at))
+                if why & (CHANGED | REVISED):
+                    self.deploys.changed(numbers.item(at), samples.ts.item(at))
+                if why & LATECOMER:
+                    self._hear_latecomer(samples, at, samples.spans[cursor.span][1])
                 if why & STATEMENT:
                     self._hear(samples, at, samples.spans[cursor.span][1])
                 cursor.next = at + 1
-            self.deploys.flush()
 
         return fold_before
+
+    def _hear_latecomer(self, samples: Samples, at: int, time: float) -> None:
+        position, series = samples.positions.item(at), samples.series.item(at)
+        ts, value = min(samples.ts.item(at), time), samples.value.item(at)
+        variant = 0 if samples.variants is None else samples.variants.item(at)
+        if not self.deploys.latecomer(series, variant, ts, value, position, time):
+            self.tables.ignore(series)
 
     def _hear(self, samples: Samples, at: int, time: float) -> None:
         world, series, position = self.world, samples.series.item(at), samples.positions.item(at)
@@ -315,9 +325,10 @@ class Observations:
     # Edits
 
     def follow_policy(self, world: World, position: int) -> None:
-        """Takes the policy that an edit at this position brings. The watcher is not called: every reading
-        should be taken afresh."""
+        """Takes the policy that an edit at this position brings. The watcher is not told of what it changes:
+        every reading should be taken afresh."""
         old, histories = self.world, self.histories
+        self.deploys.review(self.time, position)  # By the conditions under which the versions ran.
         for signal, declared in old.policy.signals.items():
             if world.policy.signals.get(signal) != declared:
                 self._changed[old.series[signal]] = 0
@@ -358,7 +369,7 @@ class Observations:
             self._changed[numbers] = 0
             return
         for series in numbers.tolist():
-            if self.facts.pop(series, None) or self.histories.by_series.pop(series, None):
+            if self.facts.pop(series, None) or self.histories.forget(series):
                 self.note(series, position)
 
     # Checkpoints
@@ -378,6 +389,7 @@ class Observations:
             list(self._waiting.awaited.values()),
             changes.reshape(-1).view(np.uint8).data,
             self.time,
+            sifted(self.histories.ledgers),
         )
 
     def restore(self, saved: Observed) -> None:
@@ -386,6 +398,8 @@ class Observations:
         self.facts.update(saved.facts)
         self.time = saved.time
         self.histories.by_series.update(saved.notices)
+        for series, ledger in saved.ledgers.items():
+            self.histories.put(series, ledger)
         self._waiting.awaited.update({awaited.key: awaited for awaited in saved.awaited})
         series, positions = np.frombuffer(saved.changes, "<i8").reshape(-1, 2).T
         self._changed[series] = positions

@@ -32,8 +32,8 @@ class Symptoms(msgspec.Struct, frozen=True, array_like=True, gc=False):
     dated: float
     """The newest whole runs that show them hold no sample older than this `ts`."""
     came_by: float = math.inf
-    """A notice that repeats the version is a deploy if it follows a rollback. These symptoms are that
-    deploy's only if it had come by this `ts`, since pods that were firing before ran the restored one."""
+    """They are a deploy's only if it had come by this `ts`. An alert may have begun before it. And a notice
+    that repeats the version may follow a rollback, so that pods which were firing ran the restored one."""
 
 
 class Premises:
@@ -76,14 +76,16 @@ class Premises:
             since.append(witnesses[enough - 1].since)
             began = max(began, *[one.began for one in witnesses[:enough]])
             dated = min(dated, census.dates(witnesses)[-enough])
-            if len(self.notices) > 1 and self.notices[-2].version == census.version:
-                came_by = min(came_by, self._latest_redeploy(census))
+            if len(self.notices) > 1:
+                came_by = min(came_by, self._latest_deploy(census))
         return Symptoms(tuple(since), began, dated, came_by)
 
-    def _latest_redeploy(self, census: Census) -> float:
+    def _latest_deploy(self, census: Census) -> float:
+        is_repeated = self.notices[-2].version == census.version
         deployed = max((notice.ts for notice in changes(self.notices)), default=-math.inf)
         fired = [
-            w.fired_ts if w.keeps_version and w.fired_ts >= deployed else math.inf for w in census.witnesses
+            w.fired_ts if is_repeated and w.keeps_version and w.fired_ts >= deployed else w.alerted_ts
+            for w in census.witnesses
         ]
         latest = latest_coming(sorted(fired), census.premise.on_more_than, census.on_version, census.total)
         return -math.inf if latest is None else latest
@@ -233,6 +235,8 @@ def plan(
     release = current_release(notices, standing.rollbacks, within_s)
     counts_from, expires = window(release, standing.excuse, within_s)
     if release.last_good is None or counts_from == math.inf or time > expires:
+        return None
+    if release.version != notices[-1].version:  # The symptoms are another version's.
         return None
     no_better = (c.because for c in action.unless if c.failing_before_deploy in release.failing_before)
     params |= {"from": release.version, "to": release.last_good}

@@ -1,4 +1,4 @@
-"""A service's deploy notices in order of `ts`, and what they say that it runs and can go back to.
+"""A service's deploys in order of `ts`, and what they say that it runs and can go back to.
 
 The fold knows nothing of rollbacks. So it keeps further notices of the current version, which change nothing
 by themselves: after a rollback, one of them is the same version being deployed again.
@@ -15,12 +15,9 @@ from msgspec.structs import replace
 
 from galewatch.policy.schema import share_of
 
-NOTICES_MAX = 16
-FURTHER_NOTICES_MAX = 4
-"""Of a version that was current already, so that a sender which repeats itself pushes out no real deploy."""
 VERSION_CHARACTERS_MAX = 1024
-UNREADY_S = 30.0
-"""A version whose instances have been unready for this long has crashed, and is not merely being replaced."""
+INVENTORY_LAG_S_MAX = 900.0
+"""If the inventory names a version later than this after it was replaced, that is no mere catching up."""
 _TOO_LONG = "(too long) "
 
 
@@ -57,6 +54,30 @@ class Headcount(msgspec.Struct, frozen=True, gc=False):
     count: int
 
 
+class Verdict(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """How a service stood at the end of a period in which the fold has it on one version."""
+
+    version: str
+    start: float
+    end: float
+    failing: tuple[Failure, ...] = ()
+    seeming: tuple[Failure, ...] = ()
+    """What else is failing by the samples so far, though more are awaited."""
+    doubted: tuple[Failure, ...] = ()
+    """What else would be failing, if every instance were whose samples do not tell."""
+    heard: bool | None = True
+    """False if the service had reported before, and no sample speaks of the version. None if one may."""
+    calm_to: float = math.inf
+    """The `ts` of the version's last sample that was not bad."""
+    settles_at: float = -math.inf
+    """The log time until which samples are awaited that could end its doubt."""
+    proofs: tuple[Proof, ...] = ()
+    headcounts: tuple[Headcount, ...] = ()
+    """With `proofs`, what `failing` is worked out from again after a retraction."""
+    is_final: bool = False
+    """It was given under an earlier release or another condition, so the traces cannot give it again."""
+
+
 class Notice(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     version: str
     ts: float
@@ -64,51 +85,36 @@ class Notice(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     position: int
     sent_ts: float | None = None
     """None for a version that only the inventory has named: a deploy of long ago, whatever its place."""
+    until: float = -math.inf
+    last_position: int = 0
+    """If later repeats were merged into it, these two are of the last."""
+    known_at: int = 2**62
+    """Where one of those, or the inventory, named its version, if that was before its own position."""
 
-    # The service just before it
-    failing: tuple[Failure, ...] = ()
-    proofs: tuple[Proof, ...] = ()
-    headcounts: tuple[Headcount, ...] = ()
-    """With `proofs`, what `failing` is worked out from again after a late sample or a retraction."""
+    before: Verdict | None = None
+    """On the service just before it. None until that has been judged."""
 
-    # Its own rollout
+    # Its version's instances. `ledger.Rollout` says more.
     progress: float = -math.inf
-    """The time of its latest progress before it first completed, if the inventory's source tells."""
     never_ready: bool = False
-    """More than half of the listed instances have never been ready on it."""
-    never_heard: bool = False
-    """The service had reported before it, and no sample is known to speak of it."""
-    left_failing: tuple[Failure, ...] = ()
-    """Of the versions whose last instances left while this was the newest notice."""
+    """More than half of the listed instances have not been ready on it since its date."""
     unready_since: float = math.inf
-    """It had served, and then most of its instances ceased to be ready."""
-    cut_short: int = 0
-    """How many of its instances in a row have left with bad samples that were too few to fire."""
+    crashed_at: float = math.inf
+    """When most of them ceased to be ready, if they had long been so when the version was replaced."""
     cut_short_since: float = math.inf
-    """When those became too many for chance."""
-    had_reported: bool = False
-    """The last instances that had sent samples left while this was the newest notice."""
     counts_from: float = -math.inf
-    """Earlier samples may still be made of the last version's errors, and do not call for a rollback."""
-    lingering: tuple[tuple[str, str, float], ...] = ()
-    """The last few instances that left while a recording rule showed them failing: each one's name and
-    version, and until when the rule may go on averaging its errors."""
 
     @property
-    def has_served(self) -> bool:
-        return not (self.never_ready or self.never_heard)
+    def last_ts(self) -> float:
+        return max(self.ts, self.until)
 
-    def failing_on(self, version: str, came: float) -> tuple[str, ...]:
-        """The conditions that fired just before it, if the service had been on `version` since `came`."""
-        listed = {one.condition for one in self.headcounts if one.version == version}
-        return tuple(
-            dict.fromkeys(
-                one.condition
-                for one in self.failing
-                if came <= one.came_by
-                and (one.version == version or (one.version is None and one.condition not in listed))
-            )
-        )
+    @property
+    def first_known(self) -> int:
+        return min(self.position, self.known_at)
+
+    @property
+    def failing(self) -> tuple[Failure, ...]:
+        return self.before.failing if self.before else ()
 
 
 History = tuple[Notice, ...]
@@ -120,6 +126,10 @@ class Rollback(NamedTuple):
     """Of the deploy that was rolled back."""
     time: float
     to: str
+    ended_at: int = 0
+    """The position of its end, by which a redeploy of the same version is known."""
+    earliest: float = math.inf
+    """If its result came late: when it was claimed. It may have ended at any time since."""
 
 
 class Release(msgspec.Struct, frozen=True, gc=False):
@@ -127,13 +137,16 @@ class Release(msgspec.Struct, frozen=True, gc=False):
     ts: float = -math.inf
     """Minus infinity for a deploy of long ago, which no rollback reaches."""
     position: int = 0
+    """Where it was first heard of. No further notice of it moves this, so vetoes and actions refer to it."""
     last_good: str | None = None
-    """None if the release must never be rolled back."""
+    """None if the release must not be rolled back."""
     failing_before: tuple[str, ...] = ()
     """The conditions that already fired when the last good version was replaced."""
     skipped: tuple[str, ...] = ()
     """The versions since the last good one. Each was seen failing, never served or was rolled back."""
     progress: float = -math.inf
+    in_doubt: str | None = None
+    """The version that it would go back to, if the evidence could tell whether that was good."""
 
     @property
     def fresh_from(self) -> float:
@@ -143,64 +156,131 @@ class Release(msgspec.Struct, frozen=True, gc=False):
 
 def current_release(notices: Sequence[Notice], rollbacks: Sequence[Rollback], within_s: float) -> Release:
     """`within_s` is how long after its own deploy a version's failure is held against it."""
-    release, came = Release(notices[0].version, position=notices[0].position), notices[0].ts
-    versions = {notice.position: notice.version for notice in notices}
-    served = {notice.version for notice in notices[:1] if notice.has_served}
-    previous = notices[0]
-    events: list[Notice | Rollback] = [*notices[1:], *rollbacks]
-    for event in sorted(events, key=_when) if rollbacks else events:
-        was = release.version
+    walk = _Walk(notices[0], within_s)
+    for event in _with_rollbacks(notices[1:], rollbacks) if rollbacks else notices[1:]:
         if isinstance(event, Rollback):
-            release = _rolled_back(release, event, versions.get(event.position, was))
-            served = (served - {versions.get(event.position, was)}) | {event.to}
-        elif event.version != was:
-            has_crashed = previous.version == was and previous.unready_since + UNREADY_S <= event.ts
-            can_serve = was in served and not (
-                has_crashed and previous.unready_since <= release.fresh_from + within_s
-            )
-            release = _replaced(release, event, event.failing_on(was, came), can_serve, within_s)
-        elif event.progress > release.progress:
-            release = replace(release, progress=event.progress)
-        came = came if release.version == was else _when(event)
-        if isinstance(event, Notice):
-            previous = event
-            if event.has_served:
-                served.add(event.version)
+            walk.roll_back(event)
+        else:
+            walk.deploy(event)
+    release = walk.release
     # A source of the inventory that knows no version gives an empty one.
-    if release.last_good == "" or (release.last_good or "").startswith(_TOO_LONG):
+    if release.in_doubt or release.last_good == "" or (release.last_good or "").startswith(_TOO_LONG):
         return replace(release, last_good=None)
     return release
 
 
-def _when(event: Notice | Rollback) -> float:
-    return event.ts if isinstance(event, Notice) else event.time
+def _with_rollbacks(notices: Sequence[Notice], rollbacks: Sequence[Rollback]) -> list[Notice | Rollback]:
+    """In order of time, with a notice just after each rollback that one may have followed."""
+    kept, again = list(notices), []
+    for rollback in rollbacks:
+        at = sum(one.ts <= rollback.time for one in kept)
+        if at and (last := kept[at - 1]).last_ts > rollback.time:  # Merged repeats, on both sides of it.
+            again.append(replace(last, ts=rollback.time, before=None))
+        elif at > 1 and last.last_ts > rollback.earliest and kept[at - 2].version == last.version:
+            again.append(replace(last, ts=rollback.time, until=-math.inf))
+        # An inventory that lags may show the rollback, and then the redeploy, after the redeploy's notice.
+        echo = next((place for place in range(at, len(kept) - 1) if kept[place].sent_ts is None), at)
+        if echo > at and kept[echo].ts <= rollback.time + INVENTORY_LAG_S_MAX:
+            redeployed, restored, shown = kept[echo - 1 : echo + 2]
+            if (restored.version, shown.version, shown.sent_ts) == (rollback.to, redeployed.version, None):
+                kept[echo : echo + 2] = [replace(shown, before=redeployed.before)]
+    events: list[Notice | Rollback] = [*kept, *rollbacks, *again]
+    return sorted(events, key=lambda event: event.ts if isinstance(event, Notice) else event.time)
 
 
-def _rolled_back(release: Release, rollback: Rollback, undone: str) -> Release:
-    if undone == release.version:
-        return Release(rollback.to, position=release.position, skipped=(*release.skipped, undone))
-    # Another version came while the rollback was under way, and that one is what runs.
-    if release.version == rollback.to and release.skipped[-1:] == (undone,):  # It was the rollback's doing.
-        return Release(rollback.to, position=rollback.position, skipped=release.skipped)
-    if undone == release.last_good:  # It was bad enough to be rolled back.
-        last_good = None if rollback.to == release.version else rollback.to
-        return replace(release, last_good=last_good, failing_before=(), skipped=(*release.skipped, undone))
-    return release
+class _Walk:
+    """Through a service's deploys and rollbacks, the oldest first."""
 
+    def __init__(self, first: Notice, within_s: float) -> None:
+        self.release, self._within_s = Release(first.version, position=first.position), within_s
+        self._came, self._previous = first.ts, first
+        self._versions = {first.position: first.version}
+        """Of each release, by its position."""
+        self._ready = set() if first.never_ready else {first.version}
+        self._heard: set[str] = set()
+        """A version that has served before needs no new proof of either, unless it was rolled back."""
+        self._undone: tuple[str, Rollback] | None = None
+        """The version that the last rollback undid, until the next deploy is over."""
 
-def _replaced(
-    old: Release, notice: Notice, failing: tuple[str, ...], can_serve: bool, within_s: float
-) -> Release:
-    """`failing` and `can_serve` are about the old version."""
-    ts, skipped = -math.inf if notice.sent_ts is None else notice.ts, (*old.skipped, old.version)
-    new = Release(notice.version, ts, notice.position, progress=notice.progress)
-    if notice.version == old.last_good:  # A person's rollback.
-        return replace(new, skipped=skipped)
-    if not can_serve or (old.last_good is not None and failing and notice.ts - old.fresh_from <= within_s):
-        return replace(new, last_good=old.last_good, failing_before=old.failing_before, skipped=skipped)
-    # What a rollback undid came after the version that it restored was first deployed.
-    undone = old.skipped if old.last_good is None else ()
-    return replace(new, last_good=old.version, failing_before=failing, skipped=undone)
+    def roll_back(self, rollback: Rollback) -> None:
+        old, undone = self.release, self._versions.get(rollback.position, self.release.version)
+        self._ready = self._ready - {undone} | {rollback.to}
+        self._heard = self._heard - {undone} | {rollback.to}
+        if undone == old.version:
+            self.release = Release(rollback.to, position=old.position, skipped=(*old.skipped, undone))
+            self._came, self._undone = rollback.time, (undone, rollback)
+        # Another version came while the rollback was under way, and that one is what runs.
+        elif old.version == rollback.to and old.skipped[-1:] == (undone,):  # It was the rollback's doing.
+            self.release = Release(rollback.to, position=rollback.position, skipped=old.skipped)
+            self._undone = undone, rollback
+        elif undone == old.last_good:  # It was bad enough to be rolled back.
+            last_good, skipped = None if rollback.to == old.version else rollback.to, (*old.skipped, undone)
+            self.release = replace(
+                old, last_good=last_good, failing_before=(), skipped=skipped, in_doubt=None
+            )
+
+    def deploy(self, notice: Notice) -> None:
+        old, (undone, rollback) = self.release, self._undone or (None, None)
+        if notice.version != old.version:
+            new = self._replaced(notice)
+            if rollback and notice.version == undone:
+                new = replace(new, position=rollback.ended_at or new.position)
+            else:
+                self._undone = None
+            self._came = notice.ts
+        else:
+            position = old.position if rollback else min(old.position, notice.first_known)
+            new = replace(old, position=position, progress=max(old.progress, notice.progress))
+        self.release, self._previous, self._versions[new.position] = new, notice, new.version
+        if not notice.never_ready:
+            self._ready.add(notice.version)
+
+    def _conditions(self, verdict: Verdict, among: Sequence[Failure]) -> tuple[str, ...]:
+        """Of those failures that are the present release's."""
+        version = self.release.version
+        listed = {one.condition for one in verdict.headcounts if one.version == version}
+        return tuple(
+            dict.fromkeys(
+                one.condition
+                for one in among
+                if self._came <= one.came_by
+                and (one.version == version or (one.version is None and one.condition not in listed))
+            )
+        )
+
+    def _replaced(self, notice: Notice) -> Release:
+        old, verdict = self.release, notice.before or Verdict("", 0, 0, heard=None)
+        ts, skipped = -math.inf if notice.sent_ts is None else notice.ts, (*old.skipped, old.version)
+        new = Release(notice.version, ts, notice.first_known, progress=notice.progress)
+        heard = old.version in self._heard or verdict.heard
+        if heard:
+            self._heard.add(old.version)
+        if notice.version == old.last_good:  # A person's rollback.
+            return replace(new, skipped=skipped)
+        failing, fresh_until = self._conditions(verdict, verdict.failing), old.fresh_from + self._within_s
+        is_fresh = old.last_good is not None and notice.ts <= fresh_until
+        has_crashed = self._previous.version == old.version and self._previous.crashed_at <= fresh_until
+        if (failing and is_fresh) or has_crashed or heard is False or old.version not in self._ready:
+            return replace(
+                new,
+                last_good=old.last_good,
+                failing_before=old.failing_before,
+                skipped=skipped,
+                in_doubt=old.in_doubt,
+            )
+        if not is_fresh:  # Its failure only holds a rollback back, so that need not wait to be sure.
+            failing = failing or self._conditions(verdict, verdict.seeming)
+        is_doubted = not (notice.before and heard) or bool(self._conditions(verdict, verdict.doubted))
+        if self._undone and self._undone[0] == old.version:  # It must have been well since it came again.
+            is_doubted = is_doubted or verdict.calm_to < self._came or self._came <= self._undone[1].time
+        # What a rollback undid came after the version that it restored was first deployed.
+        return replace(
+            new,
+            last_good=old.version,
+            failing_before=failing,
+            skipped=old.skipped if old.last_good is None else (),
+            in_doubt=old.version if is_doubted and not failing else None,
+        )
 
 
 def enough_for_rollback(share: float, on_version: int, in_all: int) -> int:
@@ -209,19 +289,16 @@ def enough_for_rollback(share: float, on_version: int, in_all: int) -> int:
 
 
 def failures(
-    proofs: Sequence[Proof], headcounts: Sequence[Headcount], shares: Mapping[str, float], in_all: int = 0
+    proofs: Sequence[Proof], headcounts: Sequence[Headcount], shares: Mapping[str, float]
 ) -> Iterator[Failure]:
-    """`shares` has each condition's, from its rollback's premise. Give `in_all` if the headcounts are of
-    only some of the service's instances."""
+    """`shares` has each condition's, from its rollback's premise."""
     for condition, share in shares.items():
         counts = {one.version: one.count for one in headcounts if one.condition == condition}
         its = [proof for proof in proofs if proof.condition == condition]
-        for version in counts if its else ():
+        on_versions = {version: n + counts.get(None, 0) * bool(version) for version, n in counts.items()}
+        for version, on_version in on_versions.items() if its else ():
             fired = sorted(proof.fired_ts for proof in its if proof.version in (version, None))
-            on_version = counts[version] + (counts.get(None, 0) if version is not None else 0)
-            if (
-                came_by := latest_coming(fired, share, on_version, in_all or sum(counts.values()))
-            ) is not None:
+            if (came_by := latest_coming(fired, share, on_version, max(on_versions.values()))) is not None:
                 yield Failure(condition, version, came_by)
 
 
@@ -239,44 +316,14 @@ def latest_coming(fired: Sequence[float], share: float, on_version: int, in_all:
 
 def without_proofs(notices: Sequence[Notice]) -> tuple[Notice, ...]:
     """For the arbiter, which needs only what they prove. A wide service has thousands."""
-    return tuple(replace(notice, proofs=()) if notice.proofs else notice for notice in notices)
+    return tuple(
+        replace(one, before=replace(one.before, proofs=())) if one.before and one.before.proofs else one
+        for one in notices
+    )
 
 
 def version_at(notices: Sequence[Notice], ts: float) -> str:
     return next((notice.version for notice in reversed(notices) if notice.ts <= ts), notices[0].version)
-
-
-def with_notice(notices: tuple[Notice, ...], new: Notice) -> tuple[Notice, ...]:
-    """The history with one more, or the same history if the notice repeats one or is older than all."""
-    repeat = new.sent_ts is not None and any(
-        (n.sent_ts, n.version) == (new.sent_ts, new.version) for n in notices
-    )
-    place = sum(notice.ts <= new.ts for notice in notices)
-    if repeat or not place:
-        return notices
-    kept = [*notices[:place], new, *notices[place:]]
-    for beside in place + 1, place - 1:
-        if 0 < beside < len(kept) and (kept[beside].version, kept[beside].sent_ts) == (new.version, None):
-            # The inventory named the version first, and this notice dates it.
-            kept[place] = _with_rollout_of(kept[beside], new)
-            del kept[beside]
-            break
-    further = [at for at in range(1, len(kept)) if kept[at].version == kept[at - 1].version]
-    if len(further) > FURTHER_NOTICES_MAX:
-        del kept[further[0]]
-    return tuple(kept[-NOTICES_MAX:])
-
-
-def _with_rollout_of(undated: Notice, new: Notice) -> Notice:
-    progress, never_ready = max(undated.progress, new.progress), undated.never_ready and new.never_ready
-    return replace(
-        new,
-        progress=progress,
-        never_ready=never_ready,
-        left_failing=undated.left_failing,
-        counts_from=undated.counts_from,
-        lingering=undated.lingering,
-    )
 
 
 def is_mere_repeat(notices: Sequence[Notice]) -> bool:

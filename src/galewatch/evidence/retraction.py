@@ -5,13 +5,18 @@ buffer stands only if a whole run since the range agrees with it. Otherwise it i
 action, until its next run.
 """
 
+from __future__ import annotations
+
 import math
+from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
 
-from galewatch.evidence.observations import Observations
 from galewatch.native.layouts import BLANK_MACHINE, DEPTH, MACHINE, UNKNOWN
+
+if TYPE_CHECKING:
+    from galewatch.evidence.observations import Observations
 
 
 class Retraction(msgspec.Struct, frozen=True):

@@ -1,6 +1,7 @@
 """What a patch of the inventory says of versions. It costs what it touches, however wide a service.
 
-It runs once the series of those that joined are set up, and before those that left are forgotten.
+It runs once the series of those that joined are set up, and before those that left are forgotten. It only
+writes to the service's ledger, so it does the same whether or not a deploy's notice has come.
 """
 
 from __future__ import annotations
@@ -14,20 +15,37 @@ from msgspec.structs import replace
 
 from galewatch.evidence.census import listing
 from galewatch.evidence.conditions import State
-from galewatch.evidence.releases import History, Notice, bounded, failures, resets, version_at
-from galewatch.evidence.serving import count_on, is_mostly_ready
+from galewatch.evidence.ledger import BLANK, KEPT_S, NO_ROLLOUT, Ledger, Shown, Stay
+from galewatch.evidence.releases import History, Notice, bounded, resets, version_at
+from galewatch.evidence.timeline import STINTS_MAX, is_mostly_ready
+from galewatch.evidence.traces import LATE_S
 from galewatch.evidence.variants import Origin, origin_of
-from galewatch.policy.topology import Move, Touched
+from galewatch.evidence.verdicts import first_heard, stays_of
+from galewatch.policy.topology import Census, Count, Move, Touched
 
 if TYPE_CHECKING:
     from galewatch.evidence.observations import Observations
 
-VERSIONS_LEFT_MAX = 8
+DEPARTED_MIN = 64
+"""A ledger keeps so many instances that have left, or twice as many as the service had."""
 RULE_WINDOW_S = 300.0
 """The longest that recording rules usually take a rate over."""
 LINGERING_MAX = 16
 CUT_SHORT_MIN = 6
 """Even with one healthy sample in five past the threshold, six in a row are no chance."""
+
+
+def count_on(census: Census, current: str) -> Count:
+    its = [count for version, count in census.items() if not version or bounded(version) == current]
+    return Count(sum(count.total for count in its), sum(count.ready for count in its))
+
+
+def _with_rollout(ledger: Ledger, version: str, **fields: float) -> Ledger:
+    old = ledger.rollouts.get(version, NO_ROLLOUT)
+    if (new := replace(old, **fields)) == old:
+        return ledger
+    others = [one for one in ledger.rollouts.items() if one[0] != version]
+    return replace(ledger, rollouts=dict([*others[-STINTS_MAX:], (version, new)]))
 
 
 class Rollouts:
@@ -36,7 +54,7 @@ class Rollouts:
     def __init__(self, seen: Observations, touched: Touched, position: int, time: float) -> None:
         self._seen, self._touched, self._position, self._time = seen, touched, position, time
         self._world, self._topology, self._deploys = seen.world, seen.world.topology, seen.deploys
-        self._joined_services, self._rollouts = set(touched.joined["service"]), set(touched.rollouts)
+        self._rollouts = set(touched.rollouts)
 
     def follow(self) -> None:
         touched, names, signal = self._touched, self._world.catalog.services, self._world.deploy_signal
@@ -76,9 +94,8 @@ class Rollouts:
                 and history[-1].unready_since < math.inf
                 and self._are_most_ready(service, history[-1].version)
             ):
-                self._deploys.store(
-                    series, (*history[:-1], replace(history[-1], unready_since=math.inf)), self._position
-                )
+                ledger = _with_rollout(histories.ledgers[series], history[-1].version, unready_since=math.inf)
+                self._deploys.derive(series, history, history, ledger, self._position)
 
     def _series(self, signal: str, slots: list[int]) -> list[int]:
         """Of some instances. None if the signal is of something else."""
@@ -87,112 +104,113 @@ class Rollouts:
         series = self._world.series[signal]
         return [series.item(slot) for slot in slots]
 
-    # The service's notices
+    # The service's ledger
 
     def _follow_history(self, move: Move, reversioned: list[int]) -> None:
-        service, histories = move.service, self._seen.histories
+        service, histories, topology = move.service, self._seen.histories, self._topology
         slot, series = self._world.targets["service"][service], histories.series_of(service) or 0
-        was = self._touched.old_versions.get(service, self._topology.versions[slot])
-        is_new = slot in self._joined_services
-        joined_with = (Notice(bounded(was), -math.inf, 0),)
-        old = history = histories.by_series.get(series) or joined_with
-        if is_new and self._deploys.serving.is_unready(service, history[0].version):
-            history = (replace(history[0], never_ready=True),)
-        if move.left or reversioned:
-            history = self._with_farewells(history, slot, move.left, reversioned)
-            history = self._with_cut_short(history, slot, move.left)
-        if self._is_a_deploy(service, slot, history):
-            histories.by_series[series] = history
-            version = bounded(self._topology.versions[slot])
-            self._deploys.notice(series, Notice(version, self._time, self._position), self._position)
-            old = history = histories.by_series[series]
-        history = self._with_lingering_errors(history, move, reversioned)
-        if (history := self._with_unreadiness(self._with_progress(history, slot), slot)) != old:
-            self._deploys.store(series, history, self._position)
+        version = bounded(topology.versions[slot])
+        was = bounded(self._touched.old_versions.get(service, version))
+        history = histories.by_series.get(series) or (Notice(was, -math.inf, 0),)
+        ledger, current = histories.ledgers.get(series, BLANK), history[-1]
+        if version != was:
+            change = Shown(version, self._time, self._position, slot in topology.version_by_label)
+            ledger = replace(ledger, shown=(*ledger.shown, change))
+        if rollout := topology.rollouts.get(slot) if slot in self._rollouts else None:
+            before = ledger.rollouts.get(version, NO_ROLLOUT).progress
+            ledger = _with_rollout(ledger, version, progress=max(before, min(rollout.progress, self._time)))
+        if move.left or move.joined or reversioned:
+            ledger = self._with_moves(ledger, slot, move, reversioned)
+            ledger = self._with_lingering_errors(ledger, move, reversioned)
+        if topology.lists_instances(slot):
+            ledger = self._with_cut_short(ledger, slot, current, move.left)
+            if (census := self._touched.old_census.get(slot)) is not None:
+                ledger = self._with_unreadiness(
+                    self._with_readiness(ledger, slot, census), slot, current, census
+                )
+        self._deploys.derive(series, history, history, ledger, self._position)
 
-    def _is_a_deploy(self, service: str, slot: int, history: History) -> bool:
-        """Another `version` is a deploy with no date. But a dated notice outranks a mere label."""
-        if (
-            service not in self._touched.old_versions
-            or bounded(self._topology.versions[slot]) == history[-1].version
-        ):
-            return False
-        return slot not in self._topology.version_by_label or all(one.sent_ts is None for one in history)
-
-    def _with_farewells(
-        self, history: History, service: int, left: list[int], reversioned: list[int]
-    ) -> History:
-        """Keeps what the next notice could have learnt from instances that leave, or leave their version."""
-        deploys, conditions = self._deploys, self._world.policy.conditions
-        if history[-1].never_heard:
-            series = (
-                one for signal in deploys.serving.signals for one in self._series(signal, left + reversioned)
+    def _with_moves(self, ledger: Ledger, service: int, move: Move, reversioned: list[int]) -> Ledger:
+        """Keeps the traces of instances that leave, or leave their version, for the notices to come."""
+        joined, touched = dict(ledger.joined), self._touched
+        before = touched.old_census.get(service, self._topology.census(service))
+        totals, stays = {its and bounded(its): count.total for its, count in before.items()}, list[Stay]()
+        ended = [*move.left, *reversioned]
+        for stay in stays_of(self._seen, service, ended, self._deploys.shares) if ended else ():
+            stays.append(
+                replace(
+                    stay,
+                    version=(
+                        version := (its := touched.reversioned.get(stay.slot, stay.version)) and bounded(its)
+                    ),
+                    since=joined.pop(stay.slot, -math.inf),
+                    left=self._time,
+                    among=max(totals.get(version, 0), len(move.left) * (version is None)),
+                    rows={} if stay.slot in touched.reversioned else self._rows_of(stay),
+                )
             )
-            history = deploys.serving.with_heard(history, series, math.inf, self._touched.reversioned)
-        if not history[-1].had_reported and self._take_all_samples_along(service, left):
-            history = (*history[:-1], replace(history[-1], had_reported=True))
-        census, last_of = self._topology.census(service), defaultdict[str, list[int]](list)
-        for slot in *left, *reversioned:
-            version = self._touched.reversioned.get(slot, self._topology.instance_version(slot))
-            if version is not None and version not in census:
-                last_of[bounded(version)].append(slot)
-        for version, slots in last_of.items():
-            by_condition = {name: self._series(conditions[name].signal, slots) for name in deploys.shares}
-            proofs, headcounts = deploys.survey(by_condition, (self._time, self._position), version)
-            in_all = sum(count.total for count in self._touched.old_census.get(service, census).values())
-            # If a rollback brings the version back later, this says nothing of it.
-            found = (
-                replace(one, came_by=self._time)
-                for one in failures(proofs, headcounts, deploys.shares, in_all)
-            )
-            others = (one for one in history[-1].left_failing if one.version != version)
-            left_failing = (*others, *found)[-VERSIONS_LEFT_MAX:]
-            history = (*history[:-1], replace(history[-1], left_failing=left_failing))
-        return history
-
-    def _take_all_samples_along(self, service: int, left: list[int]) -> bool:
-        """Whether some that leave have reported, and none that stays has."""
-        serving, newest = self._deploys.serving, self._seen.newest
-        leaving = (one for signal in serving.signals for one in self._series(signal, left))
-        staying = serving.series_of(self._world.catalog.services[service])
-        return not all(math.isnan(newest(one)) for one in leaving) and all(
-            math.isnan(newest(one)) for one in staying
+        return replace(
+            ledger,
+            joined=joined | dict.fromkeys([*move.joined, *reversioned], self._time),
+            departed=(*ledger.departed, *stays)[
+                -max(
+                    DEPARTED_MIN,
+                    2 * max(sum(totals.values()), len(stays), *(one.among for one in ledger.departed[-1:])),
+                ) :
+            ],
+            reported=min(ledger.reported, first_heard(stays)),
+            review_at=min(
+                ledger.review_at,
+                max(ledger.rests_until, 0.0) if self._is_awaited(service) else self._time + KEPT_S,
+            ),
         )
 
-    def _with_progress(self, history: History, service: int) -> History:
-        topology, current = self._topology, history[-1]
-        if any(notice.never_ready for notice in history):
-            census, lists = topology.census(service), topology.lists_instances(service)
-            history = tuple(
-                replace(one, never_ready=False)
-                if one.never_ready
-                and (is_mostly_ready(census, one.version, one.version == current.version) or not lists)
-                else one
-                for one in history
-            )
-        rollout = topology.rollouts.get(service) if service in self._rollouts else None
-        is_of_current = len(history) > 1 and bounded(topology.versions[service]) == current.version
-        if rollout and is_of_current and (progress := min(rollout.progress, self._time)) > current.progress:
-            history = (*history[:-1], replace(history[-1], progress=progress))
-        return history
+    def _is_awaited(self, service: int) -> bool:
+        """Whether a verdict is so recent that the instances which now come or go may bear on it."""
+        return self._seen.notices(self._world.catalog.services[service])[-1].ts + LATE_S > self._time
 
-    def _with_unreadiness(self, history: History, service: int) -> History:
+    def _rows_of(self, stay: Stay) -> dict[str, bytes]:
+        """Only a listed instance is named by its late samples alone."""
+        found = {}
+        for name in stay.traces if stay.is_named else ():
+            rows = self._seen.tables.by_condition[name].copy_rows(np.array([stay.slot], np.int64))
+            rows["base_resets_owed"] = 0
+            found[name] = rows.tobytes()
+        return found
+
+    def _with_readiness(self, ledger: Ledger, service: int, before: Census) -> Ledger:
+        now = self._topology.census(service)
+        for version in (its and bounded(its) for its in before):
+            if is_mostly_ready(before, version) and not is_mostly_ready(now, version):
+                if version:
+                    ledger = _with_rollout(ledger, version, ready_until=self._time)
+                else:
+                    ledger = replace(ledger, unversioned_ready_until=self._time)
+        return ledger
+
+    def _with_unreadiness(self, ledger: Ledger, service: int, current: Notice, before: Census) -> Ledger:
         """New instances are not ready at first either, so some that were must have ceased to be."""
-        current, before = history[-1], self._touched.old_census.get(service)
-        if before is None or not self._topology.lists_instances(service):
-            return history
-        now, was = (count_on(census, current.version) for census in (self._topology.census(service), before))
-        if self._are_most_ready(service, current.version):
-            since = math.inf
-        elif now.ready < was.ready and not current.never_ready and self._is_fresh(current):
-            since = min(current.unready_since, self._time)
-        else:
-            return history
-        return (
-            history
-            if since == current.unready_since
-            else (*history[:-1], replace(current, unready_since=since))
-        )
+        census = self._topology.census(service)
+        unready = [
+            version
+            for version, its in ledger.rollouts.items()
+            if its.unready_since < its.unready_until == math.inf
+        ]
+        for version in unready:
+            if not self._are_most_ready(service, version):
+                continue
+            if count_on(census, version).ready > count_on(before, version).ready:
+                ledger = _with_rollout(ledger, version, unready_since=math.inf)
+            else:
+                ledger = _with_rollout(ledger, version, unready_until=self._time)
+        version = current.version
+        if (
+            count_on(census, version).ready < count_on(before, version).ready
+            and not (current.never_ready or current.unready_since < math.inf)
+            and not self._are_most_ready(service, version)
+        ):
+            ledger = _with_rollout(ledger, version, unready_since=self._time, unready_until=math.inf)
+        return ledger
 
     def _are_most_ready(self, service: int, version: str) -> bool:
         """Of its instances on a version. Those on a host that is not ready say nothing of the version."""
@@ -207,12 +225,12 @@ class Rollouts:
                 total, ready = total - 1, ready - topology.is_ready(slot)
         return 2 * ready >= total
 
-    def _with_cut_short(self, history: History, service: int, left: list[int]) -> History:
+    def _with_cut_short(self, ledger: Ledger, service: int, current: Notice, left: list[int]) -> Ledger:
         """A version whose instances never live for a whole run cannot fire, however bad their samples are."""
-        current, conditions = history[-1], self._world.policy.conditions
-        if not (self._topology.lists_instances(service) and (current.cut_short or self._is_fresh(current))):
-            return history
-        count = current.cut_short
+        rollout, conditions = ledger.rollouts.get(current.version, NO_ROLLOUT), self._world.policy.conditions
+        if rollout.cut_short_since < current.ts and current.cut_short_since == math.inf:
+            rollout = NO_ROLLOUT  # That was under an earlier deploy of the version.
+        count = rollout.cut_short
         for slot in left:
             series = [
                 (one, name)
@@ -224,22 +242,16 @@ class Rollouts:
             ]
             if heard and bounded(self._topology.instance_version(slot) or current.version) == current.version:
                 count = count + 1 if any(pod.toward is State.FIRING for pod in heard) else 0
-        count *= self._is_fresh(current)
         are_many = count >= max(
             CUT_SHORT_MIN, count_on(self._topology.census(service), current.version).total
         )
-        since = min(current.cut_short_since, self._time) if are_many else math.inf
-        return (
-            (*history[:-1], replace(current, cut_short=count, cut_short_since=since))
-            if count or current.cut_short
-            else history
-        )
+        since = min(rollout.cut_short_since, self._time) if are_many else math.inf
+        return _with_rollout(ledger, current.version, cut_short=count, cut_short_since=since)
 
-    def _with_lingering_errors(self, history: History, move: Move, reversioned: list[int]) -> History:
-        """A failing instance may pass to the current version under the same name, as a StatefulSet's does,
+    def _with_lingering_errors(self, ledger: Ledger, move: Move, reversioned: list[int]) -> Ledger:
+        """A failing instance may pass to another version under the same name, as a StatefulSet's does,
         in one patch or in two. A recording rule goes on averaging the old pod's errors."""
         ids, version_of = self._world.catalog.instance_ids, self._topology.instance_version
-        current = history[-1]
         new = [
             (
                 ids[slot],
@@ -249,31 +261,18 @@ class Rollouts:
             for slot in (*move.left, *reversioned)
             if ids[slot] and any(self._fires_by_a_rule(slot, name) for name in self._deploys.shares)
         ]
-        lingering = [*(one for notice in history for one in notice.lingering), *new]
-        if not lingering:
-            return history
-        arrived = {
-            ids[slot]
-            for slot in (*move.joined, *reversioned)
-            if bounded(version_of(slot) or "") == current.version
-        }
-        carried = (
-            until for name, version, until in lingering if name in arrived and version != current.version
-        )
-        counts_from = max([current.counts_from, *(until for until in carried if until > self._time)])
-        kept = tuple(one for one in (*current.lingering, *new) if one[2] > self._time)[-LINGERING_MAX:]
-        return (*history[:-1], replace(current, counts_from=counts_from, lingering=kept))
+        lingering = tuple(one for one in (*ledger.lingering, *new) if one[2] > self._time)
+        for slot in (*move.joined, *reversioned) if lingering else ():
+            version = bounded(version_of(slot) or "")
+            for until in (until for name, was, until in lingering if name == ids[slot] and was != version):
+                counts_from = max(until, ledger.rollouts.get(version, NO_ROLLOUT).counts_from)
+                ledger = _with_rollout(ledger, version, counts_from=counts_from)
+        return replace(ledger, lingering=lingering[-LINGERING_MAX:])
 
     def _fires_by_a_rule(self, slot: int, condition: str) -> bool:
         series = self._series(self._world.policy.conditions[condition].signal, [slot])
         rows = self._seen.tables.by_condition[condition].rows_of(slot) if self._seen.firing(series) else ()
         return any(origin_of(int(row["variant"])) == Origin.RULE for row in rows)
-
-    def _is_fresh(self, notice: Notice) -> bool:
-        return (
-            notice.sent_ts is not None
-            and self._time - max(notice.ts, notice.progress) <= self._deploys.serving.window_s
-        )
 
     # Its instances' series
 
@@ -286,7 +285,7 @@ class Rollouts:
 
         was, now = self._touched.reversioned, self._topology.instance_version
         passing = [slot for slot in reversioned if version(was[slot]) != version(now(slot))]
-        for signal in self._deploys.serving.signals:
+        for signal in self._deploys.signals:
             for moment in resets(history)[-1:] if move.joined else ():
                 self._deploys.reset(self._series(signal, move.joined), moment, position)
             if series := self._series(signal, passing):
@@ -296,9 +295,8 @@ class Rollouts:
         """An instance that leaves while firing counts as failing in the place of one that joins on the same
         version, until that has had enough samples for a run. Otherwise a service that keeps replacing its
         instances would never fail."""
-        for signal, condition in (
-            self._deploys.serving.condition_of.items() if move.left and move.joined else ()
-        ):
+        conditions = self._world.policy.conditions.items() if move.left and move.joined else ()
+        for signal, condition in {one.signal: name for name, one in conditions}.items():
             if failing := self._seen.firing(self._series(signal, move.left)):
                 history, successors = self._seen.notices(move.service), defaultdict[str, list[int]](list)
                 for joined in reversed(self._series(signal, move.joined)):

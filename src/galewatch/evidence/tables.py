@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from galewatch.errors import Malformed
 from galewatch.evidence.conditions import rule_of
-from galewatch.native.fold import IGNORED, STATED, Routes
+from galewatch.native.fold import DEPARTED, IGNORED, STATED, Routes
 from galewatch.native.layouts import SERIES, Records
 from galewatch.native.library import Integers
 from galewatch.native.table import Table
@@ -98,7 +98,17 @@ class Tables:
                 if len(table.first) < len(series):
                     table.grow(len(series))
             self._numbers[signal] = self.routes.add_signal(self.by_signal[signal].values(), series)
-            self._targets[series[world.present[series]]] = self._numbers[signal]
+            self._targets[series] = np.where(
+                world.present[series], self._numbers[signal], self._absent(signal)
+            )
+
+    def _absent(self, signal: str) -> int:
+        """The route of a series whose subject is not there. An instance's late samples may still count."""
+        return DEPARTED if self.world.policy.signals[signal].of == "instance" else IGNORED
+
+    def ignore(self, series: int) -> None:
+        """Spares the fold from stopping at an absent series' samples, which are known to be of no use."""
+        self._targets[series] = IGNORED
 
     def slots_of(self, series: Integers | list[int]) -> Integers:
         return self.slots[series].astype(np.int64)
@@ -114,7 +124,7 @@ class Tables:
         self._targets[self.world.series[signal][slots]] = self._numbers[signal]
 
     def leave(self, signal: str, slots: list[int]) -> None:
-        self._targets[self.world.series[signal][slots]] = IGNORED
+        self._targets[self.world.series[signal][slots]] = self._absent(signal)
         for table in self.by_signal[signal].values():
             table.forget(np.array(slots, np.int64))
 

@@ -1,5 +1,6 @@
 """Which series a retraction is about. The fold decides, so that no gateway's old numbers can mislead it."""
 
+import numpy as np
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
@@ -23,7 +24,20 @@ def resolve(order: Retract, world: World) -> Retraction:
         raise InvalidInput(f"the inventory has no series of {order.signal} for {names}")
     if len(series) > SERIES_MAX:
         raise InvalidInput(f"that is {len(series)} series, and one retraction takes at most {SERIES_MAX}")
-    return replace(order.retraction, series=series, catalog_version=world.catalog.version)
+    series += _departed(world, order.signal, order.subject)[: SERIES_MAX - len(series)]
+    return replace(order.retraction, series=sorted(series), catalog_version=world.catalog.version)
+
+
+def _departed(world: World, signal: str, subject: dict[Target, str]) -> list[int]:
+    """The series of instances that have left, the latest first. Their samples still speak of a version."""
+    if world.policy.signals[signal].of != "instance":
+        return []
+    retired = [slot for (of, _), slot in reversed(world.topology.slots.retired.items()) if of == "instance"]
+    slots = np.array(retired, np.int64)
+    for of, name in subject.items():
+        slots = slots[world.catalog.instances[of][slots] == world.targets[of][name]]
+    series: list[int] = world.series[signal][slots].tolist()
+    return series
 
 
 def series_about(world: World, signal: str, subject: dict[Target, str]) -> list[int]:

@@ -9,7 +9,7 @@ from typing import Any
 
 from galewatch.errors import Malformed
 from galewatch.evidence.upgrade import observed_from_0_5_0
-from galewatch.evidence.upgrade_notices import notices_from_0_5_0
+from galewatch.evidence.upgrade_notices import notices_from_0_5_0, notices_from_0_6_0
 from galewatch.gate import checkpoint
 from galewatch.gate.timers import NEVER
 from galewatch.gate.upgrade import memory_from_0_5_0
@@ -56,6 +56,7 @@ def _from_0_5_0(state: Plain) -> None:
 
 def _from_0_6_0(state: Plain) -> None:
     drop_working_state(state)
+    notices_from_0_6_0(state["partition"]["observed"], World.unpack(state["world"]))
 
 
 STEPS: dict[int, Callable[[Plain], None]] = {2: _from_0_5_0, 3: _from_0_6_0}

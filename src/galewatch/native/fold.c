@@ -166,6 +166,14 @@ static bool hear_alert(struct row *row, const struct sample *s) {
     return true;
 }
 
+// An alert's stretches begin when it says that it began or ended, and last until its newest notification.
+static void trace_alert(const struct table *t, struct row *row, const struct sample *s) {
+    if (isnan(s->value) || row->flags & DOUBTED) return;
+    const int state = leads_to(&t->rule, s->value) == FIRING ? FIRING : CLEAR;
+    const double first = larger(smaller(s->sent_ts, s->ts), row->trace->first);
+    extend(row->trace, &(struct stretch){first, s->ts, s->position, 0, 1, state, state}, INFINITY);
+}
+
 // Whether one server of an HA pair has missed scrapes before this sample. The other covered those, so a run
 // that bridged them could join bad readings that had healthy ones between them.
 static bool has_missed_scrapes(const struct table *t, const struct row *row, const struct sample *s) {
@@ -265,7 +273,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
     const int fired = is_late ? fired_before_deploys(t, row) : 0;
     const double born = row->born;
     if (alert && !hear_alert(row, s)) return END;
-    if (may_be_late && has_value && deploy->position && s->ts >= deploy->ts) row->resumed = smaller(row->resumed, s->ts);
+    if (alert) trace_alert(t, row, s);
 
     int news = row->pod != s->pod || row->born != born ? CHANGED : END;
     if (ORIGIN(row->variant) != RULE || !FAMILY(row->variant)) row->variant = s->variant;
@@ -357,10 +365,11 @@ static inline bool take_routine(struct table *t, struct row *row, const struct s
 int64_t file_late(
     struct table *t, struct row *row, int64_t is_new, int64_t variant, double ts, double value, int64_t position
 ) {
-    const struct sample s = {.position = position, .variant = variant, .stamp = hash_of(ts), .ts = ts, .value = value};
-    if (is_new) row->variant = variant, row->base = new_machine(CLEAR, ts), empty_buffer(t, row);
+    const struct sample s = {.position = position, .variant = variant, .stamp = hash_of(ts), .sent_ts = ts, .ts = ts, .value = value};
+    if (is_new) row->variant = variant, row->heard = -INFINITY, row->base = new_machine(CLEAR, ts), empty_buffer(t, row);
     if (!is_its_row(row, &s)) return false;
-    if (ts >= BUFFER_TS(t, row)[0] && !is_repeat(row, &s)) file(t, row, &s, value);
+    if (is_alert(variant)) trace_alert(t, row, &s);
+    else if (ts >= BUFFER_TS(t, row)[0] && !is_repeat(row, &s)) file(t, row, &s, value);
     return true;
 }
 

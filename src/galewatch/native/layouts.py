@@ -32,7 +32,7 @@ MACHINE = _record(
 )  # fmt: skip
 
 SERIES = _record(
-    heard="<f8", sampled="<f8", recovered="<i8", resumed="<f8", overflowed="<f8",
+    heard="<f8", sampled="<f8", recovered="<i8", overflowed="<f8",
     strangers_from="<f8", strangers_to="<f8", strangers="<u4", older_spares="<u2", reset_spares="<u2",
     older_ts="<f8", older_position="<i8", reset_ts="<f8", reset_position="<i8",
     parting=("<u8", _STRETCH_WORDS),
@@ -43,7 +43,7 @@ def row_type(earlier: int) -> np.dtype[Any]:
     """Of a row that keeps so many timestamps beyond its buffer's. Its machine's fields begin with `base_`."""
     return _record(
         next="<u4", slot="<u4", variant="<i8", pod="<u4", anchor="<u4", run="<u2", state="u1", toward="u1",
-        flags="<u4", heard="<f8", born="<f8", ended="<f8", resumed="<f8", until="<f8",
+        flags="<u4", heard="<f8", born="<f8", ended="<f8", until="<f8",
         since="<i8", began="<i8",
         **{f"base_{name}": MACHINE[name] for name in MACHINE.names or ()},
         trace=("<u8", STRETCHES * _STRETCH_WORDS),
@@ -52,7 +52,7 @@ def row_type(earlier: int) -> np.dtype[Any]:
 
 
 BLANK_MACHINE = {"dated": -math.inf, "fired_ts": math.inf, "cleared_ts": math.inf, "leads": NEITHER}
-_BLANK_ROW = {"toward": NEITHER, "resumed": math.inf, "value": math.nan, "ts": -math.inf} | {
+_BLANK_ROW = {"toward": NEITHER, "value": math.nan, "ts": -math.inf} | {
     f"base_{name}": value for name, value in BLANK_MACHINE.items()
 }
 

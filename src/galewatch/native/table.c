@@ -12,7 +12,7 @@ struct reading {
     int64_t pod, counts, lost;
     double fired_ts, dated, heard, born;
     int64_t proof_first, proof_last;
-    double resumed, resolved_ts, alerted_ts;
+    double resolved_ts, alerted_ts;
     int64_t may_resume;
 };
 
@@ -21,12 +21,11 @@ enum { ALL_THAT_COUNT = -1 };
 struct question {
     int64_t slot;
     double time;
-    struct moment before;  // THE_END, unless it asks what was firing at a deploy.
     bool has_pods;  // Whether any named pod counts.
 };
 
 static bool is_counted_pod(const struct table *t, const struct row *row, const struct question *q) {
-    return row->pod && counts_until(t, row) >= q->time && (!q->before.position || row->born <= q->time);
+    return row->pod && counts_until(t, row) >= q->time;
 }
 
 static void take_state(struct reading *out, const struct row *row, const struct machine *m) {
@@ -46,7 +45,6 @@ static struct reading combine(const struct table *t, const struct question *q, i
         .counts = pod <= 0 && !(pod == 0 && q->has_pods), .fired_ts = INFINITY, .born = -INFINITY,
         .heard = pod <= 0 && series->heard ? series->heard : -INFINITY, .resolved_ts = -INFINITY,
         .alerted_ts = -INFINITY,
-        .resumed = pod <= 0 && series->resumed ? series->resumed : INFINITY,
     };
     struct reading rising = {.run = 0}, falling = {.run = INT64_MAX};
     double firing_dated = -INFINITY, clear_dated = INFINITY;
@@ -55,21 +53,21 @@ static struct reading combine(const struct table *t, const struct question *q, i
         const bool is_counted = is_counted_pod(t, row, q), is_silent = silent_after(t, row) < q->time;
         if (pod <= 0 || row->pod == pod) paused += !is_silent && (row->flags & ENDED || (row->pod && !is_counted));
         if (pod != ALL_THAT_COUNT && row->pod != pod) continue;
-        out.heard = larger(out.heard, row->heard), out.resumed = smaller(out.resumed, row->resumed), out.counts |= is_counted;
+        out.heard = larger(out.heard, row->heard), out.counts |= is_counted;
         if (pod == ALL_THAT_COUNT && (row->pod ? !is_counted : q->has_pods)) continue;
         out.born = out.born > -INFINITY ? smaller(out.born, row->born) : row->born;
 
-        const struct machine m = replay(t, row, q->before);
-        const bool is_past = q->before.position, fires = is_past ? fired_before(row, &m, q->time) : row->flags & FIRES;
+        const struct machine m = replay(t, row, THE_END);
+        const bool fires = row->flags & FIRES;
         // Bad samples take healthy pods' rows, so the pods that have rows are no fair share of a full series.
         const bool is_skewed = row->pod && overflows_until(t, q->slot) >= q->time;
-        const int state = is_past ? fires : is_skewed ? UNKNOWN : row->state;
-        const bool is_live = !is_silent && (is_past || !(row->flags & ENDED));
+        const int state = is_skewed ? UNKNOWN : row->state;
+        const bool is_live = !is_silent && !(row->flags & ENDED);
         if (fires) out.fired_ts = smaller(out.fired_ts, ORIGIN(row->variant) == ALERT ? row->born : m.fired_ts);
         if (is_live && state == FIRING) {
             if (!firing++ || row->since < out.since) take_state(&out, row, &m);
             out.alerted_ts = larger(out.alerted_ts, ORIGIN(row->variant) == ALERT ? row->born : INFINITY);
-            firing_dated = larger(firing_dated, is_past ? smaller(m.dated, q->time) : m.dated);
+            firing_dated = larger(firing_dated, m.dated);
         } else if (!firing && row->since > out.since) {
             take_state(&out, row, &m);
         }
@@ -93,21 +91,21 @@ static struct reading combine(const struct table *t, const struct question *q, i
     return out;
 }
 
-static struct question ask(const struct table *t, int64_t slot, double time, int64_t before) {
-    struct question q = {slot, time, before ? (struct moment){time, before} : THE_END, false};
+static struct question ask(const struct table *t, int64_t slot, double time) {
+    struct question q = {slot, time, false};
     FOR_ROWS(row, t, slot) q.has_pods |= is_counted_pod(t, row, &q);
     return q;
 }
 
 int64_t read_series(const struct table *t, int64_t slot, double time, struct reading *out) {
-    const struct question q = ask(t, slot, time, 0);
+    const struct question q = ask(t, slot, time);
     *out = combine(t, &q, ALL_THAT_COUNT);
     return 1;
 }
 
-// A reading for each pod, at most VARIANTS_MAX + 1. With a position, they are as of a deploy dated `time`.
-int64_t read_pods(const struct table *t, int64_t slot, double time, int64_t before, struct reading *out) {
-    const struct question q = ask(t, slot, time, before);
+// A reading for each pod, at most VARIANTS_MAX + 1.
+int64_t read_pods(const struct table *t, int64_t slot, double time, struct reading *out) {
+    const struct question q = ask(t, slot, time);
     int64_t count = 0;
     if (!q.has_pods) out[count++] = combine(t, &q, 0);
     FOR_ROWS(row, t, slot) {
@@ -154,7 +152,7 @@ int64_t read_near(const struct table *t, const int64_t *slots, int64_t count, in
 }
 
 int64_t read_dates(const struct table *t, const int64_t *slots, int64_t count, const int64_t *pods, double time, double *out) {
-    for (int64_t at = 0; at < count; at++) out[at] = combine(t, &(struct question){slots[at], time, THE_END, false}, pods[at]).dated;
+    for (int64_t at = 0; at < count; at++) out[at] = combine(t, &(struct question){slots[at], time, false}, pods[at]).dated;
     return count;
 }
 
@@ -183,7 +181,7 @@ int64_t read_machines(const struct table *t, const char *rows, int64_t count, st
 // The past of a copy of a row.
 struct past {
     int64_t slot, pod, origin, has_ended;
-    double born, ended, fired_ts, interval_s;
+    double heard, fired_ts, interval_s;
     struct stretch trace[STRETCHES + DEPTH];  // The newest first, with empty places anywhere.
 };
 
@@ -193,14 +191,17 @@ int64_t read_pasts(const struct table *t, const char *rows, int64_t count, struc
         const struct row *row = (const struct row *)(rows + at * t->stride);
         struct machine m = row->base;
         memcpy(out->trace + DEPTH, row->trace, sizeof row->trace);
-        for (int place = 0; place < DEPTH; place++) {
+        for (int place = 0; place < DEPTH && ORIGIN(row->variant) != ALERT; place++) {
             take_place(&m, t, row, place);
             const double ts = BUFFER_TS(t, row)[place];
             if (ts > -INFINITY && !isnan(row->value[place])) out->trace[DEPTH - 1 - place] = stretch_of(&m, ts, row->position[place]);
         }
+        if (row->heard == -INFINITY && m.stands_in)  // It fires in the place of an instance that left.
+            out->trace[0] = (struct stretch){row->born, row->born, m.proof_last, 0, t->rule.samples, FIRING, FIRING};
         out->slot = row->slot, out->pod = row->pod, out->origin = ORIGIN(row->variant);
-        out->has_ended = row->flags & ENDED || (out->origin == ALERT && row->value[DEPTH - 1] == 0);
-        out->born = row->born, out->ended = row->ended, out->fired_ts = is_uncleared(&m) ? m.fired_ts : INFINITY;
+        out->has_ended = row->flags & ENDED;
+        out->heard = out->origin == ALERT ? -INFINITY : row->heard;
+        out->fired_ts = is_uncleared(&m) ? m.fired_ts : INFINITY;
         out->interval_s = longest_gap(BUFFER_TS(t, row) + DEPTH - 1);
     }
     return count;
@@ -245,12 +246,6 @@ int64_t refresh(struct table *t, const int64_t *slots, int64_t count, int64_t po
     return changed;
 }
 
-static double first_since(const struct table *t, const struct row *row, double ts) {
-    for (int at = 0; at < t->rule.earlier + DEPTH; at++)
-        if (row->ts[at] >= ts && (at < t->rule.earlier || !isnan(row->value[at - t->rule.earlier]))) return row->ts[at];
-    return INFINITY;
-}
-
 // Gives series a deploy, unless they have it or two newer ones.
 int64_t add_reset(
     struct table *t, const int64_t *slots, int64_t count, double ts, int64_t notice, int64_t spares, int64_t position,
@@ -266,9 +261,8 @@ int64_t add_reset(
         FOR_ROWS(row, t, slots[at]) {
             if (row->base.resets_owed == 2) take_resets(&row->base, t, row, BUFFER_TS(t, row) - 1, (struct moment){series->resets[0].ts, series->resets[0].position + 1});
             if (is_newest || row->base.resets_owed) row->base.resets_owed++;
-            if (is_newest) row->resumed = first_since(t, row, ts);
         }
-        if (is_newest) series->resumed = 0, series->resets[0] = series->resets[1], series->spares[0] = series->spares[1];
+        if (is_newest) series->resets[0] = series->resets[1], series->spares[0] = series->spares[1];
         series->resets[is_newest] = deploy, series->spares[is_newest] = spares;
         if (settle_series(t, slots[at], position)) out[changed++] = slots[at];
     }

@@ -37,11 +37,10 @@ struct row {
     uint32_t flags;
     double heard;  // The newest `ts` that came with a value.
     double born, ended;  // The `ts` of its first sample and of its stale marker. For an alert: its own times.
-    double resumed;  // The least `ts` with a value since its series' newest deploy, or infinity.
     double until;  // The log time until which a pod counts, or an alert is doubted.
     int64_t since, began;  // Where the state was taken, and where the run for it began.
     struct machine base;
-    struct stretch trace[STRETCHES];  // Of the samples that `base` has taken. It outlasts a `restart`.
+    struct stretch trace[STRETCHES];  // Of the samples that `base` has taken, or by `trace_alert`. It outlasts a `restart`.
     double value[DEPTH];
     int64_t position[DEPTH];
     uint32_t stamp[DEPTH];  // A hash of the `ts` as it was sent, which may have been ahead of log time.
@@ -58,7 +57,6 @@ struct moment {
 struct series {
     double heard, sampled;  // Of the rows that have been dropped. The second leaves out alerts.
     int64_t recovered;  // The latest `since` among those.
-    double resumed;  // The least among those, or 0.
     double overflowed;  // The log time at which a variant last found no room.
     double strangers_from, strangers_to;  // Bad samples that were each the first of a variant, and its last.
     uint32_t strangers;
@@ -208,7 +206,7 @@ __attribute__((always_inline)) static inline void trace_place(
 ) {
     take_place(m, t, row, place);
     const double *ts = BUFFER_TS(t, row) + place;
-    if (*ts == -INFINITY || isnan(row->value[place])) return;
+    if (*ts == -INFINITY || isnan(row->value[place]) || ORIGIN(row->variant) == ALERT) return;
     const struct stretch sample = stretch_of(m, *ts, row->position[place]);
     const double usual_s = longest_gap(ts - 1);
     extend(trace, &sample, usual_s ? usual_s : USUAL_SCRAPE_S);
@@ -279,7 +277,7 @@ static inline void restart(struct table *t, struct row *row, int state, double t
     row->base = new_machine(state, ts);
     row->base.resets_owed = !!series->resets[0].position + !!series->resets[1].position;
     row->flags = GUESSED, row->state = state, row->toward = NEITHER, row->run = row->anchor = 0;
-    row->heard = row->born = ts, row->resumed = INFINITY;
+    row->heard = row->born = ts;
     row->ended = row->until = row->since = row->began = 0;
     empty_buffer(t, row);
 }
@@ -309,7 +307,6 @@ static inline void drop_row(struct table *t, uint32_t *link) {
     struct stretch trace[STRETCHES];
     whole_trace(t, row, trace);
     if (ORIGIN(row->variant) != ALERT && trace->last > series->parting.last) series->parting = *trace;
-    if (row->resumed < (series->resumed ? series->resumed : INFINITY)) series->resumed = row->resumed;
     if (row->since > series->recovered) series->recovered = row->since;
     t->firing[slot] -= row->flags & FIRES;
     if (row->flags & FIRES || is_near(t, row)) hint(t, slot);

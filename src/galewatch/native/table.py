@@ -67,11 +67,11 @@ class _Table(ctypes.Structure):
 if _sizes != [row_type(0).fields["ts"][1], SERIES.itemsize, ctypes.sizeof(_Table)]:  # type: ignore[index]
     raise ImportError(f"the layouts of native/table.h, of {_sizes} bytes, are not those of native/layouts.py")
 
-_READING = struct.Struct("<6qd3q4d2q3dq")
+_READING = struct.Struct("<6qd3q4d2q2dq")
 RawReading = tuple[Any, ...]
 """The fields of `struct reading`."""
-_PAST = struct.Struct(f"<4q4d{(STRETCHES + DEPTH) * STRETCH.size}s")
-RawPast = tuple[int, int, int, int, float, float, float, float, bytes]
+_PAST = struct.Struct(f"<4q3d{(STRETCHES + DEPTH) * STRETCH.size}s")
+RawPast = tuple[int, int, int, int, float, float, float, bytes]
 """The fields of `struct past`."""
 
 
@@ -84,7 +84,7 @@ def _of_slots(name: str, *arguments: type[Any]) -> Any:
 
 
 _read_series = _of_table("read_series", c_int64, c_double, c_void_p)
-_read_pods = _of_table("read_pods", c_int64, c_double, c_int64, c_void_p)
+_read_pods = _of_table("read_pods", c_int64, c_double, c_void_p)
 _read_next_change = _of_table("read_next_change", c_int64, c_double, c_void_p)
 _read_machines = _of_table("read_machines", c_void_p, c_int64, c_void_p)
 _read_pasts = _of_table("read_pasts", c_void_p, c_int64, c_void_p)
@@ -179,9 +179,8 @@ class Table:
         _read_series(self.address, self._checked(slot), time, self._readings)
         return _READING.unpack_from(self._readings)
 
-    def read_pods(self, slot: int, time: float, deploy_position: int = 0) -> Iterator[RawReading]:
-        """With a position, as they stood at a deploy that is dated `time`."""
-        count = _read_pods(self.address, self._checked(slot), time, deploy_position, self._readings)
+    def read_pods(self, slot: int, time: float) -> Iterator[RawReading]:
+        count = _read_pods(self.address, self._checked(slot), time, self._readings)
         return _READING.iter_unpack(self._readings[: count * _READING.size])  # type: ignore[arg-type]
 
     def next_change(self, slot: int, time: float) -> float:

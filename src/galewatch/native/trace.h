@@ -27,7 +27,7 @@ struct stretch {
 
 // Of the one sample that a machine has just taken.
 static inline struct stretch stretch_of(const struct machine *m, double ts, int64_t position) {
-    return (struct stretch){ts, ts, position, 0, 1, m->leads, is_uncleared(m) ? FIRING : m->state};
+    return (struct stretch){ts, ts, position, 0, 1, m->leads, is_uncleared(m) && m->fired_ts <= ts ? FIRING : m->state};
 }
 
 static inline void merge(struct stretch *older, const struct stretch *newer) {

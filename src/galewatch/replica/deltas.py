@@ -18,6 +18,7 @@ import numpy as np
 
 from galewatch.evidence.facts import Facts, Statement
 from galewatch.evidence.frame import Detail, Frame
+from galewatch.evidence.ledger import BLANK, Ledger
 from galewatch.evidence.releases import Notice
 from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.samples import Samples
@@ -32,12 +33,13 @@ class Delta(msgspec.Struct, frozen=True):
     changed_at: int
     facts: Facts = ()
     notices: tuple[Notice, ...] = ()
+    ledger: Ledger = BLANK
 
     @classmethod
     def of(cls, beliefs: Beliefs, series: int) -> "Delta":
         seen = beliefs.seen
         facts, notices = seen.facts.get(series, ()), seen.histories.by_series.get(series, ())
-        return cls(series, seen.changed_at(series), facts, notices)
+        return cls(series, seen.changed_at(series), facts, notices, seen.histories.ledgers.get(series, BLANK))
 
     @property
     def statements(self) -> list[Statement]:
@@ -168,9 +170,10 @@ def graft(beliefs: Beliefs, theirs: Delta, excerpt: Excerpt, position: int) -> O
 def _install(beliefs: Beliefs, delta: Delta) -> None:
     series, seen = delta.series, beliefs.seen
     seen.facts.pop(series, None)
-    seen.histories.by_series.pop(series, None)
+    seen.histories.forget(series)
     if delta.notices:
         seen.histories.by_series[series] = delta.notices
+        seen.histories.put(series, delta.ledger)
     elif delta.statements:
         seen.facts[series] = delta.facts
     seen.note(series, delta.changed_at)

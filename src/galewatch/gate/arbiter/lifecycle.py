@@ -35,7 +35,6 @@ from galewatch.policy.world import Need, World
 UNCLAIMED_PAGE_S = 60.0
 BLOCKED_PAGE_S = 60.0
 NOTE_CHARACTERS_MAX = 1000
-ROLLBACKS_KEPT = 8
 OVERDUE = "it has passed its deadline"
 
 Effect = Literal["none", "some", "all"]
@@ -99,7 +98,7 @@ class Lifecycle:
         effect = "none" if state.has_left else effect
         if ending != "cancelled" and not state.has_left:
             past.append(replace(own, finished=clock.now))
-        in_force, rollbacks = dict(state.in_force), state.rollbacks
+        in_force, rollback = dict(state.in_force), self._rollback_of(act)
         declared = self._world.policy.actions.get(act.kind)
         if declared and declared.undoes:
             if (
@@ -114,15 +113,10 @@ class Lifecycle:
             force = Force(act.by, act.id, clock.time, is_shadow, effect == "some", params=act.params)
             if act.reverts is None and (last := in_force.get(act.kind)):
                 force = replace(force, first_finished=last.first_finished or last.finished)
-            in_force[act.kind] = force
-        if act.reverts is not None and effect == "all":
-            rollback = (
-                Rollback(act.reverts, clock.time, str(act.params["to"])),
-                act.kind if is_shadow else None,
-            )
-            alike = [pair for pair in rollbacks if bool(pair[1]) == is_shadow]
-            rollbacks = (*(pair for pair in rollbacks if pair not in alike[: 1 - ROLLBACKS_KEPT]), rollback)
-        ended = replace(state, unfinished=None, past=tuple(past), in_force=in_force, rollbacks=rollbacks)
+            in_force[act.kind] = replace(force, rollback=rollback) if force.half_done else force
+        if rollback and effect == "all":
+            state = state.rolled_back(rollback, act.kind if is_shadow else None)
+        ended = replace(state, unfinished=None, past=tuple(past), in_force=in_force)
         spent = tuple(one for one in state.spent if ending != "cancelled" or one.committed != own.committed)
         ended = replace(ended, spent=spent, has_left=False)
         self._targets.put(act.key, ended.settled(clock.position, is_shadow))
@@ -137,6 +131,13 @@ class Lifecycle:
                 finished_position=clock.position,
             )
         )
+
+    def _rollback_of(self, act: Act) -> Rollback | None:
+        """As of now. If its claimant's own result did not come, it may have ended at any time since."""
+        if act.reverts is None:
+            return None
+        earliest = act.waiting_since if act.settling or act.state == "unknown" else NEVER
+        return Rollback(act.reverts, self._clock.time, str(act.params["to"]), self._clock.position, earliest)
 
     # Whatever may have changed while it was unfinished
 

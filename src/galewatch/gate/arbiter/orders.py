@@ -163,6 +163,10 @@ class Orders:
                     in_force = {other: kept for other, kept in state.in_force.items() if other != kind}
                     if lasts and order.state == "done":
                         in_force[kind] = replace(force, half_done=False)
+                    if (rollback := force.rollback) and order.state == "done":
+                        earliest = min(rollback.earliest, rollback.time)  # A person finished it since then.
+                        rollback = rollback._replace(time=self._clock.time, earliest=earliest)
+                        state = state.rolled_back(rollback)
                     return self._targets.put(
                         key, replace(state, in_force=in_force, settled_at=self._clock.position)
                     )

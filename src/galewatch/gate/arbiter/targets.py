@@ -17,6 +17,8 @@ from galewatch.gate.timers import NEVER, Timers
 from galewatch.policy.schema import Params
 from galewatch.policy.world import Need, World, split_key
 
+ROLLBACKS_KEPT = 8
+
 
 class Past(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What the rules ask about an action that was not cancelled."""
@@ -41,6 +43,8 @@ class Force(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Its undo has been decided in shadow mode, which undoes nothing real, and is not decided again."""
     half_undone: bool = False
     """Its undo started and failed. It still counts, but may no longer have its effect."""
+    rollback: Rollback | None = None
+    """If it is a half-done one: what it becomes once a person has finished it."""
     params: Params = {}
     first_finished: float | None = None
     """If it repeats an action whose symptom never went: when the first of them finished."""
@@ -106,6 +110,12 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     spent: tuple[Spent, ...] = ()
     pretended_at: int = 0
     """As `settled_at`, for what only shadows are to heed."""
+
+    def rolled_back(self, rollback: Rollback, pretended: str | None = None) -> "TargetState":
+        """`pretended` is its kind, if it was only a shadow. Those push out no real one."""
+        oldest = [pair for pair in self.rollbacks if bool(pair[1]) == bool(pretended)][: 1 - ROLLBACKS_KEPT]
+        kept = (pair for pair in self.rollbacks if pair not in oldest)
+        return msgspec.structs.replace(self, rollbacks=(*kept, (rollback, pretended)))
 
     @property
     def is_blank(self) -> bool:

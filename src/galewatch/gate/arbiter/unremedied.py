@@ -102,6 +102,8 @@ class Unremedied:
             return "not ready", "most of its instances are no longer ready, and they show no errors"
         if level.failing_since == NEVER and level.notices[-1].cut_short_since < NEVER:
             return "cut short", "its instances send bad samples, and are replaced before those make a run"
+        if release.in_doubt:
+            return "cannot tell", f"the samples do not show whether {release.in_doubt} was good to go back to"
         if release.last_good is None:
             return "no good version", "there is no earlier good version to go back to"
         if because := level.look_alike or next(no_better, None):
@@ -115,6 +117,8 @@ class Unremedied:
                 "too soon",
                 "a recording rule may still be averaging the errors of the pods that it replaced",
             )
+        if level.symptoms and level.symptoms.came_by < release.ts:
+            return "too soon", "its errors began before it did"
         if self._clock.time > expires:
             return "too old", "the time for a rollback has passed"
         return "too few", "too few instances have failed on it to tell"

@@ -196,8 +196,13 @@ class Fold:
 
     def before(self, date: float, position: int) -> tuple[int, Fired]:
         """`possible` and `fired` just before a deploy with this date, whose notice is at this position."""
-        reading = self._readings[bisect_left(self._happened, (date, position))]
-        return reading.state | self._doubts_at.get(position, _NO_DOUBT), self._fired(reading)
+        readings = self._readings[: bisect_left(self._happened, (date, position)) + 1]
+        reading, doubts = readings[-1], self._doubts_at.get(position, _NO_DOUBT)
+        # One that fired and fell silent has not recovered. That is in doubt once it has spoken again.
+        known = next((each for each in reversed(readings) if each.state is not State.UNKNOWN), reading)
+        if known.state is State.FIRING and known is not reading:
+            reading, doubts = known, doubts | (_NO_DOUBT if reading is _SILENT else State.UNKNOWN)
+        return reading.state | doubts, self._fired(reading)
 
     def note_deploy(self, deploy: Happened, late: bool, surely_resets: bool) -> None:
         """`late` is for a notice that is older than the last few samples."""

@@ -1,11 +1,12 @@
 """Which version each series speaks of, and from that which versions failed, never served, or are good."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from galewatch.lab.check.conditions import Fired, Fold, Happened, Reset, SeriesHistory, State
+from galewatch.lab.check.doubts import LATE_S, Tells, tells
 from galewatch.lab.check.fleet import Epoch, InstanceName, Subject
 from galewatch.lab.check.instances import EITHER, LONG_AGO, NEVER, Answers, Member, Moment, Roster, answers
 from galewatch.lab.check.log import Log
@@ -152,6 +153,7 @@ class Deploys:
             within_s,
             lambda release: self._was_failing(service.id, release),
             lambda deploy, successor: self._has_served(service.id, deploy, successor),
+            lambda deploy, successor: self._may_be_unknown(service.id, deploy, successor, time),
         ):
             replaced = running.replaced_last_good
             if not (replaced and running.last_good) or time - running.deployed > within_s:
@@ -166,6 +168,8 @@ class Deploys:
                     was_failing = self._was_failing(service.id, replaced, unless.failing_before_deploy)
                     verdicts = {earlier or failing for earlier in verdicts for failing in was_failing}
             yield {"from": running.version, "to": str(running.last_good)}, verdicts
+            if running.may_be_unknown and False in verdicts:
+                yield None, {False}
 
     def _was_failing(self, service: str, release: Release, condition: str | None = None) -> set[bool]:
         """Whether the version that this release replaced was.
@@ -192,6 +196,9 @@ class Deploys:
         if not (then and condition in then.conditions.values()):
             yield from EITHER
             return
+        are_named = any(member.is_named for member in roster.ever)
+        if are_named and Tells.LEFT_UNHEARD in self._open_words(service, premise, old, release, math.inf):
+            yield from EITHER
         members = roster.at(dated)
         if reshaped and not all(member.version for member in [*members, *roster.at(NEVER)]):
             yield from EITHER
@@ -202,6 +209,11 @@ class Deploys:
                 (member.left for member in roster.ever if member.version == old.version), default=NEVER
             )
             rosters += [roster.at(last)] * (last < dated)
+        if any(member.version == release.version for member in members) or len(members) < len(
+            roster.at(Moment(dated.date - LATE_S, 0))
+        ):
+            # Its rollout had begun, and the instances that it had replaced count too.
+            rosters += map(roster.at, roster.changes(_moment(old), dated))
         for members in rosters:
             witnesses = []
             for member in self._members(service, condition.signal, members):
@@ -215,6 +227,41 @@ class Deploys:
             for surely in (True, False):
                 backers, too_few = backing(premise, witnesses, surely)
                 yield len(backers) > too_few
+
+    def _may_be_unknown(self, service: str, deploy: Release, successor: Release, time: float) -> bool:
+        kinds = (kind for kind in self._epoch().policy.actions.values() if kind.reverts_deploy_within_s)
+        premises = (premise for kind in kinds for premise in kind.when if premise.state == "firing")
+        return any(self._open_words(service, premise, deploy, successor, time) for premise in premises)
+
+    def _open_words(
+        self, service: str, premise: Premise, deploy: Release, successor: Release, time: float
+    ) -> set[Tells]:
+        """What the instances say whose samples do not tell, if they are enough to decide the verdict."""
+        condition, versions = self._epoch().policy.conditions[premise.condition], self.versions(service)
+        start, end, roster = _moment(versions.origin(deploy)), _moment(successor), self.roster(service)
+        its = [
+            each
+            for each in roster.ever
+            if each.version in (None, deploy.version)
+            and each.left.date >= start.date - LATE_S * bool(each.version)
+            and each.joined.date < end.date + LATE_S * (bool(each.version) or each.left != NEVER)
+        ]
+        words, firing = Counter[Tells](), 0
+        for member in self._members(service, condition.signal, its):
+            history = self.history(service, condition.signal, member)
+            samples = [e for e in self._kept(service, condition.signal, member) if not math.isnan(e.value)]
+            word = tells(member, samples, condition, start, end, time)
+            fires = condition in history and history[condition].before(*min(end, member.left))[0]
+            if fires == State.FIRING and word in (Tells.WELL, Tells.TOO_FEW, Tells.NOTHING):
+                firing += 1
+            else:
+                words[word] += 1
+        is_heard, silent = words.pop(Tells.WELL, 0) or firing, words.pop(Tells.NOTHING, 0)
+        if not is_heard and silent and (deploy.by != "notice" or versions.has_run_before(deploy)):
+            return {Tells.NOTHING, *words} if start.date > -math.inf else set(words)
+        at_end = self._members(service, condition.signal, [each for each in roster.at(end) if each in its])
+        are_enough = words.total() + firing > share_of(premise.on_more_than, len(at_end))
+        return set(words) if are_enough or (not is_heard and start.date > -math.inf) else set()
 
     def _has_served(self, service: str, deploy: Release, successor: Release) -> Answers:
         if (deploy, successor) in self._served[service]:

@@ -149,7 +149,7 @@ class Evidence:
         left, joined = ([each for each in members if each.name not in in_place] for members in (left, joined))
         self._succeed(old.id, left, joined, now.position, keeps_version=old.version == new.version)
         if old.version != new.version:
-            versions.add(release := Release(*now, new.version, "inventory"))
+            versions.show(release := Release(*now, new.version, "inventory"))
             deploys.note(old.id, release)
         self._follow_rollout(new, now)
 

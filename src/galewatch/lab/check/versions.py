@@ -5,6 +5,8 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Collection
 from typing import Literal, NamedTuple
 
+INVENTORY_LAG_S_MAX = 900.0
+
 
 class Release(NamedTuple):
     date: float
@@ -24,6 +26,8 @@ class Running(NamedTuple):
     """
     last_good: str | None = None
     replaced_last_good: Release | None = None
+    may_be_unknown: bool = False
+    """The samples may not tell whether that version was good, or one that is passed over was not."""
 
 
 class Versions:
@@ -36,6 +40,8 @@ class Versions:
         """Those whose rollback went through, though a deploy superseded it. None is a good version."""
         self._progress: list[Release] = []
         """Each report of a rollout's latest progress."""
+        self._shown = self._releases[0]
+        """The release that the inventory has caught up with."""
 
     @property
     def latest(self) -> Release:
@@ -92,6 +98,8 @@ class Versions:
                 self._further.remove(min(again))
             return True, None
         known, self._releases[at] = self._releases[at], release
+        if known.by == "inventory" or known == self._shown:
+            self._shown = max(release, self._shown) if known != self._shown else release
         return True, known
 
     def echoes_rollback(self, release: Release) -> bool:
@@ -103,8 +111,22 @@ class Versions:
         before = self._releases[max(0, at - 2) : at]
         return before[-1].by == "rollback" and release.version in {each.version for each in before}
 
+    def show(self, release: Release) -> None:
+        """A version that a new inventory gives. That is no deploy if it only catches up with a notice."""
+        ahead = (each for each in self._releases if each.by == "notice" and self._shown < each < release)
+        for each in ahead:
+            is_recent = release.date - each.date <= INVENTORY_LAG_S_MAX or each == self.latest
+            if each.version == release.version and is_recent:
+                # It keeps its order, so whatever else it has named since that notice came before.
+                for other in [one for one in self._releases if one.by == "inventory" and one > each]:
+                    self._releases.remove(other)
+                    self.add(other._replace(date=math.nextafter(each.date, -math.inf)))
+                self._shown = each
+                return
+        self.add(release)
+
     def add(self, release: Release) -> None:
-        """A rollback, or a version that a new inventory gives."""
+        """A rollback, or a deploy that only the inventory tells of."""
         at = bisect_left(self._releases, release)
         if self._releases[at - 1].version != release.version:
             self._releases.insert(at, release)
@@ -119,6 +141,7 @@ class Versions:
         within_s: float,
         failing_at: Callable[[Release], Collection[bool]],
         has_served: Callable[[Release, Release], Collection[bool]],
+        may_be_unknown: Callable[[Release, Release], bool],
     ) -> set[Running]:
         """More than one if it is in doubt whether a version was failing when it was replaced, or served."""
         possible = {Running(self._releases[0].version)}
@@ -134,8 +157,9 @@ class Versions:
             unfit = {True} if old in self._undone else {not each for each in served}
             until = min((each.position for each in self._releases[at + 1 :]), default=math.inf)
             deployed = self.window_start(release, until) if release.by == "notice" else -math.inf
+            is_open = may_be_unknown(origin, release)
             possible = {
-                now
+                now._replace(may_be_unknown=now.may_be_unknown or is_open)
                 for before in possible
                 for failing in (
                     failing_at(release) if release.date - before.deployed <= within_s else {False}
@@ -153,4 +177,4 @@ def _after(before: Running, release: Release, deployed: float, passed_over: bool
     if release.version == before.last_good:
         # A person's rollback. Whether the version that they left is then the last good one is left open.
         return [Running(release.version), Running(release.version, -math.inf, last_good, replaced)]
-    return [Running(release.version, deployed, last_good, replaced)]
+    return [Running(release.version, deployed, last_good, replaced, passed_over and before.may_be_unknown)]

@@ -1,0 +1,90 @@
+"""What the inventory has said of one service's versions and instances, each thing with its date.
+
+Nothing in it depends on a deploy's notice, which may come before or after any of it. `timeline.py` and
+`verdicts.py` draw the conclusions.
+"""
+
+import math
+
+import msgspec
+
+from galewatch.evidence.retraction import Retraction
+from galewatch.evidence.traces import Trace
+
+KEPT_S = 300.0
+"""For so long after an instance has come or gone, or a version was replaced, late news of it counts."""
+
+
+class Shown(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A change of the service's `version`."""
+
+    version: str
+    time: float
+    position: int
+    by_label: bool = False
+
+
+class Rollout(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """How the instances of one version have fared."""
+
+    progress: float = -math.inf
+    """The time of its latest progress before it first completed, if the inventory's source tells."""
+    ready_until: float = -math.inf
+    """When more than half of the service's instances last ceased to be ready on it."""
+    unready_since: float = math.inf
+    """It had served, and then most of its instances ceased to be ready."""
+    unready_until: float = math.inf
+    """When the unready ones were taken away. If they become ready instead, both are forgotten."""
+    cut_short: int = 0
+    """How many of its instances in a row have left with bad samples that were too few to fire."""
+    cut_short_since: float = math.inf
+    """When those became too many for chance."""
+    counts_from: float = -math.inf
+    """Earlier samples may still be made of another version's errors."""
+
+
+class Stay(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """An instance, for as long as it was listed with one version."""
+
+    slot: int
+    version: str | None
+    is_named: bool
+    is_ready: bool
+    since: float = -math.inf
+    """Minus infinity if that was long ago."""
+    left: float = math.inf
+    among: int = 0
+    """How many instances had its version just before it left."""
+    traces: dict[str, list[Trace]] = {}
+    """By the condition that a rollback rests on."""
+    signs: list[Trace] = []
+    """Of other signals, which can only show that it ran."""
+    series: dict[str, int] = {}
+    """By condition, like the next."""
+    rows: dict[str, bytes] = {}
+    """Copies of its rows, for as long as late samples are filed in them."""
+
+
+class Ledger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    shown: tuple[Shown, ...] = ()
+    rollouts: dict[str, Rollout] = {}
+    """By version, the least recently changed first."""
+    unversioned_ready_until: float = -math.inf
+    """As `Rollout.ready_until`, for instances with no listed version."""
+    joined: dict[int, float] = {}
+    """By slot: when an instance lately came, or was given another version."""
+    departed: tuple[Stay, ...] = ()
+    """Those that ended lately, the oldest first."""
+    lingering: tuple[tuple[str, str, float], ...] = ()
+    """The last few instances that left while a recording rule showed them failing: each one's name and
+    version, and until when the rule may go on averaging its errors."""
+    retractions: tuple[Retraction, ...] = ()
+    """The last few that took samples which a rollback rests on."""
+    reported: float = math.inf
+    """A `ts` by which the service is known to have sent samples."""
+    review_at: float = math.inf
+    rests_until: float = -math.inf
+    """A wide service is not judged again before this."""
+
+
+BLANK, NO_ROLLOUT = Ledger(), Rollout()

@@ -1,0 +1,189 @@
+"""What one variant of one series said over time, and from that how it stood when a version was replaced.
+
+`native/trace.h` keeps the stretches. They are dated by their samples, so the answer does not depend on when
+the question is asked, except that it may have to wait for samples that are still on their way.
+"""
+
+import enum
+import math
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from galewatch.evidence.conditions import Moment
+from galewatch.evidence.retraction import Retraction
+from galewatch.evidence.variants import Origin
+from galewatch.native.layouts import CLEAR, FIRING, FORGOTTEN, MIXED, STRETCH, Records
+from galewatch.native.library import Integers
+from galewatch.native.table import Rule, Table
+
+LATE_S = 120.0
+"""How long samples, notices and patches are waited for."""
+MOMENT_S, MOMENT_WAITED_S = 5.0, 10.0
+"""A sender that is no more than a moment behind is waited for only briefly, however fast it was sending."""
+USUAL_SCRAPE_S = 15.0
+
+
+class Stretch(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """As in `native/trace.h`."""
+
+    first: float
+    last: float
+    position: int
+    gap_s: float
+    count: int
+    leads: int
+    state: int
+
+    def samples_within(self, start: float, end: float) -> int:
+        """At least so many."""
+        has_first, has_last = start <= self.first, self.last < end
+        if (has_first and has_last) or not self.gap_s:
+            return self.count
+        gaps = (min(end, self.last) - max(start, self.first)) / self.gap_s
+        return max(1, math.ceil(gaps - 1e-3)) if has_first or has_last else int(gaps)
+
+
+class Trace(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    stretches: tuple[Stretch, ...]
+    """The oldest first."""
+    heard: float = -math.inf
+    """The `ts` of its newest sample, even if that has been retracted. An alert is none."""
+    pod: int = 0
+    interval_s: float = 0.0
+    has_ended: bool = False
+    """By a stale marker."""
+    fired_ts: float = math.inf
+    """If it fires."""
+    is_alert: bool = False
+
+
+def traces_in(table: Table, rows: Records) -> defaultdict[int, list[Trace]]:
+    """Of copies of a table's rows, by slot."""
+    found = defaultdict[int, list[Trace]](list)
+    for slot, pod, origin, has_ended, heard, fired_ts, interval_s, packed in table.pasts(rows):
+        stretches = tuple([Stretch(*one) for one in STRETCH.iter_unpack(packed) if one[4]][::-1])
+        found[slot].append(
+            Trace(stretches, heard, pod, interval_s, bool(has_ended), fired_ts, origin == Origin.ALERT)
+        )
+    return found
+
+
+def traces_of(table: Table, slots: Integers) -> defaultdict[int, list[Trace]]:
+    """By slot. Of the rows that silence has ended, only the very last stretch is known."""
+    found, dropped = traces_in(table, table.copy_rows(slots)), table.series["sampled"][slots] > 0
+    for slot in slots[dropped].tolist():
+        if (last := Stretch(*STRETCH.unpack(table.series["parting"][slot].tobytes()))).count:
+            found[slot].append(Trace((last,), last.last, DROPPED, last.gap_s, has_ended=True))
+    return found
+
+
+DROPPED = -1
+"""In place of a pod."""
+
+
+class Standing(enum.IntEnum):
+    """Of several variants of one instance, the greatest counts."""
+
+    UNHEARD = 0
+    UNCLEAR = 1
+    """Its samples are all bad and too few to fire, or are no longer known."""
+    WELL = 2
+    FAILING = 3
+
+
+class Word(NamedTuple):
+    """How a trace stood at the end of some period."""
+
+    standing: Standing
+    last: float = -math.inf
+    """The `ts` of its last sample in the period."""
+    calm_to: float = -math.inf
+    """The same for the last that was not bad."""
+    run: int = 0
+    """How many of its last samples lead away from its state."""
+    fired_ts: float = math.inf
+    proof: tuple[int, int] = 0, 0
+    """The first and last position of the run that fired it."""
+    dated: float = -math.inf
+    """When the newest whole run of bad samples began."""
+
+
+def word_of(
+    trace: Trace, rule: Rule, start: Moment, end: Moment, keeps_state: bool, retractions: Sequence[Retraction]
+) -> Word:
+    """With `keeps_state`, a failure from before `start` goes on, as a named pod's does."""
+    before = [one for one in trace.stretches if (one.first, one.position) < end]
+    if trace.is_alert:
+        word = _word_of_alert(before, end[0])
+    elif not before or (before[-1].last, before[-1].position) < start:
+        return Word(Standing.UNHEARD)
+    else:
+        word = _word_of_samples(trace, before, rule, start, end[0], keeps_state, retractions)
+    if word.standing is Standing.FAILING and any(
+        one.undermines(word.proof, word.dated) for one in retractions
+    ):
+        return Word(Standing.WELL, word.last, word.last)
+    return word
+
+
+def _word_of_samples(
+    trace: Trace,
+    before: list[Stretch],
+    rule: Rule,
+    start: Moment,
+    end: float,
+    keeps_state: bool,
+    retractions: Sequence[Retraction],
+) -> Word:
+    fired, bad, calm_to, run = None, 0, -math.inf, 0
+    for at, one in enumerate(before):
+        if one.state == FIRING:
+            fired = at if fired is None else fired
+        elif one.state in (CLEAR, FORGOTTEN) or (one.leads != FIRING and one.count >= rule.samples):
+            fired = None
+        if (one.last, one.position) < start:
+            continue
+        count = one.samples_within(start[0], end)
+        run = run + count if one.leads == (CLEAR if fired is not None else FIRING) else 0
+        is_retracted = any(its.undermines((one.position,) * 2, min(one.last, end)) for its in retractions)
+        if one.state == FORGOTTEN:
+            bad, calm_to = 0, -math.inf
+        elif one.leads == FIRING or (one.leads == MIXED and one.state == FIRING):
+            bad += count
+            if is_retracted and fired is None:
+                calm_to, run = min(one.last, end), 0
+        elif count >= (rule.samples if one.leads == MIXED and count < one.count else 1):
+            calm_to = min(one.last, end)
+    last, run_s = min(before[-1].last, end), (rule.samples - 1) * trace.interval_s
+    if fired is not None:
+        first = before[fired]
+        if keeps_state or bad >= rule.samples or first.first > start[0] + run_s:
+            leading = [one for one in before[max(0, fired - rule.samples + 1) : fired] if one.leads == FIRING]
+            proof = min(one.position for one in (*leading, first)), first.position
+            fired_ts = min(first.first, trace.fired_ts) if fired == 0 else first.first
+            return Word(Standing.FAILING, last, calm_to, run, fired_ts, proof, last - run_s)
+    return Word(Standing.WELL if calm_to > -math.inf else Standing.UNCLEAR, last, calm_to, run)
+
+
+def _word_of_alert(before: list[Stretch], end: float) -> Word:
+    """An alert that is not firing says nothing, so it is no sign that a version ran."""
+    if not before or (last := before[-1]).state == CLEAR:
+        return Word(Standing.UNHEARD)
+    if last.state == FORGOTTEN:
+        return Word(Standing.UNCLEAR)
+    return Word(Standing.FAILING, fired_ts=last.first, proof=(last.position,) * 2, dated=min(last.last, end))
+
+
+def awaited_until(word: Word, trace: Trace, rule: Rule, end: float) -> float:
+    """The log time until which samples from before `end` may come that would change the word."""
+    interval_s, unheard_s = max(trace.interval_s, rule.scrape_s), end - trace.heard
+    if trace.has_ended or unheard_s <= 0 or trace.heard == -math.inf:
+        return -math.inf
+    if word.standing > Standing.UNHEARD and unheard_s < (rule.samples - word.run) * interval_s:
+        return -math.inf
+    if unheard_s <= MOMENT_S and not word.run:
+        return end + MOMENT_WAITED_S
+    return trace.heard + (interval_s or USUAL_SCRAPE_S) + min(LATE_S, rule.unknown_after_s)

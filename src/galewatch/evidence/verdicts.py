@@ -1,0 +1,281 @@
+"""How a version stood when it was replaced, by the traces of the instances that ran it.
+
+An instance that has left counts like one that is still there, so it makes no difference whether a notice
+comes before its rollout or after. An instance whose last samples may still be on their way is in doubt.
+"""
+
+from __future__ import annotations
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from functools import cached_property
+from typing import TYPE_CHECKING, NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from galewatch.evidence.conditions import Moment
+from galewatch.evidence.ledger import Ledger, Stay
+from galewatch.evidence.releases import Headcount, Notice, Proof, Verdict, bounded, failures
+from galewatch.evidence.traces import (
+    LATE_S,
+    MOMENT_S,
+    MOMENT_WAITED_S,
+    USUAL_SCRAPE_S,
+    Standing,
+    Trace,
+    Word,
+    awaited_until,
+    traces_of,
+    word_of,
+)
+from galewatch.native.table import Rule, Table
+
+if TYPE_CHECKING:
+    from galewatch.evidence.observations import Observations
+
+WHOLE_SERVICE = -1
+"""In place of a slot, for the series that are about the service and not its instances."""
+_LONG_AGO: Moment = -math.inf, 0
+
+
+def stays_of(seen: Observations, service: int, slots: list[int], symptoms: Mapping[str, float]) -> list[Stay]:
+    """Some of a service's instances as they are now, or the service itself for `[WHOLE_SERVICE]`."""
+    world, is_whole = seen.world, slots == [WHOLE_SERVICE]
+    subjects = np.array([service] if is_whole else slots, np.int64)
+    traces: dict[str, dict[int, list[Trace]]] = {}
+    series, signs = dict[str, list[int]](), defaultdict[int, list[Trace]](list)
+    for signal, tables in seen.tables.by_signal.items():
+        if world.policy.signals[signal].of != ("service" if is_whole else "instance"):
+            continue
+        for name in (names := [name for name in tables if name in symptoms]):
+            traces[name], series[name] = (
+                traces_of(tables[name], subjects),
+                world.series[signal][subjects].tolist(),
+            )
+        for subject, its in () if names else traces_of(seen.tables.any_of(signal), subjects).items():
+            signs[subject] += its
+    topology = world.topology
+    return [
+        Stay(
+            slot,
+            version=None if is_whole else (version := topology.instance_version(slot)) and bounded(version),
+            is_named=not is_whole and topology.is_listed(slot),
+            is_ready=is_whole or topology.is_ready(slot),
+            traces={name: its[subject] for name, its in traces.items()},
+            signs=signs[subject],
+            series={name: its[at] for name, its in series.items()},
+        )
+        for at, (slot, subject) in enumerate(zip(slots, subjects.tolist(), strict=True))
+    ]
+
+
+def all_traces(stay: Stay) -> list[Trace]:
+    return [*(trace for its in stay.traces.values() for trace in its), *stay.signs]
+
+
+def first_heard(stays: Sequence[Stay]) -> float:
+    traces = (trace for stay in stays for trace in all_traces(stay) if trace.stretches and not trace.is_alert)
+    return min((trace.stretches[0].first for trace in traces), default=math.inf)
+
+
+def _last_heard(stay: Stay) -> float:
+    return max((trace.heard for trace in all_traces(stay)), default=-math.inf)
+
+
+class Testimony(NamedTuple):
+    """Of one instance, on one condition."""
+
+    word: Word
+    awaited_until: float
+    keeps_version: bool
+
+
+class Judge:
+    """Of one service, as things stand at one log time."""
+
+    def __init__(
+        self, seen: Observations, service: int, ledger: Ledger, shares: Mapping[str, float], time: float
+    ) -> None:
+        self._seen, self._ledger, self._shares, self._time = seen, ledger, shares, time
+        slots = seen.world.topology.instances_of("service", service).tolist()
+        present = [
+            replace(one, since=ledger.joined[one.slot]) if one.slot in ledger.joined else one
+            for one in stays_of(seen, service, sorted(slots), shares)
+        ]
+        self._whole = stays_of(seen, service, [WHOLE_SERVICE], shares)
+        self._stays, successors = present, {one.slot: one for one in present}
+        for one in reversed(ledger.departed):
+            successors[one.slot] = _with_late_samples(one, successors.get(one.slot))
+            self._stays.append(successors[one.slot])
+        self._first_since = {slot: one.since for slot, one in successors.items()}
+        self.width = len(self._stays)
+
+    @cached_property
+    def reported(self) -> float:
+        return min(self._ledger.reported, first_heard([*self._stays, *self._whole]))
+
+    def verdict(self, first: Notice, notice: Notice) -> Verdict:
+        """On the time from the notice that began a stint until a later one."""
+        start, end = (first.ts, first.position), (notice.ts, notice.position)
+        proofs, unsure, doubts = list[Proof](), list[Proof](), list[Proof]()
+        counts = Counter[tuple[str, str | None]]()
+        calm_to, is_heard, may_be_heard, settles_at = -math.inf, False, False, -math.inf
+        for stay in *self._cohort(first, notice), *self._whole:
+            period, is_its = self._period(stay, start, end), stay.version in (None, first.version)
+            unheard_until, is_old = self._awaits_first_sample(stay, start[0], end[0]), False
+            for name in stay.traces:
+                for word, until, keeps_version in self._testimonies(stay, name, *period):
+                    counts[name, stay.version] += 1
+                    until, series = max(until, unheard_until), stay.series[name]
+                    fired_ts = word.fired_ts if keeps_version else math.inf
+                    proof = Proof(name, series, word.proof, word.dated, stay.version, fired_ts)
+                    if until > self._time or word.standing is Standing.UNCLEAR:
+                        (unsure if word.standing is Standing.FAILING else doubts).append(proof)
+                        settles_at = max(settles_at, until if until < math.inf else -math.inf)
+                        may_be_heard |= is_its
+                    elif word.standing is Standing.FAILING:
+                        proofs.append(proof)
+                    if keeps_version and word.fired_ts < start[0]:
+                        is_old = True
+                    elif is_its:
+                        is_heard |= word.last > -math.inf and word.standing is not Standing.UNCLEAR
+                        calm_to = max(calm_to, word.calm_to)
+            if is_its and not (is_heard or is_old):
+                is_heard = any(_has_samples(trace, *period) for trace in stay.signs)
+        headcounts = tuple(Headcount(*key, count) for key, count in counts.items())
+        failing = tuple(failures(proofs, headcounts, self._shares))
+        seeming, doubted = (
+            tuple(one for one in failures(proofs + more, headcounts, self._shares) if one not in failing)
+            for more in (unsure, unsure + doubts)
+        )
+        heard: bool | None = is_heard or not self.reported < first.ts
+        if not heard and (may_be_heard or first.sent_ts is None):  # An undated stint may have begun sooner.
+            heard = None
+        return Verdict(
+            first.version,
+            first.ts,
+            notice.ts,
+            failing,
+            seeming,
+            doubted,
+            heard,
+            calm_to if self._had_symptom_samples(notice.ts) else math.inf,
+            settles_at if settles_at > self._time and (doubted or heard is None) else -math.inf,
+            tuple(proofs) if failing else (),
+            headcounts,
+        )
+
+    def _had_symptom_samples(self, end: float) -> bool:
+        """A service whose errors come only as alerts has none."""
+        traces = (one for stay in (*self._stays, *self._whole) for its in stay.traces.values() for one in its)
+        return any(one.stretches and not one.is_alert and one.stretches[0].first < end for one in traces)
+
+    # Which instances
+
+    def _cohort(self, first: Notice, notice: Notice) -> Iterator[Stay]:
+        """Those that ran any other version than the notice's at its date.
+
+        The inventory need not have listed just these at that time. So where they are too few, the number is
+        made up by those that the rollout had already replaced, and then by those that were listed late.
+        """
+        end, by_version = notice.ts, defaultdict[str | None, list[Stay]](list)
+        for stay in self._stays:
+            by_version[stay.version].append(stay)
+        size = sum(stay.since < end <= stay.left for stay in self._stays)
+        began = min([end, *(one.since for one in by_version.pop(notice.version, ()) if one.since > first.ts)])
+        for version, stays in by_version.items():
+            there, replaced, new, older = list[Stay](), list[Stay](), list[Stay](), list[Stay]()
+            is_its = version in (None, first.version)
+            for stay in stays:
+                if stay.left < end:
+                    replaced += [stay] * (stay.left > first.ts - LATE_S * (version == first.version))
+                elif not version and stay.left < math.inf and -math.inf < _last_heard(stay) < first.ts:
+                    older.append(stay)
+                elif first_heard([stay]) < end or stay.since + USUAL_SCRAPE_S < end:
+                    there.append(stay)
+                elif stay.since < end + LATE_S * is_its:
+                    new.append(stay)
+            lately = min(began, replaced[0].left if replaced and not there else began) - LATE_S
+            replaced = [stay for stay in replaced if stay.left >= lately]
+            most = max((stay.among for stay in replaced), default=0)
+            listed = len(there) + len(older) + sum(bool(version) or stay.since < end for stay in new)
+            wanted = max(len(there), min(size, max(listed, most)) if there else max(min(size, listed), most))
+            yield from [*there, *replaced, *sorted(new, key=lambda stay: stay.since), *older][:wanted]
+
+    def _period(self, stay: Stay, start: Moment, end: Moment) -> tuple[Moment, Moment]:
+        """In which its samples count. One with a listed version ran that whatever the notices say."""
+        if stay.version is not None:
+            start = (stay.since, 0) if stay.since > self._first_since[stay.slot] else _LONG_AGO
+            if not first_heard([stay]) < end[0]:
+                end = end[0] + LATE_S, 0
+        return start, min(end, (stay.left, 2**62))
+
+    def _awaits_first_sample(self, stay: Stay, start: float, end: float) -> float:
+        """Until when, if a new instance of a service that reports has yet to. Infinity if it was listed so
+        late that its samples may have found no series."""
+        if not (stay.is_ready and start + MOMENT_S < end and self.reported < start):
+            return -math.inf
+        if stay.since == -math.inf or first_heard([stay]) < math.inf:
+            return -math.inf
+        was_late = stay.since > max(start + MOMENT_S, end - USUAL_SCRAPE_S)
+        late_s = min(LATE_S, self._seen.world.policy.unknown_after_s)
+        return math.inf if was_late else stay.since + USUAL_SCRAPE_S + late_s
+
+    # What each says
+
+    def _testimonies(self, stay: Stay, condition: str, start: Moment, end: Moment) -> Iterator[Testimony]:
+        """One, or one for each pod that telemetry named in the instance's place towards the end."""
+        table: Table = self._seen.tables.by_condition[condition]
+        series, traces, rule = stay.series[condition], stay.traces[condition], table.rule
+        retractions = [one for one in self._ledger.retractions if series in one.series]
+        by_pod = defaultdict[int, list[tuple[Word, Trace]]](list)
+        for trace in traces:
+            keeps_state = stay.version is None and (stay.is_named or trace.pod > 0)
+            word = word_of(trace, rule, start, end, keeps_state or not rule.is_reset_by_deploy, retractions)
+            if word.standing > Standing.UNHEARD:
+                by_pod[trace.pod].append((word, trace))
+        newest = max(traces, key=lambda trace: trace.heard, default=Trace(()))
+        if not by_pod:
+            yield Testimony(
+                unheard := Word(Standing.UNHEARD), awaited_until(unheard, newest, rule, end[0]), False
+            )
+            return
+        last = max(word.last for its in by_pod.values() for word, _ in its)
+        words = {pod: max(its, key=lambda one: one[0][:2]) for pod, its in by_pod.items()}
+        pods = [pod for pod, (word, trace) in words.items() if not _had_gone(word, trace, rule, last)]
+        pods = pods or [max(words, key=lambda pod: words[pod][0].last)]
+        for pod in [pod for pod in pods if pod > 0] or [max(pods)]:
+            word, trace = words[pod]
+            until = awaited_until(word, trace, rule, end[0]) if newest.heard < end[0] else -math.inf
+            if word.standing is Standing.WELL and until > max(stay.left, end[0] + MOMENT_WAITED_S):
+                until = math.inf  # Its last samples may be known only by names that left with it.
+            yield Testimony(word, until, stay.version is None and (stay.is_named or pod > 0))
+
+
+def _had_gone(word: Word, trace: Trace, rule: Rule, last: float) -> bool:
+    """Whether a pod had missed three scrapes by the last sample of another in the same place."""
+    interval_s = max(trace.interval_s, rule.scrape_s) or USUAL_SCRAPE_S
+    return not trace.is_alert and word.last + 3 * interval_s < last
+
+
+def _has_samples(trace: Trace, start: Moment, end: Moment) -> bool:
+    return not trace.is_alert and any(
+        one.samples_within(start[0], end[0])
+        for one in trace.stretches
+        if (one.first, one.position) < end and (one.last, one.position) >= start
+    )
+
+
+def _with_late_samples(stay: Stay, successor: Stay | None) -> Stay:
+    """Once another instance has its name, its late samples are filed under that one."""
+    if successor is None:
+        return stay
+    traces = dict(stay.traces)
+    for name, its in stay.traces.items():
+        heard = max((trace.heard for trace in its), default=-math.inf)
+        later = successor.traces.get(name, ())
+        if any(heard < one.last and one.first < stay.left for trace in later for one in trace.stretches):
+            traces[name] = list(later) if first_heard([successor]) <= heard else [*its, *later]
+    return replace(stay, traces=traces)

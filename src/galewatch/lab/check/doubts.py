@@ -1,0 +1,48 @@
+"""Whether one instance's samples leave it open how a version stood when it was replaced."""
+
+import enum
+import math
+from collections.abc import Sequence
+from itertools import pairwise
+
+from galewatch.lab.check.conditions import Happened
+from galewatch.lab.check.instances import LONG_AGO, NEVER, Member, Moment
+from galewatch.lab.check.policy import Condition
+
+LATE_S, SCRAPE_S, MOMENT_S = 120.0, 15.0, 5.0
+RUN_S_MIN = 0.5
+"""No sender fits a run of samples into less."""
+
+
+class Tells(enum.Enum):
+    WELL = enum.auto()
+    """It had a sample that was not bad, and no others are to come that could make a run."""
+    NOTHING = enum.auto()
+    TOO_FEW = enum.auto()
+    """All its samples were bad."""
+    AWAITED = enum.auto()
+    LEFT_UNHEARD = enum.auto()
+    """Its last samples may have come after it left. The checker does not follow those."""
+
+
+def tells(
+    member: Member, samples: Sequence[Happened], condition: Condition, start: Moment, end: Moment, time: float
+) -> Tells:
+    """`samples` are all that it had with a value, in order."""
+    replaced = end.date
+    end, (low, high) = min(end, member.left), condition.fires.interval
+    before = [each for each in samples if each[:2] < end]
+    are_bad = [low < each.value < high for each in before]
+    if not samples and member.joined != LONG_AGO and -math.inf < start.date < replaced - MOMENT_S:
+        return Tells.LEFT_UNHEARD if member.left != NEVER else Tells.AWAITED
+    if before and len(before) == len(samples):
+        last, gaps = before[-1].date, [b.date - a.date for a, b in pairwise(before[-4:])]
+        is_steady = len(set(are_bad[-condition.samples :])) == 1 and before[-1][:2] > start
+        if end.date - last >= max(gaps, default=0) * (condition.samples if is_steady else 0) - 1e-6:
+            if member.left != NEVER and end.date - last > RUN_S_MIN:
+                return Tells.LEFT_UNHEARD
+            if time <= max(last + max([SCRAPE_S, *gaps]) + LATE_S, end.date + SCRAPE_S):
+                return Tells.AWAITED
+    first = Moment(-math.inf, 0) if member.version and member.joined == LONG_AGO else start
+    own = [is_bad for each, is_bad in zip(before, are_bad, strict=True) if each[:2] > first]
+    return Tells.NOTHING if not own else Tells.TOO_FEW if all(own) else Tells.WELL

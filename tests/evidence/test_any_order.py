@@ -1,0 +1,22 @@
+"""A rollback goes to the same version, in whichever order the evidence comes. See `histories.py`."""
+
+from collections import Counter
+
+import pytest
+
+from tests.evidence.histories import ALL_LAGS, SHORT_LAGS, outcome, story
+
+
+@pytest.mark.parametrize("first", range(0, 200, 50))
+def test_with_lags_of_two_minutes_no_rollback_is_wrong_or_missed_in_silence(first):
+    found = Counter(outcome(seed, ALL_LAGS) for seed in range(first, first + 50))
+    assert (found["wrong"], found["silent"]) == (0, 0)
+    assert found["right"] >= 47
+
+
+@pytest.mark.parametrize("first", range(0, 200, 50))
+def test_with_lags_of_seconds_every_rollback_is_right(first):
+    for seed in range(first, first + 50):
+        # A listed instance that has fallen silent may only be late, and is waited for.
+        may_wait = any(stint.kind == "dies" for stint in story(seed).stints)
+        assert outcome(seed, SHORT_LAGS) in ("right", *["late"] * may_wait), seed
