@@ -111,7 +111,8 @@ def init(
 
 
 def _absolute(address: str | None) -> str | None:
-    return address if address is None or "://" in address else str(Path(address).resolve())
+    """Links are kept: a release folder or a mounted ConfigMap is updated by moving one."""
+    return address if address is None or "://" in address else str(Path(address).absolute())
 
 
 def _first_inventory(source: str, policy: Policy) -> bytes:

@@ -28,7 +28,6 @@ from galewatch.ingest.limits import (
 )
 from galewatch.ingest.otlp_records import UNREADABLE, Data, from_json, logs_in
 from galewatch.ingest.series import SAMPLED, Series, SeriesReader, wrong
-from galewatch.ingest.subjects import EXPORTED, first
 from galewatch.ingest.unicode import parse_protobuf
 from galewatch.native.library import Integers
 from galewatch.native.protobuf import POINT, Points, labels_of, scan
@@ -78,7 +77,7 @@ def decode_metrics(body: bytes, reader: SeriesReader, *, as_json: bool) -> Colle
             if shared is None or own is None:
                 yield wrong(name, UNREADABLE)
             else:
-                yield collector.read(name, _merged(name, shared, own, reader), scrape, None, not level)
+                yield collector.read(name, shared | own, scrape, None, not level, _news(shared, own))
 
     check_size(len(body), OTLP_BYTES_MAX)
     with _refusing(MetricsData):
@@ -200,7 +199,7 @@ def decode_logs(body: bytes, reader: SeriesReader, *, as_json: bool, now: float)
                     collector.reject(record.event_name, _cause(error))
                     continue
                 name = record.event_name or own.get("event.name") or shared.get("event.name") or "log"
-                signal, labels = reader.declared(name), _merged(name, shared, own, reader)
+                signal, labels = reader.declared(name), shared | own
                 # A series' severity changes with its value, and must not make it another series.
                 if record.severity_text and not signal:
                     labels.setdefault("severity", record.severity_text)
@@ -209,7 +208,8 @@ def decode_logs(body: bytes, reader: SeriesReader, *, as_json: bool, now: float)
                 if value is not None and signal and signal.role == "deploy":
                     value, text = None, str(content).removesuffix(".0")  # A build number.
                 # A record is no copy of a scrape, and comes when it likes.
-                collector.add(collector.read(name, labels, Origin.PLAIN, text), ts, value)
+                series = collector.read(name, labels, Origin.PLAIN, text, of_point=_news(shared, own))
+                collector.add(series, ts, value)
     collector.check_readable()
     return collector.collect_added()
 
@@ -241,14 +241,9 @@ def _cause(error: Exception) -> str:
     return "is nested too deeply" if isinstance(error, RecursionError) else f"is wrong: {error}"
 
 
-def _merged(name: str, shared: Attributes, own: Attributes, reader: SeriesReader) -> dict[str, str]:
-    """A point that names a node is about that node, though its resource names the host that sent it."""
-    labels, places, signal = shared | own, reader.places, reader.declared(name)
-    if signal and signal.of == "host" and first(places, shared):
-        key = next((key for key in places if own.get(key)), None)
-        if key and own[key] != first(places, labels):
-            labels.setdefault(EXPORTED + key, own[key])
-    return labels
+def _news(shared: Attributes, own: Attributes) -> tuple[str, ...]:
+    """The attributes in which a point says something that its resource does not."""
+    return tuple([key for key, value in own.items() if shared.get(key) != value]) if shared else ()
 
 
 def _text(plain: object) -> str:

@@ -80,7 +80,6 @@ class SeriesReader:
     def __init__(self, policy: Policy, directory: Directory) -> None:
         self._names, self._signals, self._directory = policy.labels, policy.signals, directory
         self._subjects = Subjects(policy.labels, directory)
-        self.places = self._subjects.places
         self._kept: dict[int, Series] = {}
         self._bytes = [0, 0]
         """That the others take, and the placed series."""
@@ -114,15 +113,21 @@ class SeriesReader:
         return series, traits
 
     def read(
-        self, name: str, labels: dict[str, str], origin: Origin, text: str | None = None, keep: bool = True
+        self,
+        name: str,
+        labels: dict[str, str],
+        origin: Origin,
+        text: str | None = None,
+        keep: bool = True,
+        of_point: tuple[str, ...] = (),
     ) -> Series:
-        """It takes over `labels`."""
+        """It takes over `labels`. `of_point` are those that an OTLP point has put over its resource's."""
         if not name or len(labels) > limits.LABELS_MAX:
             return wrong(name, f"has over {limits.LABELS_MAX} labels" if name else "has no name")
         names, version = self._names, self._directory.version if keep else _NEVER
         signal, target = names.signals.get(name, name), (labels.get("job"), labels.get("instance"))
         declared = self._signals.get(signal)
-        reading = self._subjects.reading(labels) if declared else None
+        reading = self._subjects.reading(labels, of_point) if declared else None
         if declared and reading and any(named := reading.take(declared.of)):
             # Storing only the subject costs least. A hash of the rest still tells its series apart.
             replica = labels.pop(reading.roles.replica, None) if reading.roles.replica else None

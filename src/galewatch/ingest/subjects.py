@@ -4,14 +4,15 @@ Exporters seldom use the inventory's ids. Prometheus calls a host `10.0.0.5:9100
 instance by its pod. So the inventory may list other names, *aliases*, and a few spellings are understood.
 
 The most exact label that a series has decides. If that names nothing known, the series is unmatched: going on
-to a vaguer label would blame an exporter for what it only reports. For the same reason, what a series says of
-itself outranks what its scraper adds. In a clash, Prometheus puts `exported_` before the series' own.
+to a vaguer label would blame an exporter for what it only reports. For the same reason the *nearest* label wins:
+what a series says of itself outranks what its sender adds, however exact that is. An OTLP point's attributes
+are nearer than its resource's. In a clash, Prometheus puts `exported_` before the series' own.
 """
 
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from galewatch.ingest.directory import Directory as Directory
 from galewatch.ingest.directory import without_port
@@ -31,6 +32,10 @@ _NEW_AT_A_RESTART = (
     *("pod_template_hash", "pod_template_generation", "controller_revision_hash"),
 )
 """What SDKs, and Prometheus's usual relabelling, say of a process beside its pod and address."""
+_OWN_MARK = re.compile("galewatch[._]io[/_](attempt|last[-_]rollback)$")
+"""The Kubernetes actuator labels what it acts on, and a scraper may copy an object's labels to its series."""
+_POINT_NEARNESS = 3
+"""Each `exported_` counts for one, and there are at most two."""
 LABEL_SETS_KEPT, LABEL_SET_CHARACTERS_MAX = 1024, 4096
 """Many series have the same names of labels, so it is worked out once which of those are read."""
 
@@ -52,41 +57,58 @@ class Roles(NamedTuple):
     address: str
     namespace: str
     pod: str
+    instance_id: str
     replica: str
     scraper: tuple[str, ...]
     """Those that change when an exporter moves, though what it reports on does not."""
-    are_exported: bool
-    """Whether any of those that are read has clashed with a scraper's."""
+    nearness: Mapping[str, int]
+    """Of each label that has a role. It is empty if those that are read are all equally near."""
+    outer: Mapping[str, str]
+    """For a label that outranks a farther one of the same role, that one."""
     are_ids: bool
-    """Whether it has a plain `service` and `host`, and no pod."""
+    """Whether it has a plain `service` and `host`, and no namespace or pod."""
 
 
 class Subjects:
     def __init__(self, names: Labels, directory: Directory) -> None:
         self._directory = directory
         lists = names.service, names.host, names.tenant, names.node, names.address, names.namespace, names.pod
-        self._spellings = [*map(_spelt, lists), names.replica]
-        self.places = [*_spelt(names.host), *_spelt(names.node)]
-        """The labels that name a host, in their order."""
-        self._scrapers = {*self.places, *_spelt(names.address), *_spelt(names.pod), *_NEW_AT_A_RESTART}
+        self._spellings = [*map(_spelt, lists), [_INSTANCE_ID]]
+        self._replicas = names.replica
+        moving = names.host, names.node, names.address, names.pod
+        self._scrapers = {*(key for keys in moving for key in _spelt(keys)), *_NEW_AT_A_RESTART}
         self._roles = lru_cache(LABEL_SETS_KEPT)(self._roles_among)
 
     def take(self, of: Subject, labels: dict[str, str]) -> tuple[str | None, str | None, str | None]:
         """The service, the host and the tenant. The labels that gave one as an id are removed."""
         return self.reading(labels).take(of)[:3]
 
-    def reading(self, labels: dict[str, str]) -> "Reading":
+    def reading(self, labels: dict[str, str], of_point: tuple[str, ...] = ()) -> "Reading":
+        """`of_point` are the labels that an OTLP point has put over its resource's."""
         keys = tuple(labels) if all(labels.values()) else tuple(filter(labels.get, labels))
-        roles = self._roles if len("".join(keys)) <= LABEL_SET_CHARACTERS_MAX else self._roles_among
-        return Reading(roles(keys), self._directory, labels)
+        is_small = len("".join(keys)) + len("".join(of_point)) <= LABEL_SET_CHARACTERS_MAX
+        return Reading(
+            (self._roles if is_small else self._roles_among)(keys, of_point), self._directory, labels
+        )
 
-    def _roles_among(self, keys: tuple[str, ...]) -> Roles:
-        present = set(keys)
-        found = [next(filter(present.__contains__, spellings), "") for spellings in self._spellings]
-        are_exported = any(key.startswith(EXPORTED) for key in found)
-        service, host, *_, pod, _ = found
-        are_ids = bool(service and host) and host not in (service, "host.name") and not (pod or are_exported)
-        return Roles._make([*found, tuple(self._scrapers & present), are_exported, are_ids])
+    def _roles_among(self, keys: tuple[str, ...], of_point: tuple[str, ...]) -> Roles:
+        present, nearness, outer, found = set(keys), dict[str, int](), dict[str, str](), list[str]()
+        for spellings in self._spellings:
+            ranked = sorted(filter(present.__contains__, spellings), key=lambda key: key not in of_point)
+            nearness.update(
+                (key, _POINT_NEARNESS * (key in of_point) + key.count(EXPORTED)) for key in ranked
+            )
+            for key in ranked:
+                outer[key] = next((other for other in ranked if nearness[other] < nearness[key]), "")
+            found.append(ranked[0] if ranked else "")
+        if len({nearness[key] for key in found if key}) < 2:
+            nearness = {}
+        service, host, *_, namespace, pod, _ = found
+        is_plain = not (namespace or pod or nearness)
+        are_ids = bool(service and host) and host not in (service, "host.name") and is_plain
+        replica = next(filter(present.__contains__, self._replicas), "")
+        scraper = tuple(key for key in keys if key in self._scrapers or _OWN_MARK.search(key))
+        return Roles._make([*found, replica, scraper, nearness, outer, are_ids])
 
 
 def _spelt(keys: list[str]) -> list[str]:
@@ -110,51 +132,77 @@ class Reading:
 
     def take(self, of: Subject) -> Named:
         """Names a whole subject or nothing. Once it has, the labels that gave it as an id are removed."""
-        roles, labels = self.roles, self._labels
-        if of == "tenant":
-            return (
-                None,
-                None,
-                labels.pop(roles.tenant) if roles.tenant else self._value(roles.namespace),
-                None,
-            )
+        roles, labels, service_key = self.roles, self._labels, self.roles.service
         if of == "instance" and roles.are_ids and self._directory.lists_hosts(labels[roles.service]):
             self.consulted.append(service := labels.pop(roles.service))  # The usual case, and the quickest.
             return service, self._host(labels.pop(roles.host)), None, None
+        if of == "tenant":
+            is_named = roles.tenant and self._nearness(roles.tenant) >= self._nearness(roles.namespace)
+            return None, None, labels.pop(roles.tenant) if is_named else self._value(roles.namespace), None
+
+        prefix = f"{labels[roles.namespace]}/" if roles.namespace else ""
+        if roles.nearness:
+            self._forget_outranked(of, prefix)
+            roles = self.roles
         pod, host_key = self._value(roles.pod), roles.host
         # An SDK in a pod gives the pod's hostname as `host.name`.
         if pod and host_key and labels[host_key] == pod[:_HOSTNAME_MAX].rstrip("-."):
             host_key = host_key if self._is_host(labels[host_key]) else ""
         if of == "host":
-            return None, self._take_host(self._place_key(host_key)), None, None
+            return None, self._take_host(host_key or roles.node or roles.address), None, None
 
-        prefix = f"{labels[roles.namespace]}/" if roles.namespace else ""
         if host_key == "host.name" and self._is_no_host(labels[host_key], prefix, pod):
             pod, host_key = pod or labels[host_key], ""
-        names = (
-            [prefix + pod, pod]
-            if pod
-            else [*filter(None, (labels.get(_INSTANCE_ID), self._value(roles.address)))]
-        )
+        others = self._value(roles.instance_id), self._value(roles.address)
+        names = [prefix + pod, pod] if pod else [*filter(None, others)]
         self.consulted += names
         named: Named = self._service(prefix, pod, names), None, None, None
         if named[0] and of == "instance":
             named = self._instance(named[0], prefix, pod, names, host_key)
-        if named[0] and roles.service:
-            del labels[roles.service]
+        if named[0] and service_key:
+            del labels[service_key]
         return named
 
-    def _place_key(self, host_key: str) -> str:
-        """Which label names the host: the most exact, unless that is the scraper's and another is not."""
-        roles = self.roles
-        if roles.are_exported and not host_key.startswith(EXPORTED):
-            if roles.node.startswith(EXPORTED):
-                return roles.node
-            if roles.address.startswith(EXPORTED) and (
-                not host_key or self._is_host(self._labels[roles.address])
-            ):
-                return roles.address
-        return host_key or roles.node or roles.address
+    def _forget_outranked(self, of: Subject, prefix: str) -> None:
+        """Takes the roles from those labels that describe the sender, where a nearer one names another."""
+        roles, directory = self.roles, self._directory
+        pod, address = self._value(roles.pod), self._value(roles.address)
+        self._forget_beyond(roles.nearness.get(roles.node, 0), ["host"])
+        names: list[str] = []
+        if address and self._nearness(roles.address) > self._nearness(roles.pod):
+            self.consulted.append(address)
+            level = self._nearness(roles.address)
+            self._forget_beyond(level, ["node"])
+            # Prometheus exports only what clashes, so the rest may be the series' own too. Beside them, an
+            # `exported_instance` that is no address and names nothing is just what a process calls itself.
+            is_exact = level >= _POINT_NEARNESS or without_port(address) != address
+            if address != pod and (is_exact or address in directory.owners or self._is_host(address)):
+                names = [address]
+                self._forget_beyond(level, ["host", "pod", "instance_id"])
+        elif pod and (level := self._nearness(roles.pod)):
+            names = [prefix + pod, pod]
+            self._forget_beyond(level, ["address", "instance_id"] if of != "host" else [])
+        if names and roles.service and self._nearness(roles.service) < level and of != "host":
+            self.consulted += names
+            if not self._may_run(self._labels[roles.service], prefix, names):
+                self._forget_beyond(level, ["service"])
+
+    def _forget_beyond(self, level: int, roles: Iterable[str]) -> None:
+        nearness = self.roles.nearness
+        farther: dict[str, Any] = {
+            one: "" for one in roles if nearness.get(getattr(self.roles, one), 0) < level
+        }
+        self.roles = self.roles._replace(**farther)
+
+    def _may_run(self, name: str, prefix: str, names: list[str]) -> bool:
+        """Whether the service that the sender names may be that of the instance that the series names."""
+        service, directory = self._service_called(name, prefix), self._directory
+        if any(one in directory.owners for one in names):
+            return any(one in directory.services.get(service, ()) for one in names)
+        if self.roles.pod:
+            workload = _POD_SUFFIX.sub("", names[-1])
+            return f"-{workload}".endswith(f"-{service.rpartition('/')[2]}")
+        return "endpoint" not in self._labels
 
     def _take_host(self, key: str) -> str | None:
         if not key:
@@ -167,49 +215,46 @@ class Reading:
         roles, labels, directory = self.roles, self._labels, self._directory
         if roles.service:
             name = labels[roles.service]
-            self.consulted += name, prefix + name
-            counts = True
-            if pod and not roles.service.startswith(EXPORTED):
-                # A ServiceMonitor adds `endpoint`, and its `service` is a Kubernetes Service.
-                if self._clashes(roles.pod):
-                    counts = not ("endpoint" in labels or any(map(directory.owner, names)))
-                else:
-                    counts = name in directory.services or "endpoint" not in labels
-            if counts:
-                return (
-                    prefix + name
-                    if name not in directory.services and prefix + name in directory.services
-                    else name
-                )
+            service = self._service_called(name, prefix)
+            # A ServiceMonitor adds `endpoint`, and its `service` is a Kubernetes Service.
+            is_monitors = pod and "endpoint" in labels and not roles.service.startswith(EXPORTED)
+            if not is_monitors or service == name in directory.services:
+                return service
         return next(filter(None, map(directory.owner, names)), pod and prefix + _POD_SUFFIX.sub("", pod))
+
+    def _service_called(self, name: str, prefix: str) -> str:
+        self.consulted += name, prefix + name
+        return prefix + name if prefix + name in self._directory.services else name
 
     def _instance(self, service: str, prefix: str, pod: str | None, names: list[str], host_key: str) -> Named:
         roles, directory = self.roles, self._directory
         self.consulted.append(service)
         placed = directory.services.get(service)
         known = next(filter(placed.__contains__, names), None) if placed else None
-        # A proxy reports on a service, and the pod and node that its scraper adds are the proxy's own.
-        is_proxied = (
-            roles.are_exported
-            and (self._clashes(roles.service) or self._clashes(roles.namespace))
-            and not (
-                known or self._clashes(roles.pod) or (pod and prefix + _POD_SUFFIX.sub("", pod) == service)
-            )
-        )
+        is_proxied = not known and bool(roles.nearness) and self._is_proxied(service, prefix, pod)
         if known and (ids := directory.instance_ids.get(service)):
             instance = ids.get(known)
         elif pod or known or is_proxied:
             instance = prefix + pod if pod and not is_proxied else None
         else:
             instance = self._unlisted_address(service)
-        if (key := self._place_key(host_key)) != host_key:
-            is_scrapers = not key.startswith(EXPORTED)
-            if is_proxied and is_scrapers:
-                return _NOBODY
-            if known and (key == roles.address or (is_scrapers and self._clashes(roles.pod))):
-                key = ""  # The inventory knows better where it runs.
+        key = host_key or roles.node or roles.address
+        if is_proxied and key != host_key and not roles.nearness.get(key):
+            return _NOBODY
+        if known and (key == roles.address or roles.nearness.get(key, 0) < self._nearness(roles.pod)):
+            key = ""  # The inventory knows better where it runs.
         host = self._take_host(key) or (placed[known] if placed and known else None)
         return (service, host, None, instance) if host else _NOBODY
+
+    def _is_proxied(self, service: str, prefix: str, pod: str | None) -> bool:
+        """A proxy reports on a service, and the pod and the node that its sender adds are the proxy's own."""
+        roles = self.roles
+        nearer = [
+            key for key in (roles.service, roles.namespace) if self._nearness(key) > self._nearness(roles.pod)
+        ]
+        if pod:
+            return bool(nearer) and prefix + _POD_SUFFIX.sub("", pod) != service
+        return any(key.startswith(EXPORTED) or roles.outer[key] for key in nearer)
 
     def _unlisted_address(self, service: str) -> str | None:
         """A terminating pod is still scraped, and must not pass for its successor on the same host."""
@@ -233,9 +278,11 @@ class Reading:
             return True
         return bool(self.roles.node and _POD_SUFFIX.search(hostname))
 
-    def _clashes(self, key: str) -> bool:
-        """Whether that label is the series' own, and says other than its scraper's."""
-        return key.startswith(EXPORTED) and self._labels[key] != self._labels.get(key.removeprefix(EXPORTED))
+    def _nearness(self, key: str) -> int:
+        """A label that only repeats what its sender says is no nearer than that."""
+        while (outer := self.roles.outer.get(key)) and self._labels[outer] == self._labels[key]:
+            key = outer
+        return self.roles.nearness.get(key, 0)
 
     def _value(self, key: str) -> str | None:
         return self._labels[key] if key else None

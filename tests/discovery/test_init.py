@@ -1,0 +1,17 @@
+"""What `init` keeps of a source's address."""
+
+import json
+
+from galewatch.cluster.config import load_cluster
+from tests.cluster import small_inventory
+from tests.discovery.scene import galewatch
+
+
+def test_a_link_to_the_inventory_is_followed_afresh_at_each_read(tmp_path):
+    (tmp_path / "release1").mkdir()
+    (tmp_path / "release1/fleet.json").write_text(json.dumps(small_inventory()))
+    (tmp_path / "current").symlink_to("release1")
+    done = galewatch("init", tmp_path / "cluster", "--nodes", 5, "--from", tmp_path / "current/fleet.json")
+
+    assert done.returncode == 0, done.stderr
+    assert load_cluster(tmp_path / "cluster").inventory == str(tmp_path / "current/fleet.json")

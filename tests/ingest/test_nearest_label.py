@@ -1,0 +1,107 @@
+"""Whatever a sender says of itself, a series that names its subject is about that subject."""
+
+import random
+
+import pytest
+from msgspec.json import encode
+
+from galewatch.evidence.variants import Origin
+from galewatch.ingest import otlp
+from galewatch.ingest.directory import Directory
+from galewatch.ingest.series import SeriesReader
+from tests.ingest.decoding import POLICY, Decoded, attributes, metrics
+
+SENDERS_LABELS = [
+    {"service": "probe", "service.name": "probe"},
+    {"host": "box0", "host.name": "box0"},
+    {"node": "box0", "k8s.node.name": "box0"},
+    {"pod": "probe-0", "k8s.pod.name": "probe-0"},
+    {"namespace": "ops", "k8s.namespace.name": "ops"},
+    {"instance": "10.8.0.1:80"},
+    {"service.instance.id": "ops/probe-0"},
+    {"tenant": "platform"},
+    {"endpoint": "http"},
+]
+WEB = {"service": "shop/web", "host": "box6", "instance": "shop/web-0"}
+SERIES = [
+    ("hw_errors", {"host": "box6"}, {"host": "box6"}),
+    ("hw_errors", {"node": "box6"}, {"host": "box6"}),
+    ("hw_errors", {"instance": "box6:9100"}, {"host": "box6"}),
+    ("hw_errors", {"instance": "unknown:9100"}, {"host": "unknown"}),
+    ("quota_used", {"tenant": "acme"}, {"tenant": "acme"}),
+    ("quota_used", {"namespace": "shop"}, {"tenant": "shop"}),
+    ("error_rate", {"namespace": "shop", "pod": "web-0"}, WEB),
+    ("error_rate", {"namespace": "shop", "pod": "web-0", "node": "box6"}, WEB),
+    ("error_rate", {"instance": "10.8.0.6:80"}, WEB),
+    (
+        "error_rate",
+        {"namespace": "shop", "pod": "web-9", "node": "box0"},
+        {"service": "shop/web", "host": "box0", "instance": "shop/web-9"},
+    ),
+    ("error_rate", {"service": "api", "node": "box7"}, {"service": "api", "host": "box7"}),
+    ("error_rate", {"service": "api", "host": "box7"}, {"service": "api", "host": "box7"}),
+    ("deploy", {"namespace": "shop", "pod": "web-0"}, {"service": "shop/web"}),
+    ("deploy", {"service": "api"}, {"service": "api"}),
+]
+
+
+@pytest.fixture
+def reader():
+    directory = Directory()
+    pods = {"ops/probe": ("ops/probe-0", "10.8.0.1:80", "box0"), "shop/web": ("shop/web-0", "10.8.0.6:80", "box6")}
+    directory.update(
+        {"box0": [], "box6": [], "box7": []},
+        {"probe": {}, "api": {}} | {name: {pod: host, at: host} for name, (pod, at, host) in pods.items()},
+        {name: {pod: pod, at: pod} for name, (pod, at, _) in pods.items()},
+    )
+    return SeriesReader(POLICY, directory)
+
+
+def subject(event):
+    return {role: name for role in ("service", "host", "tenant", "instance") if (name := getattr(event, role))}
+
+
+def scraped(reader, signal, sender, own):
+    return reader.read(signal, sender | {f"exported_{key}": value for key, value in own.items()}, Origin.SCRAPE)
+
+
+def point(reader, signal, sender, own):
+    points = [{"timeUnixNano": 1, "asInt": 1, "attributes": attributes(**own)}]
+    body = encode(metrics({"name": signal, "gauge": {"dataPoints": points}}, **sender))
+    return Decoded(otlp.decode_metrics(body, reader, as_json=True)).events[0]
+
+
+def record(reader, signal, sender, own):
+    records = [{"eventName": signal, "body": {"intValue": 1}, "attributes": attributes(**own)}]
+    logs = {"resource": {"attributes": attributes(**sender)}, "scopeLogs": [{"logRecords": records}]}
+    return Decoded(otlp.decode_logs(encode({"resourceLogs": [logs]}), reader, as_json=True, now=1)).events[0]
+
+
+@pytest.mark.parametrize("route", [scraped, point, record])
+@pytest.mark.parametrize(("signal", "own", "expected"), SERIES)
+def test_a_senders_labels_never_change_the_subject(reader, route, signal, own, expected):
+    rng = random.Random(0)
+    for _ in range(100):
+        sender = dict(rng.choice(list(role.items())) for role in SENDERS_LABELS if rng.random() < 0.5)
+        assert subject(route(reader, signal, sender, own)) == expected, sender
+
+
+@pytest.mark.parametrize("route", [scraped, point])
+def test_a_series_that_repeats_its_senders_namespace_keeps_its_tenant(reader, route):
+    sender = {"tenant": "acme", "namespace": "shop"}
+    assert subject(route(reader, "quota_used", sender, {"namespace": "shop"})) == {"tenant": "acme"}
+
+
+@pytest.mark.parametrize("route", [scraped, point])
+def test_a_sender_that_reports_on_its_own_pods_still_names_their_service(reader, route):
+    found = route(reader, "error_rate", {"service": "api", "host": "box7"}, {"pod": "api-x2k4q"})
+    assert subject(found) == {"service": "api", "host": "box7", "instance": "api-x2k4q"}
+
+
+@pytest.mark.parametrize("mark", ["galewatch_io_attempt", "label_galewatch_io_attempt", "galewatch.io/attempt"])
+def test_the_actuators_label_leaves_a_series_in_its_family(reader, mark):
+    def family(labels):
+        traits = reader.read("hw_errors", {"node": "box6", "disk": "a"} | labels, Origin.SCRAPE).traits
+        return int.from_bytes(traits[:8], "little") >> 48
+
+    assert family({}) == family({mark: "1.7.1"}) != family({"disk": "b"})
