@@ -48,7 +48,10 @@ SERIES = [
 @pytest.fixture
 def reader():
     directory = Directory()
-    pods = {"ops/probe": ("ops/probe-0", "10.8.0.1:80", "box0"), "shop/web": ("shop/web-0", "10.8.0.6:80", "box6")}
+    pods = {
+        "ops/probe": ("ops/probe-0", "10.8.0.1:80", "box0"),
+        "shop/web": ("shop/web-0", "10.8.0.6:80", "box6"),
+    }
     directory.update(
         {"box0": [], "box6": [], "box7": []},
         {"probe": {}, "api": {}} | {name: {pod: host, at: host} for name, (pod, at, host) in pods.items()},
@@ -58,11 +61,15 @@ def reader():
 
 
 def subject(event):
-    return {role: name for role in ("service", "host", "tenant", "instance") if (name := getattr(event, role))}
+    return {
+        role: name for role in ("service", "host", "tenant", "instance") if (name := getattr(event, role))
+    }
 
 
 def scraped(reader, signal, sender, own):
-    return reader.read(signal, sender | {f"exported_{key}": value for key, value in own.items()}, Origin.SCRAPE)
+    return reader.read(
+        signal, sender | {f"exported_{key}": value for key, value in own.items()}, Origin.SCRAPE
+    )
 
 
 def point(reader, signal, sender, own):
@@ -98,7 +105,9 @@ def test_a_sender_that_reports_on_its_own_pods_still_names_their_service(reader,
     assert subject(found) == {"service": "api", "host": "box7", "instance": "api-x2k4q"}
 
 
-@pytest.mark.parametrize("mark", ["galewatch_io_attempt", "label_galewatch_io_attempt", "galewatch.io/attempt"])
+@pytest.mark.parametrize(
+    "mark", ["galewatch_io_attempt", "label_galewatch_io_attempt", "galewatch.io/attempt"]
+)
 def test_the_actuators_label_leaves_a_series_in_its_family(reader, mark):
     def family(labels):
         traits = reader.read("hw_errors", {"node": "box6", "disk": "a"} | labels, Origin.SCRAPE).traits

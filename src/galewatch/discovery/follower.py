@@ -137,9 +137,12 @@ class Follower:
         return logged.fleet.patch_to(admitted)
 
     async def _acted_on(self, logged: _Logged) -> set[Subject]:
-        overview = await self._gates.ask_any(api.OVERVIEW, (await self._log.barrier()).index)
-        kinds = logged.policy.actions
-        return {(act.of, act.target) for act in overview.unfinished} | {
+        """The subjects with an action in force, or under a hold."""
+        index = (await self._log.barrier()).index
+        overview = await self._gates.ask_any(api.OVERVIEW, index)
+        settings = await self._gates.ask_any(api.SETTINGS, api.Known(index, -1))
+        kinds, holds = logged.policy.actions, settings.controls.holds.values() if settings else ()
+        return {(one.of, one.target) for one in (*overview.unfinished, *holds)} | {
             (kinds[force.kind].target, force.target)
             for force in overview.in_force
             if force.kind in kinds and not force.shadow

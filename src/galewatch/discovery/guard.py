@@ -3,14 +3,19 @@
 When a list lacks much of the fleet, nothing shrinks until the source shows it again or a person accepts the
 loss. And a subject with an action in force, which would be forgotten with it, stays until it has been missing
 for a minute. Additions always pass.
+
+A list of scrape targets says less still: a service has none while it is recreated, and a host may be given a
+name long after it was listed by its address. So what could not be learnt again stays longer, and a host that
+is acted on or held keeps its id.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Container, Iterable
 from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
+from galewatch.discovery.source import ALIASES_MAX, UNLISTED_S
 from galewatch.discovery.table import Table
 from galewatch.policy.inventory import Inventory, Service, hosts_of
 from galewatch.policy.schema import Target
@@ -59,13 +64,22 @@ class Guard:
         return bool(self.held or self._missing_since)
 
     def admit(self, found: Table, logged: Table, acted_on: Collection[Subject], now: float) -> Table:
-        """The inventory to log. `now` is Unix time."""
+        """The inventory to log. `acted_on` includes those under a hold, and `now` is Unix time."""
+        is_inferred = found.is_inferred
+        renamed = _renamed(found, logged) if is_inferred else {}
+        if ids := {new: old for old, new in renamed.items() if ("host", old) in acted_on}:
+            found = _with_ids(found, ids)
         self.held = self._suspect_loss(logged, found, now)
-        missing = missing_from(found, logged)
-        self._missing_since = {one: self._missing_since.get(one, now) for one in missing if one in acted_on}
+        missing, waits_s = missing_from(found, logged), dict[Subject, float]()
+        for of, name in missing:
+            if is_inferred and _is_remembered(of, name, logged, renamed):
+                waits_s[of, name] = UNLISTED_S
+            elif (of, name) in acted_on:
+                waits_s[of, name] = MISSING_S
+        self._missing_since = {one: self._missing_since.get(one, now) for one in waits_s}
         if self.held:
             return _with_instances_kept(_with_kept(missing, found, logged), logged, found.vouched_for)
-        kept = [one for one, since in self._missing_since.items() if now - since < MISSING_S]
+        kept = [one for one, since in self._missing_since.items() if now - since < waits_s[one]]
         return _with_kept(kept, found, logged) if kept else found
 
     def forget(self) -> None:
@@ -95,6 +109,40 @@ def missing_from(found: Table, logged: Table) -> list[Subject]:
         "service": logged.services.keys() - found.services.keys(),
     }
     return [(of, name) for of, names in gaps.items() for name in sorted(names)]
+
+
+def _is_remembered(of: Target, name: str, logged: Table, renamed: Container[str]) -> bool:
+    """Whether it has what a target that returns need not bring back: versions, a name or a protection."""
+    if of != "host":
+        return of == "service"
+    return name not in renamed and bool(logged.hosts[name].aliases or logged.hosts[name].protected)
+
+
+def _renamed(found: Table, logged: Table) -> dict[str, str]:
+    """For each host whose id is now the alias of a new one: that one's id."""
+    new = (host for host in found.hosts.values() if host.id not in logged.hosts)
+    return {alias: host.id for host in new for alias in host.aliases if alias in logged.hosts}
+
+
+def _with_ids(found: Table, ids: dict[str, str]) -> Table:
+    """Gives hosts other ids. Their names become aliases."""
+
+    def called(hosts: Iterable[str]) -> tuple[str, ...]:
+        return tuple(sorted(ids.get(host, host) for host in hosts))
+
+    new = found.inventory()
+    for at, host in enumerate(new.hosts):
+        if old := ids.get(host.id):
+            aliases = host.id, *(alias for alias in host.aliases if alias != old)
+            new.hosts[at] = replace(host, id=old, aliases=aliases[:ALIASES_MAX])
+    for at, service in enumerate(new.services):
+        instances = service.instances and tuple(
+            replace(one, host=ids.get(one.host, one.host)) for one in service.instances
+        )
+        new.services[at] = replace(
+            service, hosts=called(service.hosts), gone=called(service.gone), instances=instances
+        )
+    return Table(new)
 
 
 def _largest(sizes: Iterable[Size]) -> Size:

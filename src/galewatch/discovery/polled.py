@@ -10,12 +10,12 @@ from typing import ClassVar
 from yarl import URL
 
 from galewatch.actuators.http import Caller, NoAnswer
-from galewatch.discovery import prometheus
+from galewatch.discovery import prometheus, targets
 from galewatch.discovery.reading import read_file
 from galewatch.discovery.source import Found, SourceFailed
 from galewatch.discovery.table import Changed, Table
 from galewatch.errors import InvalidInput
-from galewatch.policy.inventory import INVENTORY_BYTES_MAX, Inventory, parse_inventory
+from galewatch.policy.inventory import INVENTORY_BYTES_MAX, parse_inventory
 from galewatch.policy.schema import Policy
 
 
@@ -30,8 +30,8 @@ class _Polled(abc.ABC):
     @abc.abstractmethod
     async def _fetch(self) -> bytes: ...
 
-    def _parse(self, text: bytes, logged: Table, policy: Policy) -> Inventory:
-        return parse_inventory(text)
+    def _parse(self, text: bytes, logged: Table, policy: Policy) -> Table:
+        return Table(parse_inventory(text))
 
     async def read(self, logged: Table, policy: Policy) -> Found:
         await asyncio.sleep(self._due - time.monotonic())
@@ -39,8 +39,9 @@ class _Polled(abc.ABC):
             text = await self._fetch()
             if self._last and text == self._last[0] and logged is self._last[1]:
                 return Found(self._last[2], Changed())
-            fleet = await asyncio.to_thread(lambda: Table(self._parse(text, logged, policy)))
-            self._last = text, logged, fleet
+            fleet = await asyncio.to_thread(self._parse, text, logged, policy)
+            # What is inferred also depends on the inventory, and on the time.
+            self._last = None if fleet.is_inferred else (text, logged, fleet)
             return Found(fleet)
         except (InvalidInput, NoAnswer, OSError) as error:
             raise SourceFailed(str(error)) from None
@@ -68,25 +69,28 @@ class UrlSource(_Polled):
     def __init__(self, url: Callable[[], URL]) -> None:
         super().__init__()
         self._url, self._caller = url, Caller(bytes_max=INVENTORY_BYTES_MAX)
+        self._memory = prometheus.Memory()
 
     @property
     def _is_prometheus(self) -> bool:
-        return self._url().path.rstrip("/").endswith(prometheus.PATH)
+        return self._url().path.rstrip("/").endswith(targets.PATH)
 
     async def _fetch(self) -> bytes:
         url = self._url().update_query(state="active") if self._is_prometheus else self._url()
         answer = await self._caller.call("GET", url)
-        hint = f". To follow a Prometheus, end the URL with {prometheus.PATH}" if url.path == "/" else ""
+        hint = f". To follow a Prometheus, end the URL with {targets.PATH}" if url.path == "/" else ""
         if answer.status != 200:
             raise SourceFailed(f"{url.origin()} answered {answer.quoted}{hint}")
         if answer.body.lstrip().startswith(b"<"):
             raise SourceFailed(f"{url.origin()} answered with a web page, and not JSON{hint}")
         return answer.body
 
-    def _parse(self, text: bytes, logged: Table, policy: Policy) -> Inventory:
-        if self._is_prometheus:
-            return prometheus.inventory_of(text, logged, policy.labels)
-        return parse_inventory(text)
+    def _parse(self, text: bytes, logged: Table, policy: Policy) -> Table:
+        if not self._is_prometheus:
+            return super()._parse(text, logged, policy)
+        fleet = Table(prometheus.inventory_of(text, logged, policy.labels, self._memory, time.monotonic()))
+        fleet.is_inferred = True
+        return fleet
 
     async def close(self) -> None:
         await self._caller.close()

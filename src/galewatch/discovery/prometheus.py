@@ -1,206 +1,264 @@
-"""An inventory from Prometheus's scrape targets.
+"""An inventory from Prometheus's scrape targets. No IO.
 
 A target's labels are on every series scraped from it. They are read as telemetry is, so the names agree.
 
-Budgets are shares of the hosts, so a target makes a host only of what is one. A pod, a container and the
-object of a probe each have an address too, and there are many more of them than of machines.
+A list is often partial: each job's service discovery answers by itself, a restart forgets every target's
+health, and a drain moves targets away. So the list changes only what it *says*. What it merely lacks (a
+label, a name, a target's health) is unknown, and stays as the inventory has it. The inventory is the only
+memory that outlives a follower. A new one cannot tell how long something has been lacking, and waits anew.
 """
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterable
-from typing import NamedTuple
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 
-import msgspec
-from msgspec import field
+from msgspec.structs import replace
 
 from galewatch.actuators.kubernetes import is_protected
-from galewatch.discovery.source import ALIASES_MAX, DEFAULT, SYSTEM_NAMESPACES_PREFIX
+from galewatch.discovery.source import ALIASES_MAX, DEFAULT, SYSTEM_NAMESPACES_PREFIX, UNLISTED_S
 from galewatch.discovery.table import Table
-from galewatch.errors import InvalidInput
+from galewatch.discovery.targets import Target, parse_targets
 from galewatch.ingest.subjects import NOTHING_KNOWN, Directory, Subjects, first
 from galewatch.policy.inventory import Host, Instance, Inventory, Service, Tenant, hosts_of
 from galewatch.policy.schema import Labels
 
-PATH = "/api/v1/targets"
-NODE_EXPORTER_PORT = ":9100"
-
-_PROBE_JOB = re.compile("blackbox|probe")
-_PROBE_URL = re.compile("[?&]target=")
+Placed = list[tuple[str, Target]]
+"""Targets, each with its host."""
 
 
-class _Discovered(msgspec.Struct, gc=False):
-    """What service discovery knew of a target, before relabelling."""
+class Memory:
+    """What one list leaves for the reading of the next."""
 
-    namespace: str = field(default="", name="__meta_kubernetes_namespace")
-    node: str = field(default="", name="__meta_kubernetes_node_name")
-    pods_node: str = field(default="", name="__meta_kubernetes_pod_node_name")
-    pods_node_ip: str = field(default="", name="__meta_kubernetes_pod_host_ip")
-    pod_ready: str = field(default="", name="__meta_kubernetes_pod_ready")
-    container: str = field(default="", name="__meta_docker_container_id")
-    task: str = field(default="", name="__meta_dockerswarm_task_id")
+    def __init__(self) -> None:
+        self.lacking_since: dict[Hashable, float] = {}
+        self.said_by: dict[Hashable, set[str]] = {}
+        """For a subject's label: the targets that last had it."""
 
 
-class _Target(msgspec.Struct, rename="camel", gc=False):
-    labels: dict[str, str]
-    discovered_labels: _Discovered = field(default_factory=_Discovered)
-    scrape_url: str = ""
-    health: str = ""
+def inventory_of(
+    text: bytes, logged: Table, names: Labels, memory: Memory | None = None, now: float = 0
+) -> Inventory:
+    """A target that is down still counts: it is a part of the fleet that fails. It updates `memory`."""
+    memory = memory or Memory()
+    reading = _Reading(logged, names, memory, now)
+    inventory = reading.inventory(parse_targets(text))
+    memory.lacking_since, memory.said_by = reading.after.lacking_since, reading.after.said_by
+    return inventory
 
-    @property
-    def is_probe(self) -> bool:
-        return bool(_PROBE_URL.search(self.scrape_url) or _PROBE_JOB.search(self.labels.get("job", "")))
 
-    def named_host(self, names: Labels) -> str | None:
-        found = self.discovered_labels
-        return (
-            first(names.host, self.labels) or first(names.node, self.labels) or found.node or found.pods_node
+class _Reading:
+    def __init__(self, logged: Table, names: Labels, before: Memory, now: float) -> None:
+        self._logged, self._names, self._now = logged, names, now
+        self._before, self.after = before, Memory()
+        self._directory = Directory()
+        self._subjects = Subjects(names, self._directory)
+
+    def inventory(self, targets: list[Target]) -> Inventory:
+        names, directory = self._names, self._directory
+        directory.update(self._aliases_of_hosts(targets), {})
+        on_host = defaultdict[str, list[Target]](list)
+        by_name = defaultdict[str, defaultdict[str, Placed]](lambda: defaultdict(list))
+        for target in targets:
+            host = directory.host(target.named_host(names) or first(names.address, target.labels) or "")
+            if host in directory.hosts:
+                on_host[host].append(target)
+                if name := self._subjects.take("service", dict(target.labels))[0]:
+                    by_name[name][first(names.namespace, target.labels) or ""].append((host, target))
+        by_id = defaultdict[str, Placed](list)
+        for name, by_namespace in by_name.items():
+            homes = self._namespaces_of(name) or by_namespace.keys() - {""}
+            for namespace, placed in by_namespace.items():
+                # A name is its id for as long as one namespace has it. Those that come later give way.
+                whole = f"{namespace}/{name}"
+                is_plain = (
+                    not namespace
+                    or "/" in name
+                    or (homes == {namespace} and whole not in self._logged.services)
+                )
+                by_id[name if is_plain else whole] += placed
+        services = [self._service(name, by_id[name]) for name in sorted(by_id)]
+        unlisted = {host for service in services for host in service.hosts} - on_host.keys()
+        hosts = [*self._hosts(on_host), *map(self._unlisted_host, sorted(unlisted))]
+        return Inventory(hosts, self._tenants(targets, services), services)
+
+    def _aliases_of_hosts(self, targets: list[Target]) -> dict[str, list[str]]:
+        """One target may name a host that another gives only by its address. The name outlasts it."""
+        names, logged = self._names, self._logged.hosts
+        hosts, claimants = set[str](), defaultdict[str, set[str]](set)
+        for target in targets:
+            named = NOTHING_KNOWN.host(target.named_host(names) or "")
+            hosts.add(named)
+            for address in filter(
+                None, (target.machine_address(names), target.discovered_labels.pods_node_ip)
+            ):
+                claimants[address].update(filter(None, [named]))
+        called = {alias: host.id for host in logged.values() for alias in host.aliases}
+        owners = {
+            address: min(its, default=address if address in hosts else called.get(address, address))
+            for address, its in claimants.items()
+            if len(its) < 2
+        }
+        aliases: dict[str, list[str]] = {host: [] for host in sorted({*hosts, *owners.values()} - {""})}
+        for address, host in owners.items():
+            if address not in aliases:
+                aliases[host].append(address)
+        has_moved = {host for host, its in aliases.items() if any(called.get(one) != host for one in its)}
+        for alias, host in called.items():
+            is_free = alias not in claimants and alias not in aliases
+            if is_free and host in aliases and host not in has_moved and self._is_awaited(("alias", alias)):
+                aliases[host].append(alias)
+        return {host: sorted(its)[:ALIASES_MAX] for host, its in aliases.items()}
+
+    def _hosts(self, on_host: Mapping[str, list[Target]]) -> list[Host]:
+        logged = {self._called(name): host for name, host in self._logged.hosts.items()}
+        logged.update(self._logged.hosts)  # One that was known by its address may have been given a name.
+        scraped = {host: [one for one in its if not one.is_probe] for host, its in on_host.items()}
+        ready = _ready(scraped, {name: logged[name].ready for name in on_host if name in logged})
+        hosts = []
+        for name, targets in sorted(on_host.items()):
+            was = logged.get(name) or Host(name, DEFAULT)
+            own = [one for one in targets if one.is_hosts_own(self._names)]
+            rack = self._label(("host", name), ["rack"], targets, was.rack, DEFAULT)
+            protected = self._protected(("host", name), own, was.protected, False)
+            hosts.append(Host(name, rack, tuple(self._directory.hosts[name]), name in ready, protected))
+        return hosts
+
+    def _unlisted_host(self, name: str) -> Host:
+        """That of an instance which is kept."""
+        host, taken = self._logged.hosts[name], self._directory.host_called
+        return replace(host, aliases=tuple(alias for alias in host.aliases if alias not in taken))
+
+    def _tenants(self, targets: list[Target], services: list[Service]) -> list[Tenant]:
+        names, logged = self._names, self._logged.tenants
+        tenants = {self._subjects.take("tenant", dict(target.labels))[2] or "" for target in targets} - {""}
+        pairs = {(first(names.tenant, one.labels), first(names.namespace, one.labels)) for one in targets}
+        by_label = {tenant for tenant, namespace in pairs if namespace and tenant != namespace}
+        used = {service.tenant for service in services}
+        by_label.update(name for name in used - tenants if name in logged and logged[name].by_label)
+        return [
+            Tenant(name, name in by_label, name.startswith(SYSTEM_NAMESPACES_PREFIX))
+            for name in sorted(tenants | used)
+        ]
+
+    def _namespaces_of(self, name: str) -> set[str]:
+        """Those of the inventory's service with this id, as far as it shows them."""
+        logged = self._logged
+        if name not in logged.services:
+            return set()
+        of_pods = {pod.partition("/")[0] for pod in logged.instances.get(name, ()) if "/" in pod}
+        tenant = logged.tenants[logged.services[name].tenant]
+        return of_pods or (set() if tenant.by_label or tenant.id == DEFAULT else {tenant.id})
+
+    def _service(self, name: str, placed: Placed) -> Service:
+        names, subject, targets = self._names, ("service", name), [target for _, target in placed]
+        was = self._logged.services.get(name)
+        tenant = self._label(
+            subject, names.tenant + names.namespace, targets, was.tenant if was else None, DEFAULT
+        )
+        group = was.group if was and was.group != was.tenant else None
+        is_system = tenant.startswith(SYSTEM_NAMESPACES_PREFIX)
+        # A label with no digit, such as `canary` or `blue`, is a role.
+        versioned = [one for one in targets if re.search(r"\d", one.labels.get("version", ""))]
+        service = Service(
+            name,
+            self._label(subject, ["group"], targets, group, tenant),
+            tenant,
+            (),
+            _commonest(["version"], versioned) or (was.version if was else ""),
+            protected=self._protected(subject, targets, bool(was and was.protected), is_system),
+            version_by_label=True,
+        )
+        has_pods = any(first(names.pod, one.labels) or one.discovered_labels.pods_node for one in targets)
+        instances = self._instances(name, placed, has_pods)
+        if has_pods:
+            return replace(service, hosts=hosts_of(instances), instances=instances)
+        return replace(
+            service, hosts=hosts_of(instances), gone=hosts_of(one for one in instances if not one.ready)
         )
 
-    def machine_address(self, names: Labels) -> str | None:
-        """Its address without the port, if that is a machine's own."""
-        labels, found = self.labels, self.discovered_labels
-        address = first(names.address, labels)
-        if not address or "/" in address or self.is_probe:
-            return None
-        bare = NOTHING_KNOWN.host(address)
-        if found.pods_node_ip:
-            return bare if bare in (found.pods_node_ip, found.pods_node) else None
-        is_contained = first(names.pod, labels) or found.container or found.task
-        # The endpoint of a Kubernetes Service may be anything, unless it is said to be a node's.
-        is_endpoint = (found.namespace or "endpoint" in labels) and not self.named_host(names)
-        return bare if address.endswith(NODE_EXPORTER_PORT) or not (is_contained or is_endpoint) else None
+    def _instances(self, service: str, placed: Placed, has_pods: bool) -> tuple[Instance, ...]:
+        """With no pods, each host is one. A pod has a target for each port, and labels give it no version."""
+        names, hosts, targets = self._names, dict[str, str](), defaultdict[str, list[Target]](list)
+        for host, target in placed:
+            labels = target.labels
+            if pod := first(names.pod, labels):
+                name = "/".join(filter(None, [first(names.namespace, labels), pod]))
+            else:
+                name = (has_pods and first(names.address, labels)) or host
+            hosts[name] = min(host, hosts.get(name, host))
+            targets[name].append(target)
+        logged = {
+            one.id: one for one in self._logged_instances(service) if hosts.get(one.id, one.host) == one.host
+        }
+        ready = _ready(targets, {name: one.ready for name, one in logged.items()})
+        # Without its last ready instances, nothing would keep their hosts from being drained.
+        if not ready and has_pods == (service in self._logged.instances):
+            lacking = [one for one in logged.values() if one.ready]
+            if lacking and self._is_awaited(("instances", service)):
+                hosts.update((one.id, one.host) for one in lacking)
+                ready = {one.id for one in lacking}
+        return tuple(Instance(name, hosts[name], ready=name in ready) for name in sorted(hosts))
+
+    def _logged_instances(self, service: str) -> Iterable[Instance]:
+        """On their hosts as those are called now."""
+        logged, called = self._logged, self._called
+        if service in logged.instances:
+            return (replace(one, host=called(one.host)) for one in logged.instances[service].values())
+        if not (was := logged.services.get(service)):
+            return ()
+        gone = set(was.gone)
+        return (Instance(called(host), called(host), ready=host not in gone) for host in was.hosts)
+
+    def _called(self, host: str) -> str:
+        """What the list calls a host of the inventory."""
+        return self._directory.host_called.get(host, host)
+
+    def _label(
+        self, subject: Hashable, keys: list[str], targets: list[Target], was: str | None, default: str
+    ) -> str:
+        is_kept = self._is_kept((subject, *keys), keys, targets, was not in (None, default))
+        return (was if is_kept else _commonest(keys, targets)) or default
+
+    def _protected(self, subject: Hashable, targets: list[Target], was: bool, by_default: bool) -> bool:
+        said = {one.labels["protected"] for one in targets if one.labels.get("protected")}
+        is_kept = self._is_kept((subject, "protected"), ["protected"], targets, was)
+        return any(map(is_protected, said)) if said else is_kept or by_default
+
+    def _is_kept(self, label: Hashable, keys: list[str], targets: list[Target], had_it: bool) -> bool:
+        """Whether a label that the subject had stands, though none of its listed targets has it."""
+        if saying := {self._key(one) for one in targets if first(keys, one.labels)}:
+            self.after.said_by[label] = saying
+            return False
+        said_by = self._before.said_by.get(label, set())
+        if not had_it or any(self._key(one) in said_by for one in targets):
+            return False
+        self.after.said_by[label] = said_by
+        return not targets or self._is_awaited(label)
+
+    def _key(self, target: Target) -> str:
+        return f"{target.labels.get('job')} {first(self._names.address, target.labels)}"
+
+    def _is_awaited(self, what: Hashable) -> bool:
+        """Notes that the list lacks something, and says whether that is still taken for a passing gap."""
+        since = self.after.lacking_since[what] = self._before.lacking_since.get(what, self._now)
+        return self._now - since < UNLISTED_S
 
 
-class _Data(msgspec.Struct, rename="camel"):
-    active_targets: list[_Target]
+def _ready(listed: Mapping[str, Sequence[Target]], logged: Mapping[str, bool]) -> set[str]:
+    """Those with a target that serves, and those that were ready and have one whose health is unknown.
 
-
-class _Answer(msgspec.Struct):
-    data: _Data
-
-
-class _Placed(NamedTuple):
-    host: str
-    target: _Target
-
-
-def inventory_of(text: bytes, logged: Table, names: Labels) -> Inventory:
-    """A target that is down still counts: it is a part of the fleet that fails."""
-    try:
-        targets = msgspec.json.decode(text, type=_Answer).data.active_targets
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise InvalidInput(f"that is not a list of Prometheus's targets: {error}") from None
-    directory = Directory()
-    directory.update(_aliases_of_hosts(targets, names), {})
-    subjects = Subjects(names, directory)
-    hosts, services = defaultdict[str, list[_Target]](list), defaultdict[str, list[_Placed]](list)
-    for target in targets:
-        host = directory.host(target.named_host(names) or first(names.address, target.labels) or "")
-        if host in directory.hosts:
-            hosts[host].append(target)
-            if service := subjects.take("service", dict(target.labels))[0]:
-                services[service].append(_Placed(host, target))
-    found = [_service(name, services[name], logged, names) for name in sorted(services)]
-    up = _up({host: [one for one in its if not one.is_probe] for host, its in hosts.items()})
-    return Inventory(
-        [_host(name, hosts[name], tuple(directory.hosts[name]), name in up, names) for name in sorted(hosts)],
-        _tenants(targets, found, subjects, names),
-        found,
-    )
-
-
-def _aliases_of_hosts(targets: list[_Target], names: Labels) -> dict[str, list[str]]:
-    """One target may name a host that another gives only by its address."""
-    hosts, claimants = set[str](), defaultdict[str, set[str]](set)
-    for target in targets:
-        named = NOTHING_KNOWN.host(target.named_host(names) or "")
-        hosts.add(named)
-        for address in filter(None, (target.machine_address(names), target.discovered_labels.pods_node_ip)):
-            claimants[address].update(filter(None, [named]))
-    hosts.update(address for address, owners in claimants.items() if not owners)
-    aliases: dict[str, list[str]] = {host: [] for host in sorted(hosts - {""})}
-    for address, owners in sorted(claimants.items()):
-        if len(owners) == 1 and address not in hosts and len(its := aliases[min(owners)]) < ALIASES_MAX:
-            its.append(address)
-    return aliases
-
-
-def _host(name: str, targets: list[_Target], aliases: tuple[str, ...], ready: bool, names: Labels) -> Host:
-    own = [one for one in targets if not (first(names.pod, one.labels) or first(names.service, one.labels))]
-    return Host(name, _commonest(["rack"], targets) or DEFAULT, aliases, ready, _says_protected(own))
-
-
-def _tenants(
-    targets: list[_Target], services: list[Service], subjects: Subjects, names: Labels
-) -> list[Tenant]:
-    tenants = {subjects.take("tenant", dict(target.labels))[2] or "" for target in targets} - {""}
-    tenants.update(service.tenant for service in services)
-    pairs = {
-        (first(names.tenant, target.labels), first(names.namespace, target.labels)) for target in targets
-    }
-    by_label = {tenant for tenant, namespace in pairs if namespace and tenant != namespace}
-    return [
-        Tenant(name, name in by_label, name.startswith(SYSTEM_NAMESPACES_PREFIX)) for name in sorted(tenants)
-    ]
-
-
-def _service(name: str, placed: list[_Placed], logged: Table, names: Labels) -> Service:
-    targets = [one.target for one in placed]
-    tenant = _commonest(names.tenant + names.namespace, targets) or DEFAULT
-    # A label with no digit, such as `canary` or `blue`, is a role.
-    version = _commonest(
-        ["version"], (one for one in targets if re.search(r"\d", one.labels.get("version", "")))
-    )
-    service = Service(
-        name,
-        _commonest(["group"], targets) or tenant,
-        tenant,
-        (),
-        version or (logged.services[name].version if name in logged.services else ""),
-        protected=_says_protected(targets, tenant.startswith(SYSTEM_NAMESPACES_PREFIX)),
-        version_by_label=True,
-    )
-    if any(first(names.pod, one.labels) or one.discovered_labels.pods_node for one in targets):
-        instances = _instances(placed, names)
-        return msgspec.structs.replace(service, hosts=hosts_of(instances), instances=instances)
-    on_host = defaultdict[str, list[_Target]](list)
-    for host, target in placed:
-        on_host[host].append(target)
-    gone = tuple(sorted(on_host.keys() - _up(on_host)))
-    return msgspec.structs.replace(service, hosts=tuple(sorted(on_host)), gone=gone)
-
-
-def _instances(placed: list[_Placed], names: Labels) -> tuple[Instance, ...]:
-    """A pod has a target for each port. Labels do not say which version it runs."""
-    hosts, targets = dict[str, str](), defaultdict[str, list[_Target]](list)
-    for host, target in placed:
-        labels = target.labels
-        if pod := first(names.pod, labels):
-            name = "/".join(filter(None, [first(names.namespace, labels), pod]))
-        else:
-            name = first(names.address, labels) or host
-        hosts[name] = min(host, hosts.get(name, host))
-        targets[name].append(target)
-    up = _up(targets)
-    return tuple(Instance(name, hosts[name], ready=name in up) for name in sorted(hosts))
-
-
-def _up(targets: dict[str, list[_Target]]) -> set[str]:
-    """Those with a target that serves. If none has, the scrapes are the likelier fault, and all count."""
-    return {
+    If that leaves none, the scrapes are the likelier fault. Those that were ready stay so, or else all count.
+    """
+    were_ready = {name for name, is_ready in logged.items() if is_ready}
+    serving = {
         name
-        for name, its in targets.items()
-        if not its or any(one.health != "down" and one.discovered_labels.pod_ready != "false" for one in its)
-    } or set(targets)
+        for name, targets in listed.items()
+        if not targets or any(name in were_ready if one.serves is None else one.serves for one in targets)
+    }
+    return serving or (were_ready.intersection(listed) if were_ready else set(listed))
 
 
-def _says_protected(targets: list[_Target], by_default: bool = False) -> bool:
-    labels = {one.labels["protected"] for one in targets if "protected" in one.labels}
-    return any(map(is_protected, labels)) if labels else by_default
-
-
-def _commonest(keys: list[str], targets: Iterable[_Target]) -> str | None:
+def _commonest(keys: list[str], targets: Iterable[Target]) -> str | None:
     """Prometheus lists targets in no fixed order, so a tie goes by the alphabet."""
     counts = Counter(filter(None, (first(keys, target.labels) for target in targets)))
     return max(sorted(counts), key=counts.__getitem__, default=None)

@@ -12,6 +12,8 @@ DEFAULT = "default"
 SYSTEM_NAMESPACES_PREFIX = "kube-"
 """Kubernetes reserves it."""
 ALIASES_MAX = 64
+UNLISTED_S = 600.0
+"""What a list of targets lacks is taken to be unknown for so long, and then to be gone."""
 
 
 class SourceFailed(Exception):

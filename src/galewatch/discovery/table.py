@@ -45,6 +45,8 @@ class Table:
         self.instances: dict[str, dict[str, Instance]] = {}
         self.vouched_for: set[str] = set()
         """Services that the source says have no more instances than it lists, however few those are."""
+        self.is_inferred = False
+        """It is made from scrape targets, so a subject that has none just now may still exist."""
         if inventory:
             self.apply(Patch(inventory.hosts, inventory.tenants, inventory.services))
 

@@ -4,9 +4,9 @@ Exporters seldom use the inventory's ids. Prometheus calls a host `10.0.0.5:9100
 instance by its pod. So the inventory may list other names, *aliases*, and a few spellings are understood.
 
 The most exact label that a series has decides. If that names nothing known, the series is unmatched: going on
-to a vaguer label would blame an exporter for what it only reports. For the same reason the *nearest* label wins:
-what a series says of itself outranks what its sender adds, however exact that is. An OTLP point's attributes
-are nearer than its resource's. In a clash, Prometheus puts `exported_` before the series' own.
+to a vaguer label would blame an exporter for what it only reports. For the same reason, the *nearest* label
+wins: what a series says of itself outranks what its sender adds, however exact that is. An OTLP point's
+attributes are nearer than its resource's. In a clash, Prometheus puts `exported_` before the series' own.
 """
 
 import re

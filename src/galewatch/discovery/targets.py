@@ -1,0 +1,97 @@
+"""Prometheus's list of its scrape targets, and what one target says of itself. No IO.
+
+Budgets are shares of the hosts, so a target makes a host only of what is one. A pod, a container and the
+object of a probe each have an address too, and there are many more of them than of machines.
+"""
+
+import re
+
+import msgspec
+from msgspec import field
+
+from galewatch.errors import InvalidInput
+from galewatch.ingest.subjects import NOTHING_KNOWN, first
+from galewatch.policy.schema import Labels
+
+PATH = "/api/v1/targets"
+NODE_EXPORTER_PORT = ":9100"
+
+_PROBE_JOB = re.compile("blackbox|probe")
+_PROBE_URL = re.compile("[?&]target=")
+_HOST_JOB = re.compile("node[-_]?exporter|kubelet")
+
+
+class _Discovered(msgspec.Struct, gc=False):
+    """What service discovery knew of a target, before relabelling."""
+
+    namespace: str = field(default="", name="__meta_kubernetes_namespace")
+    node: str = field(default="", name="__meta_kubernetes_node_name")
+    pods_node: str = field(default="", name="__meta_kubernetes_pod_node_name")
+    pods_node_ip: str = field(default="", name="__meta_kubernetes_pod_host_ip")
+    pod_ready: str = field(default="", name="__meta_kubernetes_pod_ready")
+    container: str = field(default="", name="__meta_docker_container_id")
+    task: str = field(default="", name="__meta_dockerswarm_task_id")
+
+
+class Target(msgspec.Struct, rename="camel", gc=False):
+    labels: dict[str, str]
+    discovered_labels: _Discovered = field(default_factory=_Discovered)
+    scrape_url: str = ""
+    health: str = ""
+
+    @property
+    def is_probe(self) -> bool:
+        return bool(_PROBE_URL.search(self.scrape_url) or _PROBE_JOB.search(self.labels.get("job", "")))
+
+    def named_host(self, names: Labels) -> str | None:
+        found = self.discovered_labels
+        return (
+            first(names.host, self.labels) or first(names.node, self.labels) or found.node or found.pods_node
+        )
+
+    def machine_address(self, names: Labels) -> str | None:
+        """Its address without the port, if that is a machine's own."""
+        labels, found = self.labels, self.discovered_labels
+        address = first(names.address, labels)
+        if not address or "/" in address or self.is_probe:
+            return None
+        bare = NOTHING_KNOWN.host(address)
+        if found.pods_node_ip:
+            return bare if bare in (found.pods_node_ip, found.pods_node) else None
+        is_contained = first(names.pod, labels) or found.container or found.task
+        # The endpoint of a Kubernetes Service may be anything, unless it is said to be a node's.
+        is_endpoint = (found.namespace or "endpoint" in labels) and not self.named_host(names)
+        return bare if address.endswith(NODE_EXPORTER_PORT) or not (is_contained or is_endpoint) else None
+
+    def is_hosts_own(self, names: Labels) -> bool:
+        """Whether it speaks for its host, as a node exporter or a kubelet does even where it is a pod."""
+        labels = self.labels
+        address, pod = first(names.address, labels) or "", first(names.pod, labels)
+        return (
+            not (pod or first(names.service, labels))
+            or address == self.named_host(names)
+            or address.endswith(NODE_EXPORTER_PORT)
+            or bool(_HOST_JOB.search(f"{labels.get('job')} {pod}"))
+        )
+
+    @property
+    def serves(self) -> bool | None:
+        """None until its first scrape, which Prometheus also forgets at a restart."""
+        if self.health == "down" or self.discovered_labels.pod_ready == "false":
+            return False
+        return None if self.health == "unknown" else True
+
+
+class _Data(msgspec.Struct, rename="camel"):
+    active_targets: list[Target]
+
+
+class _Answer(msgspec.Struct):
+    data: _Data
+
+
+def parse_targets(text: bytes) -> list[Target]:
+    try:
+        return msgspec.json.decode(text, type=_Answer).data.active_targets
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InvalidInput(f"that is not a list of Prometheus's targets: {error}") from None

@@ -1,0 +1,211 @@
+"""What Prometheus's list merely lacks is unknown, and not gone."""
+
+import random
+
+import pytest
+from msgspec.json import encode
+from yarl import URL
+
+from galewatch.discovery.guard import Guard
+from galewatch.discovery.polled import UrlSource
+from galewatch.discovery.source import UNLISTED_S
+from galewatch.discovery.table import Table
+from galewatch.ingest.subjects import Directory, Subjects
+from galewatch.policy.inventory import parse_inventory
+from galewatch.policy.schema import Labels
+from tests.ingest.decoding import POLICY
+
+
+def target(job, instance, health="up", **labels):
+    return {"labels": {"job": job, "instance": instance, **labels}, "health": health}
+
+
+def nodes(count=20):
+    return [target("node", f"10.0.0.{n}:9100", rack=f"r{n % 2}") for n in range(count)]
+
+
+def apps(count=20):
+    return [target("app", f"10.0.0.{n}:80", host=f"box{n}", service=f"app{n % 10}") for n in range(count)]
+
+
+def pod(name, namespace, host, health="up", **labels):
+    return target(
+        "pods", f"{namespace}-{name}:80", health, pod=name, namespace=namespace, node=host, **labels
+    )
+
+
+class Following:
+    """The source and the guard, as a follower puts them together."""
+
+    def __init__(self, monkeypatch):
+        self.logged, self.now, self.acted_on = Table(), 0.0, set()
+        monkeypatch.setattr("galewatch.discovery.polled.time", self)
+        self.fail_over()
+
+    def monotonic(self):
+        return self.now
+
+    def fail_over(self):
+        self.source, self.guard = UrlSource(lambda: URL("http://prometheus/api/v1/targets")), Guard()
+
+    def read(self, targets, after_s=5):
+        self.now += after_s
+        found = self.source._parse(encode({"data": {"activeTargets": targets}}), self.logged, POLICY)
+        admitted = self.guard.admit(found, self.logged, self.acted_on, self.now)
+        self.logged = Table(parse_inventory(encode(admitted.inventory())))
+        return self.logged
+
+    def ready(self, name):
+        service = self.logged.whole_service(name)
+        if service.instances is None:
+            return set(service.hosts) - set(service.gone)
+        return {one.host for one in service.instances if one.ready}
+
+
+@pytest.fixture
+def following(monkeypatch):
+    return Following(monkeypatch)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_gaps_restarts_and_failovers_add_no_risk_and_leave_no_trace(following, seed):
+    rng = random.Random(seed)
+    fleet = [*nodes(), *apps(), *(target("disks", f"10.0.0.{n}:9633") for n in range(20))]
+    fleet += [
+        pod(f"web-{n}", space, f"box{n}", service="web") for space in ("prod", "test") for n in range(2)
+    ]
+    fleet[1]["labels"]["protected"] = fleet[22]["labels"]["protected"] = "true"
+    fleet[23]["labels"]["group"] = "retail"
+    for down in fleet[24], fleet[-1]:
+        down["health"] = "down"
+    whole = following.read(fleet)
+    were_ready = {name: following.ready(name) for name in whole.services}
+    assert (were_ready["app4"], were_ready["test/web"]) == ({"box14"}, {"box0"})
+
+    for _ in range(30):
+        if rng.random() < 0.2:
+            following.fail_over()
+        late = rng.sample(["node", "app", "disks", "pods"], rng.randrange(3))
+        lost, unknown = rng.choice([0, 0.1, 0.6]), rng.choice([0, 0.5, 1])
+        listed = [one for one in fleet if one["labels"]["job"] not in late and rng.random() >= lost]
+        now = following.read(
+            [one | {"health": "unknown"} if rng.random() < unknown else one for one in listed]
+        )
+
+        assert (now.hosts.keys(), now.services.keys()) == (whole.hosts.keys(), whole.services.keys())
+        for name, host in now.hosts.items():
+            assert (host.rack, host.protected) == (whole.hosts[name].rack, whole.hosts[name].protected)
+        for name, service in now.services.items():
+            assert (service.group, service.protected) == (
+                whole.services[name].group,
+                whole.services[name].protected,
+            )
+            assert set() < following.ready(name) <= were_ready[name]
+    now = following.read(fleet)
+    assert (now.hosts, now.services, now.instances) == (whole.hosts, whole.services, whole.instances)
+
+
+@pytest.mark.parametrize("health", ["unknown", "down"])
+def test_a_dead_peer_does_not_come_to_life_when_no_scrape_succeeds(following, health):
+    def db(*healths):
+        return [target("db", f"box{n}:80", one, service="db") for n, one in enumerate(healths)]
+
+    following.read(db("up", "down"))
+    following.read(db(health, health, "unknown"))
+    assert following.ready("db") == {"box0"}
+    following.read(db("down", "up", "up"))
+    assert following.ready("db") == {"box1", "box2"}
+
+
+@pytest.mark.parametrize(
+    ("labels", "is_protected"),
+    [
+        ({"job": "node-exporter", "instance": "box0", "pod": "node-exporter-7xk2b"}, True),
+        ({"job": "metrics", "instance": "10.0.0.1:9100", "pod": "metrics-7xk2b"}, True),
+        ({"job": "kubelet", "instance": "10.0.0.1:10250", "service": "kps-kubelet"}, True),
+        ({"job": "till", "instance": "10.0.0.1:8080", "pod": "till-7xk2b"}, False),
+    ],
+)
+def test_a_host_is_protected_by_an_exporter_that_speaks_for_it(following, labels, is_protected):
+    labels = labels | {"namespace": "monitoring", "endpoint": "https", "protected": "true"}
+    found = {"labels": labels, "discoveredLabels": {"__meta_kubernetes_pod_node_name": "box0"}}
+    assert following.read([found]).hosts["box0"].protected == is_protected
+
+
+@pytest.mark.parametrize(
+    ("fails_over", "now_says", "protected"),
+    [(False, {}, [False, False]), (True, {"protected": "false"}, [False, False]), (True, {}, [True, False])],
+)
+def test_a_protection_can_be_lifted(following, fails_over, now_says, protected):
+    following.read([target("node", "box0:9100", protected="true")])
+    if fails_over:
+        following.fail_over()
+    lifted = [target("node", "box0:9100", **now_says)]
+    assert [
+        following.read(lifted, after_s).hosts["box0"].protected for after_s in (5, UNLISTED_S)
+    ] == protected
+
+
+def test_a_protection_lasts_while_no_target_speaks_for_the_host(following):
+    following.read([target("node", "box0:9100", protected="true"), *apps(1)])
+    following.read(apps(1))
+    assert following.read(apps(1), 10 * UNLISTED_S).hosts["box0"].protected
+
+
+def test_a_host_keeps_its_name_after_the_target_that_gave_it_has_left(following):
+    before = following.read([*nodes(), *apps()]).hosts
+    following.read([*nodes(), *apps(19)])
+    following.fail_over()
+    assert following.read([*nodes(), *apps(19)], 10 * UNLISTED_S).hosts == before
+
+
+def test_a_host_that_is_acted_on_takes_a_new_name_only_as_an_alias(following):
+    following.read([*nodes(), *apps(19)])
+    following.acted_on = {("host", "10.0.0.19")}
+    for count in 20, 20, 19, 20:
+        hosts = following.read([*nodes(), *apps(count)]).hosts
+        assert ("box19" in hosts, hosts["10.0.0.19"].aliases) == (False, ("box19",))
+    assert following.ready("app9") == {"box9", "10.0.0.19"}
+
+    following.acted_on = set()
+    hosts = following.read([*nodes(), *apps()]).hosts
+    assert ("10.0.0.19" in hosts, hosts["box19"].aliases) == (False, ("10.0.0.19",))
+
+
+def test_an_address_goes_to_the_host_that_now_claims_it(following):
+    following.read([*nodes(), *apps()])
+    hosts = following.read(
+        [*nodes(), *apps(19), target("app", "10.0.0.19:80", host="new", service="app9")]
+    ).hosts
+    assert {name for name, host in hosts.items() if "10.0.0.19" in host.aliases} == {"new"}
+
+
+@pytest.mark.parametrize(("prod_is_first", "prods_id"), [(False, "prod/web"), (True, "web")])
+def test_services_of_one_name_in_two_namespaces_are_two_and_keep_their_ids(
+    following, prod_is_first, prods_id
+):
+    prod, test = (pod("web-0", space, f"box{n}", service="web") for n, space in enumerate(["prod", "test"]))
+    if prod_is_first:
+        following.read([*apps(), prod])
+    for listed in [prod, test], [test], [prod], [prod, test]:
+        now = following.read([*apps(), *listed])
+        pods = {name: list(instances) for name, instances in now.instances.items()}
+        assert pods == {prods_id: ["prod/web-0"], "test/web": ["test/web-0"]}
+
+    directory = Directory()
+    directory.update({}, {name: {} for name in now.services})
+    named = [Subjects(Labels(), directory).take("service", dict(one["labels"]))[0] for one in (prod, test)]
+    assert named == [prods_id, "test/web"]
+
+
+def test_a_service_outlasts_a_gap_between_its_old_targets_and_its_new(following):
+    following.read([*apps(), pod("web-0", "shop", "box0", version="v1")])
+    assert following.read(apps()).services["shop/web"].version == "v1"
+    assert list(following.read([*apps(), pod("web-1", "shop", "box0")], 120).instances["shop/web"]) == [
+        "shop/web-1"
+    ]
+
+    assert ["shop/web" in following.read(apps(), after_s).services for after_s in (5, UNLISTED_S)] == [
+        True,
+        False,
+    ]
