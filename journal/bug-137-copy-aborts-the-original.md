@@ -18,6 +18,8 @@ Such an action is `off_limits`: no executor calls its target, not even to settle
 carries a drain on. A resume lifts that if the actuator has the same address. Otherwise the action becomes `unknown`,
 and pages.
 
+An action that had begun is `unknown` from the start, so a person hears of it while nobody may ask.
+
 ## Test
 
 `tests/executor/test_core.py`: `test_a_restored_cluster_calls_no_target_until_it_is_resumed`, and

@@ -235,6 +235,28 @@ def test_a_machine_whose_calls_all_hang_does_not_keep_the_action():
     assert scene.run(answer, 44).act.state == "done"
 
 
+@pytest.mark.parametrize("claimant_dies", [False, True])
+def test_only_a_renewal_is_a_sign_of_life_when_the_gate_keeps_listing_everything(claimant_dies):
+    scene = Scene().run(answers(Outcome.RUNNING, Outcome.RUNNING), 3)
+    if claimant_dies:
+        del scene.executors[scene.claimant]
+    for _ in range(6):
+        scene._seen.clear()
+        scene.run(answers(None, Outcome.RUNNING), 2)
+    assert any(zone != scene.claimant for zone, _ in scene.made) == claimant_dies
+
+
+def test_a_machine_whose_errors_all_differ_does_not_keep_the_action():
+    def answer(zone, call, now):
+        if zone == sick:
+            return Reply(Outcome.LOST, f"the target answered 503: request {now}")
+        return Outcome.DONE if call.verb == "execute" else Outcome.VOID
+
+    scene = Scene().run(answers(None, None), 1)
+    sick = scene.claimant
+    assert scene.run(answer, 20).act.state == "done"
+
+
 def restored(began):
     scene = Scene().run(answers(Outcome.RUNNING, Outcome.RUNNING), 3 * began)
     scene.rig.record(records.NewGeneration(7, "it is a copy"))
@@ -248,9 +270,12 @@ def test_a_restored_cluster_calls_no_target_until_it_is_resumed(began):
     scene = restored(began)
     scene.rig.record(records.Stop(True, author="ann"))
     assert scene.run(answers(None, Outcome.DONE)).made == []
-    scene.set_actuator(f"{OLD}#credentials=new")
+    assert scene.act.state == ("unknown" if began else "claimed")
+    scene.set_actuator(renewed := f"{OLD}#credentials=new")
+    scene.usable = {zone: {OLD, renewed} for zone in scene.executors}
     scene.rig.record(records.Stop(False))
     assert (scene.run(answers(None, Outcome.DONE), 15).act.state, scene.calls("execute")) == ("done", [])
+    assert {call.actuator for _, call in scene.made} == {renewed}
 
 
 @pytest.mark.parametrize("actuator", [NEW, None])

@@ -58,7 +58,7 @@ class Call:
 class Job:
     act: Act
     heard: float
-    """When the log last said anything of this action."""
+    """When an executor was last known to be at work on this action."""
     due: float
     ticket: int = 0
     """Counts this executor's claims on the action, so that one claim never licenses two calls."""
@@ -122,8 +122,9 @@ class Executor:
                 self._tickets += 1
                 self._jobs[act.id] = Job(act, now, now + self._turn_s(act) + backoff_s, self._tickets)
             else:
-                # An announcement of settling is no sign of life from the claimant.
-                job.heard = job.heard if act.settling and not job.act.settling else now
+                # The gate also tells of an action that has not changed, and of orders about it.
+                if (act.claimant, act.reported_position) != (job.act.claimant, job.act.reported_position):
+                    job.heard = now
                 job.due = now if act.abort and not job.act.abort else job.due
                 job.act = act
                 job.result = None if job.result and _has_taken_effect(job.result, act) else job.result
@@ -160,7 +161,7 @@ class Executor:
         job = self._jobs.get(call.attempt.id)
         if job is None or job.ticket != call.ticket:
             return
-        outcome, note = reply.outcome, shorten(reply.note, NOTE_MAX)
+        outcome, note, was_lost = reply.outcome, shorten(reply.note, NOTE_MAX), job.answer_lost
         if call.verb == "execute":
             job.executing_since, job.due = None, now + SETTLE_EVERY_S / 2
             job.deferred = note if outcome is Outcome.DEFERRED else None
@@ -173,8 +174,8 @@ class Executor:
         job.started |= outcome is Outcome.RUNNING
         if outcome is Outcome.RUNNING and not note and (job.last_note or job.act.note).startswith(BLOCKED):
             note = "it is running"  # The log takes an empty note to mean that nothing has changed.
-        # Each note looks like a sign of life, so a machine that is getting no answers must not repeat one.
-        if note and note != job.last_note:
+        # Each note looks like a sign of life, so a machine that is getting no answers logs only its first.
+        if note and note != job.last_note and not (was_lost and job.answer_lost):
             job.note = job.last_note = note
         result = self._result_of(job, outcome, note)
         if result is None or _has_taken_effect(result, job.act):

@@ -62,8 +62,10 @@ class Paging:
                 if self.paged_index > listed or self._unlogged or time.monotonic() >= confirm_at:
                     asked, head = time.monotonic(), await self._log.barrier()
                     pages = await self._pages_at(head.index)
-                    listed, confirm_at = pages.index, asked + CONFIRM_EVERY_S if pages.own else math.inf
-                    self._show(pages, turn, asked)
+                    # Until this machine has heard of a new pager, it would call the pages delivered.
+                    if self._settings.pager or not pages.has_pager:
+                        listed, confirm_at = pages.index, asked + CONFIRM_EVERY_S if pages.own else math.inf
+                        self._show(pages, turn, asked)
             await asyncio.sleep(LOOK_EVERY_S)
 
     async def _pages_at(self, index: int) -> work.Pages:
@@ -105,9 +107,8 @@ class Paging:
                 self._of_machine.show(page, now)
             if now - started > troubles.LINGER_S:
                 for page in self._unresolved.take_inherited():
-                    self._of_machine.show(
-                        page, now, taken=True
-                    )  # The next listing lacks it, and resolves it.
+                    # The next listing lacks it, and resolves it.
+                    self._of_machine.show(page, now, taken=True)
             self._of_machine.keep_only_shown(now, set())
             self._tell()
             await asyncio.sleep(LOOK_EVERY_S)

@@ -38,6 +38,8 @@ class Act(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """Where the present attempt was claimed for. No other may settle it."""
     started: bool = False
     """The target has said that it began."""
+    reported_position: int = 0
+    """Of an executor's latest word about it, which tells the others that somebody is at work."""
     abort: str = ""
     """Why it should go no further. If it turns out not to have run, it is cancelled."""
     blocked_since: float | None = None

@@ -42,6 +42,7 @@ class Pages(msgspec.Struct, frozen=True):
     own: list[Page]
     others: list[int]
     """The numbers of the pages that stand, and that other machines of its zone look after."""
+    has_pager: bool = False
 
 
 WORK: Method[WorkWanted, Work] = Method("work", WorkWanted, Work)

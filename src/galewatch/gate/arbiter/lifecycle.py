@@ -92,12 +92,12 @@ class Lifecycle:
     def _templates(self, need: Need) -> dict[str, str]:
         return dict(self._world.topology.templates.get(self._world.targets["service"][need.target], {}))
 
-    def end(self, act: Act, ending: State, effect: Effect, note: str = "") -> None:
+    def end(self, act: Act, ending: State, effect: Effect, note: str = "", *, refused: bool = False) -> None:
         clock, state, is_shadow = self._clock, self._targets[act.key], ending == "shadow"
         *past, own = state.past
         effect = "none" if state.has_left else effect
         if ending != "cancelled" and not state.has_left:
-            past.append(replace(own, finished=clock.now))
+            past.append(replace(own, finished=clock.now, refused=refused))
         in_force, rollback = dict(state.in_force), self._rollback_of(act)
         declared = self._world.policy.actions.get(act.kind)
         if declared and declared.undoes:
@@ -269,7 +269,8 @@ class Lifecycle:
     def doubt(self, act: Act, reason: str) -> None:
         """Its claim may be among entries that were lost, so it is only settled, and never sent again."""
         actuator = act.actuator or self._controls.setting("actuator") or ""
-        state: State = "claimed" if act.state == "pending" else act.state
+        # Nobody may ask about it yet, so a person should know of one that had gone to its target.
+        state: State = "claimed" if act.state == "pending" else "unknown"
         doubted = replace(act, state=state, actuator=actuator, settling=True, abort=reason, approve_by=None)
         self._targets.put_act(replace(doubted, claimant=None, never_ran=None, off_limits=True))
 
@@ -280,8 +281,9 @@ class Lifecycle:
         """
         if self._controls.stop:
             return act
-        if address_of(act.actuator) == address_of(self._controls.setting("actuator") or ""):
-            return replace(act, off_limits=False)
+        if address_of(act.actuator) == address_of(setting := self._controls.setting("actuator") or ""):
+            # The former credentials may be lost or revoked, and their query may name the original's fleet.
+            return replace(act, off_limits=False, actuator=setting)
         return replace(
             act, state="unknown", note="it is from before the restore, and went to another actuator"
         )
@@ -325,7 +327,7 @@ class Lifecycle:
         if result.outcome == "started" and act.state == "unknown":
             act = replace(act, state="claimed", never_ran=None)  # The target answers after all.
             act = act if note else replace(act, note="", blocked_since=None)
-        self._learn(act, result.outcome)
+        self._learn(replace(act, reported_position=self._clock.position), result.outcome)
 
     def reverted(self, news: Reverted) -> None:
         """As if it had been overruled while it ran: its budget is free, and the agent does not try again."""
@@ -370,7 +372,7 @@ class Lifecycle:
             case "unsent" if is_certain:
                 self._reopen(replace(act, releases=act.releases + 1))
             case "refused" if is_certain:
-                self._fail(act, "none", act.note or "the target refused it")
+                self._fail(act, "none", act.note or "the target refused it", refused=True)
             case "refused" | "unsent":
                 self._targets.put_act(replace(act, never_ran=outcome))
             case "unknown" if act.never_ran:
@@ -387,9 +389,9 @@ class Lifecycle:
         else:
             self._targets.put_act(self._with_approval(pending))
 
-    def _fail(self, act: Act, effect: Effect, note: str) -> None:
+    def _fail(self, act: Act, effect: Effect, note: str, *, refused: bool = False) -> None:
         note = f"aborted, because {act.abort}. {note}".strip() if act.abort and effect == "some" else note
-        self.end(act, "failed", effect, note)
+        self.end(act, "failed", effect, note, refused=refused)
         summary = f"{act.kind} of {act.target} failed" + _quoted(note)
         self._pages.notify(Cause(f"failed {act.kind} {act.target}", summary, {"action": act.id}))
 

@@ -148,6 +148,8 @@ class Rules:
 
     def _rate(self, name: str, rule: Rate, need: Need, params: Params, taken: list[Past]) -> Block | None:
         action, alike = self._world.policy.actions[need.kind], [p for p in taken if p.kind == need.kind]
+        if action.reverts_deploy_within_s:  # A refusal says nothing against another deploy's rollback.
+            alike = [past for past in alike if not past.refused or action.is_alike(past.params, params)]
         if rule.same_params:
             alike = [past for past in alike if params and action.is_alike(past.params, params)]
         if (

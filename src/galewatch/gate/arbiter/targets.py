@@ -28,6 +28,8 @@ class Past(msgspec.Struct, frozen=True, array_like=True, gc=False):
     shadow: bool
     committed: Moment
     finished: Moment | None = None
+    refused: bool = False
+    """The target declined it, so it never ran."""
 
 
 class Force(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):

@@ -66,7 +66,8 @@ class Dispatcher:
         )
 
     def pages(self, wanted: PagesWanted) -> Pages:
-        pages, groups = Pages(self._gate.clock.index, [], []), self._groups_of(wanted.machine)
+        has_pager = bool(self._gate.memory.controls.setting("pager"))
+        pages, groups = Pages(self._gate.clock.index, [], [], has_pager), self._groups_of(wanted.machine)
         for page in self._gate.memory.pages.listed.values():
             if groups and self._group_of(page.key) in groups:
                 pages.own.append(page)

@@ -299,6 +299,7 @@ class Replay:
         world, orders, at = self._world, self._log.orders, (taken.action.id, self._position)
         reported = orders.results.get(at)
         was_refused = reported != "failed" and orders.refused_at.get(at[0], math.inf) <= self._position
+        taken.refused = state == "failed" and was_refused and not orders.resolved_as(*at)
         if state == "failed" and (orders.resolved_as(*at) or was_refused):
             reported = "refused"
         world.finish(

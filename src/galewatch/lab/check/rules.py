@@ -32,6 +32,8 @@ class Taken:
     """Its target has left the inventory. One that has that name now waits only for its end."""
     failed: bool = False
     """It started and failed, and nobody has resolved it."""
+    refused: bool = False
+    """Its target declined it."""
     half_undone: bool = False
     """Its undo started and failed."""
     left_rack: str | None = None
@@ -133,8 +135,10 @@ class Ledger:
         return f"{left_s:.3f} s of its hold-down are left" if left_s > ROUNDING_S else None
 
     def _rate(self, rule: Rate, kind: str, subject: Subject, params: Params, time: float) -> str | None:
+        is_rollback = bool(self.epoch.policy.actions[kind].reverts_deploy_within_s)
         count = sum(
             taken.action.kind == kind
+            and not (is_rollback and taken.refused and taken.action.params != params)
             and time - taken.time < rule.per_s - ROUNDING_S
             and (not rule.same_params or (bool(params) and taken.action.params == params))
             for taken in self.of[subject].counted
