@@ -24,6 +24,7 @@ from galewatch.gate.gate import Gate
 from galewatch.gate.history.rows import History, Row
 from galewatch.gate.lasting import Rows
 from galewatch.gate.partition.shard import Layout, Shard, ShardState
+from galewatch.gate.released.recall import Recollection
 from galewatch.gate.roster import Roster
 from galewatch.log.attestations import MarkWithRows
 from galewatch.log.entries import Entry, Kind
@@ -77,6 +78,10 @@ class Reopening:
         saved.memory.digest = digest
         self.clock, self._world = saved.memory.clock, World.unpack(saved.world)
         self._shard = Shard(self._world, self.clock, Roster(), saved.partition, Layout())
+
+    def recollection(self, is_of_0_4_0: bool) -> Recollection:
+        """For a state from before 0.6.0."""
+        return Recollection(self._shard.seen, self._saved.memory.retractions.values(), is_of_0_4_0)
 
     def _record(self, rows: Rows) -> None:
         for line in rows.decisions:

@@ -25,6 +25,7 @@ from galewatch.gate.history.repair import Repair
 from galewatch.gate.history.rows import History
 from galewatch.gate.released import convert as released
 from galewatch.gate.released.old_folder import shut_out_earlier_releases
+from galewatch.gate.released.recall import recall
 from galewatch.gate.reopen import MarkedRows, Reopening
 from galewatch.gate.server import fold
 from galewatch.gate.server.follower import attest
@@ -150,7 +151,10 @@ class HandOver:
             content = await released.convert(self._site, self._log, self._files, self._repair, attested)
             history, converted = snapshot.parse(content)
             await carry_tokens(self._log, converted)
-            return await asyncio.to_thread(Reopening, history, converted, [], attested.digest)
+            reopening = await asyncio.to_thread(Reopening, history, converted, [], attested.digest)
+            recollection = reopening.recollection(is_of_0_4_0=not attested.confirmed)
+            await recall(self._log, recollection, reopening.clock.position, attested.set_aside)
+            return reopening
         for seal in reversed(attested.seals):
             try:
                 return await self._from_marks(attested, seal)
