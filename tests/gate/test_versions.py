@@ -63,20 +63,20 @@ def test_a_notice_that_follows_its_rollout_still_finds_the_old_version_failing(i
 
 
 def test_the_same_holds_for_instances_with_no_listed_version():
-    def replace(old, new):
+    def swap(old, new):
         instances = [listed(name) | {"version": None} for name in new]
         web.patch(updates=[{"service": "web", "instances": instances}])
         web.wait(0.1)
         web.update(remove=old)
 
     web = Web(3, [])
-    replace([], V1)
+    swap([], V1)
     web.scrape(V1)
     hold(web)
     web.deploy("v2")
-    replace(V1, V2)
+    swap(V1, V2)
     web.scrape(bad=V2, times=5)
-    replace(V2, V3)
+    swap(V2, V3)
     web.deploy("v3", age_s=0.605)
     assert after_bad_v3(web, V3) == ("v3", "v1")
 
@@ -335,3 +335,22 @@ def test_a_notice_while_a_rollbacks_result_is_outstanding_may_be_a_redeploy(erro
         web.deploy("v3")
         assert after_bad_v3(web, ENTRIES, times=36) is None
         assert "deploy cannot tell" in web.pages
+
+
+def test_a_bad_deploy_behind_an_unfinished_rollback_is_blocked_by_it_and_then_rolled_back():
+    web = on_hosts()
+    web.deploy("v2")
+    web.scrape(bad=ENTRIES)
+    web.vote(*ROLLBACK, params={"from": "v2", "to": "v1"})
+    web.claim(act := web.last_act())
+    web.result(act, "unknown")
+    web.scrape(bad=ENTRIES)
+    assert web.outcomes(*ROLLBACK) == ["act"]
+    web.deploy("v3")
+    web.scrape(bad=ENTRIES, times=40)
+    assert web.outcomes(*ROLLBACK) == ["act", "unfinished"]
+    assert f"blocked by {act.id}" in web.pages
+    web.record(records.Resolve(act.id, "done"))
+    web.scrape(bad=ENTRIES, times=16)
+    assert web.vote(*ROLLBACK, params={"from": "v3", "to": "v1"})[-1] == "act"
+    assert "deploy too few" not in web.paged

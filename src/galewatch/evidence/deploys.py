@@ -246,14 +246,16 @@ class Deploys:
         failing = tuple(failures(proofs, verdict.headcounts, self.shares))
         return replace(notice, before=replace(verdict, failing=failing, proofs=proofs))
 
-    def _store(self, series: int, history: History, position: int) -> None:
+    def _store(self, series: int, history: History, position: int | None) -> None:
         if history != self._histories.by_series.get(series, ()):
             self._histories.by_series[series] = history
-            self._seen.note(series, position)
+            if position is not None:
+                self._seen.note(series, position)
 
     # Judging
 
-    def review(self, time: float, position: int) -> None:
+    def review(self, time: float, position: int | None) -> None:
+        """With no position nobody is told, as at an edit, after which everything is read afresh."""
         for series in self._histories.take_due(time):
             ledger = replace(self._histories.ledgers[series], review_at=math.inf)
             if history := self._histories.by_series.get(series):

@@ -133,8 +133,14 @@ class Slots:
         if level.symptoms is None or not self._world.knows(need):
             return None
         standing, action = self._targets.standing_for(need), self._world.policy.actions[need.kind]
+        # The unfinished rollback of one deploy does not answer the next, which is blocked by it.
+        act = self._targets[self._world.key_of(need)].unfinished
+        reverting = act.reverts if act else None
+        standing = standing if reverting is None else replace(standing, unfinished=None)
         planned = plan(need.kind, action, standing, level.notices, self._clock.time)
         if planned is None or not planned.is_shown_by(level.symptoms):
+            return None
+        if act and act.kind == need.kind and planned.deploy == reverting:
             return None
         return Grounds(need, planned, level.symptoms, standing.settled_at)
 

@@ -78,7 +78,13 @@ class Unremedied:
             self._rows[need] = BadDeploy(release.position)
             return [], NEVER
         counts_from, expires = window(release, standing.excuse, within_s)
-        if time < (bad_at := _bad_at(case, release, counts_from, expires)):
+        # After a rollback of the deploy before, this one's errors need a whole run of their own.
+        rested_at = standing.finished.get(need.kind, -math.inf) + FAILING_S
+        if time < (
+            bad_at := max(
+                _bad_at(case, release, counts_from, expires), rested_at if since < NEVER else -math.inf
+            )
+        ):
             return [], bad_at
         if case.slot or case.rests == "blocked":  # A slot ends within seconds, and a block has its own page.
             return [], NEVER

@@ -109,7 +109,7 @@ class Recollection:
         for position in sorted(at for at in stated if at >= min(cited, default=0)):
             one = stated[position]
             statement = facts.Statement(one.stated_ts, position, one.sent_ts, one.value)
-            found, _ = facts.heard(found, statement, one.variant, [fact.value], math.inf)
+            found, _ = facts.heard(found, statement, one.variant, [fact.value or 0], math.inf)
         return found if fact.in_doubt or len(found) > 1 else (fact,)
 
     def _with_earlier_notices(self, series: int, start: int) -> History:
