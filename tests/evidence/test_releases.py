@@ -5,6 +5,7 @@ import math
 
 import pytest
 
+from galewatch.evidence import deploys
 from galewatch.evidence.event import Event
 from galewatch.evidence.releases import Notice, Release, Rollback, Verdict, current_release
 from galewatch.evidence.timeline import STINTS_MAX as NOTICES_MAX
@@ -193,3 +194,16 @@ def test_a_version_that_was_rolled_back_is_no_good_though_another_was_deployed_m
         Notice("v2", 21, 2, 21, before=Verdict("v1", 10, 21)),
     ]
     assert versions(current_release(notices, [Rollback(1, 22, "v0")], 900)) == ("v2", "v0")
+
+
+def test_a_step_judges_only_so_many_services_and_first_those_that_fail(monkeypatch):
+    monkeypatch.setattr(deploys, "REVIEWS_MAX", 2)
+    services = "a", "b", "c", "d", "cart"
+    stage = Stage(inventory=fleet(services=services))
+    stage.expire(1)
+    for service in services:
+        stage.deploy("v2", service)
+    stage.errors(0.5, 0.5, 0.5)
+    for judged in ["a", "cart"], ["a", "b", "c", "cart"], list(services):
+        stage.expire()
+        assert [one for one in services if stage.seen.notices(one)[-1].before] == judged

@@ -33,6 +33,10 @@ POLL_S, IDLE_POLL_S = 1.0, 10.0
 """Healthy samples are not announced, so a verdict that awaits some is retaken: sooner if anything fires."""
 REST_S_PER_INSTANCE = 0.0005
 """Which keeps the judging of a wide service to about a tenth of the time."""
+REVIEWS_MAX = 200
+"""In one step, so that a deploy of the whole fleet holds up no other decision. The rest follow in turn."""
+URGENTLY = 0.0
+"""A time for a review that puts it ahead of the others."""
 RETRACTIONS_KEPT = 256
 
 
@@ -78,11 +82,11 @@ class Histories:
         self.ledgers.pop(series, None)
         return self.by_series.pop(series, None) is not None
 
-    def take_due(self, time: float) -> list[int]:
-        due = set()
-        while self._reviews and self._reviews[0][0] <= time:
-            series = heapq.heappop(self._reviews)[1]
-            if self.ledgers.get(series, BLANK).review_at <= time:
+    def take_due(self, time: float, most: float) -> list[int]:
+        due = set[int]()
+        while self._reviews and self._reviews[0][0] <= time and len(due) < most:
+            review_at, series = heapq.heappop(self._reviews)
+            if self.ledgers.get(series, BLANK).review_at == review_at:
                 due.add(series)
         return sorted(due)
 
@@ -167,7 +171,7 @@ class Deploys:
         listed = census if topology.lists_instances(slot) else None
         history = _with_standing_verdicts(timeline.with_rollouts(history, ledger, listed, self._window_s))
         is_unjudged = any(_is_stale(first, one) for first, one in _periods(history))
-        self._histories.put(series, _stirred(ledger) if is_unjudged else ledger)
+        self._histories.put(series, ledger.due_by(self._seen.time) if is_unjudged else ledger)
         if history == old and (series in self._histories.by_series or not shown):
             return
         self._histories.by_series[series] = history
@@ -194,8 +198,8 @@ class Deploys:
         if not self._histories.by_series or self._world.signal_of(series) not in self._symptom_signals:
             return
         history = self._histories.by_series.get(deploys := self._world.deploy_series_of(series), ())
-        if any(ts < one.ts or (one.before and one.before.settles_at > -math.inf) for one in history[1:]):
-            self._histories.put(deploys, _stirred(self._histories.ledgers.get(deploys, BLANK)))
+        if any(ts < one.ts or not one.before or one.before.settles_at > -math.inf for one in history[1:]):
+            self._histories.put(deploys, self._histories.ledgers.get(deploys, BLANK).due_by(URGENTLY))
 
     def latecomer(
         self, series: int, variant: int, ts: float, value: float, position: int, time: float
@@ -216,7 +220,7 @@ class Deploys:
                     rows[name] = filed
                     traces[name] = [one for its in traces_in(table, copies).values() for one in its]
             departed = *stays[:at], replace(stay, rows=rows, traces=traces), *stays[at + 1 :]
-            self._histories.put(deploys, _stirred(replace(ledger, departed=departed)))
+            self._histories.put(deploys, replace(ledger, departed=departed).due_by(self._seen.time))
         return bool(names)
 
     def retract(self, retraction: Retraction, position: int) -> None:
@@ -228,7 +232,7 @@ class Deploys:
             ledger = histories.ledgers.get(deploys, BLANK)
             its = replace(retraction, series=sorted(s for s in taken if world.deploy_series_of(s) == deploys))
             retractions = (*ledger.retractions, its)[-RETRACTIONS_KEPT:]
-            histories.put(deploys, _stirred(replace(ledger, retractions=retractions)))
+            histories.put(deploys, replace(ledger, retractions=retractions).due_by(URGENTLY))
             old = histories.by_series.get(deploys, ())
             self._store(deploys, tuple(self._without(one, retraction, taken) for one in old), position)
 
@@ -255,9 +259,11 @@ class Deploys:
     # Judging
 
     def review(self, time: float, position: int | None) -> None:
-        """With no position nobody is told, as at an edit, after which everything is read afresh."""
-        for series in self._histories.take_due(time):
-            ledger = replace(self._histories.ledgers[series], review_at=math.inf)
+        """With no position it takes all, and tells nobody. That is for an edit: all is read afresh then."""
+        for series in self._histories.take_due(time, math.inf if position is None else REVIEWS_MAX):
+            self._histories.put(
+                series, ledger := replace(self._histories.ledgers[series], review_at=math.inf)
+            )
             if history := self._histories.by_series.get(series):
                 history, ledger = self._judged(series, history, ledger, time)
                 self._store(series, history, position)
@@ -342,7 +348,3 @@ def _better(old: Verdict | None, new: Verdict, time: float) -> Verdict:
         return replace(new, heard=None) if is_forgotten else new
     has_faded = (new.doubted and new.settles_at < time) or not new.heard
     return replace(old, start=new.start) if has_faded or old.is_final or time > new.end + KEPT_S else new
-
-
-def _stirred(ledger: Ledger) -> Ledger:
-    return replace(ledger, review_at=min(ledger.review_at, max(ledger.rests_until, 0.0)))

@@ -86,5 +86,9 @@ class Ledger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     rests_until: float = -math.inf
     """A wide service is not judged again before this."""
 
+    def due_by(self, time: float) -> "Ledger":
+        """With a review by that log time, or as soon after as it has rested."""
+        return msgspec.structs.replace(self, review_at=min(self.review_at, max(self.rests_until, time)))
+
 
 BLANK, NO_ROLLOUT = Ledger(), Rollout()

@@ -159,15 +159,15 @@ class Rollouts:
                 ) :
             ],
             reported=min(ledger.reported, first_heard(stays)),
-            review_at=min(
-                ledger.review_at,
-                max(ledger.rests_until, 0.0) if self._is_awaited(service) else self._time + KEPT_S,
-            ),
-        )
+        ).due_by(self._time if self._bears_on_verdict(service, move, reversioned) else self._time + KEPT_S)
 
-    def _is_awaited(self, service: int) -> bool:
-        """Whether a verdict is so recent that the instances which now come or go may bear on it."""
-        return self._seen.notices(self._world.catalog.services[service])[-1].ts + LATE_S > self._time
+    def _bears_on_verdict(self, service: int, move: Move, reversioned: list[int]) -> bool:
+        """Whether some that now come may have run a version that was lately replaced."""
+        newest = self._seen.notices(self._world.catalog.services[service])[-1]
+        versions = map(self._topology.instance_version, (*move.joined, *reversioned))
+        return newest.ts + LATE_S > self._time and any(
+            bounded(one or "") != newest.version for one in versions
+        )
 
     def _rows_of(self, stay: Stay) -> dict[str, bytes]:
         """Only a listed instance is named by its late samples alone."""
