@@ -9,6 +9,9 @@ collects.
 
 **Fix.** All sessions share one loader. Thirty connections took 261 MB before, and take 8 MB now; 600 take 25 MB.
 
+The same tester then saw descriptors pile up. The thread that gives a call its deadline kept the error in a future, which
+made a cycle that held the client, and with it any segment being uploaded. It now keeps only the message.
+
 **Tests.** `tests/log/test_failing_bucket.py`.
 
 **Cost.** None.

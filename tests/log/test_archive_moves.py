@@ -20,7 +20,7 @@ from galewatch.log.archive_setting import ArchiveChange, Archives, change_in
 from galewatch.log.attestations import Seal
 from galewatch.log.entries import Kind
 from galewatch.log.messages import TakeOver
-from galewatch.log.segment import Span
+from galewatch.log.segment import Segment, Span
 from tests.log.stage import MemoryDisk, Stage
 
 
@@ -193,6 +193,38 @@ def test_a_leader_that_still_holds_a_segment_copies_it_under_the_name_that_the_o
         scene.set("new")
         await scene.until(lambda: scene.archives.gathered)
         scene.assert_all_is_in("new")
+
+    play(story)
+
+
+def test_a_name_that_the_former_archive_fails_to_look_up_is_copied_all_the_same(play, monkeypatch):
+    async def story(scene):
+        for marker in scene.markers():  # Members may know a segment by either name.
+            folder = scene.folder / "old" / "test"
+            shutil.copy(folder / marker.object_name, folder / marker._replace(digest="").object_name)
+        size = object_store._SharedFolder.size
+
+        def size_unless_plain(store, name):
+            if store._path.parent.name == "old" and (named := Segment.named(name)) and not named.digest:
+                raise Unavailable("a passing error")
+            return size(store, name)
+
+        monkeypatch.setattr(object_store._SharedFolder, "size", size_unless_plain)
+        scene.set("new")
+        await scene.until(lambda: scene.archives.gathered)
+        assert {one.name for one in scene.objects("old")} <= {one.name for one in scene.objects("new")}
+
+    play(story)
+
+
+def test_an_archive_that_was_deleted_after_an_earlier_move_costs_the_next_no_second_copies(play):
+    async def story(scene):
+        oldest = min(scene.markers())
+        for left, name in ("old", "new"), ("new", "newer"):
+            scene.set(name)
+            await scene.until(lambda: scene.archives.gathered)
+            shutil.rmtree(scene.folder / left)
+        assert [one.name for one in scene.objects("newer") if one.name < f"{2:016}"] == [oldest.object_name]
 
     play(story)
 

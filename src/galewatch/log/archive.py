@@ -9,7 +9,6 @@ Invariants:
 Everything here blocks, for a limited time, so callers run it in threads. Every failure is `Unavailable`.
 """
 
-import contextlib
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TypeVar
@@ -86,7 +85,7 @@ class Archive:
         """
         data = self._read_archived(held) if held.archived else _read_local(disk, held)
         plain, by_content = markers = _markers_of(held, data)
-        used = [marker for marker in markers if self._ask_former(marker.object_name, _size)]
+        used = [marker for marker in markers if self._may_be_in_former(marker.object_name)]
         wanted = {*(used or markers), held}  # If no former archive says which are in use, either may be.
         if plain in wanted and (present := _whole(self._current(), plain.object_name)) != data:
             if present is None or not _is_sound(present):
@@ -131,12 +130,21 @@ class Archive:
         return self._from_any(self._former_first, marker.object_name, checked)
 
     def _ask_former(self, name: str, ask: Callable[[ObjectStore, str], T | None]) -> list[T]:
-        """The answers of those that can be reached, and have that object."""
+        """The answers of those that have that object. Only one that was drained may fail to answer."""
         answers = []
         for address in self._former:
-            with contextlib.suppress(Unavailable):
+            try:
                 answers.append(ask(self._store(address), name))
+            except Unavailable:
+                if address not in self.archives.drained:
+                    raise
         return [answer for answer in answers if answer is not None]
+
+    def _may_be_in_former(self, name: str) -> bool:
+        try:
+            return bool(self._ask_former(name, _size))
+        except Unavailable:
+            return True
 
     def _from_any(self, addresses: list[str | None], name: str, read: Callable[[ObjectStore, int], T]) -> T:
         failures = []

@@ -41,6 +41,8 @@ class Archives(msgspec.Struct, frozen=True):
     """The newest first. After a move back to one of them, it is among them still."""
     gathered_index: int = 0
     """The segments up to this entry have been read back from the present archive."""
+    drained: list[str] = []
+    """The former archives that an earlier move has finished with, so that they may be gone."""
 
     def after(self, change: ArchiveChange) -> "Archives":
         if change.position < self.position:
@@ -52,10 +54,13 @@ class Archives(msgspec.Struct, frozen=True):
                 created=self.created or change.step != "set",
                 gathered=self.gathered or change.step == "gathered",
                 gathered_index=max(self.gathered_index, change.gathered_index),
+                drained=self.former if change.step == "gathered" else self.drained,
             )
         if change.step != "set":
             return self
         used = [self.current, *self.former] if self.current and self.created else self.former
         former = list(dict.fromkeys(used))[:_FORMER_MAX]
         # Even an address that was used before may have been emptied since, so its place is made anew.
-        return Archives(change.address, change.position, False, not (former or self.current), former)
+        gathered = not (former or self.current)
+        drained = [address for address in self.drained if address != self.current]
+        return Archives(change.address, change.position, False, gathered, former, drained=drained)

@@ -86,7 +86,8 @@ class Archiver:
         archives, first = self._member.store.ledger.archives, self._site.cluster.archive
         archives = msgspec.structs.replace(archives, gathered_index=0)  # Progress makes it no other archive.
         if first is not None and first not in (archives.current, *archives.former):
-            archives = msgspec.structs.replace(archives, former=[*archives.former, first])
+            former, drained = [*archives.former, first], [*archives.drained, first]
+            archives = msgspec.structs.replace(archives, former=former, drained=drained)
         if archives != self._archive.archives:
             self._archive = Archive(archives, self._site.cluster.id, self._site.machine.name)
             self._checked_at, self._ungathered = -math.inf, None

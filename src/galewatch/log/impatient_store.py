@@ -10,7 +10,7 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, wait
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from galewatch.errors import Unavailable
 from galewatch.log.object_store import ObjectStore
@@ -22,10 +22,16 @@ ANSWER_S = 5.0
 _LOOK_S = 0.1
 
 
+class _Failure(NamedTuple):
+    """An exception in a future would make a cycle through its traceback, and keep a segment and a socket."""
+
+    cause: str
+
+
 class _Silence:
     def __init__(self) -> None:
         self.lasts = False
-        self.probes: list[Future[None]] = []
+        self.probes: list[Future[_Failure | None]] = []
         """Those that have not returned. Each doubles the wait for the next, so threads do not pile up."""
         self.probed_at = 0.0
         self.lock = threading.Lock()
@@ -61,7 +67,9 @@ class ImpatientStore:
             call = self._start(work)
             while not self._silence.lasts and time.monotonic() < deadline:
                 if wait([call], _LOOK_S).done:
-                    return call.result()
+                    if isinstance(outcome := call.result(), _Failure):
+                        raise Unavailable(outcome.cause)
+                    return outcome
             self._silence.lasts = True
         self._probe()
         raise Unavailable(f"the archive at {self._address} does not answer")
@@ -83,12 +91,14 @@ class ImpatientStore:
             self._silence.lasts = False
 
     @staticmethod
-    def _start(work: Callable[[], T]) -> Future[T]:
-        call = Future[T]()
+    def _start(work: Callable[[], T]) -> Future[T | _Failure]:
+        call = Future[T | _Failure]()
 
         def run() -> None:
             try:
                 call.set_result(work())
+            except Unavailable as error:
+                call.set_result(_Failure(str(error)))
             except Exception as error:
                 call.set_exception(error)
 

@@ -95,7 +95,7 @@ class Leader:
         state, store = self._state, self._state.store
         if store.commit_index == store.tail.last.index:
             return 0.0
-        sending_s = len(store.tail.at(store.commit_index + 1).payload) / SLOWEST_BYTES_PER_S
+        sending_s = store.tail.weight_between(store.commit_index, store.tail.last.index) / SLOWEST_BYTES_PER_S
         return state.now - self._waiting_since - sending_s
 
     def append(

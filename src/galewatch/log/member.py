@@ -82,7 +82,7 @@ class Member:
 
     @property
     def commit_overdue_s(self) -> float:
-        """How long it has waited for a commit, beyond the time that the next entry takes to send."""
+        """How long it has waited for a commit, beyond the time that its uncommitted entries take to send."""
         return self._role.commit_overdue_s if isinstance(self._role, Leader) else math.inf
 
     @property
