@@ -3,6 +3,7 @@
 from galewatch.evidence import census
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import pack_frame
+from galewatch.gate.partition.shard import Shard
 from galewatch.log.entries import Kind
 from galewatch.policy.world import Need
 from tests.cluster import small_inventory
@@ -36,3 +37,21 @@ def test_new_pods_beside_a_failing_one_cost_no_census_each(monkeypatch):
     scrape(rig, {(f"h{pod % 4}", f"new-{pod}"): 0 for pod in range(200)})
     rig.wait(0)
     assert 0 < len(taken) < 10
+
+
+def test_a_kept_census_equals_a_new_one_while_many_series_change_at_once(monkeypatch):
+    rig, moved, compared = service_on(20), Shard.moved, []
+
+    def checked(shard, series, position):
+        (kept,) = shard.seen.censuses.of(RESTART)
+        new = census.Census(RESTART, kept.premise, shard.seen)
+        compared.append((kept.agreeing, kept.unknown) == (new.agreeing, new.unknown))
+        moved(shard, series, position)
+
+    rig.errors("s0", instances=20)
+    rig.wait(0)
+    monkeypatch.setattr(Shard, "moved", checked)
+    rig.send("deploy", None, service="s0", text="v2")
+    rig.errors("s0", instances=20)
+    rig.wait(130)
+    assert len(compared) >= 40 and all(compared)

@@ -1,5 +1,7 @@
 """An action that waits is judged again, and one that gets nowhere pages once."""
 
+import pytest
+
 from galewatch.gate import records
 from galewatch.policy.parse import default_policy_text
 from tests.gate.rig import Rig, policy_with
@@ -94,3 +96,40 @@ def test_a_change_of_detail_does_not_restart_the_time_for_which_an_action_is_hel
     assert list(rig.pages) == [f"held up {act.id}"]
     rig.record(records.Result(act.id, act.attempt, "e", "running", "blocked: waiting for web-2; 3 are ready"))
     assert not rig.pages
+
+
+def test_time_in_which_the_target_was_down_does_not_count_against_the_attempt_that_runs(rig):
+    rig.request("drain_host", "h5")
+    rig.claim(act := rig.last_act())
+    rig.record(records.Result(act.id, act.attempt, "e", "unsent", "cannot connect"))
+    rig.wait(590)
+    rig.claim(act)
+    rig.result(act, "started")
+    rig.wait(590)
+    assert (act.abort, act.note) == ("", "")
+    rig.wait(11)
+    assert act.abort
+
+
+@pytest.mark.parametrize("edit", [(b"times: 3", b"times: 1"), (b"seconds: 30", b"seconds: 3600")])
+def test_a_claim_heeds_a_rate_or_a_hold_down_that_came_after_the_commit(rig, edit):
+    for kind in "drain_host", "undrain_host":
+        rig.request(kind, "h5", override_hold_down=True)
+        rig.finish()
+    rig.wait(31)
+    rig.fail("h5")
+    assert rig.vote("drain_host", "h5")[-1] == "act"
+    rig.configure(default_policy_text().replace(*edit))
+    rig.claim(act := rig.last_act())
+    assert act.state == "cancelled"
+
+
+def test_a_first_pager_gets_the_pages_that_stand(rig):
+    rig.record(records.SetMode("drain_host", "approve"))
+    rig.fail("h5")
+    rig.vote("drain_host", "h5")
+    for url, is_sent_again in ("http://pager", True), ("http://pager/rotated", False):
+        (page,) = rig.pages.values()
+        rig.record(records.Paged([page.number]))
+        rig.record(records.Setting("pager", url))
+        assert rig.pages[page.key].delivered != is_sent_again

@@ -52,7 +52,9 @@ class Act(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     approve_by: float | None = None
     approved: bool = False
     waiting_since: float = 0
-    """The log time of its commit, its approval or its first claim. Its deadline counts from here."""
+    """The log time of its commit, its approval or its first claim. Its wait for a start counts from here."""
+    claimed_at: float = 0.0
+    """The log time of its latest claim. Its deadline counts from here."""
     note: str = ""
     finished: float | None = None
     finished_position: int | None = None

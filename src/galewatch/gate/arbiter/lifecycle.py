@@ -168,7 +168,7 @@ class Lifecycle:
 
     def _outlook(self, act: Act) -> tuple[list[Cause], float]:
         time, what, details = self._clock.time, f"{act.kind} of {act.target}", {"action": act.id}
-        deadline = act.waiting_since + self._timeout_s(act)
+        deadline = self._deadline(act)
         if act.state == "unknown":
             summary = f"Find out whether {what} ran, and resolve it" + _quoted(act.note)
             return [Cause(f"unknown {act.id}", summary, details)], NEVER
@@ -189,6 +189,11 @@ class Lifecycle:
         cause = Cause("unstarted", f"No executor has been able to start {what}" + _quoted(act.note), details)
         is_pending = act.state == "pending"
         return [cause], max(deadline, act.waiting_since + 2 * UNCLAIMED_PAGE_S) if is_pending else deadline
+
+    def _deadline(self, act: Act) -> float:
+        """An attempt that runs has all its time, however long the target was down before."""
+        since = act.waiting_since if act.state == "pending" else max(act.waiting_since, act.claimed_at)
+        return since + self._timeout_s(act)
 
     def _timeout_s(self, act: Act) -> float:
         declared = self._world.policy.actions.get(act.kind)
@@ -245,7 +250,7 @@ class Lifecycle:
         """A rollback or a reboot is meant to end its symptom. Only a kind with an undo stops for that."""
         if reason := self._objection(act):
             return reason
-        if self._clock.time >= act.waiting_since + self._timeout_s(act):
+        if self._clock.time >= self._deadline(act):
             return OVERDUE
         if act.by == AGENT and act.kind in self._world.undos:
             level = self._cases[act.need].level
@@ -303,7 +308,7 @@ class Lifecycle:
         ):
             # The last check before the target is called. Other targets may have changed since the commit.
             reason = self._why_not(act)
-            if not reason and (block := self._rules.on_others(act.need, is_shadow=False)):
+            if not reason and (block := self._rules.at_claim(act)):
                 reason = block.reason
             if reason:
                 self.end(act, "cancelled", "none", reason)
@@ -311,7 +316,7 @@ class Lifecycle:
                 is_first = act.attempt == 1 and not act.releases
                 since = self._clock.time if is_first else act.waiting_since
                 claimed = replace(act, state="claimed", claimant=claim.incarnation, actuator=claim.actuator)
-                self._targets.put_act(replace(claimed, waiting_since=since))
+                self._targets.put_act(replace(claimed, waiting_since=since, claimed_at=self._clock.time))
 
     def result(self, act: Act, result: Result) -> None:
         if act.attempt != result.attempt or act.state == "pending":
@@ -324,9 +329,10 @@ class Lifecycle:
             is_as_before = note.partition(";")[0] == act.note.partition(";")[0]
             since = act.blocked_since if is_as_before and act.blocked_since else self._clock.time
             act = replace(act, note=note, blocked_since=since if note.startswith(BLOCKED) else None)
+        if result.outcome == "started" and not note and (act.state == "unknown" or not act.started):
+            act = replace(act, note="", blocked_since=None)  # It said why the target could not be reached.
         if result.outcome == "started" and act.state == "unknown":
             act = replace(act, state="claimed", never_ran=None)  # The target answers after all.
-            act = act if note else replace(act, note="", blocked_since=None)
         self._learn(replace(act, reported_position=self._clock.position), result.outcome)
 
     def reverted(self, news: Reverted) -> None:

@@ -41,6 +41,8 @@ class Orders:
                 self._follow_modes({order.kind})
             case records.Setting():
                 self._check_setting(order)
+                if order.name == "pager" and order.value and not controls.setting("pager"):
+                    self._pages.raise_again()
                 controls.settings[order.name] = order
                 if order.name == "actuator":
                     self._follow_modes(set(self._world.policy.actions))

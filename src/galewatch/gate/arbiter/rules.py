@@ -4,6 +4,8 @@ import math
 
 import msgspec
 
+from galewatch.evidence.premises import AGENT
+from galewatch.gate.actions import Act
 from galewatch.gate.arbiter.holdings import Holdings, keep_queue, service_queue
 from galewatch.gate.arbiter.targets import Past, Targets
 from galewatch.gate.arbiter.vetoes import is_unapproved
@@ -65,6 +67,19 @@ class Rules:
             reason = f"{act.kind} ({act.id}) is still {act.state}"
             return Block("unfinished", reason, "", math.inf, f"blocked by {act.id}", PAGE_AFTER_S, True)
         taken = [past for past in state.past if is_shadow or not past.shadow]
+        return self._on_target(need, params, taken, override_hold_down) or self.on_others(need, is_shadow)
+
+    def at_claim(self, act: Act) -> Block | None:
+        """An edit may have brought a rule since the commit. A person may have overridden the hold-down."""
+        taken = [past for past in self._targets[act.key].past[:-1] if not past.shadow]
+        return self._on_target(act.need, act.params, taken, act.by != AGENT) or self.on_others(
+            act.need, False
+        )
+
+    def _on_target(
+        self, need: Need, params: Params, taken: list[Past], override_hold_down: bool
+    ) -> Block | None:
+        block = None
         for name, rule in self._of_target if taken else ():
             if isinstance(rule, Rate):
                 block = self._rate(name, rule, need, params, taken)
@@ -72,7 +87,7 @@ class Rules:
                 block = self._hold_down(name, rule, taken[-1])
             if block:
                 return block
-        return self.on_others(need, is_shadow)
+        return None
 
     def objection(self, need: Need, by_person: bool) -> Block | None:
         """A person's own action overrules a hold on its kind alone, and protection."""
