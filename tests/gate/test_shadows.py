@@ -28,6 +28,8 @@ def test_a_shadow_rollback_does_not_hide_the_real_one():
     rig = with_trials()
     rig.errors("s4", 0, instances=3)
     rig.send("deploy", None, service="s4", text="v2")
+    rig.errors("s4", 0, instances=3)  # These show that no sample of v1 is still on its way.
+    rig.wait(11)
     assert rig.request("rollback_slow", "s4").action.params == {"from": "v2", "to": "v1"}
     assert rig.last_act().state == "shadow"
     rig.errors("s4")
