@@ -101,3 +101,10 @@ def test_one_wrong_field_of_a_policy_or_an_inventory(cluster):
         for body in spoiled(file, [None, 10**30, "\ud800"])
     )
     assert not (found := unclear(cluster, requests)), found
+
+
+@pytest.mark.parametrize("path", ["/v1/events", "/v1/metrics", "/v1/logs"])
+def test_a_broken_parameter_of_the_content_type_is_ignored(cluster, path):
+    body = json.dumps(EVENT if path == "/v1/events" else {}).encode()
+    for rest in "; a*", "; charset*0*=", "; =", '; a="':
+        assert cluster.ask("POST", path, body, headers={"Content-Type": "application/json" + rest})[0] == 200
