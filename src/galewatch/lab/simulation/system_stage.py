@@ -89,6 +89,7 @@ def system_stage(timeline: Timeline, follows_a_source: bool = False) -> Iterator
         stack.enter_context(mock.patch.object(worker, "COMPARE_EVERY_S", rng.choice([0.5, 2.0])))
         # Nor would its few events ever be packed, read ahead, or dealt on another thread.
         stack.enter_context(mock.patch("galewatch.evidence.samples.PACKED_ROWS_MIN", 10))
+        stack.enter_context(mock.patch("galewatch.gateway.garbage.gc"))  # Runs must repeat: see `simulate`.
         stack.enter_context(
             mock.patch("galewatch.evidence.passes.THREAD_EVENTS_MIN", rng.choice([0, 20, 10**6]))
         )
