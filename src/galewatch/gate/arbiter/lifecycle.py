@@ -288,7 +288,7 @@ class Lifecycle:
             return act
         if address_of(act.actuator) == address_of(setting := self._controls.setting("actuator") or ""):
             # The former credentials may be lost or revoked, and their query may name the original's fleet.
-            return replace(act, off_limits=False, actuator=setting)
+            return replace(act, state="claimed", off_limits=False, actuator=setting)
         return replace(
             act, state="unknown", note="it is from before the restore, and went to another actuator"
         )
