@@ -1,0 +1,81 @@
+"""Open bugs of restores, keys and identity. Each test asserts what is promised."""
+
+import asyncio
+import contextlib
+import dataclasses
+import shutil
+
+import msgspec
+import pytest
+
+from galewatch.cluster import roster
+from galewatch.errors import Unavailable
+from galewatch.gateway import settings
+from galewatch.policy.parse import default_policy_text, parse_policy
+from tests.cluster import running_cluster
+from tests.programs import eventually
+from tests.system.repairs import is_stopped, kill_all
+from tests.wire.test_identity import ping, serving, sites  # noqa: F401
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@open_bug("bug 109: snapshots of all five machines that are put back look like a power cut")
+def test_109_a_stop_that_snapshots_undo_is_kept_or_somebody_is_told(tmp_path):
+    with running_cluster(tmp_path) as cluster:
+        kill_all(cluster)
+        shutil.copytree(cluster.folder, tmp_path / "snapshot")
+        asyncio.run(cluster.start_all())
+        cluster.json("POST", "/v1/stop")
+        kill_all(cluster)
+        # A snapshot keeps the inode by which a member knows its own folder, so that file stays in place.
+        for path in cluster.folder.rglob("*"):
+            if path.is_file() and path.name != "identity":
+                path.unlink()
+        but_identity = shutil.ignore_patterns("identity")
+        shutil.copytree(tmp_path / "snapshot", cluster.folder, dirs_exist_ok=True, ignore=but_identity)
+        asyncio.run(cluster.start_all())
+        assert is_stopped(cluster) or cluster.json("GET", "/v1/overview")["pages"]
+
+
+@open_bug("bug 236: the path of an actuator's URL is logged, and may hold a key")
+def test_236_a_key_in_an_actuators_path_is_not_logged():
+    policy = parse_policy(default_policy_text())
+    logged, _ = settings.check("actuator", "https://hooks.example/services/hunter2", policy, "tag")
+    assert "hunter2" not in logged
+
+
+@open_bug("bug 236: a machine that no list names is taken at its word about its address")
+def test_236_a_copy_of_a_machine_that_a_peer_has_not_heard_of_is_refused(sites):  # noqa: F811
+    server, real, copy = sites
+    server = dataclasses.replace(
+        server, cluster=msgspec.structs.replace(server.cluster, machines=[server.machine])
+    )
+    roster.write(server, roster.Roster(1, [server.machine]))
+
+    async def is_admitted():
+        async with serving(server), serving(real), serving(copy):
+            with contextlib.suppress(Unavailable):
+                await ping(copy, server)
+                return True
+        return False
+
+    assert not asyncio.run(is_admitted())
+
+
+@pytest.mark.xfail(  # Not strict: the revocation may be waiting in the frozen machine's sockets.
+    raises=AssertionError, reason="bug 236: a machine that is cut off gives its metrics to a revoked token"
+)
+def test_236_a_revoked_token_reads_no_metrics_in_a_minority(tmp_path):
+    with running_cluster(tmp_path) as cluster:
+        token = cluster.json("POST", "/v1/tokens", {"name": "prom", "roles": ["read"]})["token"]
+        cluster.json("GET", "/v1/head", token=token, on="n5")
+        cluster.freeze("n5")
+        cluster.json("POST", "/v1/tokens/revoke", {"name": "prom"})
+        for name in "n1", "n2", "n3", "n4":
+            cluster.kill(name)
+        cluster.resume("n5")
+        answered = eventually(lambda: cluster.http("GET", "/metrics", token=token, on="n5")[0], "an answer")
+        assert answered != 200
