@@ -20,10 +20,13 @@ class Model:
 
     def __init__(self, length):
         self.length, self.samples, self.deploys, self.start, self.heard = length, [], [], "clear", None
-        self.woke_ts = -math.inf
+        self.woke_ts, self.woke_owing, self.ahead_from = -math.inf, False, math.inf
 
     def sample(self, sent, value, time, position, met):
-        ts, last_few = min(sent, time), [] if self.is_silent(time) else self.samples[-4:]
+        ts, (_, run, _, owes) = min(sent, time), self.replay()
+        follows_on = self.is_silent(time) and value is not None and ts <= self.heard + 120 and (run or owes)
+        wakes = self.is_silent(time) and not follows_on
+        last_few = [] if wakes else self.samples[-4:]
         if ts < time - 120:
             met["stale"] += 1
             self.heard = ts if self.heard is None and value is not None else self.heard
@@ -31,10 +34,14 @@ class Model:
             met["repeat"] += 1
         elif len(last_few) == 4 and ts < last_few[0][0]:
             met["too late"] += 1
-        elif value is not None or not (self.heard is None or self.is_silent(time)):
-            if self.is_silent(time):
+        elif len(last_few) == 4 and self.ahead_from <= sent < min(one[2] for one in last_few):
+            met["too late as sent"] += 1
+        elif value is not None or not (self.heard is None or wakes):
+            if wakes:
                 met["woke"] += 1
                 self.samples, self.start, self.woke_ts = [], "unknown", ts
+                self.woke_owing, self.ahead_from = owes, math.inf
+            self.ahead_from = min(self.ahead_from, sent if sent > time else math.inf)
             met["late"] += bool(last_few) and ts < last_few[-1][0]
             self.samples = sorted([*self.samples, (ts, position, sent, value)], key=lambda one: one[:2])
             self.woke_ts = min(self.woke_ts, ts)
@@ -45,6 +52,10 @@ class Model:
 
     def read(self, time):
         """The state, the length of the run towards another, and the date of the newest whole run."""
+        return ("unknown", 0, None) if self.is_silent(time) else self.replay()[:3]
+
+    def replay(self):
+        """The same but for silence, and whether it owes a healthy run."""
         state, run, dated = self.start, [], -math.inf
         for ts, _, sent, value in sorted(self.samples + self.deploys, key=lambda one: one[:2]):
             if sent == "deploy":
@@ -58,9 +69,8 @@ class Model:
             run = [*(run if run and run[-1][1] == leads else []), (ts, leads)] if leads else []
             if len(run) >= self.length:
                 state, dated = leads, run[-self.length][0]
-        if self.is_silent(time):
-            return "unknown", 0, None
-        return state, len(run) if run and run[-1][1] != state else 0, dated
+        owes = state == "firing" or (state == "unknown" and self.woke_owing)
+        return state, len(run) if run and run[-1][1] != state else 0, dated, owes
 
 
 def random_event(draw, time, sent, mood):

@@ -1,9 +1,12 @@
 """Facts and deploys that came before their subject was in the inventory. They count if it joins soon."""
 
+from collections.abc import Iterable
+
 import msgspec
 
 from galewatch.evidence.variants import UNLABELLED, Origin, origin_of
 from galewatch.policy.catalog import Key
+from galewatch.policy.world import World
 
 EARLY_S_MAX = 900.0
 SUBJECTS_MAX = 20_000
@@ -63,9 +66,17 @@ class WaitingRoom:
             if not self.awaited:
                 return
 
-    def admit(self, key: Key, time: float) -> list[Early]:
-        """What was said of a subject that has now joined."""
-        return _fresh(awaited, time) if (awaited := self.awaited.pop(key, None)) else []
+    def admit(self, keys: Iterable[Key], time: float) -> list[Early]:
+        """What was said of a subject that has now joined, under any of its names."""
+        found = [awaited for key in keys if (awaited := self.awaited.pop(key, None))]
+        return sorted((event for one in found for event in _fresh(one, time)), key=lambda one: one.stated_ts)
+
+
+def spellings(key: Key, world: World) -> list[Key]:
+    """A subject's key, and those under which a gateway filed its events while it did not know its host."""
+    signal, service, host, tenant = key
+    aliases = world.topology.host_aliases(host) if host else None
+    return [key, *((signal, service, alias, tenant) for alias in aliases or ())]
 
 
 def _fresh(awaited: Awaited, time: float) -> list[Early]:

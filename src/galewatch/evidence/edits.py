@@ -1,7 +1,8 @@
 """What is still known after an edit of the policy.
 
 A condition whose definition stays keeps its state, under any name. A new or changed one is worked out from
-each series' buffer, and where that does not settle it, is unknown until its next run.
+each series' buffer, and where that does not settle it, is unknown until its next run. It also takes on the
+debts of its *forerunners*, the conditions whose place it takes: no edit is a recovery.
 """
 
 import math
@@ -10,9 +11,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.evidence.conditions import rule_of
+from galewatch.evidence.forerunners import forerunners_of, with_debts
 from galewatch.evidence.tables import BySignal, Tables, conditions_by_signal, new_table
 from galewatch.native import layouts
-from galewatch.native.layouts import CLEAR, DEPTH, FIRES, NEITHER, UNKNOWN, Records
+from galewatch.native.layouts import CLEAR, DEPTH, FIRES, NEITHER, OWES, UNKNOWN, Records
 from galewatch.native.library import Floats
 from galewatch.native.table import Rule, Table
 from galewatch.policy.world import World
@@ -23,21 +25,24 @@ def carry_tables(old: Tables, world: World, position: int) -> Tables:
     before, policy = old.world.policy, world.policy
     kept: BySignal = {}
     for signal, names in conditions_by_signal(policy).items():
-        if before.signals.get(signal) != policy.signals[signal]:
-            continue
-        earlier, kept[signal] = old.by_signal[signal], {}
+        is_same_signal = before.signals.get(signal) == policy.signals[signal]
+        earlier, kept[signal] = old.by_signal[signal] if is_same_signal else {}, {}
         by_definition = {before.conditions.get(name): table for name, table in earlier.items()}
         for name in names:
             condition = policy.conditions.get(name)
-            is_unchanged = name in earlier and before.conditions.get(name) == condition
-            if is_unchanged:
+            forerunners = forerunners_of(name, before, policy) if condition else []
+            own = next((one for one in forerunners if one in earlier), None)
+            if name in earlier and before.conditions.get(name) == condition:
                 table = earlier[name]
             else:
                 table = new_table(world, signal, name, old.gives_hints)
                 if condition in by_definition:
                     _copy(by_definition[condition], table)
-                else:
-                    _work_out(earlier.get(name) or old.any_of(signal), table, name in earlier, position)
+                elif earlier:
+                    _work_out(earlier[own] if own else old.any_of(signal), table, own is not None, position)
+            for other in forerunners:
+                if other not in earlier:  # On the same signal, its rows have brought them.
+                    table = with_debts(table, name, other, old, world, position)
             kept[signal][name] = table
     tables = Tables(world, old.gives_hints, kept)
     for signal, name, table in tables:
@@ -58,14 +63,14 @@ def _work_out(old: Table, new: Table, is_its_successor: bool, position: int) -> 
     rows, remembered = old.copy_rows(np.flatnonzero(old.first)), old.remembered()
     was, values, rule = old.machines(rows), rows["value"], new.rule
     is_clear = ((values * rule.clears_sign > rule.clears) | np.isnan(values)).all(axis=1)
-    is_clear &= (was["state"] == CLEAR) | (not is_its_successor)
+    is_clear &= (was["state"] == CLEAR) | (~np.isnan(values).all(axis=1) & (not is_its_successor))
     is_clear |= rule.fires == math.inf  # No condition reads the signal.
     for name in layouts.MACHINE.names or ():
         rows[f"base_{name}"] = layouts.BLANK_MACHINE.get(name, 0)
     state = np.where(is_clear, CLEAR, UNKNOWN)
     rows["since"][rows["state"] != state] = rows["began"][rows["state"] != state] = position
     rows["state"], rows["base_state"], rows["toward"], rows["run"] = state, state, NEITHER, 0
-    rows["flags"] &= ~np.uint32(FIRES)
+    rows["flags"] &= ~np.uint32(FIRES if is_its_successor else FIRES | OWES)
     oldest_ts = _oldest_ts(rows)
     rows["base_dated"][~is_clear] = oldest_ts[~is_clear]
     # Until a run settles the new condition, an old failure supports no action. But a deploy must still find

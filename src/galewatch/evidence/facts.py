@@ -6,6 +6,7 @@ variant, and a look-alike holds while any of them says so.
 
 import math
 from collections.abc import Container, Sequence
+from itertools import takewhile
 from operator import attrgetter
 
 import msgspec
@@ -45,6 +46,8 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
     family: int = 0
     has_ended: bool = False
     """It still holds, but the same exporter at another address may take its place."""
+    doubted_at: float = 0.0
+    """The log time of the edit, if it is in doubt because it stands for a fact of another signal."""
 
     @property
     def value(self) -> float | None:
@@ -54,6 +57,23 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def in_doubt(self) -> bool:
         """Whether all that is kept has been retracted, and something had been said before."""
         return not self.statements and self.forgotten is not None
+
+    @property
+    def heard(self) -> float:
+        return self.statements[-1].ts if self.statements else self.doubted_at
+
+    def doubted(self, time: float) -> "Fact":
+        """One that holds until its variant speaks, or until what this one rests on is retracted."""
+        rests_on = _spanning(None, self.statements[-1:]) if self.statements else self.forgotten
+        return Fact((), rests_on, self.labels, self.family, doubted_at=time)
+
+    def replaces(self, old: "Fact", silent_before: float) -> bool:
+        """Whether it is the same exporter at a new address, which has spoken since the old one last did. One
+        that spoke before the old one took its value measures something else."""
+        if not (self.family and self.family == old.family and old.statements and self.heard > old.heard):
+            return False
+        *_, took_value = takewhile(lambda one: one.value == old.value, reversed(old.statements))
+        return (old.has_ended or old.heard < silent_before) and self.statements[0].ts > took_value.ts
 
     def stated(self, new: Statement) -> "Fact":
         kept = [*self.statements, new]
@@ -114,6 +134,7 @@ def heard(
     labels, family = variant >> 16 & 0xFFFFFFFF, variant >> 48 & 0x1FFF
     is_alert, known = origin_of(variant) == Origin.ALERT, list(map(_labels_of, facts))
     at = known.index(labels) if labels in known else None
+    silent_before = -math.inf if is_alert else new.ts - moved_after_s
     if math.isnan(new.value):
         if at is None or variant & MARKS != ENDED:
             return facts, False
@@ -121,7 +142,7 @@ def heard(
     if at is None and _ANY_LABELS in known:
         at = known.index(_ANY_LABELS)
     elif at is None and family and family in map(_family_of, facts):
-        at = _predecessor(facts, family, -math.inf if is_alert else new.ts - moved_after_s)
+        at = _predecessor(facts, family, silent_before)
     if at is None and len(facts) >= VARIANTS_MAX:
         if new.value not in holding:
             return facts, False
@@ -136,7 +157,18 @@ def heard(
     fact, labels = old.stated(new), _ANY_LABELS if is_unlabelled(variant & ~MARKS) else labels
     if (fact.labels, fact.family, fact.has_ended) != (labels, family, False):
         fact = replace(fact, labels=labels, family=family, has_ended=False)
-    return (*others, fact), fact.value != old.value
+    kept = [one for one in others if not fact.replaces(one, silent_before)]
+    return (*kept, fact), fact.value != old.value or len(kept) < len(others)
+
+
+def is_outlived(facts: Facts, holding: Container[float], silent_before: float) -> bool:
+    """Whether they hold an action back only by variants that seem to be over: each has long been silent, and
+    has ended, is in doubt, or is contradicted by a later one. A fact stated once is meant to last."""
+    held = [one for one in facts if one.value in holding or one.in_doubt]
+    denied = max((one.heard for one in facts if one not in held), default=-math.inf)
+    return bool(held) and all(
+        one.heard < silent_before and (one.has_ended or one.in_doubt or one.heard < denied) for one in held
+    )
 
 
 def _predecessor(facts: Facts, family: int, silent_before: float) -> int | None:

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from galewatch.evidence.event import EXACT_BELOW, NO_HOST, NO_INSTANCE, Event, parse_pieces, pod_number
 from galewatch.evidence.frame import Detail, Rows
 from galewatch.evidence.shorthands import Completions, Place, Shorthands
-from galewatch.evidence.variants import mark_early
+from galewatch.evidence.variants import Origin, mark_early, variant
 from galewatch.native.events import ODD, WORDED, SeriesTable
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import STRAY, Catalog, Key, Naming, needed_names
@@ -19,6 +19,8 @@ from galewatch.policy.schema import Signal, Subject
 
 Slots = Mapping[Subject, Sequence[int]]
 
+ALERTS = "alertmanager"
+"""The source whose events may be about all of a signal's subjects."""
 _DOUBLE_MAX = 1e308
 SHORTHANDS_MIN = 1 << 17
 """There is room for so many, or for one for each series."""
@@ -232,6 +234,16 @@ class SeriesIndex:
             if not self._shorthands.learn([events[row] for row in rows], series[rows], pods[rows]):
                 self._shorthands = None
 
+    def _plain_variants(self, details: list[Detail], count: int) -> Integers | None:
+        """Labels tell apart the series of plain events too. One with an empty value is no label."""
+        variants = None
+        for detail in details:
+            if detail.labels and (detail.key is None or detail.key[0] in self._declared):
+                variants = np.zeros(count, np.int64) if variants is None else variants
+                if labels := {name: value for name, value in detail.labels.items() if value}:
+                    variants[detail.row] = variant(Origin.PLAIN, labels)
+        return variants
+
     def _finish(
         self,
         series: Integers,
@@ -247,8 +259,11 @@ class SeriesIndex:
             if (key := detail.key) and key[0] in self._declared and self._absent[series[detail.row]]:
                 unmatched.append(needed_names(key, self._subjects[key[0]]))
                 instances.append(detail.instance)
-                if key[0] in self._stated and series[detail.row] == STRAY:
+                is_blank = source == ALERTS and not any(key[1:])
+                if (key[0] in self._stated or is_blank) and series[detail.row] == STRAY:
                     early.append(detail.row)
+        if source is None and variants is None:
+            variants = self._plain_variants(details, len(series))
         if early:
             variants = np.zeros_like(series) if variants is None else variants.copy()
             variants[early] = mark_early(variants[early])

@@ -15,18 +15,18 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence import edits, facts, silence
+from galewatch.evidence import edits, facts, forerunners, silence
 from galewatch.evidence.census import Censuses
 from galewatch.evidence.conditions import Moment, Reading, State, reading_of
 from galewatch.evidence.deploys import Deploys, Histories
-from galewatch.evidence.early import Awaited, Early, WaitingRoom
+from galewatch.evidence.early import Awaited, Early, WaitingRoom, spellings
 from galewatch.evidence.facts import Facts, Statement
 from galewatch.evidence.ledger import Ledger
 from galewatch.evidence.releases import Notice
 from galewatch.evidence.rollouts import Rollouts
 from galewatch.evidence.samples import Resolver, Samples
 from galewatch.evidence.tables import StoredTable, Tables
-from galewatch.evidence.variants import EARLY, UNLABELLED
+from galewatch.evidence.variants import EARLY, UNLABELLED, Origin, origin_of
 from galewatch.native.fold import CHANGED, LATECOMER, REVISED, STATEMENT, Fold
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import STRAY, Key, needed_names
@@ -197,6 +197,16 @@ class Observations:
         """Whether a value may hold that is no longer kept, as after a retraction."""
         return any(one.in_doubt for one in self.facts.get(series, ()))
 
+    def outlived_facts(self, time: float) -> list[int]:
+        """The series that hold an action back only by variants that seem to be over."""
+        signal_of, silent_before = self.world.signal_of, time - self.world.policy.unknown_after_s
+        return sorted(
+            series
+            for series, its in self.facts.items()
+            if (len(its) > 1 or any(one.has_ended or one.in_doubt for one in its))
+            and facts.is_outlived(its, self._holding.get(signal_of(series), ()), silent_before)
+        )
+
     def set_facts(self, series: int, new: Facts, position: int) -> None:
         old, self.facts[series] = self.facts.get(series, ()), new
         if facts.gist(new) != facts.gist(old):
@@ -297,9 +307,20 @@ class Observations:
         if world.present[series]:
             return self._state(series, event, position)
         key: Key | None = samples.strays.get(position) if series == STRAY else self._key_of(series)
-        if key and (declared := world.policy.signals.get(key[0])):
+        if not (key and (declared := world.policy.signals.get(key[0]))):
+            return None
+        if declared.role != "sample":
             self._waiting.add(needed_names(key, declared.of), event)
+        elif origin_of(variant) == Origin.ALERT and math.isnan(value):
+            self._unjudge(key[0], time, position)
         return None
+
+    def _unjudge(self, signal: str, time: float, position: int) -> None:
+        """A rule that cannot be evaluated has no series, and so no subject. All its alerts are unknown."""
+        changed = set[int]()
+        for table in self.tables.by_signal[signal].values():
+            changed.update(self.world.series[signal][table.unjudge_alerts(time, position)].tolist())
+        self._note_all(changed, position)
 
     def _key_of(self, series: int) -> Key | None:
         return self.world.catalog.keys_of(np.array([series]))[0]
@@ -328,7 +349,8 @@ class Observations:
         """Takes the policy that an edit at this position brings. The watcher is not told of what it changes:
         every reading should be taken afresh."""
         old, histories = self.world, self.histories
-        self.deploys.review(self.time, position)  # By the conditions under which the versions ran.
+        self.deploys.review(self.time, None)  # By the conditions under which the versions ran.
+        doubts = forerunners.facts_in_doubt(self.facts, old, world, self.time)
         for signal, declared in old.policy.signals.items():
             if world.policy.signals.get(signal) != declared:
                 self._changed[old.series[signal]] = 0
@@ -336,6 +358,9 @@ class Observations:
         self._take(edits.carry_tables(self.tables, world, position))
         self.tables.set_time(self.time)
         self.histories.carry(histories)
+        for series, its in doubts.items():
+            if series not in self.facts:
+                self.facts[series], self._changed[series] = its, position
 
     def follow(self, touched: Touched, position: int, time: float) -> None:
         """Takes a patch that has just been applied to the world, at a cost that goes with what it touched."""
@@ -355,7 +380,7 @@ class Observations:
         for signal, slots in self._by_signal(touched.joined) if self._waiting.awaited else ():
             numbers = world.series[signal][[] if signal in tables.by_signal else slots]
             for series, key in zip(numbers.tolist(), world.catalog.keys_of(numbers), strict=True):
-                for event in self._waiting.admit(key, time) if key else ():
+                for event in self._waiting.admit(spellings(key, world), time) if key else ():
                     self._state(series, event, position)
 
     def _by_signal(self, slots: dict[Subject, list[int]]) -> Iterator[tuple[str, list[int]]]:

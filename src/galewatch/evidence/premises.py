@@ -123,7 +123,18 @@ class Premises:
 
     def is_blind(self) -> bool:
         """Whether some premise is unknown on every instance, or rests on recoveries long unproven."""
-        return any(census.total and self._is_all_unknown(census) for census in self.censuses)
+        return any(map(self._is_all_unknown, self.censuses))
+
+    def is_unobserved(self) -> bool:
+        """Whether some premise has no instance to speak of it, as on a host that a drain has emptied. A
+        rollback's new instances need not have reported, since a deploy ends its symptom."""
+        return any(
+            not (census.total and (self.notices or any(map(self._was_heard, census.instances))))
+            for census in self.censuses
+        )
+
+    def _was_heard(self, series: int) -> bool:
+        return not math.isnan(self.seen.newest(series))
 
     def _is_all_unknown(self, census: Census) -> bool:
         if not self.is_recovery(census):

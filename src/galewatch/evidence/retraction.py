@@ -2,7 +2,8 @@
 
 A retracted sample that is still in its buffer loses its value. A state that rests on one which has left the
 buffer stands only if a whole run since the range agrees with it. Otherwise it is unknown, which supports no
-action, until its next run.
+action, until its next run. A variant whose firing is retracted owes no healthy run, and one whose recovery is
+retracted owes it again.
 """
 
 from __future__ import annotations
@@ -13,7 +14,7 @@ from typing import TYPE_CHECKING
 import msgspec
 import numpy as np
 
-from galewatch.native.layouts import BLANK_MACHINE, DEPTH, MACHINE, UNKNOWN
+from galewatch.native.layouts import BLANK_MACHINE, CLEAR, DEPTH, MACHINE, OWES, UNKNOWN
 
 if TYPE_CHECKING:
     from galewatch.evidence.observations import Observations
@@ -52,22 +53,26 @@ def retract(seen: Observations, retraction: Retraction, position: int) -> None:
         slots, has_changed = seen.tables.slots_of([series]), False
         for table in seen.tables.of_series(series).values():
             for row in table.rows_of(slots.item()):
-                _retract_from(row, retraction)
+                table.set_debt(row, _retract_from(row, retraction))
             has_changed |= len(table.refresh(slots, position)) > 0
         if has_changed:
             seen.note(series, position)
     seen.deploys.retract(retraction, position)
 
 
-def _retract_from(row: np.void, retraction: Retraction) -> None:
-    buffered_ts = row["ts"][-DEPTH:]
+def _retract_from(row: np.void, retraction: Retraction) -> bool:
+    """Returns whether the row owes a healthy run, if this leaves it unknown."""
+    buffered_ts, owes = row["ts"][-DEPTH:], bool(row["flags"] & OWES)
     for place, at in enumerate(row["position"].tolist()):
         # A row from an earlier release may lack its samples' positions.
         if retraction.covers(at) if at else buffered_ts[place] <= retraction.last_time:
             row["value"][place] = math.nan
+            owes &= bool(row["base_proof_first"])
     if retraction.undermines((row["base_proof_first"], row["base_proof_last"]), row["base_dated"]):
+        owes = bool(row["base_state"] == CLEAR and row["base_fired_ts"] < math.inf)
         for name in set(MACHINE.names or ()) - {"resets_owed"}:
             row[f"base_{name}"] = BLANK_MACHINE.get(name, 0)
         row["base_state"] = UNKNOWN
     elif retraction.overlaps((row["base_first_position"], row["base_last_position"])):
         row["base_count"] = 0
+    return owes

@@ -36,7 +36,7 @@ class Origin(enum.IntEnum):
 
 
 PLAIN = 0
-"""The one variant of events that come as JSON Lines."""
+"""The variant of events that come as JSON Lines with no labels."""
 UNLABELLED = 1 << 2
 """Plus an origin: a variant with unknown labels, as in 0.4.0's data. The next to report takes it over."""
 
@@ -63,12 +63,18 @@ def variant(
 
 
 def mark_early(variants: _Variants) -> _Variants:
-    """For facts and deploys whose subject the gateway did not know. It may join the inventory soon."""
+    """For facts and deploys whose subject the gateway did not know. It may join the inventory soon. And for
+    an alert with no subject, which may say that its rule has failed."""
     return variants | MARKS
 
 
 def origin_of(variant: _Variants) -> _Variants:
     return variant & 3
+
+
+def identity_of(variant: _Variants) -> _Variants:
+    """What tells it from the other variants of its series."""
+    return variant & 0xFFFFFFFFFFFC
 
 
 def are_twins(one: int, other: int) -> bool:

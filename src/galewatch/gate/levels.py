@@ -69,6 +69,8 @@ class Silence(msgspec.Struct, frozen=True):
     while_firing: list[Loss]
     crowded: list[tuple[str, str]]
     """The signal and subject of each series whose labels keep its bad samples from making a run."""
+    outlived: list[tuple[str, str]] = []
+    """Likewise of each fact that seems to be over, and still holds an action back."""
 
 
 class Batch(msgspec.Struct):

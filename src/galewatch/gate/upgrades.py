@@ -9,12 +9,13 @@ from typing import Any
 
 from galewatch.errors import Malformed
 from galewatch.evidence.upgrade import observed_from_0_5_0
+from galewatch.evidence.upgrade_debts import debts_from_0_6_0
 from galewatch.evidence.upgrade_notices import notices_from_0_5_0, notices_from_0_6_0
 from galewatch.gate import checkpoint
 from galewatch.gate.timers import NEVER
 from galewatch.gate.upgrade import memory_from_0_5_0
 from galewatch.policy.upgrade import world_from_0_5_0
-from galewatch.policy.world import World
+from galewatch.policy.world import Need, World, split_key
 
 Plain = dict[str, Any]
 
@@ -56,7 +57,11 @@ def _from_0_5_0(state: Plain) -> None:
 
 def _from_0_6_0(state: Plain) -> None:
     drop_working_state(state)
-    notices_from_0_6_0(state["partition"]["observed"], World.unpack(state["world"]))
+    observed, world = state["partition"]["observed"], World.unpack(state["world"])
+    notices_from_0_6_0(observed, world)
+    targets = state["arbiter"]["targets"].items()
+    in_force = (Need(kind, split_key(key)[1]) for key, its in targets for kind in its.get("in_force", ()))
+    debts_from_0_6_0(observed, world, in_force)
 
 
 STEPS: dict[int, Callable[[Plain], None]] = {2: _from_0_5_0, 3: _from_0_6_0}

@@ -11,6 +11,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from galewatch.errors import InvalidInput
+from galewatch.evidence.index import ALERTS
 from galewatch.evidence.variants import Origin
 from galewatch.ingest.collector import Collected, Collector
 from galewatch.ingest.limits import ALERTS_BYTES_MAX, check_size
@@ -58,7 +59,7 @@ def decode_alerts(body: bytes, reader: SeriesReader) -> Collected:
     except ValueError as error:
         raise InvalidInput(f"the body is not an Alertmanager notification: {error}") from None
 
-    collector = Collector("alertmanager", reader)
+    collector = Collector(ALERTS, reader)
     for number, raw in enumerate(notification.alerts, 1):
         try:
             alert = parse_json(_alert, bytes(raw))

@@ -59,7 +59,11 @@ static inline bool has_company(const struct table *t, const struct row *row) {
     return row->next || row != row_at(t, t->first[row->slot]);
 }
 
-// Whether a new variant carries on from this row, with its state and its run.
+static inline bool another_owes(const struct table *t, const struct row *row) {
+    return has_company(t, row) && t->owing[row->slot] > !!(row->flags & OWES);
+}
+
+// Whether a new variant carries on from this row, with its state and a run towards firing.
 static bool takes_its_place(const struct table *t, const struct row *row, const struct sample *s) {
     if ((row->variant & ~3) == UNLABELLED) return true;
     const bool is_kin = FAMILY(row->variant) && FAMILY(row->variant) == FAMILY(s->variant) &&
@@ -74,7 +78,7 @@ static uint32_t *least_wanted(struct table *t, int64_t slot) {
     int singles = 0;
     for (uint32_t *link = &t->first[slot]; *link; link = &row_at(t, *link)->next) {
         const struct row *row = row_at(t, *link);
-        if (row->flags & FIRES) continue;
+        if (row->flags & OWES) continue;
         if (has_one_sample(t, row) && !row->run) return link;
         if (has_one_sample(t, row)) singles++, last_single = link;
         else if (!row->run && (!healthy || row->heard < row_at(t, *healthy)->heard)) healthy = link;
@@ -89,23 +93,38 @@ static void count_stranger(struct table *t, struct series *series, double time) 
     series->strangers += series->strangers < UINT32_MAX, series->strangers_to = time;
 }
 
-// Finds a row for a variant that is new, or has been silent in `row`. Null if there is no room.
+// Whether a row was silent only because its samples lag: by their own dates, this one follows in time.
+static inline bool follows_on(const struct table *t, const struct row *row, const struct sample *s) {
+    return s->ts <= silent_after(t, row) && s->time <= dropped_after(t, row);
+}
+
+// Finds a row for a variant that is new, or has been silent in `row`. Null if there is no room, or if the
+// sample is a late copy from a variant that has been replaced.
 static struct row *open_row(struct table *t, int64_t slot, struct row *row, const struct sample *s, int *news) {
     struct series *series = &t->series[slot];
     if (t->due[slot] < s->time && drop_silent_rows(t, slot, s->time)) *news |= CHANGED, row = find(t, slot, s);
+    if (!row && LABELS(s->variant) && !s->pod && s->ts <= series->replaced) return NULL;
     int count = 0;
     bool is_watched = !t->first[slot] && !series->heard;  // A series starts clear.
     FOR_ROWS(other, t, slot) {
         count++, is_watched |= silent_after(t, other) >= s->time && !(other->flags & ENDED);
         if (other->pod && !s->pod) *news |= CHANGED;  // It may be the first that names no pod.
-        if (!row && takes_its_place(t, other, s)) row = other;
+        if (!row && takes_its_place(t, other, s)) {
+            row = other;
+            if (LABELS(row->variant)) row->flags |= MOVED, series->replaced = larger(series->replaced, row->heard);
+        }
     }
     int state = is_watched ? CLEAR : UNKNOWN;
     if (row) {
         *news |= CHANGED;
         row->variant = s->variant, row->pod = s->pod, row->flags &= ~ENDED;
         if (silent_after(t, row) >= s->time) return row;
-        state = UNKNOWN;  // It was firing, or it would have been dropped.
+        if (follows_on(t, row, s)) {
+            row->since = row->began = s->position, hint(t, slot);
+            return row;
+        }
+        // One that does not owe was kept only for its run, and is as good as new.
+        if (row->flags & OWES) state = UNKNOWN;
     } else {
         const bool is_bad = leads_to(&t->rule, s->value) == FIRING;
         if (is_bad && t->rule.samples > 1 && (s->variant || s->pod)) count_stranger(t, series, s->time);
@@ -136,6 +155,14 @@ static inline bool is_repeat(const struct row *row, const struct sample *s) {
     return false;
 }
 
+// A sample that is ahead of log time is dated at its arrival, and so would a copy of it be. So a copy is known
+// by the sender's own clock: it is from when that was fast, and older than all of the buffer.
+static inline bool is_old_as_sent(const struct row *row, const struct sample *s) {
+    for (int place = 0; place < DEPTH; place++)
+        if (s->sent_ts >= row->sent_ts[place]) return false;
+    return row->ahead_from && s->sent_ts >= row->ahead_from;
+}
+
 static inline uint32_t fingerprint(const struct sample *s) { return s->stamp * 0x9E3779B1u + hash_of(s->value); }
 
 // Samples that share a `ts`, or are all ahead of the log's clock, have no order but the log's. If they are
@@ -145,6 +172,7 @@ static inline bool is_sent_again(struct row *row, const struct sample *s, double
     const uint32_t hash = fingerprint(s);
     const bool is_ahead = s->sent_ts > s->time, was_ahead = row->flags & AHEAD;
     row->flags = (row->flags & ~AHEAD) | (is_ahead ? AHEAD : 0);
+    if (is_ahead && (!row->ahead_from || s->sent_ts < row->ahead_from)) row->ahead_from = s->sent_ts;
     if (hash == row->anchor && (is_ahead || was_ahead || s->ts <= newest_ts)) return true;
     if (is_ahead ? !was_ahead || s->ts >= newest_ts + 1 : s->ts > newest_ts) row->anchor = hash;
     return false;
@@ -175,7 +203,8 @@ static void trace_alert(const struct table *t, struct row *row, const struct sam
 }
 
 // Whether one server of an HA pair has missed scrapes before this sample. The other covered those, so a run
-// that bridged them could join bad readings that had healthy ones between them.
+// that bridged them could join bad readings that had healthy ones between them. A twin that merely scrapes
+// more often breaks no run that its own samples have agreed with all the while.
 static bool has_missed_scrapes(const struct table *t, const struct row *row, const struct sample *s) {
     const double *newest = BUFFER_TS(t, row) + DEPTH - 1;
     if (!row->run || !REPLICA(s->variant) || s->ts <= *newest) return false;
@@ -184,7 +213,10 @@ static bool has_missed_scrapes(const struct table *t, const struct row *row, con
         if (twin == row || LABELS(twin->variant) != LABELS(row->variant) || twin->pod != row->pod) continue;
         int meanwhile = 0;
         for (int at = 0; at < t->rule.earlier + DEPTH; at++) meanwhile += twin->ts[at] > *newest && twin->ts[at] < s->ts;
-        if (meanwhile > 1 || (usual_s && s->ts - *newest > 2.5 * usual_s)) return true;
+        if (usual_s && s->ts - *newest > 2.5 * usual_s) return true;
+        if (meanwhile <= 1) continue;
+        const struct machine its = replay(t, twin, (struct moment){s->ts, 0});
+        if (its.leads != row->toward || its.first_ts > *newest) return true;
     }
     return false;
 }
@@ -202,7 +234,9 @@ __attribute__((always_inline)) static inline int file(struct table *t, struct ro
     for (; place < DEPTH - 1 && ts[place + 1] <= s->ts; place++) {
         ts[place] = ts[place + 1], row->value[place] = row->value[place + 1];
         row->position[place] = row->position[place + 1], row->stamp[place] = row->stamp[place + 1];
+        row->sent_ts[place] = row->sent_ts[place + 1];
     }
+    row->sent_ts[place] = s->sent_ts;
     ts[place] = s->ts, row->value[place] = value, row->position[place] = s->position, row->stamp[place] = s->stamp;
     if (!isnan(value) && s->ts > row->heard) row->heard = s->ts;
     return place;
@@ -232,15 +266,16 @@ static bool extend_pod(const struct table *t, struct row *row, const struct samp
     return row->until < was;
 }
 
-// Drops the firing rows that have ended or fallen silent, and whose place this one has taken. An exporter
-// that has moved must first have a whole run of its own. True if there were any.
+// Drops the rows that owe and have ended or fallen silent, and whose place this one has taken. It must first
+// have a whole run of its own since then, which either pays the debt or makes it this row's. True if any went.
 static bool drop_predecessors(struct table *t, const struct row *row, const struct sample *s) {
     bool any = false;
     for (uint32_t *link = &t->first[row->slot]; *link;) {
         struct row *old = row_at(t, *link);
-        const bool is_lost = old->flags & FIRES && (old->flags & ENDED || silent_after(t, old) < s->time);
-        if (is_lost && succeeds(t, row, old, replay(t, old, THE_END).fired_ts) && row->state != UNKNOWN && !row->run &&
-            (LABELS(row->variant) == LABELS(old->variant) || replay(t, row, THE_END).dated > old->heard)) {
+        const bool is_lost = old->flags & OWES && (old->flags & ENDED || silent_after(t, old) < s->time);
+        if (is_lost && succeeds(t, row, old) && row->state != UNKNOWN && !row->run &&
+            replay(t, row, THE_END).dated > old->heard) {
+            t->series[row->slot].replaced = larger(t->series[row->slot].replaced, old->heard);
             old->since = s->position;
             drop_row(t, link), any = true;
         } else {
@@ -266,7 +301,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
     const double *ts = BUFFER_TS(t, row), newest_ts = ts[DEPTH - 1];
     const bool alert = is_alert(s->variant), has_value = !isnan(s->value);
     const bool may_be_copy = !alert && s->stamp != GAP_STAMP;
-    if (may_be_copy && (s->ts < ts[0] || is_repeat(row, s))) return END;
+    if (may_be_copy && (s->ts < ts[0] || is_repeat(row, s) || is_old_as_sent(row, s))) return END;
     const bool may_be_late = alert || row->base.resets_owed;
     const struct moment *deploy = &t->series[row->slot].resets[1];
     const bool is_late = may_be_late && s->sent_ts < deploy->ts && deploy->position;
@@ -290,7 +325,9 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
 
     bool is_newest = false;
     if (s->ts > newest_ts + JOINED_WITHIN_S || !closes_gap(t, row, s)) {
-        const bool breaks_run = may_be_copy && (is_sent_again(row, s, newest_ts) || has_missed_scrapes(t, row, s));
+        const bool starts_afresh = row->flags & MOVED && leads_to(&t->rule, s->value) == CLEAR;
+        const bool breaks_run = may_be_copy && (is_sent_again(row, s, newest_ts) || starts_afresh || has_missed_scrapes(t, row, s));
+        row->flags &= ~MOVED;
         if (breaks_run) file(t, row, s, NAN);
         is_newest = file(t, row, s, s->value) == DEPTH - 1 && !breaks_run;
     }
@@ -302,11 +339,31 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
         if (row->until < t->time) news |= CHANGED;
         is_sooner |= extend_pod(t, row, s);
     }
-    if (has_company(t, row) && t->firing[row->slot] > (row->flags & FIRES) && drop_predecessors(t, row, s)) news |= CHANGED;
+    if (another_owes(t, row) && drop_predecessors(t, row, s)) news |= CHANGED;
     if (is_late && fired != fired_before_deploys(t, row)) news |= REVISED;
     if (news) set_due(t, row->slot);
     else if (is_sooner) add_due(t, row);
     return news;
+}
+
+// An alert's rule has no verdict, and does not say of which labels. So none of the series' alerts has one.
+static int take_for_all_alerts(struct table *t, int64_t slot, struct sample s) {
+    int news = END;
+    FOR_ROWS(row, t, slot) {
+        if (!is_alert(row->variant) || silent_after(t, row) < s.time || isnan(row->value[DEPTH - 1])) continue;
+        s.variant = row->variant, s.pod = row->pod;
+        news |= take_into(t, row, &s, false);
+    }
+    return news;
+}
+
+// The same for a rule that does not say of which subject. Writes the slots that changed, and returns how many.
+int64_t unjudge_alerts(struct table *t, double time, int64_t position, int64_t *out) {
+    const struct sample s = {.position = position, .sent_ts = time, .ts = time, .time = time, .value = NAN};
+    int64_t changed = 0;
+    for (int64_t slot = 0; slot < t->slots; slot++)
+        if (take_for_all_alerts(t, slot, s)) out[changed++] = slot;
+    return changed;
 }
 
 // Any sample, and the row of its variant if there is one.
@@ -328,6 +385,7 @@ __attribute__((noinline)) static int take(struct table *t, int64_t slot, struct 
         series->heard = series->sampled = larger(s.ts, 1);  // Its first sample is so old that it is silent already.
         return CHANGED;
     }
+    if (!row && is_alert(s.variant) && isnan(s.value)) return take_for_all_alerts(t, slot, s);
     int news = END;
     const bool is_new = !row || silent_after(t, row) < s.time;
     if (is_new) {
@@ -345,14 +403,14 @@ __attribute__((noinline)) static int take(struct table *t, int64_t slot, struct 
 static inline bool take_routine(struct table *t, struct row *row, const struct sample *s) {
     const double *ts = BUFFER_TS(t, row);
     const int leads = leads_to(&t->rule, s->value);
-    const bool is_idle = !(row->flags & ~(FIRES | GUESSED)) && !row->base.resets_owed && !row->base.stands_in;
+    const bool is_idle = !(row->flags & ~(FIRES | OWES | GUESSED)) && !row->base.resets_owed && !row->base.stands_in;
     if (!is_idle || (leads != row->state && leads != NEITHER) || isnan(s->value)) return false;
     if (row->variant != s->variant || is_alert(s->variant) || row->pod != s->pod) return false;
     if (ts[0] == -INFINITY || s->sent_ts > s->time || s->ts < ts[DEPTH - 1]) return false;
     if (row->stamp[DEPTH - 1] == GAP_STAMP || fingerprint(s) == row->anchor) return false;
     if (row->heard + t->rule.unknown_after_s < s->time || is_repeat(row, s)) return false;
     if (row->pod && (row->flags & GUESSED || row->until < t->time)) return false;
-    if (has_company(t, row) && t->firing[row->slot] > (row->flags & FIRES)) return false;
+    if (another_owes(t, row) || (row->ahead_from && is_old_as_sent(row, s))) return false;
     if (s->ts > ts[DEPTH - 1]) row->anchor = fingerprint(s);
     file(t, row, s, s->value);
     set_run(t, row, NEITHER, 0);

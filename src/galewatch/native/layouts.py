@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 Records = NDArray[Any]
 
 CLEAR, FIRING, UNKNOWN, NEITHER = range(4)
-FIRES, ENDED, DOUBTED, GUESSED = 1, 2, 4, 8
+FIRES, ENDED, DOUBTED, GUESSED, OWES = 1, 2, 4, 8, 32
 DEPTH = 4
 """How many samples a row's buffer holds."""
 STRETCHES = 5
@@ -28,11 +28,11 @@ MACHINE = _record(
     dated="<f8", fired_ts="<f8", cleared_ts="<f8", proof_first="<i8", proof_last="<i8",
     first_ts="<f8", first_position="<i8", last_position="<i8", longest_gap_s="<f4", pair_interval_s="<f4",
     value_hash="<u4", copies="u1", copies_before="u1", steady="u1", copies_usual="u1",
-    count="<u2", stands_in="<u2", state="u1", leads="u1", resets_owed="u1", padding="u1",
+    count="<u2", stands_in="<u2", state="u1", leads="u1", resets_owed="u1", has_copies="u1",
 )  # fmt: skip
 
 SERIES = _record(
-    heard="<f8", sampled="<f8", recovered="<i8", overflowed="<f8",
+    heard="<f8", sampled="<f8", recovered="<i8", replaced="<f8", overflowed="<f8",
     strangers_from="<f8", strangers_to="<f8", strangers="<u4", older_spares="<u2", reset_spares="<u2",
     older_ts="<f8", older_position="<i8", reset_ts="<f8", reset_position="<i8",
     parting=("<u8", _STRETCH_WORDS),
@@ -43,11 +43,12 @@ def row_type(earlier: int) -> np.dtype[Any]:
     """Of a row that keeps so many timestamps beyond its buffer's. Its machine's fields begin with `base_`."""
     return _record(
         next="<u4", slot="<u4", variant="<i8", pod="<u4", anchor="<u4", run="<u2", state="u1", toward="u1",
-        flags="<u4", heard="<f8", born="<f8", ended="<f8", until="<f8",
+        flags="<u4", heard="<f8", born="<f8", ended="<f8", until="<f8", ahead_from="<f8",
         since="<i8", began="<i8",
         **{f"base_{name}": MACHINE[name] for name in MACHINE.names or ()},
         trace=("<u8", STRETCHES * _STRETCH_WORDS),
-        value=("<f8", DEPTH), position=("<i8", DEPTH), stamp=("<u4", DEPTH), ts=("<f8", earlier + DEPTH),
+        value=("<f8", DEPTH), sent_ts=("<f8", DEPTH),
+        position=("<i8", DEPTH), stamp=("<u4", DEPTH), ts=("<f8", earlier + DEPTH),
     )  # fmt: skip
 
 

@@ -58,7 +58,7 @@ struct machine {
     uint16_t stands_in;  // While it fires in the place of an instance that left: the samples still to come.
     uint8_t state, leads;
     uint8_t resets_owed;  // How many of its series' newest deploys it has yet to take.
-    uint8_t padding;
+    uint8_t has_copies;  // Whether a value of the run was the same as the one before.
 };
 
 static inline struct machine new_machine(int state, double ts) {
@@ -142,16 +142,18 @@ static inline void measure_gaps(struct machine *m, const double *ts) {
     if (m->count > 1) {
         m->longest_gap_s = larger(m->longest_gap_s, gap_s);
         m->pair_interval_s = larger(m->pair_interval_s, interval_of_pair(ts));
+        m->has_copies |= m->copies > 1;
         return;
     }
     // The gap before a run counts too, unless it was a pause. An interval recurs, and a pause does not.
     const double recurring_s = larger(gap_before(ts - 1), larger(gap_before(ts - 2), gap_before(ts - 3)));
     m->longest_gap_s = gap_s < INFINITY ? smaller(gap_s, smaller(recurring_s, USUAL_SCRAPE_S)) : 0;
-    m->pair_interval_s = 0;
+    m->pair_interval_s = m->has_copies = 0;
 }
 
 // Whether the run is enough to change the state. It must last as long as so many real scrapes would. Copies
-// of one reading come close together, so its longest gap is the best guess at the interval.
+// of one reading come close together, so its longest gap is the best guess at the interval. Values that
+// each differ from the last are no copies, however unevenly they come.
 static inline bool is_whole(const struct machine *m, const struct rule *rule, int64_t variant, double ts) {
     const int origin = ORIGIN(variant);
     const double gaps = rule->samples - 1, lasted_s = ts - m->first_ts;
@@ -163,7 +165,7 @@ static inline bool is_whole(const struct machine *m, const struct rule *rule, in
         if (origin == SCRAPE && LABELS(variant) && REPLICA(variant)) return true;  // One server of a pair.
         scrape_s = origin == SCRAPE ? m->pair_interval_s : USUAL_SCRAPE_S;
     }
-    return lasted_s >= (gaps - 0.5) * m->longest_gap_s && lasted_s >= 0.99 * gaps * scrape_s;
+    return (!m->has_copies || lasted_s >= (gaps - 0.5) * m->longest_gap_s) && lasted_s >= 0.99 * gaps * scrape_s;
 }
 
 // Transitions
@@ -186,7 +188,7 @@ static inline void step(
             m->proof_first = m->first_position, m->proof_last = m->last_position;
         }
     } else {
-        m->longest_gap_s = m->pair_interval_s = 0;
+        m->longest_gap_s = m->pair_interval_s = m->has_copies = 0;
     }
     const bool agrees = leads == m->state && m->count >= rule->samples;
     if (agrees && rule->samples - 1 <= rule->earlier) m->dated = ts[1 - rule->samples];

@@ -47,7 +47,8 @@ static struct reading combine(const struct table *t, const struct question *q, i
         .alerted_ts = -INFINITY,
     };
     struct reading rising = {.run = 0}, falling = {.run = INT64_MAX};
-    double firing_dated = -INFINITY, clear_dated = INFINITY;
+    double firing_dated = -INFINITY, clear_dated = -INFINITY;
+    int64_t cleared_at = series->recovered;
     int live = 0, firing = 0, unclear = 0, clearing = 0, paused = 0, lost_for_good = 0;
     FOR_ROWS(row, t, q->slot) {
         const bool is_counted = is_counted_pod(t, row, q), is_silent = silent_after(t, row) < q->time;
@@ -58,12 +59,13 @@ static struct reading combine(const struct table *t, const struct question *q, i
         out.born = out.born > -INFINITY ? smaller(out.born, row->born) : row->born;
 
         const struct machine m = replay(t, row, THE_END);
-        const bool fires = row->flags & FIRES;
+        const bool fires = row->flags & FIRES, owes = row->flags & OWES;
         // Bad samples take healthy pods' rows, so the pods that have rows are no fair share of a full series.
         const bool is_skewed = row->pod && overflows_until(t, q->slot) >= q->time;
         const int state = is_skewed ? UNKNOWN : row->state;
         const bool is_live = !is_silent && !(row->flags & ENDED);
-        if (fires) out.fired_ts = smaller(out.fired_ts, ORIGIN(row->variant) == ALERT ? row->born : m.fired_ts);
+        if (fires || (owes && !is_live))
+            out.fired_ts = smaller(out.fired_ts, ORIGIN(row->variant) == ALERT ? row->born : owes_since(row, &m));
         if (is_live && state == FIRING) {
             if (!firing++ || row->since < out.since) take_state(&out, row, &m);
             out.alerted_ts = larger(out.alerted_ts, ORIGIN(row->variant) == ALERT ? row->born : INFINITY);
@@ -71,11 +73,14 @@ static struct reading combine(const struct table *t, const struct question *q, i
         } else if (!firing && row->since > out.since) {
             take_state(&out, row, &m);
         }
-        out.lost |= fires && !is_live, lost_for_good += fires && is_silent;
+        out.lost |= owes && !is_live, lost_for_good += owes && is_silent;
         if (!is_live) continue;
         live++, unclear += state != CLEAR, clearing += row->toward == CLEAR;
         if (is_resolved(row)) out.resolved_ts = larger(out.resolved_ts, row->heard);
-        else if (state == CLEAR) clear_dated = smaller(clear_dated, m.dated);
+        // A recovery is dated by the last row to clear. Another may rest between the thresholds for ever.
+        if (row->since > cleared_at) cleared_at = row->since, clear_dated = -INFINITY;
+        if (row->since == cleared_at || cleared_at == series->recovered)
+            clear_dated = larger(clear_dated, is_resolved(row) ? INFINITY : m.dated);
         if (row->toward == FIRING && row->run > rising.run) take_run(&rising, t, row, &m);
         if (row->toward == CLEAR && row->run < falling.run) take_run(&falling, t, row, &m);
     }
@@ -127,15 +132,14 @@ int64_t read_sampled(const struct table *t, const int64_t *slots, int64_t count,
     return count;
 }
 
-// For each series: whether a row fell silent while it was firing, and no other has taken its place.
+// For each series: whether a row that owes has fallen silent, and no other has taken its place.
 int64_t read_lost(const struct table *t, const int64_t *slots, int64_t count, double time, int64_t *out) {
     for (int64_t at = 0; at < count; at++) {
         out[at] = false;
         FOR_ROWS(row, t, slots[at]) {
-            if (!(row->flags & FIRES) || silent_after(t, row) >= time) continue;
-            const double fired_ts = replay(t, row, THE_END).fired_ts;
+            if (!(row->flags & OWES) || silent_after(t, row) >= time) continue;
             bool is_replaced = false;
-            FOR_ROWS(other, t, slots[at]) is_replaced |= silent_after(t, other) >= time && succeeds(t, other, row, fired_ts);
+            FOR_ROWS(other, t, slots[at]) is_replaced |= silent_after(t, other) >= time && succeeds(t, other, row);
             out[at] |= !is_replaced;
         }
     }

@@ -7,6 +7,8 @@
 //
 // Invariants:
 // - A reading depends only on the rows and on the time that is asked for. No result depends on a row's number.
+// - A row that has fired `OWES` a healthy run. Until its machine is clear, or a successor has shown that run, it
+//   is not forgotten, and its series is not clear. Only a deploy, a retraction or a pod's end lets it off.
 // - Whatever changes a reading at `table.time` is reported, by the fold or by the next `expire`.
 
 #pragma once
@@ -25,6 +27,8 @@ enum {
     DOUBTED = 4,  // An alert that fires after it resolved, which may be a late copy.
     GUESSED = 8,  // A pod whose scrape interval is not known yet.
     AHEAD = 16,  // Its newest sample was dated ahead of log time.
+    OWES = 32,  // It fires, or has been unknown ever since it did.
+    MOVED = 64,  // Another variant has taken it over, and has yet to file a sample.
 };
 
 struct row {
@@ -38,10 +42,12 @@ struct row {
     double heard;  // The newest `ts` that came with a value.
     double born, ended;  // The `ts` of its first sample and of its stale marker. For an alert: its own times.
     double until;  // The log time until which a pod counts, or an alert is doubted.
+    double ahead_from;  // The earliest `ts`, as sent, that was ahead of log time, or 0.
     int64_t since, began;  // Where the state was taken, and where the run for it began.
     struct machine base;
     struct stretch trace[STRETCHES];  // Of the samples that `base` has taken, or by `trace_alert`. It outlasts a `restart`.
     double value[DEPTH];
+    double sent_ts[DEPTH];  // 0 in an empty place.
     int64_t position[DEPTH];
     uint32_t stamp[DEPTH];  // A hash of the `ts` as it was sent, which may have been ahead of log time.
     double ts[];  // `rule.earlier` that have left the buffer, and then its own. An empty place has -infinity.
@@ -57,6 +63,7 @@ struct moment {
 struct series {
     double heard, sampled;  // Of the rows that have been dropped. The second leaves out alerts.
     int64_t recovered;  // The latest `since` among those.
+    double replaced;  // The newest `ts` among the variants whose place another has taken.
     double overflowed;  // The log time at which a variant last found no room.
     double strangers_from, strangers_to;  // Bad samples that were each the first of a variant, and its last.
     uint32_t strangers;
@@ -76,7 +83,7 @@ struct table {
     int64_t slots;
     uint32_t *first;
     struct series *series;
-    uint16_t *firing;  // How many of its rows have FIRES.
+    uint16_t *firing, *owing;  // How many of its rows have FIRES, and how many OWES.
     double *due;  // No reading changes by time alone before this.
     double *blocks_due;  // The earliest of each SLOTS_PER_BLOCK.
     double time;  // Of the last `expire`.
@@ -118,9 +125,10 @@ static inline double counts_until(const struct table *t, const struct row *row) 
     return ORIGIN(row->variant) == ALERT ? silent_after(t, row) : smaller(row->until, silent_after(t, row));
 }
 
-// A silent row is forgotten, unless it was firing.
+// A silent row is forgotten, unless it owes. One in a run first waits for as long as a sample may lag.
 static inline double dropped_after(const struct table *t, const struct row *row) {
-    return silent_after(t, row) + (!(row->flags & FIRES) ? 0 : row->pod ? LOST_POD_KEPT_S : INFINITY);
+    if (row->flags & OWES) return silent_after(t, row) + (row->pod ? LOST_POD_KEPT_S : INFINITY);
+    return silent_after(t, row) + (row->run ? t->rule.unknown_after_s : 0);
 }
 
 static inline double overflows_until(const struct table *t, int64_t slot) {
@@ -151,15 +159,6 @@ static inline void add_due(struct table *t, const struct row *row) {
     const double due = row->pod ? counts_until(t, row) : silent_after(t, row);
     t->due[row->slot] = smaller(t->due[row->slot], due);
     t->blocks_due[row->slot / SLOTS_PER_BLOCK] = smaller(t->blocks_due[row->slot / SLOTS_PER_BLOCK], due);
-}
-
-// Whether `other` sees what `row` saw, and has been heard since: it is the other server of an HA pair, or the
-// same exporter at a new address. One that was healthy all the while measures something else.
-static inline bool succeeds(const struct table *t, const struct row *other, const struct row *row, double fired_ts) {
-    if (other->heard <= row->heard || other->pod != row->pod || !LABELS(row->variant)) return false;
-    if (LABELS(other->variant) == LABELS(row->variant)) return true;
-    const bool is_kin = FAMILY(row->variant) && FAMILY(other->variant) == FAMILY(row->variant);
-    return t->rule.exporters_move && is_kin && other->born > fired_ts;
 }
 
 // The machine
@@ -219,6 +218,21 @@ static inline void whole_trace(const struct table *t, const struct row *row, str
     for (int place = 0; place < DEPTH; place++) trace_place(&m, out, t, row, place);
 }
 
+// When a row that owes fired. One that no longer knows that gives the date from which it has been unknown.
+static inline double owes_since(const struct row *row, const struct machine *now) {
+    return is_uncleared(now) ? now->fired_ts : row->born;
+}
+
+// Whether `other` sees what `row` saw, and has been heard since: it is the other server of an HA pair, or the
+// same exporter at a new address. One that was healthy all the while measures something else.
+static inline bool succeeds(const struct table *t, const struct row *other, const struct row *row) {
+    if (other->heard <= row->heard || other->pod != row->pod || !LABELS(row->variant)) return false;
+    if (LABELS(other->variant) == LABELS(row->variant)) return true;
+    const bool is_kin = FAMILY(row->variant) && FAMILY(other->variant) == FAMILY(row->variant);
+    const struct machine now = replay(t, row, THE_END);
+    return t->rule.exporters_move && is_kin && other->born > owes_since(row, &now);
+}
+
 // An alert counts from its arrival, but it says itself when it began.
 static inline bool fired_before(const struct row *row, const struct machine *then, double ts) {
     return fired_at(then, ts) || (ORIGIN(row->variant) == ALERT && row->flags & FIRES && row->born < ts);
@@ -248,11 +262,13 @@ static inline bool settle(struct table *t, struct row *row, int64_t position) {
     const int state = row->flags & (ENDED | DOUBTED) || is_unjudged ? UNKNOWN : now.state;
     const int fires = (now.state == FIRING) - !!(row->flags & FIRES);
     if (fires) row->flags ^= FIRES, t->firing[row->slot] += fires;
+    const int owes = now.state == UNKNOWN ? 0 : (now.state == FIRING) - !!(row->flags & OWES);
+    if (owes) row->flags ^= OWES, t->owing[row->slot] += owes;
     // A run may have enough samples, and not yet span enough time.
     const int run = now.count < t->rule.samples ? now.count : t->rule.samples - 1;
     if (run && now.leads != NEITHER && now.leads != now.state) set_run(t, row, now.leads, run);
     else set_run(t, row, NEITHER, 0);
-    if (state == row->state) return fires;
+    if (state == row->state) return fires || owes;
     // A late sample or a retraction may bring back a state whose run is older than the state before.
     row->began = state == now.state && now.proof_first && now.proof_last > row->since ? now.proof_first : position;
     row->state = state, row->since = position;
@@ -263,22 +279,24 @@ static inline bool settle(struct table *t, struct row *row, int64_t position) {
 // Rows
 
 static inline void empty_buffer(const struct table *t, struct row *row) {
-    for (int place = 0; place < DEPTH; place++) row->value[place] = NAN, row->position[place] = row->stamp[place] = 0;
+    for (int place = 0; place < DEPTH; place++) row->value[place] = NAN, row->sent_ts[place] = row->position[place] = row->stamp[place] = 0;
     for (int place = 0; place < t->rule.earlier + DEPTH; place++) row->ts[place] = -INFINITY;
 }
 
-// Empties a row, which keeps its variant. Its first sample will be dated `ts`.
+// Empties a row, which keeps its variant and what it owes. Its first sample will be dated `ts`.
 static inline void restart(struct table *t, struct row *row, int state, double ts) {
     const struct series *series = &t->series[row->slot];
     if (row->heard)  // It is not new.
         for (int place = 0; place < DEPTH; place++) trace_place(&row->base, row->trace, t, row, place);
     t->firing[row->slot] -= row->flags & FIRES;
     if (row->flags & FIRES || state == FIRING) hint(t, row->slot);
+    const struct machine was = row->base;
     row->base = new_machine(state, ts);
+    if (row->flags & OWES) row->base.proof_first = was.proof_first, row->base.proof_last = was.proof_last;
     row->base.resets_owed = !!series->resets[0].position + !!series->resets[1].position;
-    row->flags = GUESSED, row->state = state, row->toward = NEITHER, row->run = row->anchor = 0;
+    row->flags = GUESSED | (row->flags & OWES), row->state = state, row->toward = NEITHER, row->run = row->anchor = 0;
     row->heard = row->born = ts;
-    row->ended = row->until = row->since = row->began = 0;
+    row->ended = row->until = row->ahead_from = row->since = row->began = 0;
     empty_buffer(t, row);
 }
 
@@ -308,7 +326,7 @@ static inline void drop_row(struct table *t, uint32_t *link) {
     whole_trace(t, row, trace);
     if (ORIGIN(row->variant) != ALERT && trace->last > series->parting.last) series->parting = *trace;
     if (row->since > series->recovered) series->recovered = row->since;
-    t->firing[slot] -= row->flags & FIRES;
+    t->firing[slot] -= row->flags & FIRES, t->owing[slot] -= !!(row->flags & OWES);
     if (row->flags & FIRES || is_near(t, row)) hint(t, slot);
     *link = row->next;
     t->further -= t->first[slot] != 0, t->last_found = 0;

@@ -19,6 +19,7 @@ from galewatch.native.layouts import (
     DEPTH,
     FIRES,
     MACHINE,
+    OWES,
     SERIES,
     STRETCH,
     STRETCHES,
@@ -55,7 +56,7 @@ class _Table(ctypes.Structure):
             (name, c_int64)
             for name in ("stride", "used", "capacity", "free", "further", "last_found", "slots")
         ),
-        *((name, c_void_p) for name in ("first", "series", "firing", "due", "blocks_due")),
+        *((name, c_void_p) for name in ("first", "series", "firing", "owing", "due", "blocks_due")),
         ("time", c_double),
         *((name, c_void_p) for name in ("hints", "hinted")),
         *((name, c_int64) for name in ("hint_count", "hint_run")),
@@ -90,6 +91,7 @@ _read_machines = _of_table("read_machines", c_void_p, c_int64, c_void_p)
 _read_pasts = _of_table("read_pasts", c_void_p, c_int64, c_void_p)
 _file_late = _of_table("file_late", c_void_p, c_int64, c_int64, c_double, c_double, c_int64)
 _expire = _of_table("expire", c_double, c_void_p)
+_unjudge_alerts = _of_table("unjudge_alerts", c_double, c_int64, c_void_p)
 _stand_in = _of_table("stand_in", c_int64, c_int64, c_int64, c_double, c_int64)
 _read_sampled = _of_slots("read_sampled", c_double, c_void_p)
 _read_lost = _of_slots("read_lost", c_double, c_void_p)
@@ -111,7 +113,7 @@ class Table:
         self.rows: Records = np.zeros(1, self.row_type)
         """Row 0 is none, and so is any other that is all zeros but for `next`."""
         self.first, self.series = np.zeros(0, np.uint32), np.zeros(0, SERIES)
-        self.firing, self._due = np.zeros(0, np.uint16), np.zeros(0)
+        self.firing, self.owing, self._due = np.zeros(0, np.uint16), np.zeros(0, np.uint16), np.zeros(0)
         self._hints, self._hinted = np.zeros(0, np.uint32), np.zeros(0, np.uint8)
         self.grow(slots)
         self.set_rule(rule)
@@ -134,13 +136,13 @@ class Table:
         series[remembered] = self.series[remembered]
         more, native = (0, slots - len(self.first)), self.native
         self.first, self.firing, self.series = np.pad(self.first, more), np.pad(self.firing, more), series
-        self._due = np.pad(self._due, more, constant_values=math.inf)
+        self.owing, self._due = np.pad(self.owing, more), np.pad(self._due, more, constant_values=math.inf)
         self._blocks_due = np.zeros(slots // _SLOTS_PER_BLOCK + 1)
         self._changed = np.empty(slots, np.int64)
         self._changed_at = self._changed.ctypes.data
         native.slots, native.first, native.series = slots, self.first.ctypes.data, series.ctypes.data
         native.firing, native.due = self.firing.ctypes.data, self._due.ctypes.data
-        native.blocks_due = self._blocks_due.ctypes.data
+        native.owing, native.blocks_due = self.owing.ctypes.data, self._blocks_due.ctypes.data
         if self._gives_hints:
             self._hints, self._hinted = np.pad(self._hints, more), np.pad(self._hinted, more)
             native.hints, native.hinted = self._hints.ctypes.data, self._hinted.ctypes.data
@@ -197,8 +199,8 @@ class Table:
         return self._column(_read_near, slots, np.int64, state, run_min)
 
     def lost(self, time: float) -> Integers:
-        firing = np.flatnonzero(self.firing)
-        return firing.compress(self._column(_read_lost, firing, np.int64, time))
+        owing = np.flatnonzero(self.owing)
+        return owing.compress(self._column(_read_lost, owing, np.int64, time))
 
     def rows_of(self, slot: int) -> Iterator[np.void]:
         """Views, through which a row can be changed. `refresh` must follow."""
@@ -231,7 +233,7 @@ class Table:
 
     def remembered(self) -> Integers:
         """The slots whose record in `series` is not blank."""
-        names = "heard", "recovered", "overflowed", "strangers", "reset_position"
+        names = "heard", "recovered", "replaced", "overflowed", "strangers", "reset_position"
         return np.flatnonzero(np.logical_or.reduce([self.series[name] != 0 for name in names]))
 
     def unwell(self) -> Integers:
@@ -255,6 +257,16 @@ class Table:
     def expire(self, time: float) -> Integers:
         """The result lasts until the next call."""
         return self._changed[: _expire(self.address, time, self._changed_at)]
+
+    def unjudge_alerts(self, time: float, position: int) -> Integers:
+        """Gives every alert a notification with no value. The result lasts until the next call."""
+        return self._changed[: _unjudge_alerts(self.address, time, position, self._changed_at)]
+
+    def set_debt(self, row: np.void, owes: bool) -> None:
+        """Of one of `rows_of`. Whatever this says, a row owes while it fires, and not while it is clear."""
+        if owes != bool(row["flags"] & OWES):
+            row["flags"] ^= OWES
+            self.owing[row["slot"]] = self.owing.item(row["slot"]) + (1 if owes else -1)
 
     def refresh(self, slots: Integers, position: int) -> Integers:
         return self._column(_refresh, slots, np.int64, position)
@@ -301,6 +313,7 @@ class Table:
         is_first, is_last = np.diff(owners, prepend=-1) != 0, np.diff(owners, append=-1) != 0
         loaded["next"], self.first[owners[is_first]] = np.where(is_last, 0, numbers + 1), numbers[is_first]
         self.native.used, self.native.further = count + 1, count - int(is_first.sum())
-        self.firing[:] = np.bincount(owners[loaded["flags"] & FIRES != 0], minlength=len(self.firing))
+        for counts, flag in (self.firing, FIRES), (self.owing, OWES):
+            counts[:] = np.bincount(owners[loaded["flags"] & flag != 0], minlength=len(counts))
         self.series[slots] = converted(series, SERIES)
         self._look_at_all()

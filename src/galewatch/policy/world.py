@@ -209,6 +209,10 @@ class World:
             ]
         return self.catalog.names(of)[subject]
 
+    def subject_of(self, series: int) -> int:
+        """The slot of its subject."""
+        return self._series_subject.item(series)
+
     def series_about(self, signal: str, of: Target, target: str) -> list[int]:
         """A target's one series of a signal, or one for each of its instances."""
         subject = self.targets[of].get(target)

@@ -16,6 +16,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from galewatch.evidence.early import spellings
 from galewatch.evidence.facts import Facts, Statement
 from galewatch.evidence.frame import Detail, Frame
 from galewatch.evidence.ledger import BLANK, Ledger
@@ -112,7 +113,10 @@ class Excerpt:
         ):
             return _NO_EVENT
         first = 1 if self.world.is_deploy[series] else 0  # Notices outlast a new name for their signal.
-        same = all(part in (None, name) for part, name in zip(key[first:], event.key[first:], strict=True))
+        same = any(
+            all(part in (None, name) for part, name in zip(its[first:], event.key[first:], strict=True))
+            for its in spellings(key, self.world)
+        )
         return event if same else _NO_EVENT
 
 

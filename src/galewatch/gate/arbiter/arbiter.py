@@ -139,6 +139,14 @@ class Arbiter:
             causes[f"silence crowded {signal}\n{subject}"] = Cause(
                 f"crowded {signal}", summary, {"target": subject}
             )
+        for signal, subject in silence.outlived:
+            summary = (
+                f"An action on {subject} is held back only by a series of {signal} that is silent or in "
+                "doubt. If that fact is over, say so under the same labels, or retract it"
+            )
+            causes[f"silence outlived {signal}\n{subject}"] = Cause(
+                f"outlived {signal}", summary, {"target": subject}
+            )
         for source in dict.fromkeys([*self.pages.sources("silence "), *causes]):
             self.pages.give(source, [causes[source]] if source in causes else [])
 

@@ -13,6 +13,7 @@ from galewatch.evidence import redeploys
 from galewatch.evidence.causes import Culprit
 from galewatch.evidence.losses import losses, subject_of
 from galewatch.evidence.observations import Observations, Observed
+from galewatch.evidence.premises import Premises
 from galewatch.evidence.releases import is_mere_repeat
 from galewatch.gate.clock import Clock
 from galewatch.gate.levels import Batch, Level, Silence, needs_touched
@@ -328,4 +329,9 @@ class Shard:
     def _silence(self) -> Silence:
         seen, time = self.seen, self.time
         crowded = [subject_of(series, seen) for series in seen.crowded(time)]
-        return Silence(seen.silence(time), list(losses(seen, time)), crowded)
+        outlived = [
+            subject_of(series, seen)
+            for series in seen.outlived_facts(time)
+            if any(Premises(need, seen, time).symptoms() for need in seen.world.needs_reading(series))
+        ]
+        return Silence(seen.silence(time), list(losses(seen, time)), crowded, outlived)

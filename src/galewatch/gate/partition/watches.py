@@ -6,6 +6,7 @@ A veto or a dismissal lasts until the symptom has *gone*, and only an event can 
        └─────an edit takes the symptom away──▶ absent ──a whole healthy run──▶ gone
 
 An event that comes late shows only that the symptom was gone back then (`went_ts`), so it is also *absent*.
+A symptom stays present while its target has no instances, or only new ones that have never reported.
 """
 
 import msgspec
@@ -71,13 +72,15 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
                 is_stalled=found.is_stalled(),
             )
         symptoms = found.symptoms()
-        has_gone = symptoms is None and found.has_gone()
-        if not has_gone:
+        seems_gone = symptoms is None and found.has_gone()
+        has_gone = seems_gone and (self.told.has_gone or not found.is_unobserved())
+        if not seems_gone:
             self.absent_since = NEVER
-        elif not self.told.has_gone and self.went_at == self.told.went_at:
+        elif self.absent_since < NEVER:
+            if is_recovery(found, self.absent_since):
+                self.absent_since, self.went_at, self.went_ts = NEVER, position, NEVER
+        elif not has_gone or (not self.told.has_gone and self.went_at == self.told.went_at):
             self.absent_since = found.time
-        elif self.absent_since < NEVER and is_recovery(found, self.absent_since):
-            self.absent_since, self.went_at, self.went_ts = NEVER, position, NEVER
         because, stated_at = explaining_fact(found.need, found.seen) if symptoms else (None, 0)
         is_rollback = bool(found.notices)
         return Level(

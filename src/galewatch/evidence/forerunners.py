@@ -1,0 +1,127 @@
+"""What a condition or a look-alike inherits when an edit has it read another signal.
+
+Nothing says that the two signals measure the same, so the old one's samples support no action. But the new
+one has shown no recovery either. So what was firing owes a healthy run of the new signal, what had been heard
+is unknown until its first run, and a fact that held an action back holds until the new fact speaks.
+"""
+
+import math
+from collections.abc import Container, Iterator, Mapping
+
+import numpy as np
+
+from galewatch.evidence.facts import Facts
+from galewatch.evidence.tables import Tables, new_table
+from galewatch.evidence.variants import identity_of
+from galewatch.native.layouts import FIRING, GUESSED, OWES, UNKNOWN, Records, blank_rows
+from galewatch.native.table import Table
+from galewatch.policy.schema import Action, Policy
+from galewatch.policy.world import World
+
+
+def _same_actions(old: Policy, new: Policy) -> Iterator[tuple[Action, Action]]:
+    """Each action before and after. A new kind may be any dropped one of its target, under a new name."""
+    for kind, action in new.actions.items():
+        for its_kind, was in old.actions.items():
+            is_renamed = kind not in old.actions and its_kind not in new.actions
+            if was.target == action.target and (its_kind == kind or is_renamed):
+                yield was, action
+
+
+def forerunners_of(name: str, old: Policy, new: Policy) -> list[str]:
+    """The old condition of this name, and those that an action read where it now reads this one."""
+    found = [name] if name in old.conditions else []
+    for was, action in _same_actions(old, new):
+        before, after = ([premise.condition for premise in one.when] for one in (was, action))
+        if name in after and name not in before:
+            found += [one for one in before if one not in after]
+    return list(dict.fromkeys(found))
+
+
+def _counterparts(series: int, signal: str, old: World, new: World) -> list[int]:
+    """A signal's series that are about an old series' subject, or about its host or service."""
+    was, of = old.signal_of(series) or "", new.policy.signals[signal].of
+    if (its := old.policy.signals[was].of) == of == "instance":
+        return [new.series[signal].item(old.instance_of(series))]
+    target = of if its == "instance" else its
+    if target == "instance" or (its == "instance" and of == "tenant"):
+        return []
+    return new.series_about(signal, target, old.subject_name(series, target))
+
+
+def with_debts(table: Table, name: str, forerunner: str, old: Tables, world: World, position: int) -> Table:
+    """A table like that of the condition `name`, which also has the debts of a forerunner."""
+    source, signal = old.by_condition[forerunner], world.policy.conditions[name].signal
+    old_signal = old.world.policy.conditions[forerunner].signal
+    rows, records = table.copy_rows(np.flatnonzero(table.first)), table.series.copy()
+    is_unheard = (table.first == 0) & (records["heard"] == 0)
+    has_same_subjects = old.world.policy.signals[old_signal].of == world.policy.signals[signal].of
+    if has_same_subjects:
+        sampled = source.sampled(np.arange(len(source.first)))
+        slots = np.flatnonzero(is_unheard[: len(sampled)] & (sampled > -math.inf))
+        records["heard"][slots] = records["sampled"][slots] = sampled[slots]
+    added, indebted = [rows], list[int]()
+    for old_slot in np.flatnonzero(source.owing).tolist():
+        theirs = source.copy_rows(np.array([old_slot]))
+        owing = theirs[theirs["flags"] & OWES != 0]
+        series = _counterparts(old.world.series[old_signal].item(old_slot), signal, old.world, world)
+        for slot in map(world.subject_of, series):
+            ours = rows[slice(*rows["slot"].searchsorted([slot, slot + 1]))]
+            indebted.append(slot)
+            if has_same_subjects and (not len(ours) or _among(ours, theirs).any()):
+                added.append(_emptied(owing[~_among(owing, ours)], source, table, position))
+                _charge(ours, _among(ours, owing))
+            else:  # The labels do not say which variant stands for the one that fired.
+                _charge(ours, np.ones(len(ours), np.bool_))
+                records["heard"][slot] = records["heard"][slot] or max(owing["heard"].max(), 1)
+    rows, new = np.concatenate(added), new_table(world, signal, name, old.gives_hints)
+    remembered = np.union1d(table.remembered(), np.flatnonzero(records["heard"]))
+    new.load(rows[np.argsort(rows["slot"], kind="stable")], remembered, records[remembered])
+    new.refresh(np.unique(np.array(indebted, np.int64)), position)
+    return new
+
+
+def _among(rows: Records, others: Records) -> Records:
+    """For each row: whether one of the others is of its variant."""
+    known = set(zip(identity_of(others["variant"]).tolist(), others["pod"].tolist(), strict=True))
+    own = zip(identity_of(rows["variant"]).tolist(), rows["pod"].tolist(), strict=True)
+    return np.array([one in known for one in own], np.bool_)
+
+
+def _charge(rows: Records, chosen: Records) -> None:
+    """A run in their buffers may settle them at once."""
+    rows["flags"][chosen] |= OWES
+    rows["base_state"][chosen & (rows["base_state"] != FIRING)] = UNKNOWN
+
+
+def _emptied(owing: Records, source: Table, table: Table, position: int) -> Records:
+    """Rows for `table` that owe what these do, and have no samples."""
+    rows, machines = blank_rows(len(owing), table.row_type), source.machines(owing)
+    for name in "slot", "variant", "pod", "until":
+        rows[name] = owing[name]
+    for name in "proof_first", "proof_last":
+        rows[f"base_{name}"] = machines[name]
+    rows["heard"] = rows["born"] = rows["base_dated"] = owing["heard"]
+    rows["state"] = rows["base_state"] = UNKNOWN
+    rows["since"] = rows["began"] = position
+    rows["flags"] = OWES | GUESSED
+    return rows[rows["heard"] > -math.inf]  # The rest stand in for instances that have left.
+
+
+def facts_in_doubt(facts: Mapping[int, Facts], old: World, new: World, time: float) -> dict[int, Facts]:
+    """For the series of each fact that a look-alike now reads, where the one that it read held it."""
+    found = dict[int, Facts]()
+    for was, action in _same_actions(old.policy, new.policy):
+        before, after = ({caution.fact for caution in one.unless if caution.fact} for one in (was, action))
+        kept = {one for one in before & after if old.policy.signals[one] == new.policy.signals[one]}
+        for fact in sorted(before - kept):
+            holding = {caution.equals for caution in was.unless if caution.fact == fact}
+            for series in [one for one in facts if old.signal_of(one) == fact]:
+                if doubts := _doubts(facts[series], holding, time):
+                    for signal in sorted(after - kept):
+                        found |= dict.fromkeys(_counterparts(series, signal, old, new), doubts)
+    return found
+
+
+def _doubts(facts: Facts, holding: Container[float], time: float) -> Facts:
+    return tuple(one.doubted(time) for one in facts if one.value in holding or one.in_doubt)

@@ -1,0 +1,38 @@
+"""Gives the rows of a 0.6.0 checkpoint their debts, as plain MessagePack data.
+
+0.6.0 knew only whether a row was firing. One that a silence or an edit had since left unknown may owe a
+healthy run too, and does if an action is in force on its target.
+"""
+
+from collections.abc import Iterable
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from galewatch.evidence.tables import StoredTable
+from galewatch.evidence.variants import PLAIN, UNLABELLED
+from galewatch.native.layouts import CLEAR, FIRES, OWES
+from galewatch.policy.world import Need, World
+
+
+def debts_from_0_6_0(observed: dict[str, Any], world: World, in_force: Iterable[Need]) -> None:
+    acted_on: dict[str, list[int]] = {}
+    """The slots of each condition on which an action rests."""
+    for need in filter(world.knows, in_force):
+        action = world.policy.actions[need.kind]
+        for premise in (premise for premise in action.when if premise.state == "firing"):
+            signal = world.policy.conditions[premise.condition].signal
+            series = world.series_about(signal, action.target, need.target)
+            acted_on.setdefault(premise.condition, []).extend(map(world.subject_of, series))
+    records = bytearray(observed["records"])
+    for table in msgspec.convert(observed["tables"], list[StoredTable]):
+        rows = table.rows.read(memoryview(records))
+        is_suspect = (rows["state"] != CLEAR) & (rows["base_state"] != CLEAR)
+        owes = (rows["flags"] & FIRES != 0) | is_suspect & np.isin(
+            rows["slot"], acted_on.get(table.condition, [])
+        )
+        rows["flags"][owes] |= OWES
+        # The labels of plain events were not kept, so its samples may come under another variant now.
+        rows["variant"][owes & (rows["variant"] == PLAIN) & (rows["pod"] == 0)] = UNLABELLED
+    observed["records"] = bytes(records)
