@@ -1,0 +1,27 @@
+# Bug 176: an upgrade from 0.4.0 or 0.5.0 changed what the evidence meant
+
+**Found by** the model-run tester of the operator's tools.
+
+**How it showed.** After the upgrade a host under test was drained, a retracted fact held a drain back, a person's revert was
+rolled back, and a rollback went to a version that had never run.
+
+**Cause.** The conversion read only the old snapshot. That merges a fact's labelled series and does not say whether a version
+reported. 0.4.0's also has just two notices of a service, and no earlier value of a fact.
+
+**The fix.** The log has all of it. `gate/released/recall.py` reads its newest 20 million events, and the entries of the facts that
+hold. A version of which those do not tell is unknown, and pages.
+
+| Option | Why not |
+|---|---|
+| Read the whole log | Its length has no bound, and nobody decides meanwhile |
+| Let only a holding value take over a merged fact | A fact with one series would then hold for ever |
+| Take every doubtful version for one that never ran | It would skip good ones |
+
+**What is left.** On a longer log, a fact that was retracted under 0.4.0 still holds its action back until it is stated again. A
+merged fact is split only by the series that spoke in those events or entries. A notice of 0.4.0 that repeats or reverts one from
+before those events is read as before.
+
+**Tests.** `tests/formats/test_recall.py`. The four cases pass.
+
+**Cost.** Up to 20 million events are read during the hand-over, if any fact holds or any version is in doubt. That was not timed at
+full size.
