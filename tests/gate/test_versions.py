@@ -354,3 +354,14 @@ def test_a_bad_deploy_behind_an_unfinished_rollback_is_blocked_by_it_and_then_ro
     web.scrape(bad=ENTRIES, times=16)
     assert web.vote(*ROLLBACK, params={"from": "v3", "to": "v1"})[-1] == "act"
     assert "deploy too few" not in web.paged
+
+
+def test_a_verdict_that_was_waiting_is_settled_though_the_log_then_stands_still():
+    web = with_pods_on_v2()
+    web.scrape(bad=V2)
+    web.wait(20)
+    web.deploy("v3")
+    web.update(V3, V2, version="v3")
+    web.wait(1)
+    web.wait(600)
+    assert after_bad_v3(web, V3) == ("v3", "v1")

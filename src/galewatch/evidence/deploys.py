@@ -278,9 +278,7 @@ class Deploys:
             if notice.version == previous.version and not (has_ailed or notice.before):
                 # It could only follow a rollback, and nothing has failed.
                 notice = replace(notice, before=Verdict(first.version, first.ts, notice.ts))
-            elif _is_stale(first, notice) or (
-                time <= notice.ts + KEPT_S and not (notice.before and notice.before.is_final)
-            ):
+            elif _is_stale(first, notice) or _is_open(notice.before, time):
                 slot = self._world.targets["service"][service]
                 judge = judge or Judge(self._seen, slot, ledger, self.shares, time)
                 notice = replace(notice, before=_better(notice.before, judge.verdict(first, notice), time))
@@ -331,6 +329,13 @@ def _is_stale(first: Notice, notice: Notice) -> bool:
     return notice.before is None or notice.before.start != first.ts
 
 
+def _is_open(verdict: Verdict | None, time: float) -> bool:
+    """One that was waiting is settled however late the next step comes."""
+    if verdict is None:
+        return True
+    return verdict.settles_at > -math.inf or (time <= verdict.end + KEPT_S and not verdict.is_final)
+
+
 def _with_standing_verdicts(history: History) -> History:
     """A verdict is void once its period ends otherwise, or is another version's."""
     return history[0], *(
@@ -343,6 +348,8 @@ def _with_standing_verdicts(history: History) -> History:
 
 def _better(old: Verdict | None, new: Verdict, time: float) -> Verdict:
     """Traces blur and instances are forgotten, which is no reason to doubt what was once plain."""
+    if old and old.only_waits and new.calm_to < old.calm_to and new.settles_at == -math.inf:
+        return replace(new, doubted=(), heard=old.heard, calm_to=old.calm_to)  # Silence has ended its rows.
     if old is None or old.doubted or not old.heard:
         is_forgotten = new.heard is False and time > new.end + KEPT_S and not (old and old.heard is False)
         return replace(new, heard=None) if is_forgotten else new

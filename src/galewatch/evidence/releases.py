@@ -74,6 +74,8 @@ class Verdict(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     proofs: tuple[Proof, ...] = ()
     headcounts: tuple[Headcount, ...] = ()
     """With `proofs`, what `failing` is worked out from again after a retraction."""
+    only_waits: bool = False
+    """Its doubt ends at `settles_at` even if no sample comes."""
     is_final: bool = False
     """It was given under an earlier release or another condition, so the traces cannot give it again."""
 

@@ -119,7 +119,7 @@ class Judge:
     def verdict(self, first: Notice, notice: Notice) -> Verdict:
         """On the time from the notice that began a stint until a later one."""
         start, end = (first.ts, first.position), (notice.ts, notice.position)
-        proofs, unsure, doubts = list[Proof](), list[Proof](), list[Proof]()
+        proofs, unsure, doubts, lasting = (list[Proof]() for _ in range(4))
         counts = Counter[tuple[str, str | None]]()
         calm_to, is_heard, may_be_heard, settles_at = -math.inf, False, False, -math.inf
         for stay in *self._cohort(first, notice), *self._whole:
@@ -135,6 +135,8 @@ class Judge:
                         (unsure if word.standing is Standing.FAILING else doubts).append(proof)
                         settles_at = max(settles_at, until if until < math.inf else -math.inf)
                         may_be_heard |= is_its
+                        if word.standing is Standing.UNCLEAR or until == math.inf:
+                            lasting.append(proof)
                     elif word.standing is Standing.FAILING:
                         proofs.append(proof)
                     if keeps_version and word.fired_ts < start[0]:
@@ -146,9 +148,9 @@ class Judge:
                 is_heard = any(_has_samples(trace, *period) for trace in stay.signs)
         headcounts = tuple(Headcount(*key, count) for key, count in counts.items())
         failing = tuple(failures(proofs, headcounts, self._shares))
-        seeming, doubted = (
+        seeming, doubted, lastingly_doubted = (
             tuple(one for one in failures(proofs + more, headcounts, self._shares) if one not in failing)
-            for more in (unsure, unsure + doubts)
+            for more in (unsure, unsure + doubts, unsure + lasting)
         )
         heard: bool | None = is_heard or not self.reported < first.ts
         if not heard and (may_be_heard or first.sent_ts is None):  # An undated stint may have begun sooner.
@@ -165,6 +167,7 @@ class Judge:
             settles_at if settles_at > self._time and (doubted or heard is None) else -math.inf,
             tuple(proofs) if failing else (),
             headcounts,
+            only_waits=bool(doubted) and lastingly_doubted == seeming,
         )
 
     def _had_symptom_samples(self, end: float) -> bool:
