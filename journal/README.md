@@ -143,3 +143,135 @@ These designs are gone. Their entries keep the reasons and the mistakes.
 | [Changing a threshold](changing-a-threshold.md), [Retraction](retraction.md) | [Reorder buffers](reorder-buffers.md) |
 | [The gate's fold](gate-fold.md) | [Every sample in C](conditions-in-c.md) |
 | [Vetoes](vetoes.md) | Holds, in [the arbiter](partition-and-arbiter.md) |
+
+## Bugs
+
+One file for each: who found it, how it showed, its cause, the fix, its test and its cost. The [README](../README.md#known-issues) lists those that are open.
+
+Redesigns and checks that came of them:
+
+- [A permit before each effect](permits.md)
+
+| bug | what it was |
+|---|---|
+| [101](bug-101-empty-disks-found-a-cluster.md) | five empty data folders founded a new, live cluster |
+| [102](bug-102-gateway-skips-a-patch.md) | one late reply made a gateway skip a patch |
+| [103](bug-103-archive-move-ends-early.md) | a move of the archive was called finished when it was not |
+| [104](bug-104-abandoned-upgrade.md) | An upgrade that is cut short, given up and done again rewrites decisions |
+| [105](bug-105-old-members-miss-a-recovery.md) | Old members do not stand down if the recovery kept other machines than those they started with |
+| [106](bug-106-stored-batch-called-rejected.md) | a stored batch was reported as rejected, and then stored twice |
+| [107](bug-107-second-deflate-stream.md) | a second deflate stream was dropped with a 200 |
+| [108](bug-108-put-undoes-half-a-patch.md) | a whole inventory left half of an overlapping patch in force |
+| [109](bug-109-machine-snapshots.md) | Snapshots of five whole machines that are put back lose a stop and repeat a rollback |
+| [110](bug-110-read-error-loses-a-segment.md) | a moment's read error on all five made a sound segment lost |
+| [111](bug-111-one-record-costs-the-request.md) | one wrong OTLP record cost the whole request |
+| [112](bug-112-odd-event-costs-its-neighbours.md) | one odd event cost the producer the sound ones before it |
+| [113](bug-113-send-stores-half-a-bad-file.md) | Sending a file stores most of it and then refuses it |
+| [114](bug-114-stricter-undo-stops-the-gates.md) | an accepted policy edit stopped all five gates for good |
+| [115](bug-115-slow-disks-elect-nobody.md) | on slow disks a lost leader was never replaced |
+| [116](bug-116-bulky-senders-jam-the-log.md) | bulky senders jammed the log with their own retries |
+| [117](bug-117-a-lagging-replica-blocks-a-returned-target.md) | one lagging replica blocked every action on a target that returned |
+| [118](bug-118-bundle-puts-disks-in-doubt.md) | the steps for a new bundle put every disk in doubt |
+| [119](bug-119-drill-at-a-retired-address.md) | A restore drill at a replaced machine's address stands the original down for good |
+| [120](bug-120-wide-text-kills-gateway.md) | one OTLP request of 4 MB killed a gateway |
+| [121](bug-121-bodies-stay-in-memory.md) | a gateway kept the bodies of failed requests |
+| [122](bug-122-a-kept-census-differs.md) | a gate that started from a seal disagreed with one that kept running |
+| [123](bug-123-full-members-cannot-store-a-stop.md) | with two disks full for a while, one more loss left no stop |
+| [124](bug-124-unreadable-sector.md) | one unreadable sector made a log process crash for ever |
+| [125](bug-125-archived-before-a-seal.md) | a burst was archived before a seal covered it |
+| [126](bug-126-stalled-log-reader.md) | a stalled reader of standard error hung the cluster |
+| [127](bug-127-recovery-revives-tokens.md) | Recovery revives a revoked token, or gives one a second name |
+| [128](bug-128-bundle-ships-other-keys.md) | A bundle that is written into a used folder ships other machines' keys |
+| [129](bug-129-keys-in-an-archive-url.md) | Keys in an archive's URL go into the log |
+| [130](bug-130-unbounded-connections.md) | connections with no token took unbounded memory, and shut out a stop |
+| [131](bug-131-shared-attribute-hangs-decoding.md) | a request of 4 kB blocked the decoding of every large one |
+| [132](bug-132-control-markers-reach-the-model.md) | Several models' control markers in telemetry reach the model unescaped |
+| [133](bug-133-abort-lost-while-gate-hangs.md) | an abort never reached an action whose claimant's gate hung |
+| [134](bug-134-calls-after-a-stop.md) | calls left after a stop was acknowledged |
+| [135](bug-135-stopped-agent-rewrites-quota.md) | a stopped agent wrote to Kubernetes, and undid a person's edit |
+| [136](bug-136-local-stop-on-a-full-disk.md) | a local stop on a full disk was forgotten at a restart |
+| [137](bug-137-copy-aborts-the-original.md) | a stopped copy aborted the original's actions |
+| [138](bug-138-a-delayed-resume.md) | a delayed resume with no prefix lifts a newer stop |
+| [139](bug-139-vetoes-that-end-too-soon.md) | Bugs 139 and 304: a veto ended with no recovery |
+| [140](bug-140-merged-into-the-wrong-action.md) | a person's action was merged into one that would not happen |
+| [142](bug-142-a-second-way-to-drain.md) | a second way to drain overdrew every budget |
+| [143](bug-143-deleting-hosts-refunds-a-timed-budget.md) | deleting drained hosts refunded a timed budget |
+| [145](bug-145-a-rename-forgets-an-action.md) | renaming a kind forgot its half-done action |
+| [146](bug-146-shadows-count-as-real.md) | a shadow counted as real for other kinds |
+| [147](bug-147-a-pending-rollback-is-not-judged-again.md) | a pending rollback ran after its window, or despite its look-alike |
+| [148](bug-148-one-clock-moves-log-time.md) | one machine's clock jump moved log time |
+| [149](bug-149-freed-budget-skips-the-oldest.md) | room that an edit freed did not go to the oldest need |
+| [165](bug-165-csv-offsets-and-marks.md) | A CSV's `UTC+01:00` is stored with the sign reversed, and a byte order mark can hide its first column |
+| [177](bug-177-upgrade-loses-request-keys.md) | An upgrade from 0.5.0 loses some requests' keys, and can end all series numbers |
+| [178](bug-178-rollback-evicts-one-pod-for-ever.md) | a StatefulSet's rollback evicted one pod every second |
+| [179](bug-179-drain-evicts-last-ready-pod.md) | a drain evicted a workload's last ready pod |
+| [180](bug-180-apply-after-rollback-drops-edits.md) | the apply after a rollback deleted people's edits |
+| [181](bug-181-canary-rollback-done-too-soon.md) | a canary's rollback was done while its bad pods ran |
+| [182](bug-182-throttled-namespace-grows.md) | a throttled namespace grew |
+| [183](bug-183-throttle-starves-rollouts.md) | a throttle starved rollouts |
+| [184](bug-184-node-in-service-listed-as-drained.md) | a node that was back in service stayed listed as drained |
+| [187](bug-187-narrow-leader.md) | a leader that was slow and not dead kept leading |
+| [188](bug-188-floods-of-facts.md) | a flood of facts or deploy notices delayed every decision by 44 s |
+| [189](bug-189-a-census-for-each-new-pod.md) | one batch of healthy samples stopped every decision for 21 s |
+| [190](bug-190-a-bad-deploy-of-the-whole-fleet.md) | a bad deploy of the whole fleet delays every decision |
+| [192](bug-192-hung-executor-keeps-actions.md) | an executor whose calls hung kept its actions for five minutes |
+| [194](bug-194-votes-that-do-not-come.md) | votes did not come after a change of group, or in a new session |
+| [196](bug-196-broken-link-starves-an-empty-member.md) | one broken link starved a member with an empty disk |
+| [197](bug-197-call-never-leaves-dead-machine.md) | the client's `call` never left a machine that drops packets |
+| [198](bug-198-hung-archive.md) | a hung archive blocked reads of the newest positions, and the next archive |
+| [198](bug-198-stalled-upload.md) | a stalled upload of the inventory blocked edits |
+| [199](bug-199-vetoes-outlive-their-hosts.md) | departed hosts' vetoes were kept for ever |
+| [200](bug-200-an-expired-approval-goes-silent.md) | an expired approval left a failing host with no page |
+| [201](bug-201-a-veto-outlives-a-repair.md) | a veto never ended if its host was repaired while away |
+| [202](bug-202-actions-that-get-nowhere.md) | an action that got nowhere never paged |
+| [203](bug-203-backup-lacks-credentials.md) | The documented backup lacks the settings' credentials |
+| [204](bug-204-page-fires-after-its-cause.md) | a page fired for four hours after its cause had gone |
+| [205](bug-205-false-and-repeated-pages.md) | false and repeated pages about one action |
+| [206](bug-206-lost-archive-pages-late.md) | a lost archive paged after 71 s |
+| [207](bug-207-status-with-no-replicas.md) | Status exits with 0 when no replica runs |
+| [208](bug-208-why-shows-other-samples.md) | An explanation shows other disks' samples, or today's thresholds as the decision's |
+| [209](bug-209-a-kind-with-another-target.md) | changing a kind's target broke the overview, `status` and `why` |
+| [210](bug-210-odd-input-gives-500.md) | odd YAML or a broken Content-Type got 500 |
+| [211](bug-211-repeat-gets-anothers-version.md) | a repeated policy got another person's version |
+| [212](bug-212-long-wait-is-unavailable.md) | a long wait raised `Unavailable` on a healthy cluster |
+| [213](bug-213-lz4-refused.md) | the documented lz4 got 415 |
+| [214](bug-214-metrics-need-quorum.md) | `/metrics` got 503 after a restart with no quorum |
+| [215](bug-215-retry-after-not-kept.md) | A model's Retry-After is not kept |
+| [216](bug-216-recovery-drops-added-machines.md) | Recovering a lost DIR drops the machines that were added |
+| [217](bug-217-renew-in-mid-rotation.md) | Renewing in mid-rotation shuts a machine out |
+| [218](bug-218-two-replacements-at-once.md) | Two replacements at once leave one half done |
+| [219](bug-219-archive-cannot-move-back.md) | the archive could not move back, or past one lost segment |
+| [220](bug-220-restored-chunk-ignored.md) | a damaged chunk that was put back was ignored |
+| [221](bug-221-no-way-back-from-0-4-0.md) | The manual's way back from an upgrade of 0.4.0 names a command that 0.4.0 lacks |
+| [222](bug-222-console-shows-a-hung-machine-green.md) | The console shows a machine green while its gateway hangs, and does not say that nothing can be decided |
+| [223](bug-223-cancel-too-late.md) | A Cancel that came too late looks as if it had worked |
+| [224](bug-224-console-rows-out-of-reach.md) | In the console, rows past the sixth cannot be reached, and counts and dates are false |
+| [225](bug-225-console-stop-out-of-reach.md) | In the console, Stop is missing with the gates down, Resume can be off the screen, and a long token locks the tab |
+| [226](bug-226-admitted-losses.md) | a power cut could pass for a torn write, and copies could overwrite each other |
+| [227](bug-227-acknowledged-without-effect.md) | an acknowledged patch could be set aside, and three limits that remain |
+| [228](bug-228-old-release-on-a-member-that-missed-the-upgrade.md) | 0.5.0 can start on a member that missed the upgrade, and act |
+| [234](bug-234-protected-pods-and-refusals.md) | protected pods were evicted, refusals used up the attempts, and a person's cordon is lifted |
+| [301](bug-301-token-made-again-is-the-revoked-one.md) | A token that is made again under the same key brings the revoked secret back |
+| [302](bug-302-group-churn-keeps-dead-claim.md) | a dead executor's action was never taken over while groups came and went |
+| [303](bug-303-changing-errors-keep-claim.md) | a claimant that got only errors kept its action, if their text changed |
+| [308](bug-308-redirect-logs-webhook-key.md) | a webhook's redirect page put its URL's key into the log |
+| [309](bug-309-reasoner-that-outlives-its-cancellation.md) | A Python reasoner that raises or answers while being cancelled kills its worker |
+| [311](bug-311-csv-times-misread.md) | CSV times are misread in silence |
+| [312](bug-312-tls-buffers.md) | each idle TLS connection kept up to 700 kB |
+| [313](bug-313-drill-with-another-query.md) | a resumed drill whose actuator differed only in its query aborted the original's action |
+| [314](bug-314-failing-bucket-grows-the-log.md) | a failing bucket grew each log process by 20 MB a minute |
+| [317](bug-317-an-early-resume-lifts-the-gates-stop.md) | a resume from before an entry was set aside lifted that stop |
+| [318](bug-318-an-outage-uses-up-the-deadline.md) | time in which the target was down counted against an action's deadline |
+| [319](bug-319-a-later-pager-gets-nothing.md) | pages that stood when a webhook pager was set were never sent |
+| [320](bug-320-worker-never-pages-no-quorum.md) | a machine that holds no log never paged `no_quorum` |
+| [322](bug-322-the-claim-skips-two-rules.md) | the claim did not check `rate` or `hold_down` again |
+| [323](bug-323-policy-test-folds-a-set-aside-entry.md) | `policy test` folded an entry that was set aside |
+| [324](bug-324-statefulset-pods-evicted-together.md) | a StatefulSet's rollback had all its broken pods ending at once |
+| [325](bug-325-columns-broadcast.md) | `send_columns` gave every host every value |
+| [326](bug-326-csv-values-misread.md) | CSV values are misread in silence |
+| [327](bug-327-reasoner-slow-to-load.md) | A Python reasoner that takes longer than `timeout_s` to load never votes |
+| [328](bug-328-reasoner-raises-cancelled.md) | A `CancelledError` from inside a Python reasoner leaves its need unasked |
+| [329](bug-329-why-after-a-change-of-group.md) | `why` answered 500 if a service changed group while its slot was open |
+| [330](bug-330-token-made-after-a-recovery.md) | After `recover --yes`, making a token again brings the revoked secret back |
+| [332](bug-332-retry-after-as-a-date.md) | a webhook's `Retry-After` as a date asked for no wait |
+| [333](bug-333-empty-token-file.md) | an empty `tokenFile` logged in as nobody |

@@ -244,7 +244,7 @@ BUGS = [
         "never stand down",
         "disasters",
         "node/peers.py",
-        {"if theirs > self._site.cluster.generation and": "if False and"},
+        {"if (generation := max(known, default=0)) <=": "if (generation := 0) <="},
     ),
     Bug(
         "show a decision before two marks cover it",
