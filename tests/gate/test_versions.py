@@ -1,6 +1,7 @@
 """Where a rollback goes does not depend on the order in which notices, patches and samples come."""
 
 import pytest
+from msgspec.structs import replace
 
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import pack_frame
@@ -8,7 +9,7 @@ from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.variants import Origin, variant
 from galewatch.gate import records
 from galewatch.log.entries import Kind
-from galewatch.policy.parse import default_policy_text
+from galewatch.policy.parse import default_policy_text, parse_policy
 from tests.gate.pods import BAD, ROLLBACK, Web, listed, pods
 
 ENTRIES = range(3)
@@ -364,4 +365,31 @@ def test_a_verdict_that_was_waiting_is_settled_though_the_log_then_stands_still(
     web.update(V3, V2, version="v3")
     web.wait(1)
     web.wait(600)
+    assert after_bad_v3(web, V3) == ("v3", "v1")
+
+
+def test_an_edit_that_drops_rollbacks_may_follow_a_notice_at_once():
+    web, policy = on_hosts(), parse_policy(default_policy_text())
+    web.send("deploy", None, service="web", text="v2")
+    actions = {kind: one for kind, one in policy.actions.items() if kind != ROLLBACK.kind}
+    rules = {name: one for name, one in policy.rules.items() if "rollback" not in name}
+    edit = records.Configure(
+        web.gate.world.version, "c", replace(policy, actions=actions, rules=rules), "", b"", []
+    )
+    assert web.record(edit).error is None
+
+
+def test_instances_with_no_listed_version_that_become_ready_do_not_speak_for_an_earlier_one():
+    def runs(names, old, ready):
+        instances = [listed(name, ready) | {"version": None} for name in names]
+        web.patch(updates=[{"service": "web", "instances": instances, "remove": old}])
+
+    web = Web(3, [])
+    runs(V1, [], ready=True)
+    web.scrape(V1)
+    runs(V2, V1, ready=False)
+    web.deploy("v2")
+    web.scrape(V2)
+    web.deploy("v3")
+    runs(V3, V2, ready=True)
     assert after_bad_v3(web, V3) == ("v3", "v1")

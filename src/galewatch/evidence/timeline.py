@@ -132,6 +132,10 @@ def with_rollouts(history: History, ledger: Ledger, census: Census | None, windo
         rollout, start = ledger.rollouts.get(version, NO_ROLLOUT), stint[0].ts
         is_ready = census is None or is_mostly_ready(census, version)
         ready_until = max(rollout.ready_until, ledger.unversioned_ready_until)
+        # Instances with no listed version speak only for the current one, so an earlier one stays as it was.
+        is_past = end < math.inf and (None in (census or ()) or ledger.unversioned_ready_until > -math.inf)
+        if is_past and census is not None:
+            is_ready, ready_until = version in census and is_ready, rollout.ready_until
         dated = [one.last_ts for one in stint if one.sent_ts is not None]
         fresh_until = max(*dated, rollout.progress) + window_s if dated else -math.inf
         unready_since, cut_short_since = (
@@ -144,7 +148,7 @@ def with_rollouts(history: History, ledger: Ledger, census: Census | None, windo
             replace(
                 one,
                 progress=rollout.progress,
-                never_ready=not is_ready and ready_until <= one.ts,
+                never_ready=not is_ready and ready_until <= one.ts and (one.never_ready or not is_past),
                 unready_since=unready_since if rollout.unready_until == math.inf else math.inf,
                 crashed_at=unready_since if has_crashed else math.inf,
                 cut_short_since=cut_short_since,
