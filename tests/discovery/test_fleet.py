@@ -369,7 +369,7 @@ def test_a_deploy_that_nobody_watched_is_dated_by_the_server_and_makes_no_progre
 def test_the_agents_rollback_is_no_deploy_but_the_next_change_is(either):
     either.deploy(template("web:v2"))
     either.find()
-    either.metadata["labels"] = {LAST_ROLLBACK_LABEL: rollback_label("v2", "v1")}
+    either.metadata["labels"] = {LAST_ROLLBACK_LABEL: rollback_label("v2", "v1", 2)}
     either.deploy(template("web:v1"))
     assert (either.find(5), either.service().version, either.service().rollout) == (None, "v1", None)
 

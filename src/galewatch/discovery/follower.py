@@ -64,6 +64,8 @@ class Follower:
         """When it last finished a step, well or not."""
         self.failure: tuple[float, str] | None = None
         """Since when it has not been able to follow, and the latest cause."""
+        self.unnoticed_s = 0.0
+        """How long before that its source may have stopped answering."""
         self._log, self._gates = log_client, gates
         self._logged: _Logged | None = None
         self._found: Found | None = None
@@ -82,7 +84,7 @@ class Follower:
                     await self._step(source, configured_version())
                     self.is_current, self.failure = True, None
                 except (SourceFailed, Unavailable, InvalidInput) as error:
-                    self._fail(str(error))
+                    self._fail(str(error), error.unnoticed_s if isinstance(error, SourceFailed) else 0)
                     await asyncio.sleep(RETRY_S)
                 self.stepped_at = time.monotonic()
         finally:
@@ -103,8 +105,9 @@ class Follower:
                 await self._report()
             return self._accepted[acceptance]
 
-    def _fail(self, cause: str) -> None:
+    def _fail(self, cause: str, unnoticed_s: float = 0) -> None:
         if self.failure is None:
+            self.unnoticed_s = unnoticed_s
             log.warning("the inventory is not being followed: %s", cause)
         self.is_current, self.failure = False, (self.failure[0] if self.failure else time.monotonic(), cause)
 
@@ -121,7 +124,10 @@ class Follower:
             self._logged = None  # Unless all that was found is known to be logged, it is all read again.
             await self._write(logged, await self._patch_for(found, logged), found.deploys, AUTHOR)
             self._logged, logged.is_compared, self._is_unguarded = logged, True, False
-            if time.monotonic() - self._reported_at >= REPORT_EVERY_S:
+            if (
+                self._reported_at < found.answered_at
+                and time.monotonic() - self._reported_at >= REPORT_EVERY_S
+            ):
                 await self._report()
 
     async def _patch_for(self, found: Found, logged: _Logged) -> Patch:

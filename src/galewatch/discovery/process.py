@@ -29,6 +29,8 @@ ASK_EVERY_S = 0.5
 GIVE_WAY_S = 15.0
 """A follower that has failed for this long lets the next machine try. The fault may be its own."""
 TROUBLE_AFTER_S = 30.0
+UNNOTICED_S_MAX = 15.0
+"""So much of the time before a hang was noticed counts towards that. The rest lets the next machine try."""
 SLOW_STEP_S, HUNG_STEP_S = 50.0, 180.0
 """A step that takes so long is a trouble, and then ends the turn. A large cluster is slow to list."""
 
@@ -116,7 +118,8 @@ class DiscoveryServer:
             elif follower.is_current:
                 self._failure = None
             elif failure := follower.failure:
-                self._failure = (self._failure or failure)[0], failure[1]
+                since = failure[0] - min(follower.unnoticed_s, UNNOTICED_S_MAX)
+                self._failure = self._failure[0] if self._failure else since, failure[1]
                 if time.monotonic() - failure[0] > GIVE_WAY_S:
                     break
             await asyncio.sleep(ASK_EVERY_S)

@@ -1,5 +1,6 @@
 """What every source of the inventory provides."""
 
+import math
 from typing import NamedTuple, Protocol
 
 import msgspec
@@ -19,6 +20,11 @@ UNLISTED_S = 600.0
 class SourceFailed(Exception):
     """It cannot be read just now. The message holds no credentials."""
 
+    def __init__(self, message: str, unnoticed_s: float = 0) -> None:
+        super().__init__(message)
+        self.unnoticed_s = unnoticed_s
+        """How long it may already have been unreadable, while it seemed only to be quiet."""
+
 
 class Deploy(NamedTuple):
     version: str
@@ -35,6 +41,8 @@ class Found(msgspec.Struct, frozen=True):
     """
     deploys: dict[str, Deploy] = {}
     """By service. Each is of another version than the inventory has."""
+    answered_at: float = math.inf
+    """When a watched source last showed that it is alive, by the monotonic clock."""
 
 
 class Source(Protocol):

@@ -23,8 +23,18 @@ EVICTED_ANNOTATION = "galewatch.io/evicted"  # Such as "db-2=UID db-1=UID", whil
 REFERENCE_FIELDS = {"configMap", "configMapRef", "configMapKeyRef", "secret", "secretRef", "secretKeyRef"}
 
 
-def rollback_label(bad: object, good: object) -> str:
-    """The value of `LAST_ROLLBACK_LABEL`. Discovery tells the agent's rollback from a deploy by it."""
+def rollback_label(bad: object, good: object, revision: int) -> str:
+    """The value of `LAST_ROLLBACK_LABEL`. `revision` is the workload's newest before the rollback."""
+    return f"{_pair(bad, good)}.{revision}"
+
+
+def marks_rollback(label: str | None, bad: str, good: str, bad_revision: int) -> bool:
+    """Tells the agent's rollback from a deploy. The label stays, but `bad` is renumbered if it returns."""
+    pair, _, revision = (label or "").partition(".")
+    return pair == _pair(bad, good) and revision.isdecimal() and bad_revision <= int(revision)
+
+
+def _pair(bad: object, good: object) -> str:
     return xxhash.xxh64_hexdigest(f"{bad}\n{good}".encode())
 
 
@@ -57,10 +67,10 @@ class Rollback(Change):
             raise Declined(workload.standstill)
         # The same rollback can be needed twice only if something reverted the first. Give way once: the veto
         # that follows holds the agent back, and a person who lifts it does want another try.
-        this_rollback = rollback_label(self._bad, self._good)
-        if labels(target).pop(LAST_ROLLBACK_LABEL, None) == this_rollback:
+        if labels(target).pop(LAST_ROLLBACK_LABEL, "").startswith(_pair(self._bad, self._good)):
             return Reply(Outcome.OVERRULED, f"someone put version {self._bad!r} back after its last rollback")
-        template = self._template_to_restore(await workload.history(), workload.kind)
+        history = await workload.history()
+        template = self._template_to_restore(history, workload.kind)
         # A deployer deletes what its release no longer uses, and the agent has no right to look for it.
         doubtful = sorted(_references(template) - _references(target["spec"]["template"]))
         if doubtful and target["spec"].get("strategy", {}).get("type") == "Recreate":
@@ -71,7 +81,7 @@ class Rollback(Change):
         note_as_applied(target, template)
         target["spec"]["template"] = template
         annotations(target).pop(EVICTED_ANNOTATION, None)
-        labels(target)[LAST_ROLLBACK_LABEL] = this_rollback
+        labels(target)[LAST_ROLLBACK_LABEL] = rollback_label(self._bad, self._good, max(history))
         return Reply(Outcome.RUNNING)
 
     async def tidy(self) -> None:

@@ -3,7 +3,7 @@
 A template's *plain name* is its version label or its image's tag. Many templates can share one: a Helm chart
 may fix the label, and a change of configuration keeps the tag. So the first of them to be seen *owns* the
 plain name, and each of the others has its digest added, as in `1.16.0+5c0ffee5c0`. The inventory records the
-owners, in a service's `templates`.
+owners, in a service's `templates`. A template keeps whatever name is recorded for it there.
 """
 
 from collections.abc import Mapping
@@ -23,27 +23,42 @@ PLAIN_CHARACTERS_MAX = 1000
 class Template(NamedTuple):
     plain_name: str
     digest: str
-    """Of all that is in it, but for the time of a restart."""
+    """Of all that is in it, but for the time of a restart, and nulls, which only some servers write."""
+    digest_as_spelt: str
+    """With the nulls. An inventory from 0.6.0 knows the template by this."""
 
     @classmethod
     def of(cls, template: Mapping[str, Any]) -> "Template":
         metadata, spec = template.get("metadata", {}), template["spec"]
         labels = _without(HASH_LABEL, metadata.get("labels", {}))
-        content = labels, _without(RESTART_ANNOTATION, metadata.get("annotations", {})), spec
-        digest = xxhash.xxh64_hexdigest(msgspec.json.encode(content, order="sorted"))
+        content = [labels, _without(RESTART_ANNOTATION, metadata.get("annotations", {})), spec]
         name, _, image_digest = spec["containers"][0].get("image", "").partition("@")
         tag = name.rpartition("/")[2].partition(":")[2]
-        plain_name = labels.get(VERSION_LABEL, tag or image_digest or "latest")
-        return cls(plain_name[:PLAIN_CHARACTERS_MAX], digest[:DIGEST_CHARACTERS])
+        plain_name = labels.get(VERSION_LABEL) or tag or image_digest or "latest"
+        return cls(plain_name[:PLAIN_CHARACTERS_MAX], _digest(_without_nulls(content)), _digest(content))
 
     @property
     def suffixed_name(self) -> str:
         return f"{self.plain_name}+{self.digest}"
 
+    def recorded_name(self, owners: Mapping[str, str]) -> str | None:
+        """`owners` has the digest that owns each name."""
+        digests = self.digest, self.digest_as_spelt
+        return next((name for name, digest in owners.items() if name and digest in digests), None)
+
     def name(self, owners: Mapping[str, str]) -> str:
-        """`owners` has the digest that owns each plain name."""
-        is_owner = owners.get(self.plain_name, self.digest) == self.digest
-        return self.plain_name if is_owner else self.suffixed_name
+        is_taken = self.plain_name in owners
+        return self.recorded_name(owners) or (self.suffixed_name if is_taken else self.plain_name)
+
+
+def _digest(content: object) -> str:
+    return xxhash.xxh64_hexdigest(msgspec.json.encode(content, order="sorted"))[:DIGEST_CHARACTERS]
+
+
+def _without_nulls(part: object) -> object:
+    if isinstance(part, dict):
+        return {key: _without_nulls(value) for key, value in part.items() if value is not None}
+    return list(map(_without_nulls, part)) if isinstance(part, list) else part
 
 
 def _without(key: str, mapping: Mapping[str, str]) -> dict[str, str]:

@@ -3,7 +3,7 @@
 A pod that ends while it fails counts against its successor, so that a deploy whose pods keep being replaced
 is still rolled back. The gate pairs the two only within one patch, and Kubernetes deletes one pod before it
 binds the next. So while the workload is short of pods, one that ended on its present version stays listed as
-not ready, until its successor is listed.
+not ready, until its successor is listed. It has no address meanwhile, since any other pod may be given that.
 """
 
 import sys
@@ -78,7 +78,7 @@ class Instances:
                 self.ended.pop(name, None)
                 joined += old is None and version == release.version
             elif old and old.version == release.version and old.host in hosts:
-                self.by_id[name] = replace(old, ready=False)
+                self.by_id[name] = replace(old, ready=False, aliases=())
                 self.ended.setdefault(name, now + SUCCESSOR_WAIT_S)
             else:
                 self.ended.pop(name, None)

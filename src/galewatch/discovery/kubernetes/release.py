@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from galewatch.actuators.kubernetes.rollback import LAST_ROLLBACK_LABEL, rollback_label
+from galewatch.actuators.kubernetes.rollback import LAST_ROLLBACK_LABEL, marks_rollback
 from galewatch.actuators.kubernetes.templates import Template
 from galewatch.discovery.kubernetes import objects
 from galewatch.discovery.kubernetes.progress import Progress, Stage
@@ -75,19 +75,31 @@ class Release:
             running = (one.template for one in newest_first if one.wants_pods)
             current = next(running, None if logged else spec.template)
         known = [one for one in (current, *(revision.template for revision in newest_first)) if one]
-        self.owners = _owners(known, logged.templates if logged else {})
+        self.owners = _owners(known, logged)
         self.versions = {name: revision.template.name(self.owners) for name, revision in revisions.items()}
         """By the revision's name."""
         self.version = current.name(self.owners) if current else logged.version if logged else ""
+        self._logged_revision = max(
+            (
+                one.number
+                for name, one in revisions.items()
+                if logged and self.versions[name] == logged.version
+            ),
+            default=0,
+        )
+        self._was_nameless = bool(
+            logged and current and not logged.version and current.digest_as_spelt == logged.templates.get("")
+        )
+        """0.6.0 took an empty version label for a name. Getting a real one is no deploy."""
         self._created = min((one.created for one in newest_first if one.template == current), default=0.0)
 
     @property
     def deployed_at(self) -> float | None:
         """None unless its version is a deploy that the inventory has yet to hear of."""
         logged = self._logged
-        if not logged or self.version == logged.version:
+        if not logged or self.version == logged.version or self._was_nameless:
             return None
-        if self._spec.last_rollback == rollback_label(logged.version, self.version):
+        if marks_rollback(self._spec.last_rollback, logged.version, self.version, self._logged_revision):
             return None
         # The server's dates have whole seconds, and an edit that only removes a field leaves none.
         after = logged.rollout.progress + 0.001 if logged.rollout else 0
@@ -113,13 +125,25 @@ class Release:
         return replace(rollout, stalled=stalled and not rollout.complete)
 
 
-def _owners(templates: list[Template], before: Mapping[str, str]) -> dict[str, str]:
+def _owners(templates: list[Template], logged: Service | None) -> dict[str, str]:
     """A plain name keeps its owner while any template has it, even after the owner's revision is pruned.
 
     A new one goes to the first of `templates` that has it.
     """
+    before, version = (logged.templates, logged.version) if logged else ({}, "")
     owners: dict[str, str] = {}
     for template in templates:
-        if len(owners) < PLAIN_NAMES_MAX:
-            owners.setdefault(template.plain_name, before.get(template.plain_name, template.digest))
+        if len(owners) >= PLAIN_NAMES_MAX:
+            break
+        plain, name = template.plain_name, template.recorded_name(before)
+        if (
+            not name
+            and version.endswith(f"+{template.digest_as_spelt}")
+            and version != template.suffixed_name
+        ):
+            name = version  # 0.6.0 gave it this one.
+        if name:
+            owners[name] = template.digest
+        if plain in before or not name:
+            owners.setdefault(plain, before.get(plain, template.digest))
     return owners

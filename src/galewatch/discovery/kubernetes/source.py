@@ -7,7 +7,7 @@ from typing import NamedTuple, NoReturn
 
 import msgspec
 
-from galewatch.actuators.kubernetes.api import ApiError, Connector, Page, Unreachable
+from galewatch.actuators.kubernetes.api import WATCH_S, ApiError, Connector, Page, Unreachable
 from galewatch.actuators.kubernetes.change import LIVE_PODS
 from galewatch.discovery.kubernetes.fleet import Fleet
 from galewatch.discovery.kubernetes.labels import LabelKeys
@@ -20,6 +20,8 @@ PAGE_SIZE = 500
 GATHER_S = 0.1
 """Changes within this time go into one patch."""
 RETRY_S, RETRY_MAX_S = 1.0, 8.0
+OVERDUE_S = WATCH_S + 5
+"""A server that is alive has ended a watch by then."""
 FORBIDDEN, EXPIRED = 403, 410
 
 
@@ -47,7 +49,9 @@ class KubernetesSource:
         self._tasks: list[asyncio.Task[NoReturn]] = []
         self._unlisted = {kind.name for kind in _KINDS}
         """While any kind lacks a whole list, nothing is found."""
-        self._failures: dict[str, str] = {}
+        self._failures: dict[str, SourceFailed] = {}
+        self._answered_at: dict[str, float] = {}
+        """When each kind's last list or watch ended well. In between, a frozen server only seems quiet."""
 
     async def read(self, logged: Table, policy: Policy) -> Found:
         self._tasks = self._tasks or [asyncio.create_task(self._follow(kind)) for kind in _KINDS]
@@ -55,9 +59,10 @@ class KubernetesSource:
             for ended in (await asyncio.wait(self._tasks, timeout=GATHER_S))[0]:
                 ended.result()
             if self._failures:
-                raise SourceFailed(min(self._failures.values()))
+                raise min(self._failures.values(), key=str).with_traceback(None)
             if not self._unlisted:
-                return self._fleet.find(logged, time.time())
+                found = self._fleet.find(logged, time.time())
+                return msgspec.structs.replace(found, answered_at=min(self._answered_at.values()))
 
     async def close(self) -> None:
         for task in self._tasks:
@@ -69,9 +74,11 @@ class KubernetesSource:
         """Any failure leads to a new list. A restored server would take the old version in silence."""
         pause_s = RETRY_S
         while True:
+            began = time.monotonic()
             try:
                 version = await self._list(kind)
                 while True:
+                    began = self._answered_at[kind.name] = time.monotonic()
                     version, pause_s = await self._watch(kind, version), RETRY_S
                     await asyncio.sleep(GATHER_S)  # A proxy may end every watch at once.
             except (ApiError, Unreachable) as error:
@@ -79,7 +86,10 @@ class KubernetesSource:
                 if not (isinstance(error, ApiError) and error.status == EXPIRED and pause_s == RETRY_S):
                     is_forbidden = isinstance(error, ApiError) and error.status == FORBIDDEN
                     hint = ". Apply this release's examples/kubernetes/rbac.yaml" if is_forbidden else ""
-                    self._failures[kind.name] = f"{kind.name}s: {error}{hint}"
+                    took_s = time.monotonic() - began
+                    self._failures[kind.name] = SourceFailed(
+                        f"{kind.name}s: {error}{hint}", took_s if took_s > OVERDUE_S else 0
+                    )
             await asyncio.sleep(pause_s)
             pause_s = min(2 * pause_s, RETRY_MAX_S)
 

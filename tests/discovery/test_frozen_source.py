@@ -1,0 +1,91 @@
+"""A frozen API server looks like a quiet one until a watch is overdue. That time counts too."""
+
+import asyncio
+import time
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, MagicMock
+
+import aiohttp
+import pytest
+import yaml
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from galewatch.actuators.kubernetes import api
+from galewatch.discovery import follower, process
+from galewatch.discovery.kubernetes import source
+from galewatch.discovery.kubernetes.labels import LabelKeys
+from galewatch.discovery.source import Found, SourceFailed
+from galewatch.discovery.table import Changed, Table
+from galewatch.executor.troubles import GRACE_S
+from galewatch.gate.records import Follow
+
+PROMISED_S = 60
+
+
+def test_a_watch_that_hangs_is_no_sign_of_life_and_its_failure_is_dated_back(tmp_path, monkeypatch):
+    monkeypatch.setattr(api, "WATCH_TIMEOUT", aiohttp.ClientTimeout(total=0.5))
+    monkeypatch.setattr(source, "OVERDUE_S", 0.25)
+
+    async def answer(request):
+        if "watch" in request.query:
+            await asyncio.Event().wait()
+        return web.json_response({"metadata": {"resourceVersion": "1"}, "items": []})
+
+    async def follow():
+        app = web.Application()
+        app.router.add_get("/{path:.*}", answer)
+        async with TestServer(app) as server:
+            config = {
+                "current-context": "c",
+                "contexts": [{"name": "c", "context": {"cluster": "c", "user": "u"}}],
+                "clusters": [{"name": "c", "cluster": {"server": str(server.make_url(""))}}],
+                "users": [{"name": "u", "user": {"token": "t"}}],
+            }
+            (tmp_path / "kubeconfig").write_text(yaml.safe_dump(config))
+            frozen, answers = source.KubernetesSource(tmp_path / "kubeconfig", LabelKeys()), set()
+            with pytest.raises(SourceFailed) as failure:
+                while True:
+                    answers.add((await frozen.read(Table(), None)).answered_at)
+            await frozen.close()
+        return answers, failure.value
+
+    answers, failure = asyncio.run(follow())
+    assert len(answers) <= 1 and failure.unnoticed_s > 0.25
+
+
+def test_the_log_is_told_of_a_reading_only_if_the_source_has_answered_since_the_last(monkeypatch):
+    monkeypatch.setattr(follower, "REPORT_EVERY_S", 0)
+
+    async def reports():
+        gates, counts = AsyncMock(), []
+        one = follower.Follower("session", b"", AsyncMock(), gates)
+        one._logged = SimpleNamespace(
+            fleet=Table(), policy=None, version=0, read_at=time.monotonic(), is_compared=True
+        )
+        for has_answered in True, False, True:
+            if has_answered:
+                found = Found(Table(), Changed(), {}, time.monotonic())
+            await one._step(AsyncMock(read=AsyncMock(return_value=found)), 0)
+            counts.append(gates.append.await_count)
+        return counts
+
+    assert asyncio.run(reports()) == [1, 1, 2]
+
+
+def test_a_hang_is_a_trouble_in_time_for_a_page_within_a_minute(monkeypatch):
+    unnoticed_s, clock = api.WATCH_TIMEOUT.total, SimpleNamespace(monotonic=lambda: now)
+    hung = MagicMock(run=AsyncMock(), is_current=False, stepped_at=0, unnoticed_s=unnoticed_s)
+    hung.failure, now = (unnoticed_s, "timed out"), PROMISED_S - GRACE_S - 1
+    monkeypatch.setattr(process, "time", clock)
+    for name, stand_in in ("Follower", hung), ("LogClient", None), ("GateClient", None), ("Fanout", None):
+        monkeypatch.setattr(process, name, MagicMock(return_value=stand_in))
+
+    async def troubles():
+        server = process.DiscoveryServer(MagicMock())
+        server._settings = MagicMock(**{"controls.following": "session"})
+        async with asyncio.TaskGroup() as tasks:
+            await server._follow(Follow("n1", "session", "kubernetes:///kubeconfig", ""), tasks)
+        return (await server._status(None)).troubles
+
+    assert [trouble.key for trouble in asyncio.run(troubles())] == ["discovery_stalled"]
