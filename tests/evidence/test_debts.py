@@ -2,10 +2,16 @@
 
 import random
 
+import msgspec
+import numpy as np
 import pytest
 
 from galewatch.evidence.event import Event
+from galewatch.evidence.observations import Observations, Observed
+from galewatch.evidence.upgrade_debts import debts_from_0_6_0
 from galewatch.evidence.variants import ENDED, Origin, variant
+from galewatch.native.layouts import OWES
+from galewatch.policy.world import Need
 from tests.evidence.stage import Stage, edited
 
 
@@ -24,7 +30,7 @@ def scrape(stage, values, times=1, gap_s=1, ago_s=0, signal="hw_errors"):
     return stage.state(condition=stage.world.policy.actions["drain_host"].when[0].condition)
 
 
-@pytest.mark.parametrize("seed", range(60))
+@pytest.mark.parametrize("seed", [*range(60), 137, 233, 585])
 def test_only_a_healthy_run_ends_a_symptom(seed):
     """sda fires, and then anything happens but three healthy readings of it in a row. Then it is repaired."""
     draw, stage = random.Random(seed), Stage()
@@ -204,3 +210,31 @@ def test_plain_events_with_a_label_for_each_request_are_reported():
     for number in range(40):
         labelled(stage, **{f"request {number}": 50})
     assert stage.seen.crowded(stage.time) == [stage.series()]
+
+
+@pytest.mark.parametrize(
+    ("values", "in_force", "owes"), [(0, False, True), (2, True, True), (2, False, False)]
+)
+def test_rows_of_0_6_0_get_their_debts(values, in_force, owes):
+    """With further values it has come back from silence, and 0.6.0 had forgotten that it fired."""
+    stage = Stage()
+    scrape(stage, {SDA: 50, SDB: 0}, times=3)
+    stage.expire(after_s=200)
+    scrape(stage, {SDA: 50}, times=values)
+    stage.seen.tables.by_condition["host_faulty"].rows["flags"] &= ~np.uint32(OWES)
+    plain = msgspec.msgpack.decode(stage.saved())
+    debts_from_0_6_0(plain, stage.world, [Need("drain_host", "h0")] * in_force)
+    stage.seen = Observations(stage.world, stage.notes)
+    stage.seen.restore(msgspec.msgpack.decode(msgspec.msgpack.encode(plain), type=Observed))
+    stage.expire(after_s=300)
+    assert scrape(stage, {SDB: 0}, times=3) == ("unknown" if owes else "clear")
+
+
+def test_a_plain_series_that_fired_under_0_6_0_recovers_by_its_labelled_samples():
+    stage = Stage()
+    stage.hardware(50, 50, 50)
+    plain = msgspec.msgpack.decode(stage.saved())
+    debts_from_0_6_0(plain, stage.world, [])
+    stage.seen = Observations(stage.world, stage.notes)
+    stage.seen.restore(msgspec.msgpack.decode(msgspec.msgpack.encode(plain), type=Observed))
+    assert [labelled(stage, sda=0) for _ in range(3)] == ["firing", "firing", "clear"]
