@@ -121,6 +121,31 @@ def test_a_condition_that_moves_from_a_host_to_its_instances_brings_its_debts():
     assert stage.state() == "clear"
 
 
+@pytest.mark.parametrize("before", ["host", "instance", "tenant"])
+@pytest.mark.parametrize("after", ["host", "instance", "tenant"])
+def test_a_firing_condition_may_move_to_any_kind_of_subject(before, after):
+    def policy(signal, of):
+        condition = f"spare: {{signal: {signal}, fires: {{above: 1}}, clears: {{below: 1}}}}"
+        return edited(
+            ("signals:", f"signals:\n  {signal}: {{of: {of}}}"),
+            ("conditions:", f"conditions:\n  {condition}"),
+        )
+
+    stage = Stage(policy("old", before))
+    stage.send("old", 5, 5, 5, service="cart", host="h0", tenant="t")
+    stage.edit(policy("new", after))
+    is_related = before == after or "tenant" not in (before, after)
+    assert stage.state(condition="spare") == ("unknown" if is_related else "clear")
+
+
+def test_a_host_whose_series_have_ended_stays_silent_through_a_rename():
+    stage = Stage()
+    scrape(stage, {SDA: 0}, times=3)
+    scrape(stage, {SDA | ENDED: None})
+    stage.edit(edited(("hw_errors", "errors")))
+    assert stage.seen.silent_hosts(stage.time) == {"h0"}
+
+
 def test_a_renamed_and_retuned_condition_takes_no_value_for_healthy():
     stage = Stage()
     stage.hardware(50, 50, 50, None, None, None, None)

@@ -31,10 +31,12 @@ def level(rig, kind, target):
     return rig.gate.arbiter.cases[Need(kind, target)].level
 
 
-def state(rig, value, labels, address="10.0.0.1", host="h5", mark=0):
+def state(rig, value, labels, address="10.0.0.1", host="h5", mark=0, age_s=0):
     rig.wait(1)
     which = variant(Origin.SCRAPE, labels, scraper={"instance": address}) | mark
-    rows = rig.index().rows([Event(rig.time, "burn_in", host=host, value=value)], "prometheus", [which])
+    rows = rig.index().rows(
+        [Event(rig.time - age_s, "burn_in", host=host, value=value)], "prometheus", [which]
+    )
     rig.append(Kind.EVENTS, pack_frame([rows]))
 
 
@@ -99,6 +101,15 @@ def test_a_moved_exporter_ends_its_fact_though_it_spoke_before_the_stale_marker(
     state(rig, 1, {}, "10.0.0.2")
     state(rig, None, {}, mark=ENDED)
     state(rig, 0, {}, "10.0.0.2")
+    rig.fail("h5")
+    assert rig.vote("drain_host", "h5") == ["act"]
+
+
+def test_a_backlog_does_not_bring_back_the_fact_of_an_exporter_that_has_moved(rig):
+    state(rig, 1, {})
+    state(rig, None, {}, mark=ENDED)
+    state(rig, 0, {}, "10.0.0.2")
+    state(rig, 1, {}, age_s=3)
     rig.fail("h5")
     assert rig.vote("drain_host", "h5") == ["act"]
 

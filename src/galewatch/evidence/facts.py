@@ -48,6 +48,8 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """It still holds, but the same exporter at another address may take its place."""
     doubted_at: float = 0.0
     """The log time of the edit, if it is in doubt because it stands for a fact of another signal."""
+    replaced: float = 0.0
+    """The newest `ts` of the variants whose place it has taken. A late copy of theirs counts for nothing."""
 
     @property
     def value(self) -> float | None:
@@ -139,6 +141,8 @@ def heard(
         if at is None or variant & MARKS != ENDED:
             return facts, False
         return (*facts[:at], replace(facts[at], has_ended=True), *facts[at + 1 :]), False
+    if at is None and any(one.family == family and new.ts <= one.replaced for one in facts):
+        return facts, False
     if at is None and _ANY_LABELS in known:
         at = known.index(_ANY_LABELS)
     elif at is None and family and family in map(_family_of, facts):
@@ -155,10 +159,14 @@ def heard(
     if old.is_repeat(new, is_alert):
         return facts, False
     fact, labels = old.stated(new), _ANY_LABELS if is_unlabelled(variant & ~MARKS) else labels
+    if old.labels not in (labels, _ANY_LABELS):
+        fact = replace(fact, replaced=old.heard)
     if (fact.labels, fact.family, fact.has_ended) != (labels, family, False):
         fact = replace(fact, labels=labels, family=family, has_ended=False)
-    kept = [one for one in others if not fact.replaces(one, silent_before)]
-    return (*kept, fact), fact.value != old.value or len(kept) < len(others)
+    if gone := [one for one in others if fact.replaces(one, silent_before)]:
+        fact = replace(fact, replaced=max(fact.replaced, *(one.heard for one in gone)))
+        return (*(one for one in others if one not in gone), fact), True
+    return (*others, fact), fact.value != old.value
 
 
 def is_outlived(facts: Facts, holding: Container[float], silent_before: float) -> bool:

@@ -11,6 +11,7 @@ from collections.abc import Container, Iterator, Mapping
 import numpy as np
 
 from galewatch.evidence.facts import Facts
+from galewatch.evidence.silence import LONG_AGO
 from galewatch.evidence.tables import Tables, new_table
 from galewatch.evidence.variants import identity_of
 from galewatch.native.layouts import FIRING, GUESSED, OWES, UNKNOWN, Records, blank_rows
@@ -44,7 +45,7 @@ def _counterparts(series: int, signal: str, old: World, new: World) -> list[int]
     if (its := old.policy.signals[was].of) == of == "instance":
         return [new.series[signal].item(old.instance_of(series))]
     target = of if its == "instance" else its
-    if target == "instance" or (its == "instance" and of == "tenant"):
+    if target == "instance" or (its != of and "tenant" in (its, of)):
         return []
     return new.series_about(signal, target, old.subject_name(series, target))
 
@@ -57,7 +58,7 @@ def with_debts(table: Table, name: str, forerunner: str, old: Tables, world: Wor
     is_unheard = (table.first == 0) & (records["heard"] == 0)
     has_same_subjects = old.world.policy.signals[old_signal].of == world.policy.signals[signal].of
     if has_same_subjects:
-        sampled = source.sampled(np.arange(len(source.first)))
+        sampled = source.sampled(np.arange(len(source.first)), LONG_AGO)
         slots = np.flatnonzero(is_unheard[: len(sampled)] & (sampled > -math.inf))
         records["heard"][slots] = records["sampled"][slots] = sampled[slots]
     added, indebted = [rows], list[int]()
@@ -73,7 +74,7 @@ def with_debts(table: Table, name: str, forerunner: str, old: Tables, world: Wor
                 _charge(ours, _among(ours, owing))
             else:  # The labels do not say which variant stands for the one that fired.
                 _charge(ours, np.ones(len(ours), np.bool_))
-                records["heard"][slot] = records["heard"][slot] or max(owing["heard"].max(), 1)
+                records["heard"][slot] = records["heard"][slot] or max(owing["heard"].max(), LONG_AGO)
     rows, new = np.concatenate(added), new_table(world, signal, name, old.gives_hints)
     remembered = np.union1d(table.remembered(), np.flatnonzero(records["heard"]))
     new.load(rows[np.argsort(rows["slot"], kind="stable")], remembered, records[remembered])

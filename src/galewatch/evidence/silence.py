@@ -13,7 +13,7 @@ STRANGERS_MIN = 6
 """So many bad samples, each of a variant not seen before or again, show a label that never repeats."""
 STRANGERS_FOR_S = 30.0
 """They must also go on for this long, since one scrape may well bring many new variants."""
-_LONG_AGO = 1.0
+LONG_AGO = 1.0
 
 
 def silent_hosts(tables: Tables, time: float) -> set[str]:
@@ -29,7 +29,7 @@ def silent_hosts(tables: Tables, time: float) -> set[str]:
         for signal in tables.by_signal:
             if world.policy.signals[signal].of == of:
                 slots = np.flatnonzero((newest + unknown_after_s < time).take(hosts))
-                np.maximum.at(newest, hosts[slots], tables.any_of(signal).sampled(slots, _LONG_AGO))
+                np.maximum.at(newest, hosts[slots], tables.any_of(signal).sampled(slots, LONG_AGO))
     return set(world.named("host", np.flatnonzero((newest > -math.inf) & (newest + unknown_after_s < time))))
 
 
@@ -83,5 +83,5 @@ def _last_sign_of_life(tables: Tables, of: Target, target: str) -> float:
     newest = -math.inf
     for signal in tables.by_signal:
         slots = tables.slots_of(tables.world.series_about(signal, of, target))
-        newest = tables.any_of(signal).sampled(slots, _LONG_AGO).max(initial=newest)
+        newest = tables.any_of(signal).sampled(slots, LONG_AGO).max(initial=newest)
     return float(newest)
