@@ -11,6 +11,6 @@ box1 never undrained. A hold was escaped in the same way.
 by its address that gets a name. While it is held or acted on, it keeps its id and takes the name as an alias.
 
 **Tests.** `tests/discovery/test_partial_targets.py`: the seeded one, and the three on names and addresses. Both scripts pass on a
-real Prometheus. The reverse was tested only in process.
+real Prometheus. So does a variant for the reverse, under a hold.
 
 **Cost.** A person who changes a host's name in its targets' labels still makes a new host. See [partial lists](partial-target-lists.md).

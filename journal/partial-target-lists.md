@@ -21,7 +21,8 @@ Labels, names and health are filled in by `discovery/prometheus.py`. Whole subje
 unknown and followers replaced. No id, rack, group or protection may change, no dead instance may become ready, no service may lose its last ready
 one, and a whole list must restore everything. 0.6.0 fails all 40 seeds.
 
-It caught a wrong guess: I first kept a service's last ready instances only if their hosts were still listed. The guard then kept the hosts, with nothing ready on them.
+Two guesses were wrong. I first counted kept services as lost at every reading, so a CronJob's pods added up to a large loss, and a page.
+The guard now notes in the log which losses have passed. And, as this test showed, I first kept a service's last ready instances only if their hosts were still listed. The guard then kept the hosts, with nothing ready on them.
 
 ## Cost
 
@@ -33,4 +34,4 @@ CPU seconds of `galewatch init --from`, three times each in turn, at a load of 5
 | 55,000 | 2.64, 2.62, 2.14 | 2.68, 2.84, 3.09 |
 
 That is a first reading, with no inventory to compare. Later ones were not timed. A deleted service, and a deleted host that is protected or has an alias,
-stay for ten minutes, and such a host counts towards budgets meanwhile. No format changed.
+stay for ten minutes, and such a host counts towards budgets meanwhile. The follower's notes in the log have one more part.

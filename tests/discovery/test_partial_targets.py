@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from msgspec import msgpack
 from msgspec.json import encode
 from yarl import URL
 
@@ -209,3 +210,25 @@ def test_a_service_outlasts_a_gap_between_its_old_targets_and_its_new(following)
         True,
         False,
     ]
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_services_that_come_and_go_do_not_add_up_to_a_large_loss(following, fails_over):
+    for minute in range(30):
+        if fails_over:
+            following.guard = Guard(following.guard.notes)
+        following.read([*apps(), pod(f"report-{minute}-x2k4q", "shop", "box0")], 60)
+        assert following.guard.held is None
+    assert len(following.logged.services) == 10 + 1 + UNLISTED_S // 60
+
+
+def test_a_large_loss_of_targets_is_held_even_if_it_comes_in_small_steps(following):
+    held = []
+    for count in 10, 9, 8, 7:
+        following.read([*nodes(), *apps(count)])
+        held.append(bool(following.guard.held))
+    assert held == [False, False, False, True]
+
+
+def test_the_notes_of_0_6_0_are_read():
+    assert Guard(msgpack.encode({7: [4, 3, 2, 1]})).peak == (4, 3, 2, 1)

@@ -9,6 +9,7 @@ name long after it was listed by its address. So what could not be learnt again 
 is acted on or held keeps its id.
 """
 
+import copy
 from collections.abc import Collection, Container, Iterable
 from typing import NamedTuple
 
@@ -41,18 +42,27 @@ class Size(NamedTuple):
 _NOTHING = Size(0, 0, 0, 0)
 
 
+class _Notes(NamedTuple):
+    sizes: dict[int, Size]
+    unlisted_since: dict[Subject, float]
+
+
 class Guard:
     def __init__(self, notes: bytes = b"") -> None:
         """`notes` are those of the follower before."""
         self.held: str | None = None
         """The loss that is being held back, in words."""
-        self._sizes = msgspec.msgpack.decode(notes, type=dict[int, Size]) if notes else {}
+        saved = msgspec.msgpack.decode(notes, type=_Notes | dict[int, Size]) if notes else {}
+        self._sizes = saved.sizes if isinstance(saved, _Notes) else saved  # 0.6.0 noted only these.
         """The largest size before a loss, in each step of Unix time."""
-        self._missing_since: dict[Subject, float] = {}
+        self._unlisted_since = saved.unlisted_since if isinstance(saved, _Notes) else {}
+        """The subjects whose loss has passed, and that stay only in case their targets return."""
+        self._missing_since = dict(self._unlisted_since)
 
     @property
     def notes(self) -> bytes:
-        return msgspec.msgpack.encode(self._sizes) if self._sizes else b""
+        saved = _Notes(self._sizes, self._unlisted_since)
+        return msgspec.msgpack.encode(saved) if any(saved) else b""
 
     @property
     def peak(self) -> Size:
@@ -69,14 +79,17 @@ class Guard:
         renamed = _renamed(found, logged) if is_inferred else {}
         if ids := {new: old for old, new in renamed.items() if ("host", old) in acted_on}:
             found = _with_ids(found, ids)
-        self.held = self._suspect_loss(logged, found, now)
         missing, waits_s = missing_from(found, logged), dict[Subject, float]()
+        passed = {one: self._unlisted_since[one] for one in missing if one in self._unlisted_since}
+        self.held = self._suspect_loss(_without(passed, logged), found, now)
         for of, name in missing:
             if is_inferred and _is_remembered(of, name, logged, renamed):
                 waits_s[of, name] = UNLISTED_S
             elif (of, name) in acted_on:
                 waits_s[of, name] = MISSING_S
         self._missing_since = {one: self._missing_since.get(one, now) for one in waits_s}
+        unlisted = {one: since for one, since in self._missing_since.items() if waits_s[one] == UNLISTED_S}
+        self._unlisted_since = passed if self.held else unlisted
         if self.held:
             return _with_instances_kept(_with_kept(missing, found, logged), logged, found.vouched_for)
         kept = [one for one, since in self._missing_since.items() if now - since < waits_s[one]]
@@ -84,7 +97,7 @@ class Guard:
 
     def forget(self) -> None:
         """The losses so far were real: a person accepted them, or the source announced each."""
-        self.held, self._sizes, self._missing_since = None, {}, {}
+        self.held, self._sizes, self._missing_since, self._unlisted_since = None, {}, {}, {}
 
     def _suspect_loss(self, logged: Table, new: Table, now: float) -> str | None:
         before, after = _surviving(logged, logged), _surviving(logged, new)
@@ -109,6 +122,14 @@ def missing_from(found: Table, logged: Table) -> list[Subject]:
         "service": logged.services.keys() - found.services.keys(),
     }
     return [(of, name) for of, names in gaps.items() for name in sorted(names)]
+
+
+def _without(subjects: Container[Subject], table: Table) -> Table:
+    """Only for counting: a service may be left without its host."""
+    rest = copy.copy(table)
+    rest.hosts = {name: one for name, one in table.hosts.items() if ("host", name) not in subjects}
+    rest.services = {name: one for name, one in table.services.items() if ("service", name) not in subjects}
+    return rest
 
 
 def _is_remembered(of: Target, name: str, logged: Table, renamed: Container[str]) -> bool:
