@@ -12,3 +12,7 @@ from the last holds no copies, and is exempt from the longest gap. Three equal v
 old rule, and has the new one. Both cases pass.
 
 **Cost.** Such a series is still unknown between its samples, so it may page `lost` as well. A silent row in a run is kept twice as long. Not timed.
+
+**The checker** had the old rule too, and would have called such an action unsupported. It now bridges a silence that the samples' own dates do not show.
+A first attempt, which only doubted the state there, would have stopped it requiring some actions. Its property test also found that it kept a sample
+with no value from a series that was not live, which the fold never did, and which failed that test now and then.

@@ -1,5 +1,6 @@
 """The checker's conditions, with the sieve before them, against a definition that skips and keeps nothing."""
 
+import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
@@ -9,22 +10,37 @@ from tests.check.scene import Scene
 HOSTS = ["h0", "h5"]
 
 
+def judged(counted, state):
+    """The state after these samples, and whether the last of them leads away from it."""
+    values = [5 if value is None else value for _, _, value, _ in counted]
+    for run in zip(values, values[1:], values[2:], strict=False):
+        state = "firing" if min(run) > 10 else "clear" if max(run) < 1 else state
+    return state, any(
+        (last > 10 and state != "firing") or (last < 1 and state != "clear") for last in values[-1:]
+    )
+
+
 def firing_after_each(entries, host):
-    counted, state = [], "clear"
+    counted, state, before_silence, newest = [], "clear", None, 0
     for entry in entries:
         time, event = entry["time"], entry.get("event", {})
         dates = [date for date, _, value, _ in counted if value is not None]
         if dates and time - max(dates) > 120:
+            now, is_turning = judged(counted, state)
+            before_silence, newest = (counted, state) if now == "firing" or is_turning else None, max(dates)
             counted, state = [], "unknown"
-        if event.get("host") == host and time - event["ts"] <= 120:
+        if (
+            event.get("host") == host
+            and time - event["ts"] <= 120
+            and (counted or event["value"] is not None)
+        ):
+            if not counted and before_silence and min(event["ts"], time) <= newest + 120:
+                counted, state = before_silence
             sample, last_four = (min(event["ts"], time), entry["position"]), counted[-4:]
             repeats = (event["value"], event["ts"]) in [each[2:] for each in last_four]
             if not repeats and (len(last_four) < 4 or sample > last_four[0][:2]):
                 counted = sorted([*counted, (*sample, event["value"], event["ts"])])
-        now, values = state, [5 if value is None else value for _, _, value, _ in counted]
-        for run in zip(values, values[1:], values[2:], strict=False):
-            now = "firing" if min(run) > 10 else "clear" if max(run) < 1 else now
-        yield now == "firing"
+        yield judged(counted, state)[0] == "firing"
 
 
 STEP = st.tuples(
@@ -38,6 +54,16 @@ STEP = st.tuples(
 
 @settings(max_examples=300, deadline=None)
 @example([("h0", 11, 1, 0, 0), ("h0", 0, 1, 130, 125), ("h0", 11, 2, 0, 0)], 1)
+@example(
+    [
+        ("h0", None, 1, 0, 0),
+        ("h0", 0, 1, 130, 0),
+        ("h0", 0, 2, 0, 0),
+        ("h0", 0, 1, 0.5, 0),
+        ("h0", 11, 3, 40, 0),
+    ],
+    1,
+)
 @given(st.lists(STEP, max_size=20), st.integers(1, 40))
 def test_needs_open_where_the_definition_fires_however_the_log_is_paged(steps, page_entries):
     scene = Scene()
@@ -52,3 +78,13 @@ def test_needs_open_where_the_definition_fires_however_the_log_is_paged(steps, p
         firing = [False, *firing_after_each(scene.entries, host)]
         onsets = [position for position in range(1, len(firing)) if firing[position] > firing[position - 1]]
         assert [need.position for need in needs if need.target == host] == onsets
+
+
+@pytest.mark.parametrize(("gap_s", "is_allowed"), [(25, True), (125, False)])
+def test_samples_that_lag_make_a_run_only_if_they_follow_in_time_by_their_own_dates(gap_s, is_allowed):
+    scene = Scene()
+    for _ in range(3):
+        scene.wait(gap_s)
+        scene.hardware("h0", 11, age=100)
+    scene.act("drain_host", "h0")
+    assert (scene.judge().violations == []) == is_allowed

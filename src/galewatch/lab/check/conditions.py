@@ -41,7 +41,8 @@ _NO_DOUBT = 0
 
 
 class Happened(NamedTuple):
-    """A sample, a deploy or the start of a silence. What has the same date counts in log order."""
+    """A sample, a deploy, the start of a silence, or a *lag*: a silence that the samples' own dates do not
+    show. What has the same date counts in log order."""
 
     date: float
     position: int
@@ -102,23 +103,28 @@ class SeriesHistory:
     def may_fire_before(self, date: float, position: int) -> bool:
         return any(fold.before(date, position)[0] & State.FIRING for fold in self._folds.values())
 
-    def sample(self, position: int, value: float, ts: float, time: float) -> bool:
+    def sample(self, position: int, value: float, ts: float, time: float, limit_s: float) -> bool:
         """Returns whether anything but the length of a run may have changed."""
         sample, window = Happened(min(ts, time), position, "sample", value, ts), self._window
+        if math.isnan(value) and not self.is_live:
+            return False  # There is no run for it to break.
         if any(ts == other.sent_ts and (value == other.value or _both_nan(value, other)) for other in window):
             return False
         if len(window) == WINDOW and sample < window[0]:
             return False
         insort(window, sample)
         del window[:-WINDOW]
+        is_lag = self.silent and sample.date <= self.newest + limit_s
         if not math.isnan(value):
             self.newest, self.silent = max(self.newest, sample.date), False
         if self._silence and sample < self._silence:
-            # It was on its way when the series fell silent. The run starts afresh all the same.
+            # It was on its way when the series fell silent.
             self._happened.remove(self._silence)
-            self._silence = self._silence._replace(date=sample.date)
+            self._silence = self._silence._replace(
+                date=sample.date, what="lag" if is_lag else self._silence.what
+            )
             self._insert(self._silence)
-        return self._insert(sample)
+        return self._insert(sample) or is_lag
 
     def deploy(
         self,
@@ -271,7 +277,9 @@ class Fold:
 
     def _step(self, last: _Reading, at: int) -> _Reading:
         _, position, what, value, _, reset = self._happened[at]
-        if what == "silence" or (last is _SILENT and math.isnan(value)):
+        if what == "lag" and (last.state is State.FIRING or last.says not in (None, last.state)):
+            return last._replace(onset=position + 1)
+        if what in ("silence", "lag") or (last is _SILENT and math.isnan(value)):
             return _SILENT
         if what == "deploy":
             spared = reset is Reset.NEVER or (reset is Reset.UNLESS_FIRING and last.state is State.FIRING)

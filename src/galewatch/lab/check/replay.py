@@ -138,7 +138,7 @@ class Replay:
             elif not series.silent:
                 self._fall_silent(number)
             return
-        changed = series.sample(position, value, ts, time)
+        changed = series.sample(position, value, ts, time, evidence.epoch.policy.unknown_after_s)
         if may_lapse:
             self._watch(number, series.newest)
         for subject in subjects:
