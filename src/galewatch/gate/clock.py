@@ -11,6 +11,8 @@ from galewatch.log.entries import Entry
 
 LAG_ENTRIES_MAX = 500
 LAG_S_MAX = 2.0
+DOWN_S = 5.0
+"""A gap between two leaders that is longer than any failover: the cluster had no majority."""
 
 
 class Moment(NamedTuple):
@@ -26,11 +28,14 @@ class Clock(msgspec.Struct):
     steady: float = 0
     recent: list[tuple[int, float]] = []
     """The first position and the time of this term's entries of the last `LAG_S_MAX`, oldest first."""
+    resumed: float = -math.inf
+    """The time of the first entry since the cluster was last down."""
 
     def advance(self, entry: Entry) -> None:
         if entry.term != self.term:
             # Nobody knows how long the gap between two leaders was.
             self.recent.clear()
+            self.resumed = entry.time if entry.time - self.time > DOWN_S else self.resumed
         self.index, self.term, self.position = entry.index, entry.term, entry.last
         self.time, self.steady = entry.time, entry.steady
         if entry.count:

@@ -290,7 +290,8 @@ class Gate:
     def _do_chores(self) -> None:
         before, now = self.memory.chores_steady, self.clock.steady
         self.memory.chores_steady = now
-        if before // PLACE_EVERY_S != now // PLACE_EVERY_S:
+        is_short = before // 1 != now // 1 and self.memory.roster.give_up_on_silent(self.clock)
+        if is_short or before // PLACE_EVERY_S != now // PLACE_EVERY_S:
             self.memory.roster.place(self.world.groups, self.clock)
         if before // PAGES_EVERY_S != now // PAGES_EVERY_S:
             if not self.memory.controls.is_halted:

@@ -8,6 +8,7 @@ Invariants:
 """
 
 import math
+from collections import Counter
 from collections.abc import Collection
 
 import msgspec
@@ -21,6 +22,8 @@ SILENT_AFTER_S = 1.5
 """A worker this quiet is not waited for."""
 GONE_AFTER_S = 20.0
 """A worker this quiet loses its groups, if its zone has another."""
+SHORT_FOR_S = 2.0
+"""If a group has been silent in most zones for so long, its silent workers are taken to be gone."""
 TURN_S_MAX = 60.0
 """The longest that a zone's move waits for the workers of the last move to vote again."""
 IMBALANCE_MAX = 1.5
@@ -33,6 +36,10 @@ def replica_name(group: str, zone: int) -> str:
 
 def group_of(replica: str) -> str:
     return replica.rpartition("/")[0]
+
+
+def zone_of(replica: str) -> int:
+    return int(replica.rpartition("/r")[2]) - 1
 
 
 class Worker(msgspec.Struct):
@@ -69,6 +76,8 @@ class Roster(msgspec.Struct):
     moved_steady: float = -math.inf
     placements: int = 0
     """Counts the changes to any worker's groups."""
+    short_steady: float = math.inf
+    """Since when some group has been silent in most zones."""
 
     def enlist(self, enlist: Enlist, clock: Clock) -> None:
         # Founders are expected at once. A later machine gets no group until it has been heard.
@@ -131,6 +140,25 @@ class Roster(msgspec.Struct):
     def sessions(self, clock: Clock) -> dict[str, str]:
         """Of the workers that are voting."""
         return {name: w.session for name, w in self.workers.items() if w.session and w.is_voting(clock)}
+
+    def give_up_on_silent(self, clock: Clock) -> bool:
+        """Call it about once a second. Returns whether groups must be placed now, for decisions to go on.
+
+        After a pause of the log every worker seems silent. So it is the shortage that must last, and not the
+        silence.
+        """
+        silent = [worker for worker in self.workers.values() if worker.groups and not worker.is_heard(clock)]
+        is_short = len(silent) > ZONES // 2 and (
+            max(Counter(group for worker in silent for group in worker.groups).values()) > ZONES // 2
+        )
+        self.short_steady = min(self.short_steady, clock.steady) if is_short else math.inf
+        if clock.steady - self.short_steady < SHORT_FOR_S:
+            return False
+        heard = {worker.machine.zone for worker in self.workers.values() if worker.is_heard(clock)}
+        replaceable = [worker for worker in silent if worker.machine.zone in heard]
+        for worker in replaceable:
+            worker.heard_steady = min(worker.heard_steady, clock.steady - GONE_AFTER_S - 1)
+        return bool(replaceable)
 
     def place(self, groups: list[str], clock: Clock) -> None:
         """Gives each group a replica in each zone, and moves as few as it can.

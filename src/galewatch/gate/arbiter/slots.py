@@ -34,6 +34,8 @@ CAUSE = "cause"
 """The rule of a decision that puts a deploy's errors down to something else."""
 ESCALATE_AFTER_S = 13.0
 """Leaves time for a failover within the 15 s that are promised."""
+ESCALATE_AFTER_RESUMING_S = 10.0
+"""For a slot that was open while the cluster was down. It leaves the rest of the 15 s for the election."""
 REVIEW_FIRST_S, REVIEW_LAST_S = 10.0, 3600.0
 PREFIX_PREFERRED_S = 0.2
 PREFIX_PATIENCE_S = 0.25
@@ -198,16 +200,19 @@ class Slots:
                     need, case, "no_action", reason, grounds, self._current(tally.noes, case, grounds)
                 )
             return Case(case.level, rests="dismissed")
-        if open_s >= ESCALATE_AFTER_S:
+        if case.slot and time >= self._escalates_at(case.slot.opened):
             self._close(need, case, "escalated", "the replicas did not agree in time", grounds)
             review_at = time + min(REVIEW_FIRST_S * 4 ** min(case.escalations, 8), REVIEW_LAST_S)
             case = Case(case.level, rests="escalated", escalations=case.escalations + 1, review_at=review_at)
         if case.rests == "escalated" and time < case.review_at and not (is_enough or blaming):
             return replace(case, wake_at=soonest(time, case.review_at))
         slot = case.slot or self._sequence.open_slot(self._world.owner(need))
-        wake_at = soonest(time, slot.opened + ESCALATE_AFTER_S)
+        wake_at = soonest(time, self._escalates_at(slot.opened))
         awaits = {vote.worker: _changed_at(case, grounds) for vote in (ayes if is_enough else blaming)}
         return replace(case, slot=slot, rests=None, parked=False, awaits=awaits, wake_at=wake_at)
+
+    def _escalates_at(self, opened: float) -> float:
+        return max(opened + ESCALATE_AFTER_S, self._clock.resumed + ESCALATE_AFTER_RESUMING_S)
 
     def _ayes(self, tally: Tally, grounds: Grounds) -> list[Vote]:
         """Those for this very action, from replicas that knew of the target's last one and of this deploy."""

@@ -174,7 +174,7 @@ class Partition:
             shard.dismissals[need] = now
         if (poll.round, poll.mood) != before:
             shard.asked.add(need)
-        return tally if level.symptoms else None, min(poll.lapses_at, now.review_at if now else NEVER)
+        return tally if level.symptoms else None, min(poll.changes_at, now.review_at if now else NEVER)
 
     def _next_reading(self, found: Premises, watch: Watch) -> float:
         """When the level could change with no word from the evidence."""

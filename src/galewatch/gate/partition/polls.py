@@ -9,6 +9,9 @@
 | blame something else                      | settled   | the arbiter excuses the deploy              |
 | dismiss                                   | dismissed | later a new round, which takes four fifths  |
 
+A replica may be alive and give no answer, as when its model is down or hangs. So once most zones have
+answered, the rest have `PATIENCE_S`, and the votes are then taken to be all in. A late one still counts.
+
 Invariant: each replica has one vote, whatever the number of rounds.
 """
 
@@ -17,7 +20,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from galewatch.gate.roster import group_of
+from galewatch.cluster.config import ZONES
+from galewatch.gate.roster import group_of, zone_of
 from galewatch.gate.support import (
     AYES_AGAINST_A_CAUSE,
     NOES_TO_DISMISS,
@@ -32,6 +36,7 @@ from galewatch.gate.support import (
 from galewatch.gate.timers import NEVER
 
 REVIEW_FIRST_S, REVIEW_LAST_S = 60.0, 3600.0
+PATIENCE_S = 3.0
 
 
 class Dismissal(msgspec.Struct, frozen=True, gc=False):
@@ -56,10 +61,14 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
     round: int = 0
     """A replica whose answer is from an earlier round reasons again."""
     mood: Mood = "waiting"
+    closes_at: float = NEVER
+    """When this round ceases to wait for the replicas that have yet to answer."""
 
     @property
-    def lapses_at(self) -> float:
-        return min([vote.began for vote in self.votes.values()], default=NEVER) + VOTE_LASTS_S
+    def changes_at(self) -> float:
+        """When time alone could change the count."""
+        began = min([vote.began for vote in self.votes.values()], default=NEVER)
+        return min(began + VOTE_LASTS_S, self.closes_at)
 
     def drop_lapsed(self, deciders: list[str], time: float) -> None:
         """Drops the votes that are too old, or whose group has lost its seat."""
@@ -83,6 +92,7 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
         `began` is where the episode did. Before there is one, the votes only steer the replicas' calls.
         `sessions` are of the workers that are voting. Votes that agree need no more of the electorate.
         """
+        closes_at, self.closes_at = self.closes_at, NEVER
         if dismissal and dismissal.review_at < NEVER and (time >= dismissal.review_at or began is None):
             self.round, dismissal = self.round + 1, Dismissal(dismissal.count)
         ayes, noes = self._sides(began or 0, sessions, time)
@@ -99,7 +109,7 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
             self.mood = "settled"
             return Tally(ayes, noes, needed, False, culprit), None
         if began is not None and (dismissal.review_at == NEVER if dismissal else len(ayes) + len(noes) > 1):
-            dismissal = self._close_round(tally, dismissal, electorate(), time)
+            dismissal = self._close_round(tally, dismissal, electorate(), time, closes_at)
         if dismissal and dismissal.review_at < NEVER:
             self.mood = "dismissed"
             return Tally(ayes, noes, needed, is_dismissed=True), dismissal
@@ -125,7 +135,7 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
         return tuple(ayes), tuple(noes)
 
     def _close_round(
-        self, tally: Tally, earlier: Dismissal | None, electorate: Electorate, time: float
+        self, tally: Tally, earlier: Dismissal | None, electorate: Electorate, time: float, closes_at: float
     ) -> Dismissal | None:
         """For votes that do not carry: dismisses the need, begins the next round, or waits for more."""
         answered = [vote for vote in tally.ayes + tally.noes if vote.round >= self.round]
@@ -133,7 +143,12 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
         are_all_in = len(answered) >= expected and is_seconded(answered)
         noes = sum(not vote.act for vote in answered)
         is_outvoted = noes >= NOES_TO_DISMISS and noes > len(tally.ayes)
-        # A review that fails leaves the dismissal. With too few alive to outvote it, all must say no twice.
+        # A review goes on for as long as those who have yet to answer could overturn the dismissal.
+        zones = {zone_of(vote.replica) for vote in answered if not (earlier and vote.act)}
+        if len(zones) > ZONES // 2 and not (are_all_in or is_outvoted):
+            are_all_in = time >= closes_at
+            self.closes_at = NEVER if are_all_in else min(closes_at, time + PATIENCE_S)
+        # A review that fails leaves the dismissal. With too few answers to outvote it, all must say no twice.
         if is_outvoted or (are_all_in and (earlier or (self.round > 0 and not tally.ayes))):
             count = earlier.count if earlier else 0
             return Dismissal(count + 1, time + min(REVIEW_FIRST_S * 4 ** min(count, 8), REVIEW_LAST_S))
