@@ -4,6 +4,7 @@ import numpy as np
 
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.samples import Samples
+from galewatch.evidence.variants import Origin, variant
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import Need, World
@@ -13,6 +14,18 @@ from galewatch.replica.weighing import weigh
 
 POLICY = parse_policy(default_policy_text())
 STEP_S, BAD, WEAK = 0.1, 0.3, 0.035
+
+
+def alerts(series, after, time, is_firing=True, age_s=0):
+    """A notification for each series, at the positions after this one."""
+    count = len(series)
+    columns = (
+        after + 1 + np.arange(count),
+        series,
+        np.full(count, time - age_s),
+        np.full(count, float(is_firing)),
+    )
+    return Samples(*columns, [(after + 1, time)], {}, variants=np.full(count, variant(Origin.ALERT, {})))
 
 
 class Scene:
@@ -29,6 +42,7 @@ class Scene:
         seed=0,
         on=None,
         policy=POLICY,
+        is_sampled=True,
     ):
         self.random = random = np.random.default_rng(seed)
         placed = {n: random.choice(hosts, 3, replace=False) for n in range(services)} | (on or {})
@@ -49,6 +63,7 @@ class Scene:
         self.service, self.host = (world.catalog.instances[of][slots] for of in ("service", "host"))
         self._period = np.broadcast_to(periods, services)[self.service]
         self._due = self.time + random.random(len(slots)) * self._period
+        self._due[:] = self._due if is_sampled else np.inf
         self._spiked = np.zeros(len(slots), np.bool_)
         self.errors = np.zeros(len(slots))
         """By instance. 0 is healthy."""
@@ -83,6 +98,12 @@ class Scene:
 
     def fail(self, *services, errors=BAD):
         self.errors[np.isin(self.service, services)] = errors
+
+    def alert(self, *services, **options):
+        run = alerts(self._series[np.isin(self.service, services)], self._position, self.time, **options)
+        self._position += len(run.series)
+        self.seen.fold(run)
+        self.seen.expire(self.time, self._position)
 
     def fail_hosts(self, *hosts):
         self.errors[np.isin(self.host, hosts)] = BAD

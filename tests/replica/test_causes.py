@@ -30,7 +30,7 @@ OTHERS = [f"other{number}" for number in range(48)]
 class Shop(Rehearsal):
     """Each user depends on `db`, which is in another group. Every service has two hosts to itself."""
 
-    def __init__(self, db_period_s=1, calls="eager", unknown_after_s=120):
+    def __init__(self, db_period_s=1, calls="eager", unknown_after_s=120, samples=3):
         self.names, self.db_period_s, self.asked, self.second = ["db", *USERS, *OTHERS], db_period_s, [], 0
         services = [
             Service(name, "shop" if name in USERS else "rest", "t", (f"{name}-a", f"{name}-b"), "v1",
@@ -39,6 +39,7 @@ class Shop(Rehearsal):
         ]  # fmt: skip
         hosts = [Host(host, host) for service in services for host in service.hosts]
         text = default_policy_text().replace(b"at_least: 4", b"at_least: 40")
+        text = text.replace(b"reset_by_deploy: true}", b"reset_by_deploy: true, samples: %d}" % samples)
         policy = parse_policy(text.replace(b"unknown_after_s: 120", b"unknown_after_s: %d" % unknown_after_s))
         super().__init__(policy, Inventory(hosts, [Tenant("t")], services), 1.8e9, ReasonerSettings(1, 1, 0))
         think, self._random = self._reasoner.think, np.random.default_rng(1)
@@ -150,7 +151,7 @@ def test_a_worker_with_some_groups_surveys_only_once_it_has_fetched_the_others_s
     for _ in range(3):
         wanted = partial.beliefs.surroundings.take_wanted()
         exchange.graft(partial.beliefs, offer_of(shop.stances(2), wanted))
-        partial.fetched(wanted)
+        partial.fetched()
     (question,) = partial.calls.values()
     assert [str(one.cause) for one in question.suspects if one.is_implicated] == ["the dependency db"]
 
@@ -167,7 +168,7 @@ def test_grafting_brings_a_wiped_workers_summaries_back_within_the_bound():
     new = wiped(shop)
     offer = offer_of(shop.stances(2), exchange.summarised(new.beliefs, new.groups))
     assert exchange.distance(new.beliefs, [offer]) > 16
-    assert exchange.graft(new.beliefs, offer) == 2 * len(shop.names)
+    assert len(exchange.graft(new.beliefs, offer)) == 2 * len(shop.names)
     assert exchange.distance(new.beliefs, [offer]) == 0
 
 
@@ -179,7 +180,7 @@ def test_summaries_outlast_a_session_and_obey_a_retraction_that_a_peer_has_yet_t
     surroundings = stances.beliefs.surroundings
     assert (surroundings.summaries.rows["learnt"][series] > 15).all()
     surroundings.retract([Retracted(shop.position + 1, Retraction(series.tolist(), 1, 100))])
-    assert exchange.graft(stances.beliefs, stale) == 0
+    assert len(exchange.graft(stances.beliefs, stale)) == 0
     assert (surroundings.summaries.rows["learnt"][series] <= 4).all()
 
 

@@ -127,3 +127,14 @@ def test_a_majority_that_lost_a_fact_is_repaired_by_the_rest(tmp_path, monkeypat
             eventually(lambda name=name: cluster.status(name)["ready"], f"{name} to be ready")
             eventually(lambda name=name: cluster.status(name)["replicas"]["grafts"] == 1, "a graft")
         assert cluster.status("n1")["replicas"]["grafts"] == 0
+
+
+def test_a_worker_beside_a_hung_gate_is_not_taken_to_be_voting(cluster):
+    def voting():
+        return {
+            one["name"] for one in cluster.json("GET", "/v1/overview", on="n1")["machines"] if one["voting"]
+        }
+
+    with cluster.paused("gate", "n5"):
+        eventually(lambda: voting() == {"n1", "n2", "n3", "n4"}, "n5 to cease voting")
+    eventually(lambda: len(voting()) == 5, "n5 to vote again")

@@ -30,6 +30,9 @@ class Rebuffed(Worker):
     async def _keep_reporting(self, _):
         pass
 
+    async def _keep_comparing(self):
+        pass
+
     async def _keep_fetching(self):
         pass
 

@@ -6,6 +6,7 @@ import pytest
 from galewatch.evidence.causes import Culprit
 from galewatch.policy.parse import parse_policy
 from galewatch.replica.summaries import Summaries
+from galewatch.replica.weighing import weigh
 from tests.gate.rig import policy_with
 from tests.replica.outages import BAD, WEAK, Scene
 
@@ -89,11 +90,50 @@ def test_a_dependencys_own_bad_deploy_is_blamed_and_its_dependants_are_not(seed)
 
 @seeds
 @pytest.mark.parametrize("deployed", [6, 30, 40])
-def test_if_only_what_was_deployed_fails_the_deploys_are_to_blame(seed, deployed):
+def test_if_only_what_was_deployed_fails_the_deploys_are_to_blame_a_dependencys_first(seed, deployed):
     scene = failing(ON_S1, seed=seed)
     scene.deploy(*range(1, deployed))
     scene.fail(*range(1, deployed))
-    assert {scene.verdict(service) for service in range(6)} == {"the deploy"}
+    assert {scene.verdict(service) for service in (1, *range(6, deployed))} == {"the deploy"}
+    assert {scene.verdict(service) for service in ON_S1} == {"the dependency s1"}
+    scene.fail(1, errors=0)
+    scene.run(8)
+    assert {scene.verdict(service) for service in ON_S1} == {"the deploy"}
+
+
+@seeds
+def test_a_dependencys_bad_deploy_clears_its_only_dependant(seed):
+    scene = failing({0: [1]}, seed=seed)
+    scene.deploy(1)
+    scene.fail(1)
+    assert [scene.verdict(0), scene.verdict(1)] == ["the dependency s1", "the deploy"]
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_nothing_that_a_deploy_breaks_excuses_it(seed):
+    """In any graph, with cycles, on few hosts or many, and with half of its instances failing or all."""
+    draw = np.random.default_rng(seed)
+    depends_on = {n: [0 if draw.random() < 0.5 else int(draw.integers(n))] for n in range(1, 31)}
+    depends_on[0] = draw.choice(range(1, 31), seed % 3, replace=False).tolist()
+    scene = Scene(depends_on, hosts=(8, 40)[seed % 2], on={0: range(6)}, noise=0, seed=seed)
+    scene.deploy(0)
+    scene.errors[(scene.service == 0) & (scene.host < (3, 6)[seed // 2 % 2])] = BAD
+    for wave in np.array_split(range(1, 31), draw.integers(1, 4)):
+        scene.fail(*wave)
+        scene.run(2)
+    scene.run(3)
+    assert weigh(scene.survey(0).suspects) is None
+
+
+@seeds
+@pytest.mark.parametrize("length", [2, 3, 5])
+def test_in_a_cycle_what_failed_first_is_the_cause(seed, length):
+    scene = Scene({n: [(n + 1) % length] for n in range(length)}, noise=0, seed=seed)
+    scene.deploy(0)
+    scene.fail(1)
+    scene.run(3)
+    scene.fail(*range(length))
+    assert scene.verdict(0) == "the dependency s1"
 
 
 @seeds
@@ -133,6 +173,18 @@ def test_one_broken_neighbour_excuses_no_service_that_fails_on_other_hosts_too()
     elsewhere = {n: [10 + (n + step) % 10 for step in range(3)] for n in range(2, 40)}
     scene = failing(on=elsewhere | {0: range(6), 1: [0]})
     scene.fail(1)
+    assert scene.verdict(0) == "the deploy"
+
+
+@seeds
+@pytest.mark.parametrize(("hosts", "faulty"), [(2, 1), (4, 2)])
+def test_faulty_hosts_excuse_no_deploy_that_fails_on_as_many_sound_ones(seed, hosts, faulty):
+    """The sound hosts each have one neighbour, so it says little."""
+    others = {n: [n % faulty, 10 + n % 10, 10 + (n + 1) % 10] for n in range(1, 16)}
+    others |= {n: [10 + (n + step) % 10 for step in range(3)] for n in range(16, 200)}
+    sound = {16 + host: [host, 10, 11] for host in range(faulty, hosts)}
+    scene = failing(services=200, on=others | sound | {0: range(hosts)}, noise=0, seed=seed)
+    scene.fail_hosts(*range(faulty))
     assert scene.verdict(0) == "the deploy"
 
 

@@ -2,6 +2,9 @@
 
 A summary is lossy, so the log cannot bear it out as it does a fact. It is taken on the peer's word, and no
 declared rule rests on it. An offer names its prefix, and is refused if a retraction has come since.
+
+An offer is of every wanted series that its worker reads, even one that has never spoken. So "it has said
+nothing" is never confused with "nobody answered for it".
 """
 
 import math
@@ -13,6 +16,7 @@ from galewatch.evidence.tables import StoredRecords
 from galewatch.native.layouts import Records
 from galewatch.native.library import Floats, Integers
 from galewatch.replica.beliefs import Beliefs
+from galewatch.replica.conditions import Conditions
 from galewatch.replica.summaries import ROW, SPREADS
 
 COMPARED = 256
@@ -27,19 +31,33 @@ class Offer(msgspec.Struct, frozen=True):
     series: bytes
     layout: StoredRecords
     rows: bytes
+    time: float
+    """The log time at its prefix."""
+    is_new: bool
+    """Its worker has just started, and has yet to get what others had learnt before."""
 
 
 def offer(beliefs: Beliefs, prefix: int, wanted: bytes) -> Offer:
-    """Of those series that it has heard of."""
-    series, rows = np.frombuffer(wanted, "<i8"), beliefs.surroundings.summaries.rows
-    series = series[(series >= 0) & (series < len(rows))]
-    series = series[rows["heard"][series] > -math.inf]
-    packed = rows[series].astype(_PACKED)
-    layout = StoredRecords.of(_PACKED, 0, len(series))
-    return Offer(prefix, beliefs.world.catalog.version, series.tobytes(), layout, packed.tobytes())
+    world, surroundings = beliefs.world, beliefs.surroundings
+    series, summaries = np.frombuffer(wanted, "<i8"), surroundings.summaries
+    series = series[(series >= 0) & (series < len(summaries.rows))]
+    series = series[surroundings.reads(series)]
+    packed = np.zeros(len(series), _PACKED)
+    packed[_SUMMARY], packed["fired_ts"] = summaries.rows[series], math.nan
+    for signal in summaries.symptoms:
+        its = np.flatnonzero(
+            np.isin(world.series_signal[series], world.series_signal[world.series[signal][:1]])
+        )
+        slots = beliefs.seen.tables.slots_of(series[its])
+        packed["fired_ts"][its] = Conditions(beliefs.seen, summaries, signal).fired_ts(slots)
+    rows = StoredRecords.of(_PACKED, 0, len(series)), packed.tobytes()
+    return Offer(
+        prefix, world.catalog.version, series.tobytes(), *rows, beliefs.seen.time, surroundings.is_new
+    )
 
 
-_PACKED = np.dtype([(name, ROW[name]) for name in ROW.names or ()])
+_SUMMARY = list(ROW.names or ())
+_PACKED = np.dtype([*((name, ROW[name]) for name in _SUMMARY), ("fired_ts", "<f8")])
 
 
 def _usable(beliefs: Beliefs, offered: Offer) -> tuple[Integers, Records]:
@@ -48,17 +66,17 @@ def _usable(beliefs: Beliefs, offered: Offer) -> tuple[Integers, Records]:
     rows = offered.layout.read(memoryview(offered.rows))
     is_stale = offered.prefix < beliefs.surroundings.retracted_at
     if is_stale or rows.dtype != _PACKED or offered.catalog_version < world.catalog.epoch_start:
-        return series[:0], np.zeros(0, ROW)
+        return series[:0], np.zeros(0, _PACKED)
     known = np.flatnonzero(series < world.catalog.size)
     known = known[world.present[series[known]]]
-    return series[known], rows[known].astype(ROW)
+    return series[known], rows[known]
 
 
-def graft(beliefs: Beliefs, offered: Offer) -> int:
-    """Returns how many rows were taken into account."""
+def graft(beliefs: Beliefs, offered: Offer) -> Integers:
+    """Returns the series whose rows were taken into account."""
     series, rows = _usable(beliefs, offered)
-    beliefs.surroundings.summaries.graft(series, rows)
-    return len(series)
+    beliefs.surroundings.graft(series, rows[_SUMMARY].astype(ROW), rows["fired_ts"], offered.time)
+    return series
 
 
 def summarised(beliefs: Beliefs, groups: set[str]) -> Integers:
@@ -77,7 +95,8 @@ def distance(beliefs: Beliefs, offers: list[Offer]) -> float:
 
 def _apart(beliefs: Beliefs, series: Integers, theirs: Records) -> Floats:
     """1 if one takes for usual what the other would call elevated, or knows far less of what is usual."""
-    ours = beliefs.surroundings.summaries.rows[series]
+    is_heard = theirs["heard"] > -math.inf
+    ours, theirs = beliefs.surroundings.summaries.rows[series[is_heard]], theirs[is_heard]
     scale = SPREADS * np.maximum(ours["spread"], theirs["spread"]) + 0.1 * np.abs(theirs["usual"]) + 1e-12
     learnt = np.maximum(ours["learnt"], theirs["learnt"]).astype(np.float64)
     lacking = (theirs["learnt"].astype(np.float64) - ours["learnt"]) / (learnt + 8)

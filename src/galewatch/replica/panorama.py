@@ -13,9 +13,10 @@ from numpy.typing import NDArray
 
 from galewatch.evidence.causes import Culprit
 from galewatch.native.library import Floats, Integers
+from galewatch.policy.catalog import BLANK
 from galewatch.policy.schema import Target
 from galewatch.replica.weighing import Suspect, Witness
-from galewatch.replica.witnesses import FAILING, Hearing, Onset, Reading, Witnesses, together
+from galewatch.replica.witnesses import FAILING, NO_ALERT, Hearing, Onset, Reading, Witnesses, together
 
 Flags = NDArray[np.bool_]
 
@@ -39,7 +40,7 @@ class Panorama:
 
     def __init__(self, witnesses: Witnesses) -> None:
         self.witnesses, self.topology = witnesses, witnesses.world.topology
-        self._looks: dict[Onset, Look] = {}
+        self._looks: dict[tuple[Onset, int], Look] = {}
         self._dependencies: dict[int, list[int]] = {}
         depends_on = self.topology.depends_on
         drawn = witnesses.draws.services(SERVICES_MAX * (10 if depends_on else 1))
@@ -112,38 +113,55 @@ class Panorama:
             return reading
         return together([Reading() if self.is_local(slot) else hearing.readings[slot] for slot in slots])
 
-    def look(self, onset: Onset) -> "Look":
+    def look(self, onset: Onset, service: int) -> "Look":
+        """For a failing service, or `BLANK`. What it may have broken itself is no witness for it."""
         age_s = max(self.witnesses.time - onset.ts, 1.0)
         grain_s = ONSET_GRAIN_S * 2 ** int(math.log2(age_s))
         ts = math.ceil(onset.ts / grain_s) * grain_s
         shared = Onset(ts, max(ts, math.floor(onset.lately / grain_s) * grain_s))
-        if (look := self._looks.get(shared)) is None:
-            look = self._looks[shared] = Look(self, shared)
+        look = self._look(shared, BLANK)
+        is_involved = service != BLANK and look.failing
+        if is_involved and not look.failing.isdisjoint(self.witnesses.draws.downstream(service)):
+            return self._look(shared, service)
+        return look
+
+    def _look(self, onset: Onset, service: int) -> "Look":
+        if (look := self._looks.get((onset, service))) is None:
+            apart = self.witnesses.draws.downstream(service) if service != BLANK else ()
+            look = self._looks[onset, service] = Look(self, onset, apart)
         return look
 
 
 class Look:
     """What the sample says of the time since one onset."""
 
-    def __init__(self, panorama: Panorama, onset: Onset) -> None:
-        self._panorama, services = panorama, panorama.services
-        ratios, dues, heard, *_ = panorama.witnesses.read(panorama.slots, onset, as_of_now=True)
-        self.due, fails = float(dues.max(initial=-math.inf)), ratios >= FAILING
+    def __init__(self, panorama: Panorama, onset: Onset, apart: Container[int]) -> None:
+        self._panorama, services, witnesses = panorama, panorama.services, panorama.witnesses
+        ratios, dues, heard, *_, rose_at = witnesses.read(panorama.slots, onset, as_of_now=True)
+        everyone = ~np.fromiter(map(apart.__contains__, services.tolist()), np.bool_, len(services))
+        self.due, fails = float(dues.max(initial=-math.inf)), (ratios >= FAILING) & everyone
+        self.failing = set(services[fails].tolist())
+        self._is_heard = heard >= onset.ts
+        # Alerts, and metrics that exist only while there are errors, are heard only from what fails. As far
+        # as the failures are of that sort, a series that says nothing is well.
+        never_well = fails & (witnesses.summaries.rows["learnt"][witnesses.series[panorama.slots]] == 0)
+        is_mute = (heard == -math.inf) | (witnesses.time - heard > witnesses.world.policy.unknown_after_s)
+        if never_well.any():
+            ratios[is_mute & (ratios == 1)] = 1 - (1 - NO_ALERT) * never_well.sum() / fails.sum()
+        self._is_heard |= is_mute
         each = np.log(SHARES[:, None] * ratios + (1 - SHARES[:, None]))
         self._logs = each * panorama.weights  # A service's instances have one voice between them.
-        self._is_heard = heard >= onset.ts
-        everyone = independent = self._is_unexplained = np.ones(len(ratios), np.bool_)
+        independent = self._is_unexplained = everyone
         if fails.any():
-            independent = panorama.are_independent
+            independent = everyone & panorama.are_independent
             self._is_unexplained = independent & ~panorama.are_local
         self.background, self.odds_of_most = self._share(self._is_unexplained), self._odds_of_most(everyone)
         total, failing, alone = (
-            len(set(its.tolist())) for its in (services, services[fails], services[fails & independent])
+            len(set(services[its].tolist())) for its in (everyone, fails, fails & independent)
         )
         if not independent.all():  # If none of those fails, one service may have broken all the others.
             slack = INDEPENDENTS_SLACK if alone else 1.0
             self.odds_of_most = min(self.odds_of_most, slack * self._odds_of_most(independent))
-        rose_at = panorama.witnesses.summaries.rows["rose_at"][panorama.witnesses.series[panorama.slots]]
         new = set(services[fails & self._is_unexplained & (rose_at > onset.ts - SPREADS_WITHIN_S)].tolist())
         self.is_spreading = self.background >= SPREADING_SHARE and len(new) >= SPREADING_MIN
         """Much has just begun to fail for no known reason. It may be an outage of everything, half begun."""

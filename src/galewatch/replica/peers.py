@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import logging
 import math
+import time
 from collections import Counter
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -18,12 +20,17 @@ from galewatch.replica import api, exchange
 from galewatch.replica.deltas import Delta, Excerpt, Outcome
 from galewatch.replica.divergence import Comparison, Fingerprints, Round, View, settle
 from galewatch.replica.stances import Stances
+from galewatch.replica.surroundings import SUMMARISED_EVERY_S
 from galewatch.wire.rpc import Link
 
 log = logging.getLogger(__name__)
 
 ANSWER_S = 0.7
 FETCH_S, BULK_S = 0.3, 5.0
+BEHIND_S = 1.0
+"""If its own zone's word on a series is older, a worker asks the others."""
+LEARNS_ALONE_S = 60.0
+"""In so long, a new worker has learnt by itself what is usual."""
 READING_S = 2.0
 """For one excerpt. Old evidence may be in a slow archive. What is not read in time waits a round."""
 
@@ -38,6 +45,9 @@ class Peers:
         self._lasting_distance = 0
         """From the furthest peer of the last round, less what that round repaired."""
         self._summaries_distance = 0
+        self._learnt: set[str] = set()
+        """The groups of its last session, once it had what others had learnt of their series."""
+        self._new_since = 0.0
         self.outcomes: Counter[Outcome] = Counter()
 
     @property
@@ -81,40 +91,88 @@ class Peers:
         stances.beliefs.surroundings.retract(one for one in known if one.position <= stances.prefix)
 
     async def fetch_wanted(self, stances: Stances) -> None:
-        """The other workers of its zone have the series that it lacks."""
+        """The other workers of its zone have the series that it lacks. Failing them, any other zone has."""
         series = stances.beliefs.surroundings.take_wanted()
-        for offer in await self._offers(self._site.machine.zone, series, FETCH_S):
-            exchange.graft(stances.beliefs, offer)
-        stances.fetched(series)
+        lacking = await self._fetch(stances, self._in_zone(self._site.machine.zone), series, FETCH_S)
+        if len(lacking):
+            lacking = await self._fetch(stances, self._links.values(), lacking, ANSWER_S)
+        stances.fetched(is_unanswered=len(lacking) > 0)
+        if len(lacking):
+            await asyncio.sleep(SUMMARISED_EVERY_S)
 
-    async def compare_summaries(self, stances: Stances, tries: int = 1) -> None:
-        """On a sample, with the next zone that answers. Past half the bound, it grafts all of them."""
+    async def _fetch(
+        self, stances: Stances, links: Iterable[Link], series: Integers, timeout_s: float
+    ) -> Integers:
+        """Returns the series that it still lacks. It waits for no worker that it has ceased to need."""
+        async with asyncio.TaskGroup() as tasks:
+            calls = [tasks.create_task(_ask_for(link, series, timeout_s)) for link in links]
+            for call in asyncio.as_completed(calls):
+                if offer := await call:
+                    exchange.graft(stances.beliefs, offer)
+                if not len(series := stances.beliefs.surroundings.unheard(series, BEHIND_S)):
+                    break
+            for task in calls:
+                task.cancel()
+        return series
+
+    def begin_session(self, stances: Stances, groups: list[str]) -> None:
+        """Call it before the session's first survey. A worker is new if it has just started, or has been
+        given other groups."""
+        is_new = stances.options.grafting and not self._learnt.issuperset(groups)
+        stances.beliefs.surroundings.is_new, self._new_since = is_new, time.monotonic()
+        self._learnt.intersection_update(groups)
+
+    async def catch_up(self, stances: Stances) -> None:
+        """A new worker takes each series' summary from one that is not new. If most zones are new to a
+        series, as when the cluster starts, there is nothing better to wait for."""
         series = exchange.summarised(stances.beliefs, stances.groups)
-        sample = self._random.choice(series, min(len(series), exchange.COMPARED), replace=False)
-        for _ in range(tries if len(series) else 0):
-            self._zone_turn += 1
-            zone = (self._site.machine.zone + 1 + self._zone_turn % (ZONES - 1)) % ZONES
-            if not (offers := await self._offers(zone, sample, ANSWER_S)):
-                continue
-            distance = exchange.distance(stances.beliefs, offers)
-            if distance > self._site.cluster.divergence_max / 2 and stances.options.grafting:
-                for start in range(0, len(series), exchange.WANTED_MAX):
-                    for offer in await self._offers(
-                        zone, series[start : start + exchange.WANTED_MAX], BULK_S
-                    ):
-                        self.outcomes[Outcome.GRAFTED] += exchange.graft(stances.beliefs, offer) > 0
-                distance = exchange.distance(stances.beliefs, offers)
-            self._summaries_distance = math.ceil(distance)
+        voices = np.ones(len(series), np.int64)
+        for _ in range(ZONES - 1):
+            if len(wanted := series[voices < ZONES]) and await self._sample(
+                zone := self._next_zone(), wanted
+            ):
+                for taken, is_new in await self._graft_from(stances, zone, wanted):
+                    voices[np.isin(series, taken)] += 1 if is_new else ZONES
+        is_lacking = (voices <= ZONES // 2) & stances.beliefs.world.present[series]
+        if not is_lacking.any() or time.monotonic() - self._new_since > LEARNS_ALONE_S:
+            stances.beliefs.surroundings.is_new, self._learnt = False, set(stances.groups)
+            stances.fetched()
+
+    async def compare_summaries(self, stances: Stances) -> None:
+        """On a sample, with the next zone. Past half the bound, it grafts all of them."""
+        series, zone = exchange.summarised(stances.beliefs, stances.groups), self._next_zone()
+        self._learnt = set(stances.groups)
+        if not (len(series) and (offers := await self._sample(zone, series))):
             return
+        distance = exchange.distance(stances.beliefs, offers)
+        if distance > self._site.cluster.divergence_max / 2 and stances.options.grafting:
+            for taken, _ in await self._graft_from(stances, zone, series):
+                self.outcomes[Outcome.GRAFTED] += len(taken) > 0
+            distance = exchange.distance(stances.beliefs, offers)
+        self._summaries_distance = math.ceil(distance)
+
+    def _next_zone(self) -> int:
+        self._zone_turn += 1
+        return (self._site.machine.zone + 1 + self._zone_turn % (ZONES - 1)) % ZONES
+
+    async def _sample(self, zone: int, series: Integers) -> list[exchange.Offer]:
+        sample = self._random.choice(series, min(len(series), exchange.COMPARED), replace=False)
+        return await self._offers(zone, sample, ANSWER_S)
+
+    async def _graft_from(self, stances: Stances, zone: int, series: Integers) -> list[tuple[Integers, bool]]:
+        """For each offer: the series that were taken, and whether its worker was new."""
+        found = []
+        for start in range(0, len(series), exchange.WANTED_MAX):
+            for offer in await self._offers(zone, series[start : start + exchange.WANTED_MAX], BULK_S):
+                found.append((exchange.graft(stances.beliefs, offer), offer.is_new))
+        return found
 
     async def _offers(self, zone: int, series: Integers, timeout_s: float) -> list[exchange.Offer]:
-        async def ask(link: Link) -> exchange.Offer | None:
-            with contextlib.suppress(Unavailable):
-                return await link.call(api.SUMMARIES, series.astype("<i8").tobytes(), timeout_s)
-            return None
+        offers = await asyncio.gather(*(_ask_for(link, series, timeout_s) for link in self._in_zone(zone)))
+        return [offer for offer in offers if offer and offer.series]
 
-        links = [link for machine, link in self._links.items() if machine.zone == zone]
-        return [offer for offer in await asyncio.gather(*map(ask, links)) if offer and offer.series]
+    def _in_zone(self, zone: int) -> list[Link]:
+        return [link for machine, link in self._links.items() if machine.zone == zone]
 
     # Facts and deploys
 
@@ -160,3 +218,9 @@ class Peers:
                         for entry in await self._log.entries_at(lacking[0], 1):
                             excerpt.add(entry, lacking)
         return excerpt
+
+
+async def _ask_for(link: Link, series: Integers, timeout_s: float) -> exchange.Offer | None:
+    with contextlib.suppress(Unavailable):
+        return await link.call(api.SUMMARIES, series.astype("<i8").tobytes(), timeout_s)
+    return None

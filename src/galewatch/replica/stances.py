@@ -26,7 +26,6 @@ from galewatch.gate import api
 from galewatch.gate.records import Proposal, Recovery, Report, Withdrawal
 from galewatch.gate.roster import replica_name
 from galewatch.gate.support import VOTE_LASTS_S
-from galewatch.native.library import Integers
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World, split_key, target_key
 from galewatch.replica import turns
@@ -68,6 +67,7 @@ class Stances:
         self._recoveries: dict[Culprit, Recovery] = {}
         self._awaiting: set[Need] = set()
         """Needs whose surveys wait for other workers' summaries."""
+        self._is_unanswered = False
         self._pace, self._evidence_at, self._dormant = Pace(), 0.0, set[Need]()
         self._stances: dict[Seat, Stance] = {}
         self._seconds: dict[Need, str] = {}
@@ -178,9 +178,8 @@ class Stances:
             self._load.count(samples)
         if update.groups is not None:
             self.groups = set(update.groups)
-        self.beliefs.surroundings.is_partial = self.options.grafting and len(self.groups) < len(
-            self._world.groups
-        )
+        is_partial = self.options.grafting and len(self.groups) < len(self._world.groups)
+        self.beliefs.surroundings.read_only(self.groups if is_partial else None)
         self.index = update.index
         self.prefix, self._time = update.position, update.time
         if runs or update.edits:
@@ -374,6 +373,8 @@ class Stances:
     def _review(self, stance: Stance, is_urgent: bool) -> None:
         """Withdraws what new evidence bears on, and lets a vote go once guilt is knowable."""
         if (survey := self._survey(stance, is_urgent)) is None:
+            if stance.seat.need in self._awaiting and (is_urgent or self._is_unanswered):
+                self._hold_back(stance)
             return
         if survey.bearing != stance.bearing and (stance.asking or stance.proposal):
             # While witnesses are awaited a suspicion may pass, so a vote that nobody has heard of waits too.
@@ -385,6 +386,13 @@ class Stances:
             stance.is_held, stance.is_told, self._proposals[stance.seat] = False, True, stance.proposal
             self.urgent |= stance.seat.need in self._open
 
+    def _hold_back(self, stance: Stance) -> None:
+        """A yes does not stand while a witness cannot be heard. It is told again, with no new call."""
+        if stance.is_told and stance.proposal and stance.proposal.act:
+            self._proposals.pop(stance.seat, None)
+            stance.is_held, stance.is_told = True, False
+            self._withdrawals[stance.seat], self.urgent = Withdrawal(*stance.seat), True
+
     def _may_wait(self, stance: Stance) -> bool:
         """A yes waits for every witness. A no that names a cause is cast before the slot is escalated."""
         need, proposal = stance.seat.need, stance.proposal
@@ -392,9 +400,9 @@ class Stances:
             return True
         return not self._is_time(need, self._asked[need][1] + BLAME_WITHIN_S - self._time)
 
-    def fetched(self, series: Integers) -> None:
-        """Other workers have been asked for these summaries."""
-        self.beliefs.surroundings.fetched(series)
+    def fetched(self, is_unanswered: bool = False) -> None:
+        """Other workers have been asked for summaries. For some, perhaps, none answered."""
+        self._is_unanswered = is_unanswered
         self.beliefs.stirred.update(self._awaiting)
         self._awaiting.clear()
         self.recheck()

@@ -50,6 +50,9 @@ ROW = np.dtype(
 recent sample, the newest lowest. `rose_at` and `first` are where the latest rise began, and `calm_at` is when
 the last that was more than noise ended. Values are turned so that higher is worse."""
 
+TOLD = np.dtype([("at", "<f8"), ("fired_ts", "<f8")])
+"""When another worker last spoke of a series' condition, or 0, and what it said (see `conditions.py`)."""
+
 Rows = NDArray[Any]
 _BLANK = np.array((-math.inf, -math.inf, -math.inf, 0, 0, 0, 0, 0, 0, 0, 0), ROW)
 
@@ -83,6 +86,8 @@ class Summaries:
         self.world, self.symptoms = world, symptoms_of(world)
         self.rows: Rows = np.full(world.catalog.size, _BLANK)
         """By series."""
+        self.told: Rows = np.zeros(world.catalog.size, TOLD)
+        """Only of the series that this worker does not read."""
         self._blips = {signal: np.zeros(2) for signal in self.symptoms}
         """Recent samples between two calm ones: how many were elevated, and how many there were."""
         if earlier:
@@ -175,12 +180,13 @@ class Summaries:
     def follow(self, touched: Touched) -> None:
         if more := self.world.catalog.size - len(self.rows):
             self.rows = np.concatenate([self.rows, np.full(more, _BLANK)])
+            self.told = np.concatenate([self.told, np.zeros(more, TOLD)])
         for signal in self.symptoms:
             if slots := touched.left[self.world.policy.signals[signal].of]:
                 self.forget(self.world.series[signal][slots])
 
     def forget(self, series: Integers) -> None:
-        self.rows[series] = _BLANK
+        self.rows[series], self.told["at"][series] = _BLANK, 0
 
     def seed_from(self, seen: Observations) -> None:
         """Takes the fold's last few samples of each series, as far as they are news."""

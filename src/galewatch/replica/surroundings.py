@@ -1,23 +1,27 @@
 """What one worker believes of the fleet around a need: its summaries, and the surveys that it makes of them.
 
 A worker that runs only some groups has no events of the others' series. A survey names the series that it
-read, the worker asks its zone for their summaries (`peers.py`), and the survey counts only once those are in.
+read, the worker asks others for their summaries (`peers.py`), and the survey counts only once those are in.
+
+Invariant: a survey counts only if every witness that it read was heard, by this worker or lately by one that
+reads it. None counts while the worker is new, and lacks what others have learnt. Meanwhile it abstains.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from itertools import islice
 
 import numpy as np
+from numpy.typing import NDArray
 
 from galewatch.evidence.causes import Culprit
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.samples import Samples
 from galewatch.gate.memory import Retracted
-from galewatch.native.library import Integers
+from galewatch.native.library import Floats, Integers
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need
-from galewatch.replica.summaries import Summaries
+from galewatch.replica.summaries import Rows, Summaries
 from galewatch.replica.suspects import Survey, Surveyor
 
 SUMMARISED_EVERY_S = 0.25
@@ -65,14 +69,16 @@ class Surroundings:
     def __init__(self, seen: Observations, seed: int, earlier: "Surroundings | None" = None) -> None:
         """For one policy. It keeps what an `earlier` one knew, and takes the fold's last samples."""
         self._seen, self._runs, self._summarised_at = seen, list[Samples](), seen.time
-        self.is_partial: bool = earlier.is_partial if earlier else False
-        """Whether other workers have series that this one lacks."""
+        self._groups: Collection[str] | None = earlier._groups if earlier else None
+        self._is_read: NDArray[np.bool_] | None = None
+        self.is_new: bool = earlier.is_new if earlier else False
+        """Whether it has yet to get what others had learnt of its series before it began to read them."""
         self.is_summarising: bool = earlier.is_summarising if earlier else True
         self.retracted_at: int = earlier.retracted_at if earlier else 0
         """The position of the latest retraction that the summaries obey."""
         self._summaries: Summaries = Summaries(seen.world, seed, earlier._summaries if earlier else None)
         self._surveyor = Surveyor(seen, self._summaries, seed)
-        self._fetched_at, self._wanted = np.zeros(0), list[Integers]()
+        self._wanted: list[Integers] = []
         if self.is_summarising:
             self._summaries.seed_from(seen)
 
@@ -94,7 +100,13 @@ class Surroundings:
         if self._seen.time >= self._summarised_at + SUMMARISED_EVERY_S:
             _ = self.summaries
 
+    def read_only(self, groups: Collection[str] | None) -> None:
+        """It has the events of these groups' series alone, or with None of all."""
+        if groups != self._groups:
+            self._groups, self._is_read = groups, None
+
     def follow(self, touched: Touched) -> None:
+        self._is_read = None
         if touched.closed:
             self._runs.clear()  # Their numbers may now mean other series.
         self._summaries.follow(touched)
@@ -113,7 +125,7 @@ class Surroundings:
     def survey(self, need: Need) -> Survey | None:
         _ = self.summaries
         found = self._surveyor.survey(need, self._seen.time) or NOTHING_SUSPECTED
-        return found if self._has(found.series) else None
+        return found if self._has(found.series) and not self.is_new else None
 
     def is_over(self, culprit: Culprit, since: float) -> bool | None:
         _ = self.summaries
@@ -122,15 +134,22 @@ class Surroundings:
 
     # Other workers' series
 
+    def reads(self, series: Integers) -> NDArray[np.bool_]:
+        if self._groups is None:
+            return np.ones(len(series), np.bool_)
+        if self._is_read is None:
+            self._is_read = self._seen.world.series_read_by(self._groups)
+        return self._is_read[series]
+
+    def unheard(self, series: Integers, within_s: float) -> Integers:
+        """Those of other workers, of which none has spoken so lately."""
+        series = series[~self.reads(series) & self._seen.world.present[series]]
+        return series.compress(self._seen.time - self._summaries.told["at"][series] >= within_s)
+
     def _has(self, series: Integers) -> bool:
-        if not self.is_partial or not len(series):
-            return True
-        if more := self._seen.world.catalog.size - len(self._fetched_at):
-            self._fetched_at = np.pad(self._fetched_at, (0, more), constant_values=-math.inf)
-        age_s = self._seen.time - self._fetched_at[series]
-        if len(due := series[age_s >= SUMMARISED_EVERY_S]):
+        if len(due := self.unheard(series, SUMMARISED_EVERY_S)):
             self._wanted.append(due)
-        return bool((age_s < FETCHED_FOR_S).all())
+        return not len(self.unheard(due, FETCHED_FOR_S))
 
     @property
     def wants_summaries(self) -> bool:
@@ -140,9 +159,13 @@ class Surroundings:
         wanted, self._wanted = self._wanted, []
         return np.unique(np.concatenate([np.zeros(0, np.int64), *wanted]))
 
-    def fetched(self, series: Integers) -> None:
-        """Its zone has been asked for these. A worker that did not answer must not hold up a decision."""
-        self._fetched_at[series[series < len(self._fetched_at)]] = self._seen.time
+    def graft(self, series: Integers, rows: Rows, fired_ts: Floats, time: float) -> None:
+        """Takes what another worker had at that log time."""
+        summaries = self.summaries
+        summaries.graft(series, rows)
+        is_news = ~self.reads(series) & (time >= summaries.told["at"][series])
+        summaries.told["at"][series[is_news]] = time
+        summaries.told["fired_ts"][series[is_news]] = fired_ts[is_news]
         self._surveyor.refresh()
 
 

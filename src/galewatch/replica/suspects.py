@@ -21,18 +21,22 @@ from galewatch.policy.world import Need
 from galewatch.replica.lineage import Belief
 from galewatch.replica.panorama import SPREADS_WITHIN_S, Panorama
 from galewatch.replica.summaries import Summaries
-from galewatch.replica.weighing import ELSEWHERE_MIN, Suspect, Witness, odds, odds_of_hosts, weigh
+from galewatch.replica.weighing import CLEARED, ELSEWHERE_MIN, Suspect, Witness, odds, odds_of_hosts, weigh
 from galewatch.replica.witnesses import FAILING, Draws, Hearing, Onset, Reading, Witnesses
 
 DEPENDENCIES_MAX, DEPENDANTS_FIRST, DEPENDANTS_MAX = 24, 4, 48
 DEPTH_MAX, CLOSER_LOOKS_MAX = 8, 3
 HOSTS_MAX, NEIGHBOURS_FIRST, NEIGHBOURS_MAX, RACKS_MAX, RACK_HOSTS_MAX = 4, 3, 10, 2, 10
 STALE_AFTER_S, REDRAWN_AFTER_S = 0.25, 30.0
-CLEARED, CONVICTED = 0.5, 300.0
-"""Between these odds, it is worth waiting for witnesses that have yet to report."""
+CONVICTED = 300.0
+"""Between `CLEARED` and these odds, it is worth waiting for witnesses that have yet to report."""
 WELL_CLEARED = 0.1
 USUAL_PERIOD_S = 10.0
 """A dependency is waited for this long at least, whatever its own period has seemed to be."""
+JITTERED_PERIODS = 0.9
+"""A series' period is the longest of its recent gaps, so the last was about this share of it."""
+ALERTS_APART_S = 1.0
+"""Of two alerts that begin closer together, neither is known to have come first."""
 _NO_SERIES = np.zeros(0, np.int64)
 
 
@@ -65,6 +69,7 @@ class Surveyor:
         """The slots in a draw must not come to mean other subjects."""
         if touched.grew or touched.closed or touched.racks:
             self._drawn_at = -math.inf
+        self._draws.forget_downstream()
 
     def refresh(self) -> None:
         """Call it when summaries have changed other than with time, as by a graft."""
@@ -113,7 +118,7 @@ class _Inquiry:
         self._failing, self._onset = ([], onset) if onset else self._own_failure()
         self._hearing, self._fleet = (
             Hearing(self._witnesses, self._onset),
-            panorama.look(self._onset),
+            panorama.look(self._onset, service),
         )
 
     def _own_failure(self) -> tuple[list[int], Onset]:
@@ -124,14 +129,14 @@ class _Inquiry:
         rows = witnesses.summaries.rows[witnesses.series[slots]]
         self._cited = int(rows["first"].max(initial=0)), int(rows["last"].max(initial=0))
         if not (is_elevated := rows["elevated"] & 0b11 != 0).any():
-            return slots.tolist(), Onset(*[witnesses.fired_at(slots)] * 2)
+            fired_ts = witnesses.fired_at(slots)
+            return slots.tolist(), Onset(fired_ts, fired_ts, fired_ts - ALERTS_APART_S)
         slots, rows = slots[is_elevated], rows[is_elevated]
         rose, period = np.sort(rows["rose_at"]), rows["period"].max().item()
         # A spike may have come just before. But the others were still well one period before they rose.
         began = max(rose.item(0), rose[:3].item(-1) - period)
-        return slots.tolist(), Onset(
-            began, max(began, np.sort(rows["heard"]).item(len(rows) // 2) - 2.5 * period)
-        )
+        lately = max(began, np.sort(rows["heard"]).item(len(rows) // 2) - 2.5 * period)
+        return slots.tolist(), Onset(began, lately, began - JITTERED_PERIODS * period)
 
     def survey(self, time: float) -> Survey:
         suspects = [self._fleet.suspect]
@@ -235,6 +240,10 @@ class _Inquiry:
         reading, *readings = (self._panorama.read(hearing, one) for one in (dependency, *others))
 
         def voice(service: int, its: Reading) -> Witness:
+            if its.ratio > 1 and (
+                self._may_have_broken(service, its) or self._may_have_broken(dependency, reading)
+            ):
+                return self._witness(service, 1.0)
             # Once a dependency has recovered, only a dependant that has failed since still accuses it.
             is_outdated = service != dependency and reading.ratio < 1 and its.bad_at < reading.calm_at
             is_void = its.ratio > 1 and (is_outdated or self._has_other_cause(service, dependency))
@@ -242,7 +251,7 @@ class _Inquiry:
 
         itself, dependants = voice(dependency, reading), tuple(map(voice, others, readings))
         background, every = self._fleet.background, self._topology.dependants.get(name, set())
-        if any(one.ratio > 1 and not one.is_deployed for one in (itself, *dependants)):
+        if itself.ratio > 1 or any(one.ratio > 1 and not one.is_deployed for one in dependants):
             background = self._fleet.background_without(
                 {dependency, *every.intersection(self._panorama.sampled)}
             )
@@ -256,12 +265,16 @@ class _Inquiry:
         self._await(found, [reading.due, *undeployed])
         return suspect, found
 
+    def _may_have_broken(self, witness: int, reading: Reading) -> bool:
+        """Whether the deploy itself explains a failure: it is of a dependant, and did not come first."""
+        if self._service == BLANK or witness not in self._draws.downstream(self._service):
+            return False
+        return not -math.inf < reading.rose_at <= self._onset.well_at
+
     def _has_other_cause(self, service: int, suspect: int) -> bool:
-        """Whether the deploy itself explains a witness's failure, or a service unrelated to the suspect."""
+        """Whether a service unrelated to the suspect explains a witness's failure."""
         panorama = self._panorama
         its, suspects = panorama.dependencies(service), panorama.dependencies(suspect)
-        if self._service in its or self._service in suspects:
-            return True
         passed_on = suspects if panorama.fails(suspect) else []
         return service != suspect and any(
             one != suspect and one not in passed_on and suspect not in panorama.dependencies(one)
@@ -325,7 +338,10 @@ class _Inquiry:
         witnesses, due, background = [], -math.inf, self._fleet.background
         for slot in slots:
             service, reading = self._catalog.instance_services[slot], self._hearing.readings[slot]
-            ratio = 1.0 if reading.ratio > 1 and self._fails_by_a_dependency(service) else reading.ratio
+            is_void = reading.ratio > 1 and (
+                self._may_have_broken(service, reading) or self._fails_by_a_dependency(service)
+            )
+            ratio = 1.0 if is_void else reading.ratio
             witnesses.append(witness := self._witness(service, ratio, 1 / voices[service]))
             due = due if witness.is_deployed else max(due, reading.due)
         if any(one.ratio > 1 and not one.is_deployed for one in witnesses):

@@ -3,7 +3,8 @@
 Every number here is a likelihood ratio: how much likelier the evidence is if the thing is failing than if it
 is not. A ratio of 1 says nothing. A *witness* is something that would fail if a suspect were the cause. One
 that fails counts only as far as that is rare in the rest of the fleet, so a storm of unrelated incidents
-convicts nobody. One that was just deployed can clear a suspect, and never convict it.
+convicts nobody. One that was just deployed can clear a suspect, and never convict it. A dependency that
+fails is itself a cause whether or not it was deployed: its own rollback comes first.
 """
 
 import math
@@ -28,6 +29,8 @@ HOSTS_STRUCK, HOST_ODDS_MAX = 0.9, 200.0
 ACCUSED = 4.0
 """A place explains a failure only if half of the hosts that it is on have such odds. In a large fleet,
 something is always failing beside one of a wide service's instances."""
+CLEARED = 0.5
+"""Below these odds a suspect is taken to be well."""
 ELSEWHERE_MIN = 3
 """So many services must fail with no failing dependency before the whole fleet is named."""
 
@@ -87,14 +90,20 @@ def odds(suspect: Suspect) -> float:
     if fails := itself.ratio >= 1 / COINCIDENCE_MAX:
         background = rare
     dependants = sum(map(of_all, DEPENDANTS_STRUCK)) / len(DEPENDANTS_STRUCK)
-    return evidence(itself, SHOWS_ITSELF, rare) * dependants / (1 if fails else of_a_scatter())
+    return (
+        evidence(itself._replace(is_deployed=False), SHOWS_ITSELF, rare)
+        * dependants
+        / (1 if fails else of_a_scatter())
+    )
 
 
 def odds_of_hosts(hosts: Iterable[float]) -> float:
     """That the place is the cause, from the odds of each host that the service fails on."""
     each = list(hosts)
     found = math.prod([HOSTS_STRUCK * min(one, HOST_ODDS_MAX) + 1 - HOSTS_STRUCK for one in each])
-    return found if 2 * sum(one >= ACCUSED for one in each) >= len(each) else min(found, ACCUSED)
+    accused, cleared = sum(one >= ACCUSED for one in each), sum(one < CLEARED for one in each)
+    # One faulty host of two does not explain the failure on the other, once that is seen to be well.
+    return found if 2 * accused >= len(each) and accused > cleared else min(found, ACCUSED)
 
 
 def weigh(suspects: Sequence[Suspect]) -> Culprit | None:

@@ -15,6 +15,7 @@ from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.schema import Subject
 from galewatch.policy.world import World
+from galewatch.replica.conditions import Conditions
 from galewatch.replica.summaries import RECENT, Summaries
 
 SURELY = 1e4
@@ -31,6 +32,9 @@ LEAD_S_MAX, UNLEARNT_LEAD_S_MAX = 300.0, 20.0
 """What was elevated for longer while the service was well is not why it fails. The second is for a series
 that was never seen otherwise."""
 OVERDUE_PERIODS = 1.25
+NO_ALERT = 0.1
+"""The ratio of a series that speaks only when it fails, and is quiet."""
+DOWNSTREAM_KEPT = 1_000_000
 
 
 class Onset(NamedTuple):
@@ -39,6 +43,8 @@ class Onset(NamedTuple):
     ts: float
     lately: float
     """Its newest run of bad samples began no earlier. What was failing then may still be why."""
+    well_at: float = -math.inf
+    """It was last seen well then, so it did not cause what was failing already."""
 
 
 class Reading(NamedTuple):
@@ -50,6 +56,8 @@ class Reading(NamedTuple):
     """The same, if that sample was elevated."""
     calm_at: float = -math.inf
     """When it last ceased to fail."""
+    rose_at: float = -math.inf
+    """When it began to fail, if it does."""
 
 
 @lru_cache(maxsize=8)
@@ -76,6 +84,8 @@ class Draws:
         self._dependants: dict[int, list[int]] = {}
         self._glances: dict[tuple[int, Subject], Integers] = {}
         self._racks: dict[str, list[int]] = {}
+        self._downstream: dict[int, set[int]] = {}
+        self._downstream_kept = 0
 
     def among(self, items: list[int], count: int) -> list[int]:
         """In an order of its own, so that any beginning of a draw is one too."""
@@ -96,6 +106,22 @@ class Draws:
         if len(drawn) < count or not every.issuperset(drawn):
             drawn = self._dependants[service] = self.among(list(every), count)
         return drawn
+
+    def downstream(self, service: int) -> set[int]:
+        """All that depends on it, however indirectly."""
+        if (found := self._downstream.get(service)) is None:
+            if self._downstream_kept > DOWNSTREAM_KEPT:
+                self.forget_downstream()
+            dependants, names = self._topology.dependants, self._topology.catalog.services
+            found, level = set(), {service}
+            while level := set[int]().union(*[dependants.get(names[one], ()) for one in level]) - found:
+                found |= level
+            self._downstream[service] = found
+            self._downstream_kept += len(found)
+        return found
+
+    def forget_downstream(self) -> None:
+        self._downstream, self._downstream_kept = {}, 0
 
     def glance_at_dependants(self, service: int, count: int, of: Subject) -> Integers:
         """One slot for each. It only says where to look closer, so it may be somewhat out of date."""
@@ -126,7 +152,7 @@ class Witnesses:
         self.world, self.time, self.draws, self.summaries = seen.world, seen.time, draws, summaries
         self._seen, self._within_s, self.signal = seen, within_s, signal
         self.series, self.of = self.world.series[signal], self.world.policy.signals[signal].of
-        self._table = seen.tables.by_condition[summaries.symptoms[signal].condition]
+        self._conditions = Conditions(seen, summaries, signal)
         self._ratios = ratios(min(round(summaries.noise(signal), 2), 0.45))
         self._are_deployed: dict[int, bool] = {}
         self._slots: dict[int, list[int]] = {}
@@ -156,7 +182,7 @@ class Witnesses:
 
     def in_trouble(self) -> tuple[Integers, Integers]:
         """Of the whole fleet: the slots whose newest sample is elevated, and those whose two newest are."""
-        rows, fires = self.summaries.rows, self._table.firing[: len(self.series)] > 0
+        rows, fires = self.summaries.rows, self._conditions.fire()
         slots = np.flatnonzero((rows["elevated"][self.series] & 1 == 1) | fires)
         its = rows.take(self.series[slots])
         is_current = (self.time - its["heard"] <= self.world.policy.unknown_after_s) | (
@@ -167,9 +193,8 @@ class Witnesses:
 
     def fired_at(self, slots: Integers) -> float:
         """For a service that only alerts speak of: when the first of these began to fire, or else now."""
-        condition = self.summaries.symptoms[self.signal].condition
-        series = self.series[slots[self._table.firing[slots] > 0][:INSTANCES_MAX]].tolist()
-        return min([self.time, *(self._seen.reading(one, condition).fired_ts for one in series)])
+        fired_ts = self._conditions.fired_ts(slots)
+        return float(fired_ts[np.isfinite(fired_ts)].min(initial=self.time))
 
     def read(self, slots: Integers, onset: Onset, as_of_now: bool = False) -> tuple[Floats, ...]:
         """The fields of a `Reading`, as columns. `as_of_now`, the newest samples count however old."""
@@ -183,15 +208,20 @@ class Witnesses:
             ratio = np.where(is_heard | (bits & 0b11 == 0b11), ratio, 1)
         is_silent = self.time - heard > self.world.policy.unknown_after_s
         # A series that only alerts speak of has no summary, and its condition is all that is known.
-        fires = (self._table.firing[slots] > 0) & (~is_silent | (heard == -math.inf))
+        fired_ts, is_alerts = self._conditions.fired_ts(slots), heard == -math.inf
+        fires = (fired_ts < math.inf) & (~is_silent | is_alerts)
+        is_alerting = is_alerts & np.isfinite(fired_ts)
+        rose_at = np.where(is_alerting, fired_ts, rows["rose_at"])
         lead_max = np.where(fires | (rows["learnt"] > 0), LEAD_S_MAX, UNLEARNT_LEAD_S_MAX)
-        is_standing = (bits & 0b11 != 0) & (onset.ts - rows["rose_at"] > lead_max + 4 * period)
+        is_standing = ((bits & 0b11 != 0) | is_alerting) & (onset.ts - rose_at > lead_max + 4 * period)
         ratio[is_silent] = 1
+        ratio[is_alerts & (fired_ts == math.inf)] = NO_ALERT
         ratio[fires | (calm_at > onset.lately)] = SURELY
         ratio[is_standing] = 1
         is_open = ~is_heard | ((ratio > 1) & (ratio < SURELY) & (heard < onset.ts + 1.5 * period))
         due = np.where(is_open & ~is_standing, heard + OVERDUE_PERIODS * period, -math.inf)
-        return ratio, due, heard, np.where(bits & 1, heard, -math.inf), calm_at
+        bad_at = np.where(is_alerting, self.time, np.where(bits & 1, heard, -math.inf))
+        return ratio, due, heard, bad_at, calm_at, np.where(ratio > 1, rose_at, -math.inf)
 
 
 class Hearing:

@@ -10,15 +10,18 @@ import dataclasses
 import itertools
 import logging
 import secrets
+import time
+from collections import deque
 from typing import NoReturn
 
 from msgspec.structs import replace
 
 from galewatch.bell import Bell
-from galewatch.cluster.config import ZONES, Port, Site
+from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate.client import GateClient
+from galewatch.gate.clock import LAG_S_MAX
 from galewatch.gate.records import Join, Report
 from galewatch.gate.server.opening import read_opening
 from galewatch.gate.support import VOTE_LASTS_S
@@ -40,7 +43,9 @@ from galewatch.wire.rpc import Server
 
 log = logging.getLogger(__name__)
 
-COMPARE_EVERY_S = 5.0
+COMPARE_EVERY_S, CATCH_UP_EVERY_S = 5.0, 0.25
+BEHIND_AFTER_S = LAG_S_MAX + REPORT_IDLE_S
+"""A worker whose feed has not brought its own report back in so long is not voting."""
 TRANSFER_S = 30.0
 RESEND_GAP_S = 0.01
 AFTER_FAILURE_S = 2.0
@@ -119,7 +124,10 @@ class Worker:
             wanted = api.Subscription(session.worker, session.session, assignment.others, session.index)
             subscriber = Subscriber(self._gates.beside_gates(Port.REPLICAS), wanted)
             session = replace(session, index=max(session.index, await subscriber.subscribe()))
-        stances.start_from(read_opening(await self._gates.ask(gate_api.OPEN_FEED, session, TRANSFER_S)))
+        opening = read_opening(await self._gates.ask(gate_api.OPEN_FEED, session, TRANSFER_S))
+        self._peers.begin_session(stances, opening.groups)
+        stances.start_from(opening)
+        del opening  # It is as large as the beliefs, and this call lasts for the whole session.
         if subscriber:
             subscriber.start_after(stances.index, stances.prefix)
             tasks.create_task(subscriber.go_home())
@@ -127,7 +135,6 @@ class Worker:
         if stances.groups:
             await self._peers.obey_retractions(stances)
             await self._peers.repair(stances)
-            await self._peers.compare_summaries(stances, tries=ZONES - 1)
         self._waiting_for = None
         while True:
             self._feeder.reached(stances.index)
@@ -175,8 +182,14 @@ class Worker:
         return dataclasses.replace(question, texts=await read_texts(self._log, positions))
 
     async def _keep_reporting(self, session: gate_api.Session) -> None:
+        unseen = deque[tuple[int, float]]()
+        """The index and the time of each report that the feed has yet to reach."""
+
         def voting() -> Stances | None:
-            return self._stances if self._waiting_for is None else None
+            while unseen and unseen[0][0] <= self._stances.index:
+                unseen.popleft()
+            is_behind = unseen and time.monotonic() - unseen[0][1] > BEHIND_AFTER_S
+            return None if self._waiting_for or is_behind else self._stances
 
         for seq in itertools.count(1):
             stances = voting()
@@ -184,12 +197,12 @@ class Worker:
                 lambda: (now := voting()) and now.urgent, stances.report_every_s if stances else REPORT_IDLE_S
             )
             stances = voting()
-            # While it catches up, a worker says only that it is alive.
+            # While it catches up, or its gate hangs, a worker says only that it is alive.
             heading = session.worker, session.session, seq
             report = stances.report(*heading) if stances else Report(*heading, prefix=0)
             while True:
                 try:
-                    await self._gates.append(report)
+                    unseen.append(((await self._gates.append(report)).index, time.monotonic()))
                     break
                 except Unavailable:
                     await asyncio.sleep(RESEND_GAP_S)
@@ -198,9 +211,17 @@ class Worker:
     # Comparing
 
     async def _keep_comparing(self) -> NoReturn:
+        def is_new() -> bool:
+            return self._waiting_for is None and self._stances.beliefs.surroundings.is_new
+
         while True:
-            await asyncio.sleep(COMPARE_EVERY_S)
-            if self._waiting_for is None and self._stances.groups:
+            await self._bell.wait(is_new, COMPARE_EVERY_S)
+            if is_new():
+                await self._peers.catch_up(self._stances)
+                self._start_calls(self._stances)
+                self._bell.ring()
+                await asyncio.sleep(CATCH_UP_EVERY_S)
+            elif self._waiting_for is None and self._stances.groups:
                 await self._peers.compare_with_next(self._stances)
                 await self._peers.compare_summaries(self._stances)
 
