@@ -393,3 +393,12 @@ def test_instances_with_no_listed_version_that_become_ready_do_not_speak_for_an_
     web.deploy("v3")
     runs(V3, V2, ready=True)
     assert after_bad_v3(web, V3) == ("v3", "v1")
+
+
+def test_instances_that_never_reported_do_not_outvote_the_one_that_failed():
+    web = with_pods_on_v2()
+    web.scrape(bad=V2[:1], times=80)
+    web.deploy("v3")
+    web.update(V3, V2, version="v3")
+    assert after_bad_v3(web, V3, times=36) is None
+    assert "deploy cannot tell" in web.pages

@@ -129,7 +129,10 @@ def _notice_renamed(notice: Notice, names: dict[str, list[str]]) -> Notice:
         for field in ("failing", "seeming", "doubted", "proofs", "headcounts")
     }
     return replace(
-        notice, before=replace(verdict, **fields, is_final=verdict.is_final or bool(verdict.failing))
+        notice,
+        before=replace(
+            verdict, **fields, is_final=verdict.is_final or (bool(verdict.failing) and not verdict.doubted)
+        ),
     )
 
 

@@ -37,6 +37,7 @@ if TYPE_CHECKING:
 
 WHOLE_SERVICE = -1
 """In place of a slot, for the series that are about the service and not its instances."""
+_BAD = Standing.UNCLEAR, Standing.FAILING
 _LONG_AGO: Moment = -math.inf, 0
 
 
@@ -119,7 +120,8 @@ class Judge:
     def verdict(self, first: Notice, notice: Notice) -> Verdict:
         """On the time from the notice that began a stint until a later one."""
         start, end = (first.ts, first.position), (notice.ts, notice.position)
-        proofs, unsure, doubts, lasting = (list[Proof]() for _ in range(4))
+        proofs, unsure, doubts, lasting, unheard = (list[Proof]() for _ in range(5))
+        is_bad = False
         counts = Counter[tuple[str, str | None]]()
         calm_to, is_heard, may_be_heard, settles_at = -math.inf, False, False, -math.inf
         for stay in *self._cohort(first, notice), *self._whole:
@@ -139,6 +141,9 @@ class Judge:
                             lasting.append(proof)
                     elif word.standing is Standing.FAILING:
                         proofs.append(proof)
+                    elif word.standing is Standing.UNHEARD:
+                        unheard.append(proof)
+                    is_bad |= is_its and word.standing in _BAD and word.fired_ts >= start[0]
                     if keeps_version and word.fired_ts < start[0]:
                         is_old = True
                     elif is_its:
@@ -146,6 +151,9 @@ class Judge:
                         calm_to = max(calm_to, word.calm_to)
             if is_its and not (is_heard or is_old):
                 is_heard = any(_has_samples(trace, *period) for trace in stay.signs)
+        calm_to = calm_to if self._had_symptom_samples(notice.ts) else math.inf
+        if is_bad and calm_to == -math.inf and first.ts > -math.inf:  # All that was heard of it was bad.
+            doubts, lasting = doubts + unheard, lasting + unheard
         headcounts = tuple(Headcount(*key, count) for key, count in counts.items())
         failing = tuple(failures(proofs, headcounts, self._shares))
         seeming, doubted, lastingly_doubted = (
@@ -163,7 +171,7 @@ class Judge:
             seeming,
             doubted,
             heard,
-            calm_to if self._had_symptom_samples(notice.ts) else math.inf,
+            calm_to,
             settles_at if settles_at > self._time and (doubted or heard is None) else -math.inf,
             tuple(proofs) if failing else (),
             headcounts,

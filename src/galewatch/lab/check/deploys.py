@@ -256,7 +256,9 @@ class Deploys:
                 firing += 1
             else:
                 words[word] += 1
-        is_heard, silent = words.pop(Tells.WELL, 0) or firing, words.pop(Tells.NOTHING, 0)
+        well, silent = words.pop(Tells.WELL, 0), words.pop(Tells.NOTHING, 0)
+        if (is_heard := well or firing) and silent and not well and start.date > -math.inf:
+            words[Tells.NOTHING] = silent  # All that was heard of it was bad.
         if not is_heard and silent and (deploy.by != "notice" or versions.has_run_before(deploy)):
             return {Tells.NOTHING, *words} if start.date > -math.inf else set(words)
         at_end = self._members(service, condition.signal, [each for each in roster.at(end) if each in its])
