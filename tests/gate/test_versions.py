@@ -402,3 +402,12 @@ def test_instances_that_never_reported_do_not_outvote_the_one_that_failed():
     web.update(V3, V2, version="v3")
     assert after_bad_v3(web, V3, times=36) is None
     assert "deploy cannot tell" in web.pages
+
+
+def test_errors_that_begin_after_a_notice_do_not_make_the_old_version_no_better():
+    web = Web(3, V1)
+    web.deploy("v2")
+    web.scrape(bad=V1)
+    web.update(V2, V1, version="v2")
+    web.update(V1[:1])
+    assert after_bad_v3(web, V2) == ("v2", "v1")

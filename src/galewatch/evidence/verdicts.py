@@ -218,9 +218,10 @@ class Judge:
     def _period(self, stay: Stay, start: Moment, end: Moment) -> tuple[Moment, Moment]:
         """In which its samples count. One with a listed version ran that whatever the notices say."""
         if stay.version is not None:
+            was_listed_late = start[0] > -math.inf and stay.since + USUAL_SCRAPE_S > end[0]
+            if was_listed_late and not first_heard([stay]) < end[0]:
+                end = end[0] + LATE_S, 0  # Its earlier samples found no series.
             start = (stay.since, 0) if stay.since > self._first_since[stay.slot] else _LONG_AGO
-            if not first_heard([stay]) < end[0]:
-                end = end[0] + LATE_S, 0
         return start, min(end, (stay.left, 2**62))
 
     def _awaits_first_sample(self, stay: Stay, start: float, end: float) -> float:

@@ -22,7 +22,7 @@ class Tells(enum.Enum):
     """All its samples were bad."""
     AWAITED = enum.auto()
     LEFT_UNHEARD = enum.auto()
-    """Its last samples may have come after it left. The checker does not follow those."""
+    """Its samples may have come before it was listed, or after it left. The checker does not follow those."""
 
 
 def tells(
@@ -35,6 +35,9 @@ def tells(
     are_bad = [low < each.value < high for each in before]
     if not samples and member.joined != LONG_AGO and -math.inf < start.date < replaced - MOMENT_S:
         return Tells.LEFT_UNHEARD if member.left != NEVER else Tells.AWAITED
+    was_listed_late = start.date > -math.inf and member.joined.date + SCRAPE_S > replaced
+    if samples and not before and member.version and was_listed_late:
+        return Tells.LEFT_UNHEARD
     if before and len(before) == len(samples):
         last, gaps = before[-1].date, [b.date - a.date for a, b in pairwise(before[-4:])]
         is_steady = len(set(are_bad[-condition.samples :])) == 1 and before[-1][:2] > start
