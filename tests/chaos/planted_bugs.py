@@ -61,8 +61,8 @@ BUGS = {
     ),
     "lose majority": Bug(
         "node/peers.py",
-        "if theirs > self._site.cluster.generation",
-        "if theirs < 0",
+        "generation := max(known, default=0)",
+        "generation := 0",
         "before anybody resumed",
     ),
 }

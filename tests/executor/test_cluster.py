@@ -131,6 +131,7 @@ def test_the_reasoner_and_the_archive_are_set_and_the_unedited_file_is_not_blame
     assert '"seed":7' in ok(cluster, "settings", "set", "reasoner", '{"median_s": 0.05, "seed": 7}')
     ok(cluster, "settings", "set", "archive", tmp_path)
     assert cluster.json("GET", "/v1/settings", on="n5")["archive"]["value"] == str(tmp_path)
+    cluster.wait_ready()
     assert "settings set reasoner" not in ok(cluster, "status")
     ok(cluster, "settings", "unset", "archive")
 

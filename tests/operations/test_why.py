@@ -127,7 +127,7 @@ def test_each_disk_of_a_host_is_a_series_of_its_own_and_the_failing_one_comes_fi
                 "asDouble": bad if disk == 12 else 0,
                 "attributes": [
                     {"key": key, "value": {"stringValue": value}}
-                    for key, value in (("host", "h275"), ("disk", f"d{disk}"))
+                    for key, value in (("host", "h95"), ("disk", f"d{disk}"))
                 ],
             }
             for disk in range(24)
@@ -135,7 +135,7 @@ def test_each_disk_of_a_host_is_a_series_of_its_own_and_the_failing_one_comes_fi
         scope = {"metrics": [{"name": "hw_errors", "gauge": {"dataPoints": points}}]}
         body = {"resourceMetrics": [{"scopeMetrics": [scope]}]}
         cluster.json("POST", "/v1/metrics", body, headers={"Content-Type": "application/json"})
-    decision = cluster.decided("drain_host", "h275")
+    decision = cluster.decided("drain_host", "h95")
     (found,) = cluster.json("GET", f"/v1/decisions/{decision['number']}/why")["evidence"]
     assert [sample["value"] for sample in found["series"][0]["samples"]] == [0, 0, 0, 51, 52, 53]
     assert found["series_total"] == 24

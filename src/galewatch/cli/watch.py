@@ -1,6 +1,8 @@
 """`status` and `decisions`."""
 
 import asyncio
+import contextlib
+import time
 from collections.abc import Callable
 from typing import Annotated, NoReturn
 
@@ -15,6 +17,7 @@ from galewatch.errors import Unavailable
 
 UNMATCHED_SHOWN = 5
 STATUS_PATIENCE_S = 4.0
+ASK_AGAIN_S = 0.25
 ROWS_SHOWN = 10
 ROWS_MAX = 100_000
 FATES_MAX = 200
@@ -49,11 +52,15 @@ async def _machine(client: Client, name: str) -> Json:
 
 
 async def _overview(client: Client, limit: int) -> Json | None:
-    try:
-        overview: Json = await client.call("GET", "/v1/overview", query={"limit": limit})
-    except Unavailable:
-        return None
-    return overview
+    """Replicas are silent for a moment after a new setting, which is no outage. So that is asked again."""
+    deadline = time.monotonic() + STATUS_PATIENCE_S
+    with contextlib.suppress(Unavailable):
+        while True:
+            overview: Json = await client.call("GET", "/v1/overview", query={"limit": limit})
+            if not overview["cannot_decide"] or time.monotonic() > deadline:
+                return overview
+            await asyncio.sleep(ASK_AGAIN_S)
+    return None
 
 
 def _say_machines(machines: list[Json], can_decide: bool) -> None:

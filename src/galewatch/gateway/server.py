@@ -59,7 +59,6 @@ async def serve(site: Site) -> None:
             bodies.bounded_answers,
         ]
     )
-    app.cleanup_ctx.append(neighbours.connected)
     app.on_response_prepare.append(name_generation)
     app[bodies.UPLOADS] = Transfers(bodies.UPLOAD_ROOM_BYTES)
     app[bodies.DOWNLOADS] = Transfers(bodies.DOWNLOAD_ROOM_BYTES)
@@ -69,6 +68,7 @@ async def serve(site: Site) -> None:
     app[metrics.METERS], app[configuration.ONE_INVENTORY] = metrics.Meters(), asyncio.Lock()
     app[configuration.WAITING] = Room(configuration.WAITING_BYTES_MAX, "patches and policies")
     app[configuration.HASTE] = Haste(time.monotonic)
+    app[neighbours.SESSION] = neighbours.session(site)
     for routes in ROUTES:
         app.add_routes(routes)
     tls = None
@@ -83,7 +83,7 @@ async def serve(site: Site) -> None:
     assert runner.server
     bounded = connections.Connections(connections.connections_allowed(), garbage.note)
     await bounded.listen(runner.server, site.machine.host, site.machine.port + Port.HTTP, tls)
-    async with asyncio.TaskGroup() as tasks:
+    async with app[neighbours.SESSION], asyncio.TaskGroup() as tasks:
         tasks.create_task(garbage.keep_collecting())
         tasks.create_task(backend.watch_unmatched())
         for job in backend.keep_current(), backend.found(), machines.keep_roster(backend), intake.run():
