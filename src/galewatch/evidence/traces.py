@@ -76,7 +76,8 @@ def traces_of(table: Table, slots: Integers) -> defaultdict[int, list[Trace]]:
     found, dropped = traces_in(table, table.copy_rows(slots)), table.series["sampled"][slots] > 0
     for slot in slots[dropped].tolist():
         if (last := Stretch(*STRETCH.unpack(table.series["parting"][slot].tobytes()))).count:
-            found[slot].append(Trace((last,), last.last, DROPPED, last.gap_s, has_ended=True))
+            earlier = Stretch(-math.inf, math.nextafter(last.first, 0), 0, 0, 1, MIXED, FORGOTTEN)
+            found[slot].append(Trace((earlier, last), last.last, DROPPED, last.gap_s, has_ended=True))
     return found
 
 
@@ -157,11 +158,16 @@ def _word_of_samples(
                 calm_to, run = min(one.last, end), 0
         elif count >= (rule.samples if one.leads == MIXED and count < one.count else 1):
             calm_to = min(one.last, end)
-    last, run_s = min(before[-1].last, end), (rule.samples - 1) * trace.interval_s
+    gap_s = before[-1].gap_s or (before[-1].first - before[-2].last if len(before) > 1 else 0)
+    last, run_s = min(before[-1].last, end), (rule.samples - 1) * min(gap_s, trace.interval_s or gap_s)
     if fired is not None:
         first = before[fired]
         if keeps_state or bad >= rule.samples or first.first > start[0] + run_s:
-            leading = [one for one in before[max(0, fired - rule.samples + 1) : fired] if one.leads == FIRING]
+            leading = [
+                one
+                for one in before[max(0, fired - rule.samples + 1) : fired]
+                if one.leads == FIRING != one.state
+            ]
             proof = min(one.position for one in (*leading, first)), first.position
             fired_ts = min(first.first, trace.fired_ts) if fired == 0 else first.first
             return Word(Standing.FAILING, last, calm_to, run, fired_ts, proof, last - run_s)

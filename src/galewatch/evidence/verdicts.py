@@ -77,8 +77,9 @@ def all_traces(stay: Stay) -> list[Trace]:
 
 
 def first_heard(stays: Sequence[Stay]) -> float:
-    traces = (trace for stay in stays for trace in all_traces(stay) if trace.stretches and not trace.is_alert)
-    return min((trace.stretches[0].first for trace in traces), default=math.inf)
+    traces = (trace for stay in stays for trace in all_traces(stay) if not trace.is_alert)
+    firsts = (one.first for trace in traces for one in trace.stretches[:2])
+    return min((first for first in firsts if first > -math.inf), default=math.inf)
 
 
 def _last_heard(stay: Stay) -> float:
@@ -276,7 +277,7 @@ def _has_samples(trace: Trace, start: Moment, end: Moment) -> bool:
     return not trace.is_alert and any(
         one.samples_within(start[0], end[0])
         for one in trace.stretches
-        if (one.first, one.position) < end and (one.last, one.position) >= start
+        if _LONG_AGO < (one.first, one.position) < end and (one.last, one.position) >= start
     )
 
 
