@@ -12,6 +12,7 @@ from galewatch.evidence.frame import Detail, Rows
 from galewatch.gateway import pace
 from galewatch.gateway.intake import HELD_BYTES_EACH, HELD_BYTES_MAX, HELD_BYTES_RESERVED, Intake
 from galewatch.gateway.shares import RESERVED_EVENTS, Shares
+from galewatch.gateway.statements import Statements
 from galewatch.gateway.unmatched import Unmatched
 from galewatch.log.basis import Basis
 from galewatch.log.entries import Appended, Batch, Stored
@@ -240,6 +241,29 @@ def test_bulky_requests_that_the_leader_holds_back_keep_nobody_else_waiting(one_
         backend.let_go.set()
         await asyncio.gather(*held)
         assert appended == list(range(1, 10))
+        running.cancel()
+
+    asyncio.run(asyncio.wait_for(scene(), 60))
+
+
+def test_gates_that_hang_keep_no_modest_senders_facts_out(monkeypatch):
+    """Here the gates' every silence lasts 0.6 s, and 600 facts come in each."""
+    monkeypatch.setattr("galewatch.gateway.statements.PATIENCE_S", 1.5)
+
+    async def scene():
+        silences = asyncio.Queue()
+
+        async def await_majority(*_):
+            silences.put_nowait(None)
+            await asyncio.sleep(0.6)
+
+        (backend := StuckGates()).gates = SimpleNamespace(await_majority=await_majority)
+        statements = Statements(backend)
+        running = asyncio.create_task(statements.run())
+        for _ in range(10):
+            async with statements.turn(600, is_flood=False):
+                pass
+            await silences.get()
         running.cancel()
 
     asyncio.run(asyncio.wait_for(scene(), 60))

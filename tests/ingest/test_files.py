@@ -207,6 +207,13 @@ def test_doubtful_times_are_refused(text, zone, message):
         "Sun Jan 31 2027 13:00:00 GMT+0100 (Central European Standard Time)",
         "Sun, 31 Jan 2027 09:00:00 -0300 (BRT)",
         "31-Jan-2027 12:00 GMT",
+        "Sun Jan 31 13:00:00 2027 GMT+0100",
+        "2027-01-31, 1:00:00 p.m. GMT+1",
+        "13:00 31 Jan 2027 GMT+1",
+        "2027-01-31 13h00 UTC+1",
+        "13:00:00 2027-01-31 UTC+01:00",
+        "2027-01-31_13:00:00+01:00",
+        "20270131_120000Z",
     ],
 )
 def test_an_offset_is_east_of_greenwich_however_it_is_spelt(text):
@@ -254,3 +261,8 @@ def test_a_point_is_in_doubt_in_a_file_that_has_decimal_commas(values):
 def test_cells_under_no_heading_are_not_dropped(header, columns):
     with pytest.raises(InvalidInput, match="line 2: column 3 has no heading"):
         read(f"{header}\n{NOON},1,2,3\n", {"signal": "a"}, columns)
+
+
+def test_month_first_does_not_make_a_day_of_a_year():
+    with pytest.raises(InvalidInput, match="does not begin with a month"):
+        read_time("27-01-06 13:05", Spelling(zone=UTC, day_first=False))

@@ -91,3 +91,9 @@ def test_a_halt_that_cannot_be_saved_says_so_and_is_saved_once_there_is_room(tmp
     machine.is_full = True
     machine.run(scenario)
     assert machine.would_start_halted
+
+
+def test_the_note_is_the_record_alone_as_earlier_releases_read_it(tmp_path, monkeypatch):
+    machine = Machine(tmp_path, monkeypatch)
+    machine.run(lambda switch: switch._stop("a reason"))
+    assert records.unpack_record((tmp_path / "witness/n1.halted").read_bytes()).reason == "a reason"

@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from galewatch.cluster import roster
 from galewatch.cluster.config import PORTS_PER_MACHINE, Cluster, Machine, Port, Site
 from galewatch.cluster.roster import Roster
+from galewatch.gateway import machines
 from galewatch.lab.bench.ports import free_ports
 from galewatch.node.peers import ANSWER_S, Peers
 from galewatch.wire import machine
@@ -83,3 +86,22 @@ def test_nor_by_a_member_that_was_away_when_it_was_retired(scene):
     roster.write(scene.sites["n1"], scene.listing(*FOUNDERS))
     later = scene.listing(*AFTER_REPLACING_N2, index=2)
     assert scene.hears(recovered="n2", others=["n3", "n4"], listed=later, within_s=ANSWER_S + 2) is None
+
+
+def test_a_machine_that_was_added_counts_only_once_it_has_answered_as_this_clusters(scene, monkeypatch):
+    site, listed = scene.sites["n1"], scene.listing(*FOUNDERS, "n6").machines
+    added = msgspec.structs.replace(scene.machines["n7"], holds_log=False)
+    backend = SimpleNamespace(site=site, settings=SimpleNamespace(index=5, machines=[*listed, added]))
+    monkeypatch.setattr(machines, "ROSTER_EVERY_S", 0.05)
+
+    async def unmet_while_n7_is_in(generation, wanted):
+        tasks = [asyncio.create_task(machines.keep_roster(backend))]
+        scene.answer(tasks, "n7", generation)
+        async with asyncio.timeout(60):
+            while (found := roster.read(site)).index != 5 or found.unmet != wanted:
+                await asyncio.sleep(0.05)
+
+    asyncio.run(unmet_while_n7_is_in(RECOVERED, [added]))
+    assert scene.hears(recovered="n7", others=["n3", "n4"], within_s=3) is None
+    asyncio.run(unmet_while_n7_is_in(0, []))
+    assert scene.hears(recovered="n7", others=["n3", "n4"], within_s=60) == RECOVERED

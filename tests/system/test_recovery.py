@@ -123,8 +123,9 @@ def test_a_copy_of_all_five_and_a_restore_take_no_waiting_action(tmp_path):
             try:
                 asyncio.run(cluster.start_all())
                 assert is_stopped(cluster) and cluster.status()["generation"] > 0
-                assert cluster.ended(waiting) == "done", "the target says so when it is asked to settle"
+                assert cluster.json("GET", f"/v1/actions/{waiting['action']['id']}")["state"] == "claimed"
                 succeeds("resume", "-c", cluster.folder)
+                assert cluster.ended(waiting) == "done", "the target says so when it is asked to settle"
                 drain(cluster, "h21" if cluster is copy else "h31")
             finally:
                 kill_all(cluster)

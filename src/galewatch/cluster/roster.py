@@ -10,6 +10,8 @@ class Roster(msgspec.Struct, frozen=True):
     index: int
     """Of a log entry at which this was the whole list. 0 if it is only the folder's."""
     machines: list[Machine]
+    unmet: list[Machine] = []
+    """Those that were added and have never answered as this cluster's. A copy may still be at the address."""
 
 
 def read(site: Site) -> Roster:

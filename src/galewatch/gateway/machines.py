@@ -9,13 +9,15 @@ import msgspec
 from aiohttp import web
 
 from galewatch.cluster import roster
-from galewatch.cluster.config import STARTED_WITH, ZONES, Machine
+from galewatch.cluster.config import STARTED_WITH, ZONES, Machine, Port
 from galewatch.cluster.folder import check_machines, parse_machine
 from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.controls import key_of, obey, settings_at_head
 from galewatch.gateway.http import BACKEND, authorize, json_response, read_json, takes_turns
+from galewatch.wire import machine as supervisor_api
+from galewatch.wire.fanout import Fanout
 
 MACHINES_MAX = 500
 ROSTER_EVERY_S = 1.0
@@ -112,15 +114,20 @@ async def replace_machine(request: web.Request) -> web.Response:
 
 async def keep_roster(backend: Backend) -> NoReturn:
     """Tells this machine's other processes which machines the log lists."""
-    written: list[Machine] = []
+    site, supervisors = backend.site, Fanout(backend.site, Port.SUPERVISOR)
+    written = roster.read(site)
     while True:
         await asyncio.sleep(ROSTER_EVERY_S)
         with contextlib.suppress(Unavailable, OSError):
-            if (
-                listed := roster.Roster(backend.settings.index, backend.settings.machines)
-            ).machines != written:
-                await asyncio.to_thread(roster.write, backend.site, listed)
-                written = listed.machines
+            index, machines = backend.settings.index, backend.settings.machines
+            # A member is listed only once it has copied the log.
+            new = [one for one in machines if one in written.unmet or one not in written.machines]
+            workers = [one for one in new if not one.holds_log]
+            met = await supervisors.ask(workers, supervisor_api.STATUS, None)
+            unmet = [one for one in workers if one.name not in met]
+            if not written.index or (machines, unmet) != (written.machines, written.unmet):
+                await asyncio.to_thread(roster.write, site, listed := roster.Roster(index, machines, unmet))
+                written = listed
 
 
 async def _enlisted(backend: Backend) -> dict[str, Machine]:

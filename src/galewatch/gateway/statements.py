@@ -35,6 +35,8 @@ PROMPT_S = 0.5
 BEHIND_S_HARMLESS = 1.0
 BEHIND_S_MAX, PAUSE_S_MAX = 12.0, 30.0
 """Gates that stay behind are so for another reason, which must not keep facts out for good."""
+BEHIND_S_EACH = 0.0005
+"""The most that one statement at every gateway explains. So gates that hang keep no modest sender waiting."""
 REPLICAS_S_MIN = 3.0
 """Replicas take about as long as the gates, but a gateway may have seen only the end of that."""
 VOTING_S = 3.0
@@ -90,7 +92,7 @@ class Statements:
                 continue
             count, self._stored = self._stored, 0
             if count:
-                behind_s = await self._until_gates_catch_up()
+                behind_s = await self._until_gates_catch_up(min(count * BEHIND_S_EACH, BEHIND_S_MAX))
                 if behind_s > BEHIND_S_HARMLESS and (self._unfolded >= UNFOLDED_MAX or self._large_waiting):
                     await self._until_quiet(behind_s)
                 self._unfolded -= count
@@ -115,11 +117,11 @@ class Statements:
             await asyncio.sleep(min(left_s, _WATCH_EVERY_S))
             behind_s = await self._until_gates_catch_up()
 
-    async def _until_gates_catch_up(self) -> float:
+    async def _until_gates_catch_up(self, at_most_s: float = BEHIND_S_MAX) -> float:
         """Returns how long they were behind."""
         behind_s = 0.0
         with contextlib.suppress(Unavailable):
-            while behind_s < BEHIND_S_MAX:
+            while behind_s < at_most_s:
                 index, asked = await self._backend.head_index(), time.monotonic()
                 await self._backend.gates.await_majority(index, Port.GATE)
                 if (waited_s := time.monotonic() - asked) < PROMPT_S:

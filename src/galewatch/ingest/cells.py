@@ -22,16 +22,16 @@ _HAS_DECIMAL_COMMA = re.compile(r"[^,]*,[^,.]*").fullmatch
 _MAY_BE_THOUSANDS = re.compile(r"[-+\u2212]?[1-9]\d{0,2}\.\d{3}").fullmatch
 _DIGITS_ONLY = re.compile(r"[-+]?[\d,.' \u00a0\u202f]+([eE][-+]?\d+)?")
 _DOTTED_DATE = re.compile(r"\d{1,4}\.\d{1,2}\.\d{2}(\d{2})?\b(?!\.)")
-_ISO = re.compile(r"[\dW-]{7,10}([Tt ]\d.*)?")
-_FRACTION_OF_NO_SECOND = re.compile(r"[Tt ]\d\d?(:?\d\d)?[.,]\d+(?![.\d])\s*([A-Za-z]{0,4}|[-+][\d:]+)$")
+_ISO = re.compile(r"[\dW-]{7,10}([Tt _]\d.*)?")
+_FRACTION_OF_NO_SECOND = re.compile(r"[Tt _]\d\d?(:?\d\d)?[.,]\d+(?![.\d])\s*([A-Za-z]{0,4}|[-+][\d:]+)$")
 """13.45 is a quarter to two for people, and a fraction of an hour in ISO 8601. Parsers make seconds of it."""
 _NAME_BEFORE_OFFSET = re.compile(
-    r"(:\d\d(?:[.,]\d+)?\s*+(?:[AP]M)?)[\s(]*(?![AP]?M\b)([A-Z]{1,5})\s*([-+]\d[\d:]*)\)?(?:\s*\(.*\))?",
-    re.IGNORECASE,
+    r"\(?(?<![A-Z])([A-Z]{1,5})\s*([-+]\d\d?(?::?\d\d)?)(?![-/.\d])\)?(?:\s*\(.*\))?", re.IGNORECASE
 )
 """As in 12:00 GMT+1. dateutil would read that as POSIX does, west of Greenwich."""
 _YEAR_FIRST = re.compile(r"^\d{4}|\b\d{4}[-/.]\d\d?[-/.]\d")
 _YEAR_MAY_BE_FIRST = re.compile(r"\b\d\d([-/.])\d\d\1\d\d\b")
+_WORDS = parser.parserinfo()
 _UNIX_SECONDS = (1e8, FINER_THAN_SECONDS[0])  # From 1973. Below are spreadsheet serial dates.
 _UNLIKE_DATES = datetime(2000, 1, 1), datetime(2004, 3, 3, 1)
 
@@ -149,6 +149,8 @@ def _written_time(text: str, day_first: bool | None) -> datetime:
         ]
     except (ValueError, OverflowError):
         raise InvalidInput(f"{text!r} is neither Unix seconds nor a date and time") from None
+    if day_first is False and (found := _YEAR_MAY_BE_FIRST.search(text)) and int(found[0][:2]) > 12:
+        raise InvalidInput(f"the date in {text!r} does not begin with a month: write its year in full")
     if len(by_order[0]) > 1:
         raise InvalidInput(f"the time {text!r} needs a year, month, day and time of day")
     if any(reading != by_order[0] for reading in by_order):
@@ -158,10 +160,17 @@ def _written_time(text: str, day_first: bool | None) -> datetime:
 
 
 def _offset_alone(found: re.Match[str]) -> str:
-    time_of_day, name, offset = found.groups()
-    if name.upper() not in ("UTC", "GMT", "UT", "Z"):
-        raise _unclear_zone(name + offset)
-    return f"{time_of_day} {offset}"
+    name, offset = found.groups()
+    if name.upper() in ("UTC", "GMT", "UT", "Z"):
+        return f" {offset} "
+    if (
+        _WORDS.month(name)
+        or _WORDS.ampm(name) is not None
+        or _WORDS.jump(name)
+        or _WORDS.hms(name) is not None
+    ):
+        return found[0]
+    raise _unclear_zone(name + offset)
 
 
 def _unclear_zone(name: str) -> InvalidInput:

@@ -89,8 +89,8 @@ class Peers:
     def _wanted(self) -> dict[Machine, None]:
         """In order, unlike a set, so that a simulated run repeats."""
         own, lists = self._site.machine, [status.roster for status in self._members_heard.values()]
-        newest = max([self.roster, *filter(None, lists)], key=lambda one: one.index)
-        listed = map(self._site.locate, newest.machines)
+        newest = max([self.roster, *filter(None, lists)], key=lambda one: (one.index, -len(one.unmet)))
+        listed = (self._site.locate(one) for one in newest.machines if one not in newest.unmet)
         return {one: None for one in listed if one.name != own.name and (one.holds_log or own.holds_log)}
 
     async def _keep_asking(self, link: Link) -> NoReturn:

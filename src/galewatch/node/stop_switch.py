@@ -53,8 +53,7 @@ class HaltNote:
         self._path, self._spare = path, path.with_name(f"{path.name}.spare")
 
     def read(self) -> bytes:
-        """A record ends with its key, which is text, so the zeros after it are the spare's."""
-        return self._path.read_bytes().rstrip(b"\0") if self._path.exists() else b""
+        return self._path.read_bytes() if self._path.exists() else b""
 
     def reserve(self) -> None:
         if not self._spare.exists():
@@ -64,7 +63,8 @@ class HaltNote:
     def write(self, record: bytes) -> None:
         self.reserve()
         with self._spare.open("r+b") as spare:
-            spare.write(record.ljust(NOTE_BYTES, b"\0"))
+            spare.write(record)
+            spare.truncate()
             spare.flush()
             os.fsync(spare.fileno())
         self._spare.replace(self._path)
@@ -73,6 +73,8 @@ class HaltNote:
     def erase(self) -> None:
         self._path.replace(self._spare)
         sync(self._path.parent)
+        with self._spare.open("r+b") as spare:
+            spare.write(bytes(NOTE_BYTES))
 
 
 class StopSwitch:
