@@ -150,6 +150,8 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 Redesigns and checks that came of them:
 
+- [A series that fired owes a healthy run](a-debt-of-a-healthy-run.md)
+- [Partial lists of Prometheus's targets](partial-target-lists.md)
 - [A permit before each effect](permits.md)
 
 | bug | what it was |
@@ -192,16 +194,45 @@ Redesigns and checks that came of them:
 | [136](bug-136-local-stop-on-a-full-disk.md) | a local stop on a full disk was forgotten at a restart |
 | [137](bug-137-copy-aborts-the-original.md) | a stopped copy aborted the original's actions |
 | [138](bug-138-a-delayed-resume.md) | a delayed resume with no prefix lifts a newer stop |
+| [139](bug-139-second-notice-lifts-a-veto.md) | a second notice of a deploy lifted its veto |
 | [139](bug-139-vetoes-that-end-too-soon.md) | Bugs 139 and 304: a veto ended with no recovery |
 | [140](bug-140-merged-into-the-wrong-action.md) | a person's action was merged into one that would not happen |
+| [141](bug-141-protected-host-drained.md) | a protected host was drained, two ways |
 | [142](bug-142-a-second-way-to-drain.md) | a second way to drain overdrew every budget |
 | [143](bug-143-deleting-hosts-refunds-a-timed-budget.md) | deleting drained hosts refunded a timed budget |
+| [144](bug-144-renamed-signal.md) | renaming a signal counted as a recovery of everything |
 | [145](bug-145-a-rename-forgets-an-action.md) | renaming a kind forgot its half-done action |
 | [146](bug-146-shadows-count-as-real.md) | a shadow counted as real for other kinds |
 | [147](bug-147-a-pending-rollback-is-not-judged-again.md) | a pending rollback ran after its window, or despite its look-alike |
 | [148](bug-148-one-clock-moves-log-time.md) | one machine's clock jump moved log time |
 | [149](bug-149-freed-budget-skips-the-oldest.md) | room that an edit freed did not go to the oldest need |
+| [150](bug-150-notice-after-its-rollout.md) | a rollback went to a failing version if the next notice followed its rollout |
+| [151](bug-151-version-that-died.md) | a rollback went to a version that had failed and then fallen silent |
+| [152](bug-152-samples-after-their-instances-left.md) | a version's samples counted for nothing once its instances had left |
+| [153](bug-153-only-bad-samples.md) | a version whose only samples were bad counted as good |
+| [154](bug-154-resolved-rollback-is-forgotten.md) | a half-done rollback that was resolved as done was not remembered |
+| [155](bug-155-late-notice-forgets-earlier-errors.md) | a late notice missed errors that had cleared and come back |
+| [156](bug-156-repeated-notices.md) | repeated notices re-dated a redeploy, hid a good version, or lost a rollout's progress |
+| [157](bug-157-good-version-is-skipped.md) | a good version was skipped if its samples came late, or its errors were retracted |
+| [158](bug-158-lagging-inventory.md) | an inventory that lagged by a deploy made a bad deploy immune |
+| [159](bug-159-hotfix-is-blamed.md) | a healthy hotfix was rolled back for the errors of the version before |
+| [160](bug-160-redeploy-before-a-late-result.md) | a redeploy during an outstanding result was never rolled back |
+| [161](bug-161-labels-of-plain-events.md) | labels on plain events did not tell series apart |
+| [162](bug-162-sender-outranks-series.md) | a sender's labels outranked what a series said of itself |
+| [163](bug-163-undo-with-no-healthy-reading.md) | a host was undrained with no healthy reading |
+| [164](bug-164-empty-target.md) | a target with no instances counted as recovered |
 | [165](bug-165-csv-offsets-and-marks.md) | A CSV's `UTC+01:00` is stored with the sign reversed, and a byte order mark can hide its first column |
+| [166](bug-166-early-fact-under-an-alias.md) | a fact under the alias of a host that had yet to join was lost |
+| [167](bug-167-copies-from-a-fast-clock.md) | with a fast clock, a second copy of the samples made a run |
+| [168](bug-168-ended-pod-address.md) | an ended pod took its address back |
+| [169](bug-169-prometheus-restart-readiness.md) | a restart of Prometheus let a service's last live host be drained |
+| [170](bug-170-runs-that-never-fired.md) | a true run never fired if its samples lagged, or came unevenly |
+| [171](bug-171-facts-that-outlive-their-series.md) | a fact that had ended held an action back for ever, with no page |
+| [172](bug-172-undos-that-never-came.md) | an undo never came, with no page |
+| [173](bug-173-unheard-witnesses.md) | Bugs 173 and 233: a replica voted on witnesses that it had not heard |
+| [174](bug-174-deployed-dependency.md) | a dependency's bad deploy rolled back its dependant too |
+| [175](bug-175-excused-for-good.md) | a bad deploy was excused for good |
+| [176](bug-176-evidence-lost-at-an-upgrade.md) | an upgrade from 0.4.0 or 0.5.0 changed what the evidence meant |
 | [177](bug-177-upgrade-loses-request-keys.md) | An upgrade from 0.5.0 loses some requests' keys, and can end all series numbers |
 | [178](bug-178-rollback-evicts-one-pod-for-ever.md) | a StatefulSet's rollback evicted one pod every second |
 | [179](bug-179-drain-evicts-last-ready-pod.md) | a drain evicted a workload's last ready pod |
@@ -210,11 +241,15 @@ Redesigns and checks that came of them:
 | [182](bug-182-throttled-namespace-grows.md) | a throttled namespace grew |
 | [183](bug-183-throttle-starves-rollouts.md) | a throttle starved rollouts |
 | [184](bug-184-node-in-service-listed-as-drained.md) | a node that was back in service stayed listed as drained |
+| [185](bug-185-own-label-ends-series.md) | Galewatch's own Node label kept a repaired node drained |
+| [186](bug-186-what-is-a-deploy.md) | what is a deploy, or progress, was misjudged in three ways |
 | [187](bug-187-narrow-leader.md) | a leader that was slow and not dead kept leading |
 | [188](bug-188-floods-of-facts.md) | a flood of facts or deploy notices delayed every decision by 44 s |
 | [189](bug-189-a-census-for-each-new-pod.md) | one batch of healthy samples stopped every decision for 21 s |
 | [190](bug-190-a-bad-deploy-of-the-whole-fleet.md) | a bad deploy of the whole fleet delays every decision |
+| [191](bug-191-votes-that-never-come.md) | Bugs 191 and 195: a round waited for votes that would never come |
 | [192](bug-192-hung-executor-keeps-actions.md) | an executor whose calls hung kept its actions for five minutes |
+| [193](bug-193-groups-move-late.md) | with six of ten machines up, nothing committed for 22 s |
 | [194](bug-194-votes-that-do-not-come.md) | votes did not come after a change of group, or in a new session |
 | [196](bug-196-broken-link-starves-an-empty-member.md) | one broken link starved a member with an empty disk |
 | [197](bug-197-call-never-leaves-dead-machine.md) | the client's `call` never left a machine that drops packets |
@@ -227,6 +262,7 @@ Redesigns and checks that came of them:
 | [203](bug-203-backup-lacks-credentials.md) | The documented backup lacks the settings' credentials |
 | [204](bug-204-page-fires-after-its-cause.md) | a page fired for four hours after its cause had gone |
 | [205](bug-205-false-and-repeated-pages.md) | false and repeated pages about one action |
+| [206](bug-206-frozen-source.md) | a frozen source paged after 70 s |
 | [206](bug-206-lost-archive-pages-late.md) | a lost archive paged after 71 s |
 | [207](bug-207-status-with-no-replicas.md) | Status exits with 0 when no replica runs |
 | [208](bug-208-why-shows-other-samples.md) | An explanation shows other disks' samples, or today's thresholds as the decision's |
@@ -254,16 +290,23 @@ Redesigns and checks that came of them:
 | [301](bug-301-token-made-again-is-the-revoked-one.md) | A token that is made again under the same key brings the revoked secret back |
 | [302](bug-302-group-churn-keeps-dead-claim.md) | a dead executor's action was never taken over while groups came and went |
 | [303](bug-303-changing-errors-keep-claim.md) | a claimant that got only errors kept its action, if their text changed |
+| [305](bug-305-restart-unprotects-host.md) | a restart of Prometheus took a host's protection away |
+| [306](bug-306-backlog-of-a-moved-exporter.md) | a second URL's backlog drained a repaired host again |
+| [307](bug-307-namespaces-merged.md) | Prometheus discovery made one service of prod/web and staging/web |
 | [308](bug-308-redirect-logs-webhook-key.md) | a webhook's redirect page put its URL's key into the log |
 | [309](bug-309-reasoner-that-outlives-its-cancellation.md) | A Python reasoner that raises or answers while being cancelled kills its worker |
+| [310](bug-310-empty-version-label.md) | an empty version label meant that a bad deploy was not rolled back |
 | [311](bug-311-csv-times-misread.md) | CSV times are misread in silence |
 | [312](bug-312-tls-buffers.md) | each idle TLS connection kept up to 700 kB |
 | [313](bug-313-drill-with-another-query.md) | a resumed drill whose actuator differed only in its query aborted the original's action |
 | [314](bug-314-failing-bucket-grows-the-log.md) | a failing bucket grew each log process by 20 MB a minute |
+| [315](bug-315-drain-renames-host.md) | under Prometheus discovery a drain renamed its host |
+| [316](bug-316-recreate-forgets-deploy.md) | under Prometheus discovery a Recreate deploy was forgotten |
 | [317](bug-317-an-early-resume-lifts-the-gates-stop.md) | a resume from before an entry was set aside lifted that stop |
 | [318](bug-318-an-outage-uses-up-the-deadline.md) | time in which the target was down counted against an action's deadline |
 | [319](bug-319-a-later-pager-gets-nothing.md) | pages that stood when a webhook pager was set were never sent |
 | [320](bug-320-worker-never-pages-no-quorum.md) | a machine that holds no log never paged `no_quorum` |
+| [321](bug-321-deploy-behind-an-unfinished-rollback.md) | a bad deploy behind an unfinished rollback got no decision, and a false page |
 | [322](bug-322-the-claim-skips-two-rules.md) | the claim did not check `rate` or `hold_down` again |
 | [323](bug-323-policy-test-folds-a-set-aside-entry.md) | `policy test` folded an entry that was set aside |
 | [324](bug-324-statefulset-pods-evicted-together.md) | a StatefulSet's rollback had all its broken pods ending at once |
@@ -275,3 +318,8 @@ Redesigns and checks that came of them:
 | [330](bug-330-token-made-after-a-recovery.md) | After `recover --yes`, making a token again brings the revoked secret back |
 | [332](bug-332-retry-after-as-a-date.md) | a webhook's `Retry-After` as a date asked for no wait |
 | [333](bug-333-empty-token-file.md) | an empty `tokenFile` logged in as nobody |
+| [334](bug-334-adding-a-drills-host.md) | `machine add` at an address where a restore drill still runs stands production down |
+| [335](bug-335-modest-frames-wait-behind-bulk.md) | Modest senders are refused behind bulky ones once their frame is over 64 KiB |
+| [336](bug-336-halt-note-unreadable-to-0-6-0.md) | A local stop that was noted during an upgrade is unreadable to 0.6.0 |
+| [337](bug-337-facts-refused-while-gates-hang.md) | While gates hang, a modest sender's facts get 503 |
+| [338](bug-338-csv-offset-still-reversed.md) | A CSV's `GMT+1` was still reversed unless it directly followed the minutes |
