@@ -1,0 +1,87 @@
+"""Open parts of bugs in backups, ingest, throttles and shadow mode."""
+
+import json
+import time
+
+import pytest
+
+from galewatch.log.basis import NAMES_AGE_S_MAX
+from tests.actuators.kubernetes.conftest import name, plane  # noqa: F401
+from tests.actuators.kubernetes.scene import pod, quota, tend
+from tests.actuators.kubernetes.test_throttles import release, start, throttled
+from tests.cluster import running_cluster, samples
+from tests.gate.rig import Rig
+from tests.gate.test_shadows import with_trials
+from tests.kubelet import pods_in
+from tests.log.stage import MemoryDisk, Stage
+from tests.programs import eventually
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"bug {reason}")
+
+
+@pytest.mark.parametrize(
+    "entries_meanwhile",
+    [5, pytest.param(60, marks=known("226: sealing renames a file that `cp` has listed"))],
+)
+def test_226_backups_of_running_members_leave_no_hole(entries_meanwhile):
+    stage = Stage.running()
+    for _ in range(60):
+        stage.write()
+    listed = {member: disk.names() for member, disk in stage.disks.items()}
+    for _ in range(entries_meanwhile):
+        stage.write()
+    stage.converge()
+    stage.kill(*stage.names)
+    for member, names in listed.items():
+        stage.disks[member], stage.witnesses[member] = (backup := stage.disks[member].copy()), MemoryDisk()
+        for unlisted in set(backup.names()) - set(names):
+            backup.remove(unlisted)
+    stage.start(*stage.names)
+    stage.run(20)
+    assert [member.census.lost for member in stage.members.values()] == [[]] * 5
+    assert stage.leader
+
+
+@known("235: only a gate can tell a gateway what a patch did")
+def test_235_evidence_is_stored_after_a_patch_though_every_gate_is_down(tmp_path):
+    with running_cluster(tmp_path) as cluster:
+        cluster.send(samples("hw_errors", 0, host="h1"), on="n1")
+        with cluster.paused("gate", *cluster.names):
+            cluster.http("PATCH", "/v1/inventory", {"hosts": [{"id": "late", "rack": "r0"}]}, on="n1")
+            time.sleep(NAMES_AGE_S_MAX + 1)
+            answer = cluster.http("POST", "/v1/events", samples("hw_errors", 0, host="h1"), on="n1")
+    assert answer[0] == 200, answer
+
+
+@known("182: a quota cannot keep room for one workload")
+def test_182_other_pods_cannot_take_the_room_that_is_lent_to_a_stuck_rollout(plane, name):  # noqa: F811
+    start(plane, name, 1)
+    throttle = throttled(plane, name)
+    plane.kubectl("create", "quota", "own", "--hard=requests.cpu=1", "-n", name)  # It refuses web's pods.
+    eventually(lambda: plane.get("quota/own", "-n", name)["status"].get("used"), "the tenant's own quota")
+    release(plane, name)
+    eventually(lambda: "ReplicaFailure" in json.dumps(plane.get("deployment/web", "-n", name)), "a refusal")
+    sized = [{"name": "a", "image": "a", "resources": {"requests": {"cpu": "1m"}}}]
+    for number in range(5):
+        tend(plane, throttle)
+        eventually(lambda: (now := quota(plane, name))["status"]["hard"] == now["spec"]["hard"], "the limit")
+        plane.try_kubectl("create", "-f-", stdin=json.dumps(pod(name, f"t{number}", None, containers=sized)))
+    assert len(pods_in(plane, name)) == 1
+
+
+@pytest.mark.parametrize(
+    "has_shadow", [False, pytest.param(True, marks=known("146: the evidence knows no modes"))]
+)
+def test_146_a_shadow_kinds_condition_does_not_move_a_real_rollback(has_shadow):
+    rig = with_trials() if has_shadow else Rig()
+    rig.errors("s4", 0, instances=3)
+    rig.send("deploy", None, service="s4", text="v2")
+    rig.errors("s4", 0, instances=3)
+    for host in rig.gate.world.topology["s4"].hosts:
+        rig.send("latency_ms", 900, 900, 900, service="s4", host=host)
+    rig.send("deploy", None, service="s4", text="v3")
+    rig.errors("s4", instances=3)
+    rig.wait(11)
+    assert rig.request("rollback_deploy", "s4").action.params == {"from": "v3", "to": "v2"}
