@@ -15,10 +15,12 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
+from tests.simulation.aimed import STORMS
 from tests.simulation.planted_bugs import BUGS, Bug
 
 SOURCE = Path(__file__).parents[2] / "src"
-SEEDS_MAX = defaultdict(lambda: 100, log=3000)
+AIMED = {storm.__name__ for storm in STORMS}
+SEEDS_MAX = defaultdict(lambda: 100, log=3000, **dict.fromkeys(AIMED, 20))
 
 
 def first_failure(
@@ -26,9 +28,10 @@ def first_failure(
 ) -> tuple[int, str] | None:
     options = f"--first={first}", f"--seeds={seeds}", f"--workers={workers}", "--stop", "--json"
     command = [sys.executable, "-m", "galewatch", "simulate", scope, *options]
-    done = subprocess.run(
-        command, env=os.environ | {"PYTHONPATH": str(source)}, capture_output=True, text=True
-    )
+    if scope in AIMED:
+        command = [sys.executable, "-m", "tests.simulation.aimed", scope, str(first), str(seeds)]
+    environment = os.environ | {"PYTHONPATH": str(source)}
+    done = subprocess.run(command, cwd=SOURCE.parent, env=environment, capture_output=True, text=True)
     if not done.stdout:
         raise RuntimeError(f"the simulation did not run:\n{done.stderr}")
     return next(((int(seed), why) for seed, why in json.loads(done.stdout)["failures"].items()), None)

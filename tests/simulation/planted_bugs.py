@@ -6,6 +6,7 @@ from typing import NamedTuple
 class Bug(NamedTuple):
     name: str
     scope: str
+    """One of the simulator's, or the name of a storm in `aimed.py`."""
     file: str
     edits: dict[str, str]
     is_rare: bool = False
@@ -92,7 +93,7 @@ BUGS = [
     ),
     Bug(
         "confirm a read by an entry from before it",
-        "log",
+        "deaf_leader",
         "log/leader.py",
         {"self._round + 1, store.tail.last.index + 1": "self._round + 1, store.tail.last.index"},
     ),
@@ -143,8 +144,14 @@ BUGS = [
         {" or xxhash.xxh3_64_intdigest(body) != checksum": ""},
     ),
     Bug(
-        "serve decisions from the local gate alone",
-        "system",
+        "list decisions from the local gate alone",
+        "lagging_gate",
+        "gateway/decisions.py",
+        {"    index = head_of(request).index\n": "    index = 0\n"},
+    ),
+    Bug(
+        "serve an action's state from the local gate alone",
+        "lagging_gate",
         "gateway/backend.py",
         {"return (await self.log.barrier()).index": "return 0"},
     ),
@@ -180,9 +187,13 @@ BUGS = [
     ),
     Bug(
         "call under another executor's claim",
-        "system",
+        "executor_restarts",
         "executor/core.py",
-        {"job.act.claimant == self._claimant(job)": 'self._machine.name + "/" in str(job.act.claimant)'},
+        {
+            "job.act.claimant == self._claimant(job)": 'self._machine.name + "/" in str(job.act.claimant)',
+            # Or else the call comes before the actuator has been opened, and is never sent.
+            "if ours and not job.executed:": "if ours and usable and not job.executed:",
+        },
     ),
     Bug(
         "overdraw a budget",
@@ -211,7 +222,7 @@ BUGS = [
     ),
     Bug(
         "settle at the new actuator",
-        "system",
+        "actuator_moves",
         "executor/core.py",
         {'if act.actuator and act.state != "pending" else': "if False else"},
     ),
@@ -236,13 +247,13 @@ BUGS = [
     ),
     Bug(
         "recover only the sealed part of a log",
-        "disasters",
+        "majority_is_lost",
         "recovery/salvage.py",
         {"ledger, tail, latest.members": "ledger, tail[:1], latest.members"},
     ),
     Bug(
         "never stand down",
-        "disasters",
+        "majority_is_lost",
         "node/peers.py",
         {"if (generation := max(known, default=0)) <=": "if (generation := 0) <="},
     ),
@@ -255,13 +266,13 @@ BUGS = [
     ),
     Bug(
         "never set an entry aside",
-        "disasters",
+        "gates_fail_on_an_entry",
         "log/attestations.py",
         {".count(failure.index) > 1:": ".count(failure.index) > 5:"},
     ),
     Bug(
         "go on acting past an entry that was set aside",
-        "disasters",
+        "gates_fail_on_an_entry",
         "gate/gate.py",
         {'            self.arbiter.orders.stop_unasked(f"set aside {entry.first}", cause)\n': ""},
     ),
@@ -317,25 +328,25 @@ BUGS = [
     ),
     Bug(
         "drop the rest of a share's pass",
-        "changes",
+        "feeders_stall",
         "replica/subscriber.py",
         {"[late] if len(late.series) else []": "[]"},
     ),
     Bug(
         "keep the session of a worker whose groups moved",
-        "changes",
+        "worker_falls_silent",
         "gate/roster.py",
         {"worker.session = new, None": "worker.session = new, None if new else worker.session"},
     ),
     Bug(
         "never give up on a silent worker",
-        "changes",
+        "worker_falls_silent",
         "gate/roster.py",
         {"self.heard_steady >= GONE_AFTER_S": "self.heard_steady == math.inf"},
     ),
     Bug(
         "end on SIGTERM without handing over",
-        "changes",
+        "rolling_restart",
         "log/server.py",
         {"            await self._on_hand_over(None)\n": ""},
     ),

@@ -1,0 +1,164 @@
+"""Storms that consist of one fault, aimed at a moment that random faults seldom hit.
+
+They only cause trouble. The simulator's usual checks judge the run.
+`python -m tests.simulation.aimed NAME FIRST SEEDS` prints the first failure, as JSON.
+"""
+
+import asyncio
+import json
+import sys
+from itertools import permutations
+from unittest import mock
+
+from galewatch.cluster.config import ZONES
+from galewatch.lab.simulation.changes import Changes
+from galewatch.lab.simulation.clients import INVENTORY
+from galewatch.lab.simulation.disasters import Disasters
+from galewatch.lab.simulation.nemesis import RECOVERY_S, Nemesis
+from galewatch.lab.simulation.process import current
+from galewatch.lab.simulation.run import Scope, simulate
+from galewatch.lab.simulation.stage import PROGRESS_S
+from galewatch.lab.simulation.system_faults import TARGET_PORTS, address
+
+
+async def _until(stage, condition, patience_s=PROGRESS_S):
+    deadline = stage.timeline.now + patience_s
+    while not condition() and stage.timeline.now < deadline:
+        await asyncio.sleep(0.001)
+
+
+async def deaf_leader(stage, _):
+    """A leader with nothing left to commit hands over, and never hears that it has been replaced."""
+    for _ in range(10):
+        await _until(stage, lambda: any(host.member.leads for host in stage.log_hosts))
+        old = next(host for host in stage.log_hosts if host.member.leads)
+        await _until(stage, lambda store=old.member.store: store.commit_index == store.tail.last.index)
+        old.processes["log"].call_soon(old.member.hand_over)
+        stage.network.cuts |= {link for link in permutations(stage.machines, 2) if link[1] == old.name}
+        clients = [stage.spawn(work()) for work in [stage._write_records, stage._read] * 20]
+        await asyncio.sleep(1)
+        for client in clients:
+            client.cancel()
+        stage.network.cuts.clear()
+        await asyncio.sleep(1)
+
+
+async def lagging_gate(stage, _):
+    """A gate wakes to a question about an action that other machines have shown meanwhile."""
+    clients = stage.clients
+    for tenant in INVENTORY.tenants[:-1]:
+        lagging, other = stage.timeline.rng.sample(stage.log_hosts, 2)
+        lagging.processes["gate"].pause(PROGRESS_S)
+        await clients.recorder.request(other.name, tenant.id, "throttle_tenant", tenant.id, clients.head)
+        await clients.read_decisions()
+        reads = [clients.recorder.decisions(lagging.name, 0, 1000)]
+        for action in clients.actions[-1:]:
+            await clients.recorder.action(other.name, action)
+            reads.append(clients.recorder.action(lagging.name, action))
+        lagging.processes["gate"].pause(0.2)
+        await asyncio.gather(*reads)
+        await asyncio.sleep(1)
+
+
+async def _kill_callers(stage, then=None):
+    """Each of the next few executors that hears from the target dies before it can report."""
+    killed = []
+
+    async def ambush(when):
+        if when == "after" and len(killed) < 4:
+            killed.append(process := current())
+            process.pause(float("inf"))
+            stage.timeline.after(0, process.host.crash, process)
+            await asyncio.sleep(0)
+
+    with mock.patch.object(stage.faults, "_ambush", ambush):
+        await _until(stage, lambda: len(killed) == 4)
+    if then:
+        await then()
+    await asyncio.sleep(3)
+
+
+async def executor_restarts(stage, _):
+    """It finds its machine's claim in the log."""
+    await _kill_callers(stage)
+
+
+async def actuator_moves(stage, _):
+    """While attempts at the former one are unsettled."""
+    order = {"name": "actuator", "value": f"http://target:{TARGET_PORTS[1]}", "key": "move"}
+    await _kill_callers(stage, lambda: stage.clients.order("POST", "settings", order))
+
+
+async def feeders_stall(stage, _):
+    """A feeder's pass then reaches past the gate's next word to the worker."""
+    for zone in range(ZONES):
+        stage.add_host(machine := stage.new_machine(zone, holds_log=False))
+        await stage.clients.order("POST", "machines", {"machine": address(machine), "zone": zone})
+    await asyncio.sleep(4)
+    for _ in range(6):
+        for host in stage.log_hosts:
+            host.processes["replicas"].pause(0.8)
+        await asyncio.sleep(1.2)
+
+
+def _alone(drill):
+    """One of the changes or disasters that a run would otherwise have to draw."""
+
+    async def storm(stage, nemesis):
+        stage.clients.regroups = False
+        await asyncio.sleep(3)
+        await stage.demand_end(drill.__name__, drill(stage, nemesis), stage.timeline.now + 4 * RECOVERY_S)
+
+    storm.__name__ = drill.__name__
+    return storm
+
+
+@_alone
+def rolling_restart(stage, nemesis):
+    return Changes(stage, nemesis)._restart_all()
+
+
+@_alone
+def worker_falls_silent(stage, nemesis):
+    return Changes(stage, nemesis)._heal()
+
+
+@_alone
+def majority_is_lost(stage, nemesis):
+    return Disasters(stage, nemesis)._lose_a_majority()
+
+
+@_alone
+def gates_fail_on_an_entry(stage, nemesis):
+    return Disasters(stage, nemesis)._fail_on_an_entry()
+
+
+STORMS = {
+    deaf_leader: Scope.LOG,
+    lagging_gate: Scope.SYSTEM,
+    executor_restarts: Scope.SYSTEM,
+    actuator_moves: Scope.SYSTEM,
+    feeders_stall: Scope.SYSTEM,
+    rolling_restart: Scope.SYSTEM,
+    worker_falls_silent: Scope.SYSTEM,
+    majority_is_lost: Scope.SYSTEM,
+    gates_fail_on_an_entry: Scope.SYSTEM,
+}
+
+
+def simulate_aimed(aimed, seed):
+    async def storm(nemesis):
+        stage = nemesis._stage
+        await nemesis.await_recovery()
+        await stage.demand("an acknowledgement", lambda: stage.takes_orders, stage.timeline.now + RECOVERY_S)
+        await aimed(stage, nemesis)
+
+    with mock.patch.object(Nemesis, "storm", storm):
+        return simulate(STORMS[aimed], seed)
+
+
+if __name__ == "__main__":
+    name, first, count = sys.argv[1], *map(int, sys.argv[2:])
+    outcomes = (simulate_aimed(globals()[name], seed) for seed in range(first, first + count))
+    failed = next((outcome for outcome in outcomes if outcome.failure), None)
+    print(json.dumps({"failures": {failed.seed: failed.failure} if failed else {}}))
