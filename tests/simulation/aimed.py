@@ -43,6 +43,37 @@ async def deaf_leader(stage, _):
         await asyncio.sleep(1)
 
 
+async def holder_is_wiped(stage, nemesis):
+    """One of three that hold the newest entries loses its disk, and then hears only those without them."""
+    wiped, *others = stage.timeline.rng.sample(stage.log_hosts, 5)
+    holders, lagging = others[:2], others[2:]
+    stage.network.cuts |= nemesis._links(lagging, [wiped, *holders])
+    await asyncio.sleep(3)
+    _wipe(wiped)
+    stage.network.cuts.clear()
+    stage.network.cuts |= nemesis._links(holders, [wiped, *lagging])
+    wiped.start()
+    await asyncio.sleep(3)
+
+
+async def sync_fails_while_refilling(stage, nemesis):
+    """The witness then speaks of entries that the disk holds only in its cache."""
+    for syncs in range(12):
+        _wipe(host := stage.timeline.rng.choice(stage.log_hosts))
+        host.drive.syncs_to_failure = syncs
+        host.start()
+        await nemesis.await_recovery()
+        host.drive.mend()
+        await asyncio.sleep(0.5)
+        await nemesis.await_recovery()
+
+
+def _wipe(host):
+    host.kill()
+    host.hurt = True
+    host.wipe()
+
+
 async def lagging_gate(stage, _):
     """A gate wakes to a question about an action that other machines have shown meanwhile."""
     clients = stage.clients
@@ -135,6 +166,8 @@ def gates_fail_on_an_entry(stage, nemesis):
 
 STORMS = {
     deaf_leader: Scope.LOG,
+    holder_is_wiped: Scope.LOG,
+    sync_fails_while_refilling: Scope.LOG,
     lagging_gate: Scope.SYSTEM,
     executor_restarts: Scope.SYSTEM,
     actuator_moves: Scope.SYSTEM,

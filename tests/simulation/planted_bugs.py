@@ -62,7 +62,7 @@ BUGS = [
     ),
     Bug(
         "vote with an empty disk",
-        "log",
+        "holder_is_wiped",
         "log/rejoin.py",
         {
             "        if self.admitted:\n            return\n": (
@@ -133,7 +133,7 @@ BUGS = [
     ),
     Bug(
         "trust the witness of a disk in doubt",
-        "log",
+        "sync_fails_while_refilling",
         "log/survey.py",
         {"if testimony and found.promises.doubt is None else 0": "if testimony else 0"},
     ),
