@@ -201,7 +201,10 @@ class Deploys:
         if not self._histories.by_series or self._world.signal_of(series) not in self._symptom_signals:
             return
         history = self._histories.by_series.get(deploys := self._world.deploy_series_of(series), ())
-        if any(ts < one.ts or not one.before or one.before.settles_at > -math.inf for one in history[1:]):
+        if any(
+            ts < one.ts or not (one.before and one.before.heard) or one.before.settles_at > -math.inf
+            for one in history[1:]
+        ):
             self._histories.put(deploys, self._histories.ledgers.get(deploys, BLANK).due_by(URGENTLY))
 
     def latecomer(

@@ -120,7 +120,8 @@ def word_of(
     if trace.is_alert:
         word = _word_of_alert(before, end[0])
     elif not before or (before[-1].last, before[-1].position) < start:
-        return Word(Standing.UNHEARD)
+        is_retracted = start[0] < trace.heard < end[0]  # Or its newest sample would be in a stretch.
+        return Word(Standing.WELL, trace.heard, trace.heard) if is_retracted else Word(Standing.UNHEARD)
     else:
         word = _word_of_samples(trace, before, rule, start, end[0], keeps_state, retractions)
     if word.standing is Standing.FAILING and any(

@@ -152,6 +152,8 @@ class Judge:
                         calm_to = max(calm_to, word.calm_to)
             if is_its and not (is_heard or is_old):
                 is_heard = any(_has_samples(trace, *period) for trace in stay.signs)
+                if (until := self._awaits_signs(stay, period[1][0])) > self._time:
+                    may_be_heard, settles_at = True, max(settles_at, until)
         calm_to = calm_to if self._had_symptom_samples(notice.ts) else math.inf
         if is_bad and calm_to == -math.inf and first.ts > -math.inf:  # All that was heard of it was bad.
             doubts, lasting = doubts + unheard, lasting + unheard
@@ -201,10 +203,11 @@ class Judge:
             there, replaced, new, older = list[Stay](), list[Stay](), list[Stay](), list[Stay]()
             is_its = version in (None, first.version)
             for stay in stays:
-                if stay.left < end:
+                is_older = not version and stay.left < math.inf and -math.inf < _last_heard(stay) < first.ts
+                if stay.left < end and not (is_older and stay.since < first.ts):
                     replaced += [stay] * (stay.left > first.ts - LATE_S * (version == first.version))
-                elif not version and stay.left < math.inf and -math.inf < _last_heard(stay) < first.ts:
-                    older.append(stay)
+                elif is_older:
+                    older += [stay] * (stay.left >= end)
                 elif first_heard([stay]) < end or stay.since + USUAL_SCRAPE_S < end:
                     there.append(stay)
                 elif stay.since < end + LATE_S * is_its:
@@ -235,6 +238,13 @@ class Judge:
         was_late = stay.since > max(start + MOMENT_S, end - USUAL_SCRAPE_S)
         late_s = min(LATE_S, self._seen.world.policy.unknown_after_s)
         return math.inf if was_late else stay.since + USUAL_SCRAPE_S + late_s
+
+    def _awaits_signs(self, stay: Stay, end: float) -> float:
+        """Until when, if only other signals can show that it ran, as where its errors come as alerts."""
+        if not stay.signs or any(trace.heard > -math.inf for its in stay.traces.values() for trace in its):
+            return -math.inf
+        rule = Rule(unknown_after_s=self._seen.world.policy.unknown_after_s)
+        return awaited_until(Word(Standing.UNHEARD), max(stay.signs, key=lambda one: one.heard), rule, end)
 
     # What each says
 
