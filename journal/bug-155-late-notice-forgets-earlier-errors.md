@@ -11,4 +11,4 @@ late, and it was rolled back to v1.
 
 **Tests.** In `tests/gate/test_versions.py`: `test_a_late_notice_finds_errors_that_have_since_cleared_and_come_back`.
 
-**Cost.** 152 bytes more for each row. Its share of [the ledger](a-ledger-of-versions.md)'s cost. This path alone was not timed.
+**Cost.** 160 bytes more for each row. Its share of [the ledger](a-ledger-of-versions.md)'s cost. This path alone was not timed.

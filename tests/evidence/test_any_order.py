@@ -22,7 +22,7 @@ def test_with_lags_of_seconds_every_rollback_is_right(first):
         assert outcome(seed, SHORT_LAGS) in ("right", *["late"] * may_wait), seed
 
 
-@pytest.mark.parametrize("seed", [1266, 1976, 2310, 2356, 2394, 2778, 3310, 6642, 7784, 7931])
+@pytest.mark.parametrize("seed", [1266, 1976, 2310, 2356, 2394, 2778, 3310, 6642, 7784, 7931, 8938, 10091])
 @pytest.mark.parametrize("lags", [SHORT_LAGS, ALL_LAGS])
 def test_a_history_that_once_went_wrong_does_not(seed, lags):
     assert outcome(seed, lags) not in ("wrong", "silent")

@@ -411,3 +411,12 @@ def test_errors_that_begin_after_a_notice_do_not_make_the_old_version_no_better(
     web.update(V2, V1, version="v2")
     web.update(V1[:1])
     assert after_bad_v3(web, V2) == ("v2", "v1")
+
+
+def test_instances_that_left_after_a_single_healthy_sample_were_well():
+    web = Web(3, V1)
+    web.scrape(V1, times=1)
+    web.wait(9)
+    web.deploy("v2")
+    web.update(V2, V1, version="v2")
+    assert after_bad_v3(web, V2) == ("v2", "v1")

@@ -144,8 +144,10 @@ def _word_of_samples(
     for at, one in enumerate(before):
         if one.state == FIRING:
             fired = at if fired is None else fired
-        elif one.state in (CLEAR, FORGOTTEN) or (one.leads != FIRING and one.count >= rule.samples):
+        elif one.state == FORGOTTEN or _shows_recovery(one, rule, end):
             fired = None
+        elif one.state == CLEAR and fired is not None and before[fired].first < start[0]:
+            fired = None  # It had fired under the version before.
         if (one.last, one.position) < start:
             continue
         count = one.samples_within(start[0], end)
@@ -175,6 +177,14 @@ def _word_of_samples(
     return Word(Standing.WELL if calm_to > -math.inf else Standing.UNCLEAR, last, calm_to, run)
 
 
+def _shows_recovery(stretch: Stretch, rule: Rule, end: float) -> bool:
+    """For one that does not fire. A notice also clears a machine, even if a later one puts its date right."""
+    if stretch.leads == FIRING:
+        return False
+    is_whole = stretch.samples_within(-math.inf, end) >= rule.samples
+    return is_whole or (stretch.state == CLEAR and stretch.leads != MIXED)
+
+
 def _word_of_alert(before: list[Stretch], end: float) -> Word:
     """An alert that is not firing says nothing, so it is no sign that a version ran."""
     if not before or (last := before[-1]).state == CLEAR:
@@ -186,11 +196,11 @@ def _word_of_alert(before: list[Stretch], end: float) -> Word:
 
 def awaited_until(word: Word, trace: Trace, rule: Rule, end: float) -> float:
     """The log time until which samples from before `end` may come that would change the word."""
-    interval_s, unheard_s = max(trace.interval_s, rule.scrape_s), end - trace.heard
+    interval_s, unheard_s = max(trace.interval_s, rule.scrape_s) or USUAL_SCRAPE_S, end - trace.heard
     if trace.has_ended or unheard_s <= 0 or trace.heard == -math.inf:
         return -math.inf
     if word.standing > Standing.UNHEARD and unheard_s < (rule.samples - word.run) * interval_s:
         return -math.inf
     if unheard_s <= MOMENT_S and not word.run:
         return end + MOMENT_WAITED_S
-    return trace.heard + (interval_s or USUAL_SCRAPE_S) + min(LATE_S, rule.unknown_after_s)
+    return trace.heard + interval_s + min(LATE_S, rule.unknown_after_s)

@@ -1,0 +1,70 @@
+# A ledger of versions
+
+## The problem
+
+0.6.0 wrote its conclusions on whichever notice was newest when the evidence came, and took a version for good unless something
+showed otherwise. So the answer depended on the order of arrival (bugs 150 to 160).
+
+## The options
+
+A model-run review compared them on 4,480 arrivals of a simpler model, with lags of up to 70 s.
+
+| design | wrong version | paged instead |
+|---|---|---|
+| 0.6.0 | 392 | 5 |
+| The same, but a target must once have had a healthy run | 262 | 128 |
+| One last word from each instance, with no change to the C | 44 | 1,327 |
+| A dated trace in each row, deaf to instances that have left | 0 | 527 |
+| **The same, hearing them for two minutes** | 0 | 16 |
+
+## What was built
+
+Each input is only recorded: notices, the inventory's changes (`evidence/ledger.py`), and five dated stretches in each row
+(`native/trace.h`). `timeline.py` derives the order from the records. `verdicts.py` judges each version at the next step, and again
+while samples are awaited. The verdict is stored, because traces blur. Rollbacks stay in the arbiter, and enter at reading.
+
+## Results
+
+`python -m tests.evidence.histories FIRST LAST` gives one history for each seed to the real fold. It has noise, alerts, unlisted
+pods, edits, retractions, repeats, and 1 to 20 instances.
+
+| | histories | wrong | silent | paged instead | paged, then right |
+|---|---|---|---|---|---|
+| 0.6.0, lags to 3 s | 200 | 36 | 0 | 0 | 0 |
+| 0.6.0, lags to 120 s | 200 | 37 | 7 | 1 | 0 |
+| Now, lags to 3 s | 4,100 | 0 | 0 | 0 | 28 |
+| Now, lags to 120 s | 4,100 | 2 | 2 | 85 | 1 |
+
+"Now" is fresh seeds on the last three revisions, of which the very last ran 500. One of the two wrong ones has since been mended.
+The goal was none wrong or silent in 100,000, and at most 1% paged. **It is not met.**
+
+- Nearly all pages need an inventory that lags by 40 s or more. A sample that comes before its instance is listed is unmatched, so a
+  short-lived version leaves no trace. Keeping such samples for the instances that then join would end most of them.
+- What is still wrong or silent has listed instances with no version, behind an inventory that lags by up to two minutes.
+  `tests/known_bugs/test_versions_behind_an_inventory.py` shows both.
+- A page before the right rollback comes when listed instances fail and fall silent. Their silence is waited out as a delay.
+
+## Wrong guesses
+
+- *Dropped rows need no memory.* Once silence had ended a row, a version that had failed read as unheard.
+- *An instance that says nothing is well.* Silent instances outvoted the one that had failed.
+- *An old pod's samples speak of its version whatever their date.* Errors that began after a notice made the old version no better.
+- *A machine clears only by a healthy run.* A notice clears it too, even one whose date is later put right.
+- *Alerts can be traced by their arrival.* The next episode then erased the one before. They are traced by their own dates.
+- *One sample gives no interval, so more may be on their way.* That cost a rollback in the benchmark. It now counts as 15 s.
+
+## Cost
+
+On a shared host at a load average of 70 to 90. The first three rows are CPU time and size in one process, for 4,000 services.
+
+| | 0.6.0 | now |
+|---|---|---|
+| A notice | 50 µs | 225 µs |
+| A patch that replaces a service's three pods | 250 µs | 530 µs |
+| What is stored just after both | 0.6 MB | 15 MB |
+| A row, and the checkpoint of 240,000 | 312 bytes, 77 MB | 512 bytes, 123 MB |
+| `bench storm --scale 0.1 --churn 2 --rollouts 0.5`: p99 of a decision | 2.0 s | 2.2 s |
+| The same: gateway's answer to a change at p99, and memory a machine | 0.19 s, 534 MB | 0.71 s, 568 MB |
+
+The two benchmarks ran once each, side by side, and "now" includes the release's other fixes. 160 of a row's 200 new bytes are its
+trace. A step judges at most 200 services, those that fail first. Nothing was measured at full size.
