@@ -35,7 +35,7 @@ pods, edits, retractions, repeats, and 1 to 20 instances.
 | Now, lags to 3 s | 4,100 | 0 | 0 | 0 | 28 |
 | Now, lags to 120 s | 4,100 | 2 | 2 | 85 | 1 |
 
-"Now" is fresh seeds on the last three revisions, of which the very last ran 500. One of the two wrong ones has since been mended.
+"Now" is fresh seeds on three late revisions, and a small mend followed the last of them. One of the two wrong ones has since been mended.
 The goal was none wrong or silent in 100,000, and at most 1% paged. **It is not met.**
 
 - Nearly all pages need an inventory that lags by 40 s or more. A sample that comes before its instance is listed is unmatched, so a
@@ -44,6 +44,10 @@ The goal was none wrong or silent in 100,000, and at most 1% paged. **It is not 
   `tests/known_bugs/test_versions_behind_an_inventory.py` shows both.
 - A page before the right rollback comes when listed instances fail and fall silent. Their silence is waited out as a delay.
 
+In the benchmark below, no required action was missed or escalated, but 69 rollbacks were required and taken, against 0.6.0's 72. Two
+were traced to a version in doubt. One was the wrong guess about a single sample. In the other, one instance of two was failing and the
+other had sent one sample, a bad one. The count was still 69 after the first was mended, which is not explained.
+
 ## Wrong guesses
 
 - *Dropped rows need no memory.* Once silence had ended a row, a version that had failed read as unheard.
@@ -51,7 +55,7 @@ The goal was none wrong or silent in 100,000, and at most 1% paged. **It is not 
 - *An old pod's samples speak of its version whatever their date.* Errors that began after a notice made the old version no better.
 - *A machine clears only by a healthy run.* A notice clears it too, even one whose date is later put right.
 - *Alerts can be traced by their arrival.* The next episode then erased the one before. They are traced by their own dates.
-- *One sample gives no interval, so more may be on their way.* That cost a rollback in the benchmark. It now counts as 15 s.
+- *One sample gives no interval, so more may be on their way.* It now counts as 15 s.
 
 ## Cost
 

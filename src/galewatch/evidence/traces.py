@@ -144,7 +144,7 @@ def _word_of_samples(
     for at, one in enumerate(before):
         if one.state == FIRING:
             fired = at if fired is None else fired
-        elif one.state == FORGOTTEN or _shows_recovery(one, rule, end):
+        elif one.state == FORGOTTEN or _shows_recovery(one, rule):
             fired = None
         elif one.state == CLEAR and fired is not None and before[fired].first < start[0]:
             fired = None  # It had fired under the version before.
@@ -177,12 +177,9 @@ def _word_of_samples(
     return Word(Standing.WELL if calm_to > -math.inf else Standing.UNCLEAR, last, calm_to, run)
 
 
-def _shows_recovery(stretch: Stretch, rule: Rule, end: float) -> bool:
+def _shows_recovery(stretch: Stretch, rule: Rule) -> bool:
     """For one that does not fire. A notice also clears a machine, even if a later one puts its date right."""
-    if stretch.leads == FIRING:
-        return False
-    is_whole = stretch.samples_within(-math.inf, end) >= rule.samples
-    return is_whole or (stretch.state == CLEAR and stretch.leads != MIXED)
+    return stretch.leads != FIRING and (stretch.state == CLEAR or stretch.count >= rule.samples)
 
 
 def _word_of_alert(before: list[Stretch], end: float) -> Word:
