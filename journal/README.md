@@ -151,6 +151,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 Redesigns and checks that came of them:
 
 - [A series that fired owes a healthy run](a-debt-of-a-healthy-run.md)
+- [A ledger of versions](a-ledger-of-versions.md)
 - [Partial lists of Prometheus's targets](partial-target-lists.md)
 - [A permit before each effect](permits.md)
 
@@ -286,6 +287,7 @@ Redesigns and checks that came of them:
 | [226](bug-226-admitted-losses.md) | a power cut could pass for a torn write, and copies could overwrite each other |
 | [227](bug-227-acknowledged-without-effect.md) | an acknowledged patch could be set aside, and three limits that remain |
 | [228](bug-228-old-release-on-a-member-that-missed-the-upgrade.md) | 0.5.0 can start on a member that missed the upgrade, and act |
+| [231](bug-231-scores-in-outages.md) | Bugs 231 and 232: wrong, missed and late rollbacks in outages (partly fixed) |
 | [234](bug-234-protected-pods-and-refusals.md) | protected pods were evicted, refusals used up the attempts, and a person's cordon is lifted |
 | [301](bug-301-token-made-again-is-the-revoked-one.md) | A token that is made again under the same key brings the revoked secret back |
 | [302](bug-302-group-churn-keeps-dead-claim.md) | a dead executor's action was never taken over while groups came and went |
