@@ -3,7 +3,7 @@
 import enum
 import math
 from collections.abc import Sequence
-from itertools import pairwise
+from itertools import pairwise, takewhile
 
 from galewatch.lab.check.conditions import Happened
 from galewatch.lab.check.instances import LONG_AGO, NEVER, Member, Moment
@@ -40,11 +40,16 @@ def tells(
         return Tells.LEFT_UNHEARD
     if before and len(before) == len(samples):
         last, gaps = before[-1].date, [b.date - a.date for a, b in pairwise(before[-4:])]
-        is_steady = len(set(are_bad[-condition.samples :])) == 1 and before[-1][:2] > start
-        if end.date - last >= max(gaps, default=0) * (condition.samples if is_steady else 0) - 1e-6:
-            if member.left != NEVER and end.date - last > RUN_S_MIN:
+        alike = len(list(takewhile(lambda is_bad: is_bad == are_bad[-1], reversed(are_bad))))
+        is_steady = alike >= min(condition.samples, len(before)) and before[-1][:2] > start
+        # How long it would have taken to send the samples that could change its state.
+        needed_s = min(gaps, default=0) * max(0, condition.samples - alike)
+        if end.date - last >= (max(gaps, default=0) * condition.samples if is_steady else needed_s) - 1e-6:
+            was_well_lately = is_steady and not are_bad[-1] and end.date - last < MOMENT_S
+            if member.left != NEVER and end.date - last > RUN_S_MIN and not was_well_lately:
                 return Tells.LEFT_UNHEARD
-            if time <= max(last + max([SCRAPE_S, *gaps]) + LATE_S, end.date + SCRAPE_S):
+            late_s = 0 if was_well_lately else max([SCRAPE_S, *gaps]) + LATE_S
+            if time <= max(last + late_s, end.date + SCRAPE_S):
                 return Tells.AWAITED
     first = Moment(-math.inf, 0) if member.version and member.joined == LONG_AGO else start
     own = [is_bad for each, is_bad in zip(before, are_bad, strict=True) if each[:2] > first]
