@@ -198,6 +198,7 @@ class Judge:
         for stay in self._stays:
             by_version[stay.version].append(stay)
         size = sum(stay.since < end <= stay.left for stay in self._stays)
+        last_size = size or next((stay.among for stay in self._stays if stay.left < end), 0)
         began = min([end, *(one.since for one in by_version.pop(notice.version, ()) if one.since > first.ts)])
         for version, stays in by_version.items():
             there, replaced, new, older = list[Stay](), list[Stay](), list[Stay](), list[Stay]()
@@ -217,6 +218,8 @@ class Judge:
             most = max((stay.among for stay in replaced), default=0)
             listed = len(there) + len(older) + sum(bool(version) or stay.since < end for stay in new)
             wanted = max(len(there), min(size, max(listed, most)) if there else max(min(size, listed), most))
+            if not is_its:  # The service may have shrunk since it ran that version.
+                wanted = max(len(there), min(wanted, last_size))
             yield from [*there, *replaced, *sorted(new, key=lambda stay: stay.since), *older][:wanted]
 
     def _period(self, stay: Stay, start: Moment, end: Moment) -> tuple[Moment, Moment]:
