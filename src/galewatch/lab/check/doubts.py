@@ -33,18 +33,19 @@ def tells(
     end, (low, high) = min(end, member.left), condition.fires.interval
     before = [each for each in samples if each[:2] < end]
     are_bad = [low < each.value < high for each in before]
-    if not samples and member.joined != LONG_AGO and -math.inf < start.date < replaced - MOMENT_S:
+    is_new = member.was_ever_ready and member.joined != LONG_AGO
+    if not samples and is_new and -math.inf < start.date < replaced - MOMENT_S:
         return Tells.LEFT_UNHEARD if member.left != NEVER else Tells.AWAITED
     was_listed_late = start.date > -math.inf and member.joined.date + SCRAPE_S > replaced
     if samples and not before and member.version and was_listed_late:
         return Tells.LEFT_UNHEARD
     if before and len(before) == len(samples):
-        last, gaps = before[-1].date, [b.date - a.date for a, b in pairwise(before[-4:])]
+        last, gaps = before[-1].date, [b.date - a.date for a, b in pairwise(before[-4:])] or [SCRAPE_S]
         alike = len(list(takewhile(lambda is_bad: is_bad == are_bad[-1], reversed(are_bad))))
         is_steady = alike >= min(condition.samples, len(before)) and before[-1][:2] > start
         # How long it would have taken to send the samples that could change its state.
-        needed_s = min(gaps, default=0) * max(0, condition.samples - alike)
-        if end.date - last >= (max(gaps, default=0) * condition.samples if is_steady else needed_s) - 1e-6:
+        needed_s = min(gaps) * max(0, condition.samples - alike)
+        if end.date - last >= (max(gaps) * condition.samples if is_steady else needed_s) - 1e-6:
             was_well_lately = is_steady and not are_bad[-1] and end.date - last < MOMENT_S
             if member.left != NEVER and end.date - last > RUN_S_MIN and not was_well_lately:
                 return Tells.LEFT_UNHEARD

@@ -40,6 +40,7 @@ class Member:
     version: str | None
     joined: Moment = LONG_AGO
     left: Moment = NEVER
+    was_ever_ready: bool = False
     histories: dict[str, SeriesHistory] = field(default_factory=dict)
     """By signal, once it has left."""
 
@@ -79,6 +80,8 @@ class Roster:
         for member in left:
             member.left = now
         self.ever += joined
+        for name, each in listed.items():
+            self.present[name].was_ever_ready |= each.ready
         ready = Counter(each.version for each in listed.values() if each.ready)
         self._censuses.append(
             _Census(now, len(listed), ready, Counter(each.version for each in listed.values()) - ready)
