@@ -40,7 +40,8 @@ def tells(
     if samples and not before and member.version and was_listed_late:
         return Tells.LEFT_UNHEARD
     if before and len(before) == len(samples):
-        last, gaps = before[-1].date, [b.date - a.date for a, b in pairwise(before[-4:])] or [SCRAPE_S]
+        last, gaps = before[-1].date, [b.date - a.date for a, b in pairwise(before[-4:])]
+        gaps = gaps or [SCRAPE_S / condition.samples]  # One sample is good for a usual scrape.
         alike = len(list(takewhile(lambda is_bad: is_bad == are_bad[-1], reversed(are_bad))))
         is_steady = alike >= min(condition.samples, len(before)) and before[-1][:2] > start
         # How long it would have taken to send the samples that could change its state.
