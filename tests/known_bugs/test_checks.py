@@ -9,13 +9,14 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.lab.check.api import Event
+from galewatch.lab.check.judge import judge
 from galewatch.lab.check.policy import REFERENCE
 from galewatch.lab.check.record import Excuse, Fault
 from galewatch.lab.fleet.script import Script
 from galewatch.lab.simulation.system_stage import SystemStage
 from galewatch.lab.simulation.timeline import Broken
 from tests.bench.test_figures import figures, need
-from tests.check.rehearsed import START, Recorded
+from tests.check.rehearsed import START, Recorded, rehearse
 from tests.check.scene import Scene
 from tests.fleet.test_rollouts import WORKLOAD, unfold
 
@@ -145,3 +146,9 @@ def stories_rolled_back_wrongly(workload, samples_late_s):
 )
 def test_229_no_rollback_goes_against_the_fleets_script(named, samples_late_s):
     assert stories_rolled_back_wrongly(replace(WORKLOAD, named=named), samples_late_s) == []
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="bug 374: not traced. Not strict: stories shift")
+@pytest.mark.parametrize(("seed", "instances"), [(9018, False), (9071, False), (9101, True), (9154, True)])
+def test_374_the_gate_and_the_checker_agree_on_a_random_policy(seed, instances):
+    assert judge(rehearse(seed, instances=instances).record()).violations == []

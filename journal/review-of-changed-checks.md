@@ -1,0 +1,81 @@
+# Review of the checks that changed for 0.7.0
+
+A model-run reviewer that wrote none of them read every change since 0.6.0 to an existing test, the checker or the simulator, up to
+commit 79127eb. No seed was changed and no limit was raised. The tests are as strict as they were. **The checker is not.**
+
+## The checker
+
+The same records, made by this release's gate, were judged by three checkers. They come from `tests/check/rehearsed.py`: seeds 9000 to
+9079 with hosts, and 9000 to 9159 with instances.
+
+| | 0.6.0's | as changed | after this review |
+|---|---|---|---|
+| Required actions, with hosts | 1,109 | 1,069 | 1,070 |
+| Required actions, with instances | 1,637 | 1,508 | 1,534 |
+| Of those, `rollback_deploy` | 156 | 87 | 101 |
+| Of those, taken by the gate | 129 | 84 | 97 |
+| Seeds that fail, of 240 | 56 | 9 | 9 |
+| Bad rollouts of the fleet's script that call for a rollback, of 52 | 52 | 39 | 52 |
+
+| change | verdict |
+|---|---|
+| No rollback is required while the old version may be unknown | The rule is right, but the checker doubted far more than the gate, and `tests/fleet/test_rollouts.py` failed. It no longer waits for instances that were never ready or were not yet due. **Partly restored:** it still requires 32 fewer of the rollbacks that the gate takes |
+| The same rule, in the gate | The gate does not take 27 of the 156 rollbacks that 0.6.0's checker requires, in these runs of heavy churn and lost samples. They were not traced one by one |
+| Fired and then silent counts as failing; a lagging inventory is no deploy; replaced instances may count | They follow the manual. The last allows more answers than before |
+| A run goes on through samples that only lag | As strict: one answer is still required, and a new test has both sides of the limit |
+| Shared budgets, and departed targets' places in timed budgets | Stricter |
+| A refused rollback does not count against one with other parameters; a person may retake a half-undone action; an expired approval's veto goes with its target | Looser, and each only as far as its documented rule. Their counts were not taken separately |
+
+The checker was changed to follow the gate, so on these points it is not independent of it.
+
+## The simulator
+
+| change | verdict |
+|---|---|
+| The ambush before a call strikes after the permit | As strict. Before the permit, the new check would hide it |
+| A simulated gateway collects no garbage; streams have `get_protocol` | No check is affected |
+| Split replays also wait at a patch that brings a target back | It allows fewer orders of shards, which the design now forbids. Its planted bug is still caught |
+| Planted bugs refitted to new text | Those of the simulator are caught. That of `tests/chaos` was only read |
+
+## The tests
+
+| tests | verdict |
+|---|---|
+| They asserted a bug, and now assert its absence: `test_names`, `test_archive`, `test_releases`, `test_suspects`, `test_model`, `test_conditions`, `test_configuration`, `system/test_recovery` | As strict. The last two gained an assertion |
+| Only a signature, a name or a stand-in's field changed | The same assertions |
+| `executor/test_core` shows a copy of the action; upgrades also run beside 0.6.0; bodies also in lz4 | Stricter |
+| `test_following` and `evidence/stage.py` take a step before they compare | Slightly weaker: verdicts are no longer compared between steps, where none is read |
+| `test_rollouts` counts traces, and waits 1 ms between notices | The same bounds, but a changed workload. Notices at one instant are no longer counted |
+| `test_shares` lets its gates go before a large body | The wait is new behaviour, and has its own test |
+| `executor/test_cluster` waits until ready; a new test in `test_why` uses another host | The same assertions |
+
+## Failing seeds
+
+`system` 1262 and `changes` 15000731 were a bug in the gate: an old version's first samples, dated after the next notice, made it
+"no better". Commit b50742c mended it. Then 40 further seeds of both kinds passed, and 40 of `system` from 700.
+
+Seed 9053 of the rehearsals was [bug 358](bug-358-a-shrunk-service-goes-back-to-a-failing-version.md). Nine more are bug 374, and were not
+traced to either side:
+
+| seeds | the checker says | on 0.6.0 |
+|---|---|---|
+| 9018, 9040, and 9143 with instances | A rollback was not admissible | They fail too |
+| 9101 with instances | The same | It passes |
+| 9052, 9071, and 9029, 9141 and 9154 with instances | A required action got no decision | They pass |
+
+## Planted bugs
+
+No check had been lost. Changes to the product give each seed another story, and the hunts had drifted to as many as 222 seeds, or 7 minutes.
+Fifteen now use a storm from `tests/simulation/aimed.py`, and were caught by seed 2.
+
+- "Call under another executor's claim" was guarded twice: a restarted executor now calls before it has opened its actuator, so nothing was
+  sent. The planted bug removes that too.
+- "Serve decisions from the local gate alone" never touched the list of decisions, in 0.6.0 either. It is now two bugs.
+- Twice a hunt ended on a check that has nothing to do with its bug. A hunt accepts any failure that the seed lacks without the bug.
+
+The reviewer wrote these storms and the checker's tightening, and nobody else has reviewed them.
+
+## Not done
+
+A missed or late action still fails neither `check` nor `bench`. The record cannot tell a slow reasoner from a starved process, so that
+rule would fail runs at random on a busy host. `tests/known_bugs/test_checks.py` shows this and the other gaps.
