@@ -8,6 +8,7 @@ label, a name, a target's health) is unknown, and stays as the inventory has it.
 memory that outlives a follower. A new one cannot tell how long something has been lacking, and waits anew.
 """
 
+import operator
 import re
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Mapping, Sequence
@@ -24,6 +25,8 @@ from galewatch.policy.schema import Labels
 
 Placed = list[tuple[str, Target]]
 """Targets, each with its host."""
+REPLACED_S = 30.0
+"""How long a job that lists some of a service's targets may be taken to be late with the others."""
 
 
 class Memory:
@@ -33,6 +36,10 @@ class Memory:
         self.lacking_since: dict[Hashable, float] = {}
         self.said_by: dict[Hashable, set[str]] = {}
         """For a subject's label: the targets that last had it."""
+        self.homes: dict[str, set[str]] = {}
+        """For a service whose id is its bare name: its namespace."""
+        self.served_in: dict[str, set[str]] = {}
+        """For a service: the jobs that last had a target of it that served."""
 
 
 def inventory_of(
@@ -42,7 +49,7 @@ def inventory_of(
     memory = memory or Memory()
     reading = _Reading(logged, names, memory, now)
     inventory = reading.inventory(parse_targets(text))
-    memory.lacking_since, memory.said_by = reading.after.lacking_since, reading.after.said_by
+    vars(memory).update(vars(reading.after))
     return inventory
 
 
@@ -50,6 +57,10 @@ class _Reading:
     def __init__(self, logged: Table, names: Labels, before: Memory, now: float) -> None:
         self._logged, self._names, self._now = logged, names, now
         self._before, self.after = before, Memory()
+        self.after.homes = {name: its for name, its in before.homes.items() if name in logged.services}
+        self.after.served_in = {
+            name: its for name, its in before.served_in.items() if name in logged.services
+        }
         self._directory = Directory()
         self._subjects = Subjects(names, self._directory)
 
@@ -66,7 +77,7 @@ class _Reading:
                     by_name[name][first(names.namespace, target.labels) or ""].append((host, target))
         by_id = defaultdict[str, Placed](list)
         for name, by_namespace in by_name.items():
-            homes = self._namespaces_of(name) or by_namespace.keys() - {""}
+            homes = self._namespaces_of(name, by_namespace) or by_namespace.keys() - {""}
             for namespace, placed in by_namespace.items():
                 # A name is its id for as long as one namespace has it. Those that come later give way.
                 whole = f"{namespace}/{name}"
@@ -76,6 +87,8 @@ class _Reading:
                     or (homes == {namespace} and whole not in self._logged.services)
                 )
                 by_id[name if is_plain else whole] += placed
+                if is_plain and namespace:
+                    self.after.homes[name] = {namespace}
         services = [self._service(name, by_id[name]) for name in sorted(by_id)]
         unlisted = {host for service in services for host in service.hosts} - on_host.keys()
         hosts = [*self._hosts(on_host), *map(self._unlisted_host, sorted(unlisted))]
@@ -140,14 +153,27 @@ class _Reading:
             for name in sorted(tenants | used)
         ]
 
-    def _namespaces_of(self, name: str) -> set[str]:
-        """Those of the inventory's service with this id, as far as it shows them."""
+    def _namespaces_of(self, name: str, listed: Mapping[str, Placed]) -> set[str]:
+        """Those of the inventory's service with this id. Where nothing names them, its hosts may tell."""
         logged = self._logged
         if name not in logged.services:
             return set()
         of_pods = {pod.partition("/")[0] for pod in logged.instances.get(name, ()) if "/" in pod}
+        if known := of_pods or self.after.homes.get(name):
+            return known
         tenant = logged.tenants[logged.services[name].tenant]
-        return of_pods or (set() if tenant.by_label or tenant.id == DEFAULT else {tenant.id})
+        if not (tenant.by_label or tenant.id == DEFAULT):
+            return {tenant.id}
+        hosts = {one.host for one in self._logged_instances(name)}
+        candidates = {
+            namespace: {host for host, _ in placed}
+            for namespace, placed in listed.items()
+            if namespace and f"{namespace}/{name}" not in logged.services
+        }
+        for fits in operator.eq, operator.and_:
+            if fitting := {namespace for namespace, its in candidates.items() if fits(its, hosts)}:
+                return fitting
+        return set(candidates)
 
     def _service(self, name: str, placed: Placed) -> Service:
         names, subject, targets = self._names, ("service", name), [target for _, target in placed]
@@ -191,13 +217,30 @@ class _Reading:
             one.id: one for one in self._logged_instances(service) if hosts.get(one.id, one.host) == one.host
         }
         ready = _ready(targets, {name: one.ready for name, one in logged.items()})
+        if serving := {target.job for _, target in placed if target.serves}:
+            self.after.served_in[service] = serving
         # Without its last ready instances, nothing would keep their hosts from being drained.
         if not ready and has_pods == (service in self._logged.instances):
             lacking = [one for one in logged.values() if one.ready]
-            if lacking and self._is_awaited(("instances", service)):
+            if self._are_replaced(service, [target for _, target in placed]):
+                ready = set(targets)
+            elif lacking and self._is_awaited(("instances", service)):
                 hosts.update((one.id, one.host) for one in lacking)
                 ready = {one.id for one in lacking}
         return tuple(Instance(name, hosts[name], ready=name in ready) for name in sorted(hosts))
+
+    def _are_replaced(self, service: str, listed: list[Target]) -> bool:
+        """Whether its last ready instances are gone for good. If kept, they would outvote failing successors.
+
+        Kubernetes gives a workload's pods together. Another job may be partial, but not for long.
+        """
+        scraped = [one for one in listed if one.is_scraped]
+        if any(one.discovered_labels.pod_ready for one in scraped):
+            return True
+        jobs = self.after.served_in.get(service)
+        if not (jobs and jobs <= {one.job for one in scraped}):
+            return False
+        return not self._is_awaited(("successors", service), REPLACED_S)
 
     def _logged_instances(self, service: str) -> Iterable[Instance]:
         """On their hosts as those are called now."""
@@ -236,12 +279,12 @@ class _Reading:
         return not targets or self._is_awaited(label)
 
     def _key(self, target: Target) -> str:
-        return f"{target.labels.get('job')} {first(self._names.address, target.labels)}"
+        return f"{target.job} {first(self._names.address, target.labels)}"
 
-    def _is_awaited(self, what: Hashable) -> bool:
+    def _is_awaited(self, what: Hashable, for_s: float = UNLISTED_S) -> bool:
         """Notes that the list lacks something, and says whether that is still taken for a passing gap."""
         since = self.after.lacking_since[what] = self._before.lacking_since.get(what, self._now)
-        return self._now - since < UNLISTED_S
+        return self._now - since < for_s
 
 
 def _ready(listed: Mapping[str, Sequence[Target]], logged: Mapping[str, bool]) -> set[str]:

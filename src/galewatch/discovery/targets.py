@@ -40,8 +40,16 @@ class Target(msgspec.Struct, rename="camel", gc=False):
     health: str = ""
 
     @property
+    def job(self) -> str:
+        return self.labels.get("job", "")
+
+    @property
+    def is_scraped(self) -> bool:
+        return self.health != "unknown"
+
+    @property
     def is_probe(self) -> bool:
-        return bool(_PROBE_URL.search(self.scrape_url) or _PROBE_JOB.search(self.labels.get("job", "")))
+        return bool(_PROBE_URL.search(self.scrape_url) or _PROBE_JOB.search(self.job))
 
     def named_host(self, names: Labels) -> str | None:
         found = self.discovered_labels
@@ -71,7 +79,7 @@ class Target(msgspec.Struct, rename="camel", gc=False):
             not (pod or first(names.service, labels))
             or address == self.named_host(names)
             or address.endswith(NODE_EXPORTER_PORT)
-            or bool(_HOST_JOB.search(f"{labels.get('job')} {pod}"))
+            or bool(_HOST_JOB.search(f"{self.job} {pod}"))
         )
 
     @property
@@ -79,7 +87,7 @@ class Target(msgspec.Struct, rename="camel", gc=False):
         """None until its first scrape, which Prometheus also forgets at a restart."""
         if self.health == "down" or self.discovered_labels.pod_ready == "false":
             return False
-        return None if self.health == "unknown" else True
+        return True if self.is_scraped else None
 
 
 class _Data(msgspec.Struct, rename="camel"):

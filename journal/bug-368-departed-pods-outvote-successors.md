@@ -1,0 +1,19 @@
+# Bug 368: departed pods outvoted their failing successors
+
+**Found by** a model-run tester of the fixes to versions and discovery. The fix of [316](bug-316-recreate-forgets-deploy.md) caused it.
+
+**How it showed.** Under Prometheus discovery, v2's three pods sent errors and failed their readiness probe. There was no rollback and no page.
+
+**Cause.** A service's last ready instances stayed for ten minutes whenever no listed one was ready. They have no version, so they
+counted as healthy instances of v2.
+
+**Fix.** They stay only while the list may be partial. Once another instance has been scraped, they go at once if Kubernetes service
+discovery gave it, and after 30 s if their own job did. The listed ones then all count as ready, as on 0.6.0.
+
+**Tests.** The first three in `tests/discovery/test_successors_and_namesakes.py`. The script ends in a rollback, and so does 316's on a real Prometheus.
+
+**Cost.** A job that lists a dead instance, and lacks the only live one for over 30 s, no longer keeps that one's host from a drain.
+Not timed: it adds one pass over a service's targets.
+
+**What is left.** Without Kubernetes service discovery, only the follower knows an instance's job. If it changes just then, or the
+successors are in another job, the old instances still stay for ten minutes. Such successors are unready only if their scrapes fail.
