@@ -1,10 +1,9 @@
 """Facts and deploys that came before their subject was in the inventory. They count if it joins soon."""
 
-from collections.abc import Iterable
-
 import msgspec
 
 from galewatch.evidence.variants import UNLABELLED, Origin, origin_of
+from galewatch.policy.aliases import without_port
 from galewatch.policy.catalog import Key
 from galewatch.policy.world import World
 
@@ -66,14 +65,25 @@ class WaitingRoom:
             if not self.awaited:
                 return
 
-    def admit(self, keys: Iterable[Key], time: float) -> list[Early]:
-        """What was said of a subject that has now joined, under any of its names."""
-        found = [awaited for key in keys if (awaited := self.awaited.pop(key, None))]
-        return sorted((event for one in found for event in _fresh(one, time)), key=lambda one: one.stated_ts)
+    def admit(self, key: Key, world: World, time: float) -> list[Early]:
+        """What was said of a subject that has now joined, under any of its names. What was filed under an
+        address that lost its port stays, since it may as well be about a host at another port."""
+        own = _own_keys(key, world)
+        taken = (
+            self.awaited.pop(k, None) if k in own else self.awaited.get(k) for k in spellings(key, world)
+        )
+        events = (event for one in taken if one for event in _fresh(one, time))
+        return sorted(events, key=lambda one: one.stated_ts)
 
 
 def spellings(key: Key, world: World) -> list[Key]:
     """A subject's key, and those under which a gateway filed its events while it did not know its host."""
+    own = _own_keys(key, world)
+    bare = [(signal, service, host and without_port(host), tenant) for signal, service, host, tenant in own]
+    return list(dict.fromkeys([*own, *bare]))
+
+
+def _own_keys(key: Key, world: World) -> list[Key]:
     signal, service, host, tenant = key
     aliases = world.topology.host_aliases(host) if host else None
     return [key, *((signal, service, alias, tenant) for alias in aliases or ())]

@@ -6,7 +6,6 @@ variant, and a look-alike holds while any of them says so.
 
 import math
 from collections.abc import Container, Sequence
-from itertools import takewhile
 from operator import attrgetter
 
 import msgspec
@@ -50,6 +49,8 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The log time of the edit, if it is in doubt because it stands for a fact of another signal."""
     replaced: float = 0.0
     """The newest `ts` of the variants whose place it has taken. A late copy of theirs counts for nothing."""
+    is_relabelled: bool = False
+    """An edit of `labels.signals` may have changed the hash of its labels, and it has not spoken since."""
 
     @property
     def value(self) -> float | None:
@@ -67,15 +68,17 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def doubted(self, time: float) -> "Fact":
         """One that holds until its variant speaks, or until what this one rests on is retracted."""
         rests_on = _spanning(None, self.statements[-1:]) if self.statements else self.forgotten
-        return Fact((), rests_on, self.labels, self.family, doubted_at=time)
+        return Fact((), rests_on, self.labels, self.family, doubted_at=time, is_relabelled=self.is_relabelled)
+
+    def is_over(self, silent_before: float) -> bool:
+        return bool(self.statements) and (self.has_ended or self.heard < silent_before)
 
     def replaces(self, old: "Fact", silent_before: float) -> bool:
-        """Whether it is the same exporter at a new address, which has spoken since the old one last did. One
-        that spoke before the old one took its value measures something else."""
-        if not (self.family and self.family == old.family and old.statements and self.heard > old.heard):
-            return False
-        *_, took_value = takewhile(lambda one: one.value == old.value, reversed(old.statements))
-        return (old.has_ended or old.heard < silent_before) and self.statements[0].ts > took_value.ts
+        """Whether it is the same exporter at a new address: it began only after the old one last spoke. Two
+        that were heard side by side measure different things."""
+        is_kin = self.family != 0 and self.family == old.family
+        began_later = self.forgotten is None and self.statements[0].ts > old.heard
+        return is_kin and began_later and old.is_over(silent_before)
 
     def stated(self, new: Statement) -> "Fact":
         kept = [*self.statements, new]
@@ -143,10 +146,8 @@ def heard(
         return (*facts[:at], replace(facts[at], has_ended=True), *facts[at + 1 :]), False
     if at is None and any(one.family == family and new.ts <= one.replaced for one in facts):
         return facts, False
-    if at is None and _ANY_LABELS in known:
-        at = known.index(_ANY_LABELS)
-    elif at is None and family and family in map(_family_of, facts):
-        at = _predecessor(facts, family, silent_before)
+    if at is None:
+        at = _heir_to(facts, variant, new.value, silent_before)
     if at is None and len(facts) >= VARIANTS_MAX:
         if new.value not in holding:
             return facts, False
@@ -159,10 +160,10 @@ def heard(
     if old.is_repeat(new, is_alert):
         return facts, False
     fact, labels = old.stated(new), _ANY_LABELS if is_unlabelled(variant & ~MARKS) else labels
-    if old.labels not in (labels, _ANY_LABELS):
+    if old.labels not in (labels, _ANY_LABELS) and old.family == family and old.statements:
         fact = replace(fact, replaced=old.heard)
-    if (fact.labels, fact.family, fact.has_ended) != (labels, family, False):
-        fact = replace(fact, labels=labels, family=family, has_ended=False)
+    if (fact.labels, fact.family) != (labels, family) or fact.has_ended or fact.is_relabelled:
+        fact = replace(fact, labels=labels, family=family, has_ended=False, is_relabelled=False)
     if gone := [one for one in others if fact.replaces(one, silent_before)]:
         fact = replace(fact, replaced=max(fact.replaced, *(one.heard for one in gone)))
         return (*(one for one in others if one not in gone), fact), True
@@ -172,21 +173,61 @@ def heard(
 def is_outlived(facts: Facts, holding: Container[float], silent_before: float) -> bool:
     """Whether they hold an action back only by variants that seem to be over: each has long been silent, and
     has ended, is in doubt, or is contradicted by a later one. A fact stated once is meant to last."""
-    held = [one for one in facts if one.value in holding or one.in_doubt]
+    held = [one for one in facts if _holds(one, holding)]
     denied = max((one.heard for one in facts if one not in held), default=-math.inf)
     return bool(held) and all(
         one.heard < silent_before and (one.has_ended or one.in_doubt or one.heard < denied) for one in held
     )
 
 
-def _predecessor(facts: Facts, family: int, silent_before: float) -> int | None:
-    kin = ((at, fact) for at, fact in enumerate(facts) if fact.family == family and fact.statements)
-    return next((at for at, fact in kin if fact.has_ended or fact.statements[-1].ts < silent_before), None)
+def inherited(facts: Facts, old: Facts, holding: Container[float], time: float, is_relabelled: bool) -> Facts:
+    """The facts of a series that a look-alike reads from `time` on, in place of `old`. Each old variant that
+    held an action back is in doubt, unless it has since spoken here.
+
+    If they are relabelled, only their number tells when all have spoken. So the others leave blanks, which
+    the first new variants take.
+    """
+    own, doubts = {one.labels: one for one in facts}, list[Fact]()
+    newest, known = max((one.heard for one in old), default=0.0), set(map(_labels_of, old))
+    spoken = sum(is_relabelled and one.labels not in known and one.heard > newest for one in facts)
+    for one in sorted(old, key=lambda one: _holds(one, holding)):
+        same, may_differ = own.get(one.labels), is_relabelled or one.is_relabelled
+        if _holds(one, holding):
+            if same and (_holds(same, holding) or (same.statements and same.heard >= one.heard)):
+                continue
+            left = replace(one.doubted(time), is_relabelled=may_differ)
+        elif may_differ and not (same or one.has_ended):
+            left = Fact(labels=one.labels, is_relabelled=True)
+        else:
+            continue
+        if spoken and not same:
+            spoken -= 1
+        else:
+            own.pop(one.labels, None)
+            doubts.append(left)
+    return (*doubts, *own.values()) if any(one.in_doubt for one in doubts) else facts
+
+
+def _holds(fact: Fact, holding: Container[float]) -> bool:
+    return fact.value in holding or fact.in_doubt
+
+
+def _heir_to(facts: Facts, variant: int, value: float, silent_before: float) -> int | None:
+    """Which fact a variant takes over as it first speaks."""
+    family, is_plain = variant >> 48 & 0x1FFF, origin_of(variant) == Origin.PLAIN
+    for at, one in enumerate(facts):
+        # Up to 0.6.0, all plain events had the variant `PLAIN`, whatever their labels.
+        was_plain = (one.labels, one.family) == (0, 0)
+        if one.labels == _ANY_LABELS or (was_plain if is_plain else one.is_relabelled):
+            return at
+    kin = [at for at, one in enumerate(facts) if family and one.family == family]
+    over = (at for at in kin if facts[at].is_over(silent_before))
+    return min(over, key=lambda at: facts[at].value != value, default=None)
 
 
 def _spare(facts: Facts, holding: Container[float]) -> int | None:
     """The variant that has been quiet longest, of those that hold nothing back."""
-    return next((at for at, one in enumerate(facts) if one.value not in holding and not one.in_doubt), None)
+    return next((at for at, one in enumerate(facts) if not _holds(one, holding)), None)
 
 
 def _overflowed(facts: Facts, known: list[int], new: Statement) -> Facts:

@@ -6,11 +6,12 @@ is unknown until its first run, and a fact that held an action back holds until 
 """
 
 import math
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Iterator, Mapping
+from itertools import product
 
 import numpy as np
 
-from galewatch.evidence.facts import Facts
+from galewatch.evidence.facts import Facts, inherited
 from galewatch.evidence.silence import LONG_AGO
 from galewatch.evidence.tables import Tables, new_table
 from galewatch.evidence.variants import identity_of
@@ -110,19 +111,24 @@ def _emptied(owing: Records, source: Table, table: Table, position: int) -> Reco
 
 
 def facts_in_doubt(facts: Mapping[int, Facts], old: World, new: World, time: float) -> dict[int, Facts]:
-    """For the series of each fact that a look-alike now reads, where the one that it read held it."""
-    found = dict[int, Facts]()
+    """All the facts of each series that a look-alike now reads, where the one that it read held it."""
+    holding = dict[tuple[str, str], set[float]]()
+    """By a fact and the one that is read in its place."""
     for was, action in _same_actions(old.policy, new.policy):
         before, after = ({caution.fact for caution in one.unless if caution.fact} for one in (was, action))
         kept = {one for one in before & after if old.policy.signals[one] == new.policy.signals[one]}
-        for fact in sorted(before - kept):
-            holding = {caution.equals for caution in was.unless if caution.fact == fact}
-            for series in [one for one in facts if old.signal_of(one) == fact]:
-                if doubts := _doubts(facts[series], holding, time):
-                    for signal in sorted(after - kept):
-                        found |= dict.fromkeys(_counterparts(series, signal, old, new), doubts)
+        for pair in product(before - kept, after - kept):
+            holding.setdefault(pair, set()).update(one.equals for one in was.unless if one.fact == pair[0])
+    found = dict[int, Facts]()
+    for (fact, signal), values in sorted(holding.items()):
+        # A metric's name is among its labels only while it is mapped to a signal of another name.
+        is_relabelled = new.policy.labels.signals.get(fact) == signal != fact or (
+            old.policy.labels.signals.get(signal) == fact != signal
+        )
+        stays = old.policy.signals.get(signal) == new.policy.signals[signal]
+        for series in sorted(one for one in facts if old.signal_of(one) == fact):
+            for heir in _counterparts(series, signal, old, new):
+                own = found.get(heir, facts.get(heir, ()) if stays else ())
+                if (both := inherited(own, facts[series], values, time, is_relabelled)) != own:
+                    found[heir] = both
     return found
-
-
-def _doubts(facts: Facts, holding: Container[float], time: float) -> Facts:
-    return tuple(one.doubted(time) for one in facts if one.value in holding or one.in_doubt)

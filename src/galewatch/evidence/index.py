@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from galewatch.evidence.event import EXACT_BELOW, NO_HOST, NO_INSTANCE, Event, parse_pieces, pod_number
 from galewatch.evidence.frame import Detail, Rows
 from galewatch.evidence.shorthands import Completions, Place, Shorthands
-from galewatch.evidence.variants import Origin, mark_early, variant
+from galewatch.evidence.variants import BARE, Origin, mark_early, variant
 from galewatch.native.events import ODD, WORDED, SeriesTable
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import STRAY, Catalog, Key, Naming, needed_names
@@ -41,6 +41,7 @@ class SeriesIndex:
         self._subjects |= {name: signal.of for name, signal in signals.items()}
         self._declared = set(signals)
         self._stated = {name for name, signal in signals.items() if signal.role != "sample"}
+        self._facts = {name for name, signal in signals.items() if signal.role == "fact"}
         sizes, blocks = np.diff(catalog.starts, prepend=0), catalog.blocks
         self._superseded = np.repeat([True, *(b.of != self._subjects[b.signal] for b in blocks)], sizes)
         self._is_stated = np.repeat([False, *(block.signal in self._stated for block in blocks)], sizes)
@@ -238,6 +239,9 @@ class SeriesIndex:
         """Labels tell apart the series of plain events too. One with an empty value is no label."""
         variants = None
         for detail in details:
+            if detail.key and detail.key[0] in self._facts:
+                variants = np.zeros(count, np.int64) if variants is None else variants
+                variants[detail.row] = BARE
             if detail.labels and (detail.key is None or detail.key[0] in self._declared):
                 variants = np.zeros(count, np.int64) if variants is None else variants
                 if labels := {name: value for name, value in detail.labels.items() if value}:

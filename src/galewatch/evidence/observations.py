@@ -19,7 +19,7 @@ from galewatch.evidence import edits, facts, forerunners, silence
 from galewatch.evidence.census import Censuses
 from galewatch.evidence.conditions import Moment, Reading, State, reading_of
 from galewatch.evidence.deploys import Deploys, Histories
-from galewatch.evidence.early import Awaited, Early, WaitingRoom, spellings
+from galewatch.evidence.early import Awaited, Early, WaitingRoom
 from galewatch.evidence.facts import Facts, Statement
 from galewatch.evidence.ledger import Ledger
 from galewatch.evidence.releases import Notice
@@ -359,8 +359,7 @@ class Observations:
         self.tables.set_time(self.time)
         self.histories.carry(histories)
         for series, its in doubts.items():
-            if series not in self.facts:
-                self.facts[series], self._changed[series] = its, position
+            self.facts[series], self._changed[series] = its, position
 
     def follow(self, touched: Touched, position: int, time: float) -> None:
         """Takes a patch that has just been applied to the world, at a cost that goes with what it touched."""
@@ -380,7 +379,7 @@ class Observations:
         for signal, slots in self._by_signal(touched.joined) if self._waiting.awaited else ():
             numbers = world.series[signal][[] if signal in tables.by_signal else slots]
             for series, key in zip(numbers.tolist(), world.catalog.keys_of(numbers), strict=True):
-                for event in self._waiting.admit(spellings(key, world), time) if key else ():
+                for event in self._waiting.admit(key, world, time) if key else ():
                     self._state(series, event, position)
 
     def _by_signal(self, slots: dict[Subject, list[int]]) -> Iterator[tuple[str, list[int]]]:

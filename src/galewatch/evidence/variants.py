@@ -37,6 +37,8 @@ class Origin(enum.IntEnum):
 
 PLAIN = 0
 """The variant of events that come as JSON Lines with no labels."""
+BARE = 1 << 48
+"""That of a fact with no labels. A fact that is `PLAIN` was stored by a release that ignored its labels."""
 UNLABELLED = 1 << 2
 """Plus an origin: a variant with unknown labels, as in 0.4.0's data. The next to report takes it over."""
 

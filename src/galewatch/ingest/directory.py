@@ -1,6 +1,5 @@
 """The names by which telemetry may call the inventory's hosts, services and instances."""
 
-import re
 import time
 from collections import OrderedDict
 from collections.abc import Iterable, Mapping, Sequence
@@ -9,21 +8,17 @@ from itertools import islice
 import numpy as np
 from numpy.typing import NDArray
 
+from galewatch.policy.aliases import without_port
+
 BUCKETS = 1 << 20
 LEAVING_S, LEAVING_MAX = 3600.0, 100_000
 """A pod leaves the inventory as it begins to terminate, and may report for the whole of its grace period."""
-_WITH_PORT = re.compile(r"\[(.+)\]:\d+|([^:]+):\d+")
 _NONE: Mapping[str, str] = {}
 
 
 def buckets_of(names: Iterable[str]) -> set[int]:
     """None is 0, so that bucket never changes."""
     return {hash(name) % BUCKETS or 1 for name in names}
-
-
-def without_port(name: str) -> str:
-    match = _WITH_PORT.fullmatch(name) if ":" in name else None
-    return match[1] or match[2] if match else name
 
 
 class Directory:

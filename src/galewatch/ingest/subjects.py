@@ -15,7 +15,7 @@ from functools import lru_cache
 from typing import Any, NamedTuple
 
 from galewatch.ingest.directory import Directory as Directory
-from galewatch.ingest.directory import without_port
+from galewatch.policy.aliases import without_port
 from galewatch.policy.schema import Labels, Subject
 
 EXPORTED = "exported_"

@@ -4,6 +4,7 @@ Invariant: an alias has one owner, among hosts or among services and their insta
 takes it from the last owner. Whether a patch may do that is decided before, by `Aliases.vet`.
 """
 
+import re
 from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Generic, TypeVar
 
@@ -12,6 +13,12 @@ from galewatch.policy.inventory import Patch
 from galewatch.policy.schema import Target
 
 Owner = TypeVar("Owner", str, str | int)
+_WITH_PORT = re.compile(r"\[(.+)\]:\d+|([^:]+):\d+")
+
+
+def without_port(name: str) -> str:
+    match = _WITH_PORT.fullmatch(name) if ":" in name else None
+    return match[1] or match[2] if match else name
 
 
 class Owners(Generic[Owner]):
