@@ -65,9 +65,11 @@ traced to either side:
 
 ## Planted bugs
 
-No check had been lost. Changes to the product give each seed another story, and the hunts had drifted to as many as 222 seeds, or 7 minutes.
-Fifteen now use a storm from `tests/simulation/aimed.py`, and were caught by seed 2.
+Changes to the product give each seed another story, and the hunts had drifted to as many as 222 seeds, or 7 minutes.
+Fourteen now use a storm from `tests/simulation/aimed.py`, and were caught by seed 1.
 
+- An aimed storm for "keep the session of a worker whose groups moved" did not work. It caught the bug at seed 2, and on a later commit not in
+  10 minutes. That bug is still hunted among random changes, and may take long.
 - "Call under another executor's claim" was guarded twice: a restarted executor now calls before it has opened its actuator, so nothing was
   sent. The planted bug removes that too.
 - "Serve decisions from the local gate alone" never touched the list of decisions, in 0.6.0 either. It is now two bugs.

@@ -334,7 +334,7 @@ BUGS = [
     ),
     Bug(
         "keep the session of a worker whose groups moved",
-        "worker_falls_silent",
+        "changes",
         "gate/roster.py",
         {"worker.session = new, None": "worker.session = new, None if new else worker.session"},
     ),
