@@ -63,6 +63,10 @@ class Stay(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """By condition, like the next."""
     rows: dict[str, bytes] = {}
     """Copies of its rows, for as long as late samples are filed in them."""
+    passed_at: float = -math.inf
+    """When it was given its version in place. Its traces go back further, to the version before."""
+    had_aliases: bool = False
+    """Late samples that name it by one of those no longer find it."""
 
 
 class Ledger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -85,6 +89,8 @@ class Ledger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     review_at: float = math.inf
     rests_until: float = -math.inf
     """A wide service is not judged again before this."""
+    passed: dict[int, float] = {}
+    """By slot: `Stay.passed_at`, for as long as the instance keeps that version."""
 
     def due_by(self, time: float) -> "Ledger":
         """With a review by that log time, or as soon after as it has rested."""

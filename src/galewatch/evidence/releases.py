@@ -200,7 +200,7 @@ class _Walk:
         """Of each release, by its position."""
         self._ready = set() if first.never_ready else {first.version}
         self._heard: set[str] = set()
-        """A version that has served before needs no new proof of either, unless it was rolled back."""
+        """A version that has served before needs no new proof of either, unless it has failed since."""
         self._undone: tuple[str, Rollback] | None = None
         """The version that the last rollback undid, until the next deploy is over."""
 
@@ -255,14 +255,18 @@ class _Walk:
         ts, skipped = -math.inf if notice.sent_ts is None else notice.ts, (*old.skipped, old.version)
         new = Release(notice.version, ts, notice.first_known, progress=notice.progress)
         heard = old.version in self._heard or verdict.heard
-        if heard:
-            self._heard.add(old.version)
-        if notice.version == old.last_good:  # A person's rollback.
-            return replace(new, skipped=skipped)
         failing, fresh_until = self._conditions(verdict, verdict.failing), old.fresh_from + self._within_s
         is_fresh = old.last_good is not None and notice.ts <= fresh_until
         has_crashed = self._previous.version == old.version and self._previous.crashed_at <= fresh_until
-        if (failing and is_fresh) or has_crashed or heard is False or old.version not in self._ready:
+        was_ready, may_have_failed = old.version in self._ready, self._conditions(verdict, verdict.doubted)
+        if failing or has_crashed or may_have_failed:
+            self._heard.discard(old.version)
+            self._ready.discard(old.version)
+        elif heard:
+            self._heard.add(old.version)
+        if notice.version == old.last_good:  # A person's rollback.
+            return replace(new, skipped=skipped)
+        if (failing and is_fresh) or has_crashed or heard is False or not was_ready:
             return replace(
                 new,
                 last_good=old.last_good,
@@ -272,7 +276,7 @@ class _Walk:
             )
         if not is_fresh:  # Its failure only holds a rollback back, so that need not wait to be sure.
             failing = failing or self._conditions(verdict, verdict.seeming)
-        is_doubted = not (notice.before and heard) or bool(self._conditions(verdict, verdict.doubted))
+        is_doubted = not (notice.before and heard) or bool(may_have_failed)
         if self._undone and self._undone[0] == old.version:  # It must have been well since it came again.
             is_doubted = is_doubted or verdict.calm_to < self._came or self._came <= self._undone[1].time
         # What a rollback undid came after the version that it restored was first deployed.

@@ -55,6 +55,10 @@ class Rollouts:
         self._seen, self._touched, self._position, self._time = seen, touched, position, time
         self._world, self._topology, self._deploys = seen.world, seen.world.topology, seen.deploys
         self._rollouts = set(touched.rollouts)
+        moved = (*touched.left["instance"], *touched.joined["instance"])
+        ids = {self._world.catalog.instance_ids[slot] for slot in moved}
+        self._realiased = {service for service, name in touched.renamed if name not in ids}
+        """The services that gained or lost an alias."""
 
     def follow(self) -> None:
         touched, names, signal = self._touched, self._world.catalog.services, self._world.deploy_signal
@@ -132,7 +136,7 @@ class Rollouts:
 
     def _with_moves(self, ledger: Ledger, service: int, move: Move, reversioned: list[int]) -> Ledger:
         """Keeps the traces of instances that leave, or leave their version, for the notices to come."""
-        joined, touched = dict(ledger.joined), self._touched
+        joined, passed, touched = dict(ledger.joined), dict(ledger.passed), self._touched
         before = touched.old_census.get(service, self._topology.census(service))
         totals, stays = {its and bounded(its): count.total for its, count in before.items()}, list[Stay]()
         ended = [*move.left, *reversioned]
@@ -147,11 +151,14 @@ class Rollouts:
                     left=self._time,
                     among=max(totals.get(version, 0), len(move.left) * (version is None)),
                     rows={} if stay.slot in touched.reversioned else self._rows_of(stay),
+                    passed_at=passed.pop(stay.slot, -math.inf),
+                    had_aliases=stay.slot not in touched.reversioned and move.service in self._realiased,
                 )
             )
         return replace(
             ledger,
             joined=joined | dict.fromkeys([*move.joined, *reversioned], self._time),
+            passed=passed | dict.fromkeys(reversioned, self._time),
             departed=(*ledger.departed, *stays)[
                 -max(
                     DEPARTED_MIN,

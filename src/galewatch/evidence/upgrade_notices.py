@@ -150,13 +150,14 @@ def _ledger(stints: list[list[_OldNotice]], in_inventory: str, time: float) -> L
             counts_from=old.counts_from,
         )
     notices = [one for stint in stints for one in stint][1:]
-    latest_shown = [stint[0] for stint in stints[1:] if stint[0].version == in_inventory][-1:]
+    firsts = [stint[0] for stint in stints[1:]]
+    # An undated deploy was no echo of an earlier notice, so the inventory had got past all of those.
+    undated = max((at for at, one in enumerate(firsts) if one.sent_ts is None), default=0)
+    shown = firsts[:undated] + [one for one in firsts if one.version == in_inventory][-1:]
     reported = [one.ts - 1e-3 for one in notices if one.never_heard]
     return Ledger(
         shown=tuple(
-            Shown(one.version, one.ts, one.position)
-            for one in notices
-            if one.sent_ts is None or one in latest_shown
+            Shown(one.version, one.ts, one.position) for one in notices if one.sent_ts is None or one in shown
         ),
         rollouts=rollouts,
         departed=tuple(

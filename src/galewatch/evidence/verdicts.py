@@ -16,7 +16,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions import Moment
-from galewatch.evidence.ledger import Ledger, Stay
+from galewatch.evidence.ledger import KEPT_S, Ledger, Stay
 from galewatch.evidence.releases import Headcount, Notice, Proof, Verdict, bounded, failures
 from galewatch.evidence.traces import (
     LATE_S,
@@ -30,6 +30,7 @@ from galewatch.evidence.traces import (
     traces_of,
     word_of,
 )
+from galewatch.native.layouts import FORGOTTEN
 from galewatch.native.table import Rule, Table
 
 if TYPE_CHECKING:
@@ -103,7 +104,11 @@ class Judge:
         self._seen, self._ledger, self._shares, self._time = seen, ledger, shares, time
         slots = seen.world.topology.instances_of("service", service).tolist()
         present = [
-            replace(one, since=ledger.joined[one.slot]) if one.slot in ledger.joined else one
+            replace(
+                one,
+                since=ledger.joined.get(one.slot, -math.inf),
+                passed_at=ledger.passed.get(one.slot, -math.inf),
+            )
             for one in stays_of(seen, service, sorted(slots), shares)
         ]
         self._whole = stays_of(seen, service, [WHOLE_SERVICE], shares)
@@ -125,7 +130,7 @@ class Judge:
         is_bad = False
         counts = Counter[tuple[str, str | None]]()
         calm_to, is_heard, may_be_heard, settles_at = -math.inf, False, False, -math.inf
-        for stay in *self._cohort(first, notice), *self._whole:
+        for stay in *self._speakers(first, notice), *self._whole:
             period, is_its = self._period(stay, start, end), stay.version in (None, first.version)
             unheard_until, is_old = self._awaits_first_sample(stay, start[0], end[0]), False
             for name in stay.traces:
@@ -188,6 +193,75 @@ class Judge:
 
     # Which instances
 
+    def _speakers(self, first: Notice, notice: Notice) -> list[Stay]:
+        """The cohort. But instances that have yet to show anything do not outweigh the version's past."""
+        period = (first.ts, first.position), (notice.ts, notice.position)
+        cohort = list(self._cohort(first, notice))
+        others, tried, new = (list[Stay]() for _ in range(3))
+        for stay in cohort:
+            is_its = stay.version in (None, first.version)
+            (others if not is_its else new if self._is_untried(stay, *period) else tried).append(stay)
+
+        def are_well(stays: list[Stay]) -> bool:
+            return all(self._standings(stay, *period) == {Standing.WELL} for stay in stays)
+
+        if not (new and are_well(tried)):
+            return cohort
+        came, chosen, versions = self._came(first), set(map(id, cohort)), {stay.version for stay in new}
+        lately = max(came, min(stay.since for stay in new) - LATE_S)
+        replaced = [
+            stay
+            for stay in self._stays
+            if id(stay) not in chosen
+            and stay.version in versions
+            and lately < stay.left < notice.ts
+            and (stay.version or stay.since >= came or stay.left > came + KEPT_S)
+            and first_heard([stay]) < math.inf
+        ][: len(new)]
+        if are_well(replaced) if tried else not all(self._is_untried(stay, *period) for stay in replaced):
+            tried, new = tried + replaced, new[len(replaced) :]
+        if tried and are_well(tried):  # Then no first sample is waited for, as of one that is not ready.
+            new = [replace(stay, is_ready=False) for stay in new]
+        return [*others, *tried, *new]
+
+    def _came(self, first: Notice) -> float:
+        """Since when instances with no listed version have been started on this notice's."""
+        shown = (one.time for one in reversed(self._ledger.shown) if one.version == first.version)
+        time = next(shown, first.ts)
+        return time if time > first.ts - LATE_S > -math.inf else first.ts
+
+    def _standings(self, stay: Stay, start: Moment, end: Moment) -> set[Standing | None]:
+        """None for a word that later samples may change."""
+        return {
+            None if one.awaited_until > self._time else one.word.standing
+            for name in stay.traces
+            for one in self._testimonies(stay, name, *self._period(stay, start, end))
+        }
+
+    def _is_untried(self, stay: Stay, start: Moment, end: Moment) -> bool:
+        """Whether it joined under this version and sent nothing, or only too few bad samples to fire."""
+        if stay.since <= start[0] or any(trace.stretches for trace in stay.signs):
+            return False
+        if any(one.state == FORGOTTEN for trace in all_traces(stay) for one in trace.stretches):
+            return False
+        until = min(self._awaits_first_sample(stay, start[0], end[0]), stay.since + USUAL_SCRAPE_S + LATE_S)
+        if until > self._time and end[0] - stay.since >= self._run_s:
+            return False
+        return self._standings(stay, start, end) <= {Standing.UNHEARD, Standing.UNCLEAR}
+
+    @cached_property
+    def _run_s(self) -> float:
+        """The least time in which one of the service's instances has been seen to send a run's samples."""
+        tables = self._seen.tables.by_condition
+        runs = (
+            (tables[name].rule.samples - 1) * trace.interval_s
+            for stay in self._stays
+            for name, its in stay.traces.items()
+            for trace in its
+            if trace.interval_s
+        )
+        return min(runs, default=0.0)
+
     def _cohort(self, first: Notice, notice: Notice) -> Iterator[Stay]:
         """Those that ran any other version than the notice's at its date.
 
@@ -229,6 +303,7 @@ class Judge:
             if was_listed_late and not first_heard([stay]) < end[0]:
                 end = end[0] + LATE_S, 0  # Its earlier samples found no series.
             start = (stay.since, 0) if stay.since > self._first_since[stay.slot] else _LONG_AGO
+            start = max(start, (stay.passed_at, 0))
         return start, min(end, (stay.left, 2**62))
 
     def _awaits_first_sample(self, stay: Stay, start: float, end: float) -> float:
@@ -250,6 +325,13 @@ class Judge:
         return awaited_until(Word(Standing.UNHEARD), max(stay.signs, key=lambda one: one.heard), rule, end)
 
     # What each says
+
+    @cached_property
+    def _misfiled_from(self) -> float:
+        """The earliest sample from before its instance was listed. If it named only a host, it may be of
+        the instance that was there before."""
+        firsts = ((first_heard([stay]), stay) for stay in self._stays if stay.passed_at == -math.inf)
+        return min((first for first, stay in firsts if first < stay.since), default=math.inf)
 
     def _testimonies(self, stay: Stay, condition: str, start: Moment, end: Moment) -> Iterator[Testimony]:
         """One, or one for each pod that telemetry named in the instance's place towards the end."""
@@ -275,7 +357,8 @@ class Judge:
         for pod in [pod for pod in pods if pod > 0] or [max(pods)]:
             word, trace = words[pod]
             until = awaited_until(word, trace, rule, end[0]) if newest.heard < end[0] else -math.inf
-            if word.standing is Standing.WELL and until > max(stay.left, end[0] + MOMENT_WAITED_S):
+            is_overdue = word.standing is Standing.WELL and until > max(stay.left, end[0] + MOMENT_WAITED_S)
+            if is_overdue and (stay.had_aliases or self._misfiled_from < stay.left):
                 until = math.inf  # Its last samples may be known only by names that left with it.
             yield Testimony(word, until, stay.version is None and (stay.is_named or pod > 0))
 

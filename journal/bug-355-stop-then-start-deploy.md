@@ -1,0 +1,20 @@
+# Bug 355: a stop-then-start deploy was only paged
+
+**Found by** a model-run tester of the verdicts on versions.
+
+**How it showed.** Healthy listed pods stopped sending five scrapes before they were replaced. The new version failed, and the
+page said `cannot tell`, for good.
+
+**Cause.** The last samples of an instance that had left were awaited without end, in case they named it in a way that no longer
+found it.
+
+**The fix.** They are awaited for two minutes. The wait has no end only if the patch that removed it changed the service's
+aliases, or if an instance has samples from before it was listed. So pods with aliases and no stale marker are still only paged.
+
+**Tests.** In `tests/gate/test_version_cohorts.py`:
+`test_healthy_instances_that_stopped_before_a_deploy_are_waited_for_only_so_long`. `tests/known_bugs/test_stop_then_start.py`
+shows what is left.
+
+**Cost.** The rollback comes about two minutes after the old pods' last samples, and after a page. 0.6.0 did not wait. Late
+samples that name only a host on which the service no longer runs are lost, and the version then counts as well, as in 0.6.0. Not
+timed.

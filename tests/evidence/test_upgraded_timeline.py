@@ -1,0 +1,29 @@
+"""A timeline from 0.6.0 stays as it was when the next notice comes."""
+
+import math
+
+import msgspec
+import pytest
+
+from galewatch.evidence.ledger import Ledger
+from galewatch.evidence.releases import History, Notice
+from galewatch.evidence.timeline import arranged
+from galewatch.evidence.upgrade_notices import notices_from_0_6_0
+from tests.evidence.stage import START, Stage, fleet
+
+
+@pytest.mark.parametrize("deploys", ["2 3 2?", "2 3 4 2?", "2 3 2? 4", "2 3 2? 3?", "2? 3 4 3?", "2 3 2"])
+def test_a_revert_that_only_the_inventory_showed_outlasts_the_upgrade(deploys):
+    """A question mark is for a deploy with no notice."""
+    old = [{"version": "v1", "ts": -math.inf, "position": 0}]
+    for at, one in enumerate(deploys.split(), 1):
+        ts = START + 10 * at
+        old.append({"version": f"v{one[0]}", "ts": ts, "position": at, "sent_ts": None if "?" in one else ts})
+    stage = Stage(inventory=fleet(version=old[-1]["version"]))
+    series = stage.seen.histories.series_of("cart")
+    observed = {"notices": {series: old}, "time": START + 100}
+    notices_from_0_6_0(observed, stage.world)
+    history = msgspec.convert(observed["notices"][series], History)
+    shown = msgspec.convert(observed["ledgers"][series], Ledger).shown
+    history, _ = arranged((*history, Notice("v9", START + 110, 9, START + 110)), shown)
+    assert [one.version for one in history] == [*(one["version"] for one in old), "v9"]
