@@ -8,7 +8,7 @@ import pytest
 
 from galewatch.evidence.event import Event
 from galewatch.evidence.observations import Observations, Observed
-from galewatch.evidence.upgrade_debts import debts_from_0_6_0
+from galewatch.evidence.upgrade_debts import await_labels, debts_from_0_6_0
 from galewatch.evidence.variants import ENDED, Origin, variant
 from galewatch.native.layouts import OWES
 from galewatch.policy.world import Need
@@ -255,11 +255,13 @@ def test_rows_of_0_6_0_get_their_debts(values, in_force, owes):
     assert scrape(stage, {SDB: 0}, times=3) == ("unknown" if owes else "clear")
 
 
-def test_a_plain_series_that_fired_under_0_6_0_recovers_by_its_labelled_samples():
+@pytest.mark.parametrize(("stored_later", "is_its_sender"), [(0, True), (5, True), (100, False)])
+def test_a_plain_series_that_fired_under_0_6_0_recovers_by_its_labelled_samples(stored_later, is_its_sender):
+    """0.6.0 may have stored more of its samples after the last that it confirmed."""
     stage = Stage()
     stage.hardware(50, 50, 50)
-    plain = msgspec.msgpack.decode(stage.saved())
-    debts_from_0_6_0(plain, stage.world, [])
-    stage.seen = Observations(stage.world, stage.notes)
-    stage.seen.restore(msgspec.msgpack.decode(msgspec.msgpack.encode(plain), type=Observed))
-    assert [labelled(stage, sda=0) for _ in range(3)] == ["firing", "firing", "clear"]
+    await_labels(stage.seen.tables, stage.time)
+    stage.restart()
+    stage.hardware(*[50] * stored_later, gap_s=10)
+    last = "clear" if is_its_sender else "firing"
+    assert [labelled(stage, sda=0) for _ in range(3)] == ["firing", "firing", last]

@@ -32,6 +32,8 @@ def carry_tables(old: Tables, world: World, position: int) -> Tables:
             condition = policy.conditions.get(name)
             forerunners = forerunners_of(name, before, policy) if condition else []
             own = next((one for one in forerunners if one in earlier), None)
+            carried = {one for one in earlier if before.conditions.get(one) == condition}
+            """The forerunners whose debts its rows bring with them."""
             if name in earlier and before.conditions.get(name) == condition:
                 table = earlier[name]
             else:
@@ -40,8 +42,9 @@ def carry_tables(old: Tables, world: World, position: int) -> Tables:
                     _copy(by_definition[condition], table)
                 elif earlier:
                     _work_out(earlier[own] if own else old.any_of(signal), table, own is not None, position)
+                    carried |= {own} if own else set()
             for other in forerunners:
-                if other not in earlier:  # On the same signal, its rows have brought them.
+                if other not in carried:
                     table = with_debts(table, name, other, old, world, position)
             kept[signal][name] = table
     tables = Tables(world, old.gives_hints, kept)

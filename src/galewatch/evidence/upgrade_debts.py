@@ -10,10 +10,13 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from galewatch.evidence.tables import StoredTable
-from galewatch.evidence.variants import PLAIN, UNLABELLED
+from galewatch.evidence.tables import StoredTable, Tables
+from galewatch.evidence.variants import PLAIN
 from galewatch.native.layouts import CLEAR, FIRES, OWES
 from galewatch.policy.world import Need, World
+
+HANDOVER_S = 900.0
+"""Gateways of the earlier release may store events for so long after the last entry that it confirmed."""
 
 
 def debts_from_0_6_0(observed: dict[str, Any], world: World, in_force: Iterable[Need]) -> None:
@@ -33,6 +36,13 @@ def debts_from_0_6_0(observed: dict[str, Any], world: World, in_force: Iterable[
             rows["slot"], acted_on.get(table.condition, [])
         )
         rows["flags"][owes] |= OWES
-        # The labels of plain events were not kept, so its samples may come under another variant now.
-        rows["variant"][owes & (rows["variant"] == PLAIN) & (rows["pod"] == 0)] = UNLABELLED
     observed["records"] = bytes(records)
+
+
+def await_labels(tables: Tables, time: float) -> None:
+    """Up to 0.6.0 all plain events had one variant, so a row's sender may come under another from now on. The
+    first labelled one takes the row, unless it has gone on being heard without labels after the hand-over."""
+    for _, _, table in tables:
+        rows = table.rows[: table.native.used]
+        is_plain = (rows["variant"] == PLAIN) & (rows["pod"] == 0) & (rows["heard"] > 0)
+        rows["until"][is_plain] = time + HANDOVER_S

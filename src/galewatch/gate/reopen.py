@@ -18,6 +18,7 @@ import zstandard
 from galewatch.errors import Malformed
 from galewatch.evidence.retraction import retract
 from galewatch.evidence.samples import Samples
+from galewatch.evidence.upgrade_debts import await_labels
 from galewatch.gate import checkpoint, lasting, records, upgrades
 from galewatch.gate.checkpoint import Checkpoint, Effect, Noted
 from galewatch.gate.gate import Gate
@@ -31,6 +32,7 @@ from galewatch.log.entries import Entry, Kind
 from galewatch.policy.world import World
 
 _marks = msgspec.msgpack.Decoder(MarkWithRows)
+_FORMAT_OF_0_6_0 = 3
 
 
 class MarkedRows:
@@ -72,6 +74,7 @@ class Reopening:
         for rows in steps:
             rows.apply_to(state)
             self._record(rows)
+        self._ignored_labels = state["format"] <= _FORMAT_OF_0_6_0
         upgrades.upgrade(state)
         self._noted = msgspec.msgpack.decode(msgspec.msgpack.encode(state.pop("noted", {})), type=Noted)
         self._saved = saved = checkpoint.decode(msgspec.msgpack.encode(state))
@@ -133,6 +136,8 @@ class Reopening:
         cases = sorted(saved.arbiter.cases.items())
         saved.arbiter.cases = {need: case for need, case in cases if checkpoint.lasting_part(case)}
         self._world.topology.former.expire(self.clock.time)
+        if self._ignored_labels:
+            await_labels(self._shard.seen.tables, self.clock.time)
         shard = ShardState(self._shard.seen.save(), saved.partition.dismissals)
         state = Checkpoint(checkpoint.FORMAT, self._world.pack(), memory, shard, saved.arbiter)
         gate = Gate(checkpoint.encode(state))

@@ -63,12 +63,21 @@ static inline bool another_owes(const struct table *t, const struct row *row) {
     return has_company(t, row) && t->owing[row->slot] > !!(row->flags & OWES);
 }
 
+// Whether its samples are plain events whose labels an earlier release ignored. See evidence/upgrade_debts.py.
+static inline bool awaits_labels(const struct row *row) { return !row->variant && !row->pod && row->until && row->heard <= row->until; }
+
 // Whether a new variant carries on from this row, with its state and a run towards firing.
 static bool takes_its_place(const struct table *t, const struct row *row, const struct sample *s) {
     if ((row->variant & ~3) == UNLABELLED) return true;
-    const bool is_kin = FAMILY(row->variant) && FAMILY(row->variant) == FAMILY(s->variant) &&
-                        REPLICA(row->variant) == REPLICA(s->variant) && row->pod == s->pod;
-    return t->rule.exporters_move && is_kin && (row->flags & ENDED || silent_after(t, row) < s->time);
+    if (awaits_labels(row)) return ORIGIN(s->variant) == PLAIN && !s->pod;
+    const bool is_kin = are_kin(t, row->variant, s->variant) && REPLICA(row->variant) == REPLICA(s->variant);
+    return is_kin && row->pod == s->pod && (row->flags & ENDED || silent_after(t, row) < s->time);
+}
+
+// Whether a row's debt may really be that of a sample's variant, from another server or at another address.
+static bool may_owe_for(const struct table *t, const struct row *row, const struct sample *s) {
+    const bool is_twin = LABELS(row->variant) && LABELS(row->variant) == LABELS(s->variant);
+    return row->flags & OWES && row->pod == s->pod && (is_twin || are_kin(t, row->variant, s->variant));
 }
 
 // The link to the row that a full series gives up for a bad sample, or null. Variants that were seen only
@@ -106,15 +115,19 @@ static struct row *open_row(struct table *t, int64_t slot, struct row *row, cons
     if (!row && LABELS(s->variant) && !s->pod && s->ts <= series->replaced) return NULL;
     int count = 0;
     bool is_watched = !t->first[slot] && !series->heard;  // A series starts clear.
+    bool may_owe = false;
+    struct row *left = NULL;
     FOR_ROWS(other, t, slot) {
+        may_owe |= may_owe_for(t, other, s);
         count++, is_watched |= silent_after(t, other) >= s->time && !(other->flags & ENDED);
         if (other->pod && !s->pod) *news |= CHANGED;  // It may be the first that names no pod.
-        if (!row && takes_its_place(t, other, s)) {
-            row = other;
-            if (LABELS(row->variant)) row->flags |= MOVED, series->replaced = larger(series->replaced, row->heard);
-        }
+        // If several exporters have moved, the debt goes to the last to come back.
+        if (!row && takes_its_place(t, other, s) && (!left || stood_beside_a_debtor(t, other))) left = other;
     }
-    int state = is_watched ? CLEAR : UNKNOWN;
+    if (left) row = left;
+    if (left && LABELS(row->variant)) row->flags |= MOVED, series->replaced = larger(series->replaced, row->heard);
+    const double born = row && stood_beside_a_debtor(t, row) ? row->born : s->ts;
+    int state = is_watched && !may_owe ? CLEAR : UNKNOWN;
     if (row) {
         *news |= CHANGED;
         row->variant = s->variant, row->pod = s->pod, row->flags &= ~ENDED;
@@ -123,7 +136,7 @@ static struct row *open_row(struct table *t, int64_t slot, struct row *row, cons
             row->since = row->began = s->position, hint(t, slot);
             return row;
         }
-        // One that does not owe was kept only for its run, and is as good as new.
+        // One that does not owe was kept only for its run or its age, and starts as a new one does.
         if (row->flags & OWES) state = UNKNOWN;
     } else {
         const bool is_bad = leads_to(&t->rule, s->value) == FIRING;
@@ -139,8 +152,10 @@ static struct row *open_row(struct table *t, int64_t slot, struct row *row, cons
         row = add_row(t, slot);
         row->variant = s->variant, row->pod = s->pod;
     }
+    const double until = awaits_labels(row) ? row->until : 0;
     restart(t, row, state, s->ts);
-    if (is_alert(s->variant)) row->born = smaller(s->sent_ts, s->ts);
+    row->until = until;
+    row->born = is_alert(s->variant) ? smaller(s->sent_ts, s->ts) : born;
     if (state == UNKNOWN) row->since = row->began = s->position;
     if (state == UNKNOWN || s->pod) *news |= CHANGED;
     return row;
@@ -266,6 +281,17 @@ static bool extend_pod(const struct table *t, struct row *row, const struct samp
     return row->until < was;
 }
 
+// Whether a row has had a whole run since another was last heard. A machine that is clear already dates any
+// few healthy samples, even copies of one reading.
+static bool has_run_since(const struct table *t, const struct row *row, const struct row *old) {
+    if (row->state == UNKNOWN || row->run) return false;
+    const struct machine m = replay(t, row, THE_END);
+    if (m.dated <= old->heard) return false;
+    if (m.state == FIRING || m.proof_last > old->position[DEPTH - 1]) return true;
+    if (!m.count) return true;  // A very long run is counted afresh once it is whole.
+    return m.leads == CLEAR && is_whole(&m, &t->rule, row->variant, BUFFER_TS(t, row)[DEPTH - 1]);
+}
+
 // Drops the rows that owe and have ended or fallen silent, and whose place this one has taken. It must first
 // have a whole run of its own since then, which either pays the debt or makes it this row's. True if any went.
 static bool drop_predecessors(struct table *t, const struct row *row, const struct sample *s) {
@@ -273,8 +299,7 @@ static bool drop_predecessors(struct table *t, const struct row *row, const stru
     for (uint32_t *link = &t->first[row->slot]; *link;) {
         struct row *old = row_at(t, *link);
         const bool is_lost = old->flags & OWES && (old->flags & ENDED || silent_after(t, old) < s->time);
-        if (is_lost && succeeds(t, row, old) && row->state != UNKNOWN && !row->run &&
-            replay(t, row, THE_END).dated > old->heard) {
+        if (is_lost && succeeds(t, row, old) && has_run_since(t, row, old)) {
             t->series[row->slot].replaced = larger(t->series[row->slot].replaced, old->heard);
             old->since = s->position;
             drop_row(t, link), any = true;

@@ -26,6 +26,7 @@ enum { PLAIN, SCRAPE, RULE, ALERT };
 
 #define USUAL_SCRAPE_S 15.0
 #define PHASE_JITTER_S 0.01
+#define BUSY_JITTER_S 0.1
 #define SLOWEST_SCRAPE_S 60.0
 
 // A threshold that is met from below has a sign of -1, and its value negated.
@@ -58,7 +59,7 @@ struct machine {
     uint16_t stands_in;  // While it fires in the place of an instance that left: the samples still to come.
     uint8_t state, leads;
     uint8_t resets_owed;  // How many of its series' newest deploys it has yet to take.
-    uint8_t has_copies;  // Whether a value of the run was the same as the one before.
+    uint8_t has_copies;  // Whether the run may hold one scrape twice. See `measure_gaps`.
 };
 
 static inline struct machine new_machine(int state, double ts) {
@@ -102,8 +103,16 @@ static inline void clear_without_proof(struct machine *m, double ts) {
 // The time since the sample before. Infinite if there was none.
 static inline double gap_before(const double *ts) { return ts[-1] == -INFINITY ? INFINITY : ts[0] - ts[-1]; }
 
-static inline bool is_whole_seconds(double seconds) {
-    return seconds < 1e9 && fabs(seconds - (int64_t)(seconds + 0.5)) <= PHASE_JITTER_S;
+static inline bool is_whole_seconds(double seconds, double jitter_s) {
+    return seconds < 1e9 && fabs(seconds - (int64_t)(seconds + 0.5)) <= jitter_s;
+}
+
+// Whether a sample may be from one of two or three servers that take turns. Each keeps its phase, so its own
+// samples are whole seconds apart.
+static inline bool may_take_turns(const double *ts) {
+    for (int servers = 2; servers <= 3; servers++)
+        if (ts[0] - ts[-servers] > 0.5 && is_whole_seconds(ts[0] - ts[-servers], BUSY_JITTER_S)) return true;
+    return false;
 }
 
 // The scrape interval, if the last three gaps are those of two servers that take turns. Otherwise 0.
@@ -114,7 +123,7 @@ static inline bool is_whole_seconds(double seconds) {
 static inline double interval_of_pair(const double *ts) {
     const double first = gap_before(ts - 2), third = gap_before(ts);
     const double second = smaller(gap_before(ts - 1), gap_before(ts - 3));
-    if (!(first > 0 && fabs(first - third) <= PHASE_JITTER_S && is_whole_seconds(second + third))) return 0;
+    if (!(first > 0 && fabs(first - third) <= PHASE_JITTER_S && is_whole_seconds(second + third, PHASE_JITTER_S))) return 0;
     const bool alternates = fabs(second - third) > 2 * PHASE_JITTER_S;
     return alternates || (third > 2 && fabs(third - (int64_t)third - 0.5) < 0.1) ? second + third : 0;
 }
@@ -136,13 +145,14 @@ static inline void learn_copies(struct machine *m, int leads, double value, doub
     m->value_hash = hash_of(value), m->copies = 1;
 }
 
-// Follows the gaps of a run that has just taken a sample.
+// Follows the gaps of a run that has just taken a sample. A copy has the value of the sample before, unless
+// another server read it: a rate or a moving gauge differs a little between servers.
 static inline void measure_gaps(struct machine *m, const double *ts) {
     const double gap_s = gap_before(ts);
     if (m->count > 1) {
         m->longest_gap_s = larger(m->longest_gap_s, gap_s);
         m->pair_interval_s = larger(m->pair_interval_s, interval_of_pair(ts));
-        m->has_copies |= m->copies > 1;
+        m->has_copies |= m->copies > 1 || may_take_turns(ts);
         return;
     }
     // The gap before a run counts too, unless it was a pause. An interval recurs, and a pause does not.
@@ -152,8 +162,8 @@ static inline void measure_gaps(struct machine *m, const double *ts) {
 }
 
 // Whether the run is enough to change the state. It must last as long as so many real scrapes would. Copies
-// of one reading come close together, so its longest gap is the best guess at the interval. Values that
-// each differ from the last are no copies, however unevenly they come.
+// of one reading come close together, so its longest gap is the best guess at the interval. A run that
+// can hold no copies may come as unevenly as it likes.
 static inline bool is_whole(const struct machine *m, const struct rule *rule, int64_t variant, double ts) {
     const int origin = ORIGIN(variant);
     const double gaps = rule->samples - 1, lasted_s = ts - m->first_ts;

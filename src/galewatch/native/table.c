@@ -78,8 +78,9 @@ static struct reading combine(const struct table *t, const struct question *q, i
         live++, unclear += state != CLEAR, clearing += row->toward == CLEAR;
         if (is_resolved(row)) out.resolved_ts = larger(out.resolved_ts, row->heard);
         // A recovery is dated by the last row to clear. Another may rest between the thresholds for ever.
-        if (row->since > cleared_at) cleared_at = row->since, clear_dated = -INFINITY;
-        if (row->since == cleared_at || cleared_at == series->recovered)
+        // Its run says when that was. `since` also moves when a scrape fails.
+        if (m.proof_last > cleared_at) cleared_at = m.proof_last, clear_dated = -INFINITY;
+        if (m.proof_last == cleared_at || cleared_at == series->recovered)
             clear_dated = larger(clear_dated, is_resolved(row) ? INFINITY : m.dated);
         if (row->toward == FIRING && row->run > rising.run) take_run(&rising, t, row, &m);
         if (row->toward == CLEAR && row->run < falling.run) take_run(&falling, t, row, &m);

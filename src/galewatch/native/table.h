@@ -41,7 +41,7 @@ struct row {
     uint32_t flags;
     double heard;  // The newest `ts` that came with a value.
     double born, ended;  // The `ts` of its first sample and of its stale marker. For an alert: its own times.
-    double until;  // The log time until which a pod counts, or an alert is doubted.
+    double until;  // The log time until which a pod counts, an alert is doubted, or a row `awaits_labels`.
     double ahead_from;  // The earliest `ts`, as sent, that was ahead of log time, or 0.
     int64_t since, began;  // Where the state was taken, and where the run for it began.
     struct machine base;
@@ -125,9 +125,13 @@ static inline double counts_until(const struct table *t, const struct row *row) 
     return ORIGIN(row->variant) == ALERT ? silent_after(t, row) : smaller(row->until, silent_after(t, row));
 }
 
-// A silent row is forgotten, unless it owes. One in a run first waits for as long as a sample may lag.
+static inline bool stood_beside_a_debtor(const struct table *t, const struct row *row);
+
+// A silent row is forgotten, unless it owes or must be told from one that does. One in a run first waits for
+// as long as a sample may lag.
 static inline double dropped_after(const struct table *t, const struct row *row) {
     if (row->flags & OWES) return silent_after(t, row) + (row->pod ? LOST_POD_KEPT_S : INFINITY);
+    if (stood_beside_a_debtor(t, row)) return INFINITY;
     return silent_after(t, row) + (row->run ? t->rule.unknown_after_s : 0);
 }
 
@@ -223,14 +227,31 @@ static inline double owes_since(const struct row *row, const struct machine *now
     return is_uncleared(now) ? now->fired_ts : row->born;
 }
 
+// Whether two variants may be one exporter at two addresses.
+static inline bool are_kin(const struct table *t, int64_t one, int64_t other) {
+    return t->rule.exporters_move && FAMILY(one) && FAMILY(one) == FAMILY(other);
+}
+
+// Whether a row is of a second exporter, which was there already when one of its family fired. If it were
+// forgotten in a silence, it would come back looking like the successor of that one.
+static inline bool stood_beside_a_debtor(const struct table *t, const struct row *row) {
+    if (!t->owing[row->slot] || row->flags & OWES || row->pod) return false;
+    FOR_ROWS(debtor, t, row->slot) {
+        if (!(debtor->flags & OWES) || debtor->pod || !are_kin(t, row->variant, debtor->variant)) continue;
+        if (LABELS(row->variant) == LABELS(debtor->variant) || row->heard < debtor->born) continue;
+        const struct machine now = replay(t, debtor, THE_END);
+        if (row->born <= owes_since(debtor, &now)) return true;
+    }
+    return false;
+}
+
 // Whether `other` sees what `row` saw, and has been heard since: it is the other server of an HA pair, or the
 // same exporter at a new address. One that was healthy all the while measures something else.
 static inline bool succeeds(const struct table *t, const struct row *other, const struct row *row) {
     if (other->heard <= row->heard || other->pod != row->pod || !LABELS(row->variant)) return false;
     if (LABELS(other->variant) == LABELS(row->variant)) return true;
-    const bool is_kin = FAMILY(row->variant) && FAMILY(other->variant) == FAMILY(row->variant);
     const struct machine now = replay(t, row, THE_END);
-    return t->rule.exporters_move && is_kin && other->born > owes_since(row, &now);
+    return are_kin(t, row->variant, other->variant) && other->born > owes_since(row, &now);
 }
 
 // An alert counts from its arrival, but it says itself when it began.

@@ -1,0 +1,84 @@
+"""Who may pay a debt, and with what, when servers, exporters, senders or the policy change."""
+
+import itertools
+import random
+
+import pytest
+
+from galewatch.evidence.variants import ENDED
+from tests.evidence.stage import Stage, edited
+from tests.evidence.test_debts import SDA, SDB, disk, scrape
+
+BAD, GOOD = disk(address="bad"), disk(address="good")
+
+
+@pytest.mark.parametrize("servers", [2, 3])
+@pytest.mark.parametrize("jitter_s", [0, 0.08])
+@pytest.mark.parametrize("seed", range(10))
+def test_servers_whose_values_differ_make_no_run_of_two_scrapes(servers, jitter_s, seed):
+    """Three are known by the scrapes before. Two are known even in a new series."""
+    draw, stage = random.Random(seed), Stage()
+    began, states = stage.time, []
+    for number, value in enumerate([0] * 3 * (servers - 2) + [50, 50, 0, 0, 50, 50, 50]):
+        for server in range(servers):
+            stage.time = began + 6 * number + 0.4 * server + draw.uniform(0, jitter_s)
+            states.append(scrape(stage, {SDA: value + draw.random()}, gap_s=0))
+    assert (set(states[:-servers]), states[-1]) == ({"clear"}, "firing")
+
+
+@pytest.mark.parametrize("is_new", [False, True])
+@pytest.mark.parametrize(("address", "replica"), [("old", "b"), ("new", "a")])
+def test_a_successor_does_not_pay_with_copies_of_one_reading(address, replica, is_new):
+    stage = Stage(edited(("format: 1", "format: 1\nscrape_interval_s: 5")))
+    old, new = disk(address="old", replica="a"), disk(address=address, replica=replica)
+    assert scrape(stage, {old: 50} if is_new or address == "new" else {old: 50, new: 5}, times=15) == "firing"
+    assert scrape(stage, {new: 5}, times=130) == "unknown"
+    assert {scrape(stage, {new: 0}) for _ in range(10)} == {"unknown"}
+    assert scrape(stage, {new: 0}, times=2) == "clear"
+
+
+@pytest.mark.parametrize("value", [50, 5])
+@pytest.mark.parametrize("head_start", [1, 10])
+@pytest.mark.parametrize("have_moved", [False, True])
+@pytest.mark.parametrize("before", list(itertools.permutations([(BAD, 50), (GOOD, 0)])))
+def test_after_a_reboot_a_healthy_exporter_does_not_pay_for_another(before, have_moved, head_start, value):
+    stage = Stage()
+    scrape(stage, dict(before), times=5)
+    stage.expire(after_s=1000)
+    stage.restart()
+    bad, good = (disk(address="bad 2"), disk(address="good 2")) if have_moved else (BAD, GOOD)
+    states = [scrape(stage, {good: 0}) for _ in range(head_start)]
+    states += [scrape(stage, one) for _ in range(5) for one in ({bad: value}, {good: 0})]
+    assert "clear" not in states
+    assert scrape(stage, {bad: 0, good: 0}, times=5) == "clear"
+
+
+def test_a_silent_exporter_is_forgotten_once_the_other_has_paid():
+    stage = Stage()
+    scrape(stage, {BAD: 50, GOOD: 0}, times=5)
+    stage.expire(after_s=1000)
+    assert scrape(stage, {BAD: 0}, times=3) == "clear"
+    stage.expire(after_s=1)
+    assert stage.rows() == 1
+
+
+def test_a_failed_scrape_does_not_take_the_date_from_a_recovery():
+    stage = Stage()
+    scrape(stage, {SDA: 50, SDB: 5}, times=3)
+    scrape(stage, {SDA: 0, SDB: 5}, times=4)
+    scrape(stage, {SDA | ENDED: None, SDB | ENDED: None})
+    scrape(stage, {SDA: 0, SDB: 5}, times=3)
+    assert (stage.state(), stage.reading().dated) == ("clear", stage.time - 2)
+
+
+@pytest.mark.parametrize("name", ["host_broken", "renamed"])
+def test_a_condition_that_was_already_declared_takes_on_debts(name):
+    def declared(name):
+        condition = f"{name}: {{signal: hw_errors, fires: {{above: 100}}, clears: {{below: 1}}}}"
+        return "\nconditions:\n", f"\nconditions:\n  {condition}\n"
+
+    stage = Stage(edited(declared("host_broken")))
+    scrape(stage, {SDA: 50, SDB: 0}, times=5)
+    stage.edit(edited(declared(name), ("condition: host_faulty", f"condition: {name}")))
+    assert scrape(stage, {SDA: 50, SDB: 0}, times=5) == "unknown"
+    assert scrape(stage, {SDA: 0, SDB: 0}, times=3) == "clear"
