@@ -76,7 +76,7 @@ def traces_of(table: Table, slots: Integers) -> defaultdict[int, list[Trace]]:
     found, dropped = traces_in(table, table.copy_rows(slots)), table.series["sampled"][slots] > 0
     for slot in slots[dropped].tolist():
         if (last := Stretch(*STRETCH.unpack(table.series["parting"][slot].tobytes()))).count:
-            earlier = Stretch(-math.inf, math.nextafter(last.first, 0), 0, 0, 1, MIXED, FORGOTTEN)
+            earlier = Stretch(-math.inf, math.nextafter(last.first, 0), 0, 0.0, 1, MIXED, FORGOTTEN)
             found[slot].append(Trace((earlier, last), last.last, DROPPED, last.gap_s, has_ended=True))
     return found
 

@@ -173,6 +173,6 @@ def _ledger(stints: list[list[_OldNotice]], in_inventory: str, time: float) -> L
 def _failing_stay(failure: Failure, slot: int) -> Stay:
     """Stands for one of a version's last instances, which were failing when they left."""
     left = failure.came_by
-    trace = Trace((Stretch(left - 1, left - 1, 0, 0, 1, FIRING, FIRING),), left - 1, has_ended=True)
+    trace = Trace((Stretch(left - 1, left - 1, 0, 0.0, 1, FIRING, FIRING),), left - 1, has_ended=True)
     traces, series = {failure.condition: [trace]}, {failure.condition: 0}
     return Stay(slot, failure.version, True, True, left=left, among=2, traces=traces, series=series)
