@@ -15,8 +15,9 @@ rules:
   - {apiGroups: [""], resources: [namespaces, pods], verbs: [list]}
   - {apiGroups: [""], resources: [pods/eviction], verbs: [create]}
   - {apiGroups: [apps], resources: [deployments, statefulsets], verbs: [get, update]}
-  - {apiGroups: [apps], resources: [replicasets, statefulsets, daemonsets, controllerrevisions], verbs: [list]}
+  - {apiGroups: [apps], resources: [deployments, replicasets, statefulsets, daemonsets, controllerrevisions], verbs: [list]}
   - {apiGroups: [apps], resources: [replicasets, daemonsets], verbs: [update]}
+  - {apiGroups: [batch], resources: [jobs, cronjobs], verbs: [list]}
   - {apiGroups: [""], resources: [resourcequotas], verbs: [create]}
   - {apiGroups: [""], resources: [resourcequotas], resourceNames: [galewatch-throttle], verbs: [get, update]}
 ---

@@ -54,6 +54,8 @@ class Standing:
     id: str
     kind: str
     target: str
+    went_here: bool = True
+    """It is known to have been sent to the actuator that is asked about it."""
 
 
 class Outcome(enum.StrEnum):

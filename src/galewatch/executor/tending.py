@@ -11,6 +11,7 @@ from typing import NoReturn
 
 from galewatch.actuators import kubernetes
 from galewatch.actuators.base import Standing
+from galewatch.actuators.credentials import address_of
 from galewatch.errors import Unavailable
 from galewatch.executor.settings import Settings
 from galewatch.executor.targets import Targets
@@ -48,7 +49,7 @@ class Tending:
         # A pending action has not touched its target, and may wait long for approval.
         busy = {act.target for act in overview.unfinished if act.state != "pending"}
         ours = [
-            Standing(force.action, force.kind, force.target)
+            Standing(force.action, force.kind, force.target, force.actuator == address_of(actuator))
             for force in overview.in_force
             if not force.shadow and force.target not in busy and is_ours(force.action)
         ]

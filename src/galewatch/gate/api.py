@@ -257,6 +257,8 @@ class InForce(msgspec.Struct, frozen=True):
     action: str
     shadow: bool
     half_done: bool
+    actuator: str = ""
+    """The address of the one that carried it out, if that is known."""
 
 
 class Departed(msgspec.Struct, frozen=True):

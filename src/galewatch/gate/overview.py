@@ -19,7 +19,9 @@ def overview(gate: Gate) -> Overview:
         silent_series=arbiter.state.silent_series,
         unfinished=list(arbiter.targets.live.values()),
         in_force=[
-            InForce(kind, split_key(key)[1], force.by, force.action, force.shadow, force.half_done)
+            InForce(
+                kind, split_key(key)[1], force.by, force.action, force.shadow, force.half_done, force.actuator
+            )
             for key, state in arbiter.state.targets.items()
             for kind, force in state.in_force.items()
             if kind in gate.world.undos or arbiter.holdings.is_counted(kind)

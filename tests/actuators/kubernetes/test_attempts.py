@@ -19,6 +19,7 @@ from tests.actuators.kubernetes.scene import (
     quota,
     serve_v2,
     settle,
+    tend,
 )
 from tests.programs import eventually
 
@@ -139,8 +140,10 @@ def test_a_rollback_that_0_4_0_wedged_under_its_throttle_is_finished_and_the_thr
     v1 = {"template": {"spec": {"containers": [{"name": "web", "image": "registry.test:5000/web:v1"}]}}}
     leave_as_0_4_0(plane, "deployment/web", "-n", name, state="running", spec=v1)
 
+    throttle = old_attempt("throttle_tenant", name)
+    eventually(lambda: tend(plane, throttle) or quota(plane, name)["spec"]["hard"]["pods"] == "2", "a loan")
     finish_rollout(plane, name, old_attempt("rollback_deploy", f"{name}/web", **{"from": "v2", "to": "v1"}))
-    assert settle(plane, old_attempt("throttle_tenant", name)) == Outcome.DONE
+    assert settle(plane, throttle) == Outcome.DONE
     assert execute(plane, action("unthrottle_tenant", name)) == Outcome.DONE
     assert quota(plane, name)["spec"] == {}
 

@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 from galewatch.actuators.base import Outcome, Withheld
-from galewatch.actuators.kubernetes.api import Api
+from galewatch.actuators.kubernetes.api import Api, ApiError
 from tests.actuators.kubernetes.scene import action, execute, pod, reply, settle
 from tests.kubelet import pods_in, workload
 from tests.programs import eventually
@@ -116,13 +116,57 @@ def test_a_jobs_only_pod_is_evicted(plane, name):
     assert plane.evictions(name) == ["task"]
 
 
-def test_two_drains_do_not_rely_on_each_others_pods(plane, name):
+@pytest.mark.parametrize("order", [1, -1], ids=["by fence", "against their fences"])
+def test_two_drains_neither_rely_on_each_others_pods_nor_wait_for_each_other(plane, name, order):
     plane.create_node(other := f"{name}-b")
-    run(plane, name, "web", "ReplicaSet", name, other)
-    drains = [begin(plane, name), begin(plane, other)]
+    nodes = [name, other][::order]
+    drains = [action("drain_host", name), action("drain_host", other)][::order]
+    first, second = run(plane, name, "web", "ReplicaSet", *nodes)
+    assert [execute(plane, drain) for drain in drains] == [Outcome.RUNNING] * 2
 
-    assert ["last ready pod" in reply(plane, "settle", drain).note for drain in drains] == [True, True]
+    for drain in drains[0], drains[1], drains[1]:
+        assert "last ready pod" in reply(plane, "settle", drain).note
     assert plane.evictions(name) == []
+    settle(plane, drains[0])
+    assert "last ready pod" in reply(plane, "settle", drains[1]).note
+    assert plane.evictions(name) == [first]
+    place(plane, name, "web", "elsewhere")
+    eventually(lambda: {settle(plane, drain) for drain in drains} == {Outcome.DONE}, "the drains")
+    assert plane.evictions(name) == [first, second]
+
+
+@pytest.mark.parametrize("labelled", ["job", "cronjob"])
+def test_only_a_persons_drain_evicts_the_pod_of_a_protected_job(plane, name, labelled):
+    plane.kubectl("create", "cronjob", "task", "-n", name, "--image=app:v1", "--schedule=0 0 30 2 *")
+    plane.kubectl("create", "job", "task", "-n", name, "--from=cronjob/task")
+    plane.kubectl("label", labelled, "task", "-n", name, "galewatch.io/protected=true")
+    made = pod(name, task := "task-0", "Job", restartPolicy="Never")  # No controller of Jobs runs here.
+    uid = plane.get("job/task", "-n", name)["metadata"]["uid"]
+    made["metadata"]["ownerReferences"][0] |= {"apiVersion": "batch/v1", "name": "task", "uid": uid}
+    plane.create(made)
+    drain = begin(plane, name)
+
+    assert f"{task} is protected" in reply(plane, "settle", drain).note
+    assert plane.evictions(name) == []
+    settle(plane, replace(drain, by_person=True))
+    assert plane.evictions(name) == [task]
+
+
+def test_a_jobs_pods_stay_if_the_job_may_not_be_read(plane, name, monkeypatch):
+    async def without_jobs(api, path, **selectors):
+        if "batch" in path:
+            raise ApiError(403, b"")
+        return await items(api, path, **selectors)
+
+    tasks = [pod(name, f"task-{number}", "Job", restartPolicy="Never") for number in range(2)]
+    for task in tasks:
+        task["metadata"]["ownerReferences"][0]["apiVersion"] = "batch/v1"
+    plane.create(*tasks, pod(name, "web"))
+    items = Api.items
+    monkeypatch.setattr(Api, "items", without_jobs)
+
+    note = reply(plane, "settle", begin(plane, name)).note
+    assert (note.startswith("blocked: "), "rbac.yaml" in note, plane.evictions(name)) == (True, True, ["web"])
 
 
 @pytest.mark.parametrize("kind", ["pod", "deployment", "namespace"])

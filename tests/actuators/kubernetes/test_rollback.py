@@ -20,6 +20,8 @@ from tests.actuators.kubernetes.scene import (
     roll_back,
     serve_v2,
     settle,
+    start_pods,
+    tend,
 )
 from tests.programs import eventually
 
@@ -127,31 +129,33 @@ def test_a_rollback_fails_at_its_progress_deadline(plane, name):
 @pytest.mark.parametrize("aborted", [False, True])
 def test_our_throttle_makes_room_for_our_rollback_and_then_takes_it_back(plane, name, aborted):
     serve_v2(plane, name)
-    execute(plane, action("throttle_tenant", name))
+    execute(plane, throttle := action("throttle_tenant", name))
     eventually(lambda: quota(plane, name)["status"].get("used") == {"pods": "1"}, "the quota")
     rollback = roll_back(name, "v2", "v1")
     execute(plane, rollback)
 
-    eventually(lambda: settle(plane, rollback) and len(pods(plane, name)) == 2, "the new pod")
+    eventually(lambda: tend(plane, throttle) or len(pods(plane, name)) == 2, "the new pod")
     assert quota(plane, name)["spec"] == {"hard": {"pods": "2"}}
     if aborted:
         assert abort(plane, rollback) == Outcome.FAILED
+        eventually(lambda: start_pods(plane, name) or len(pods(plane, name)) == 1, "the rollout")
     else:
         finish_rollout(plane, name, rollback)
-    assert quota(plane, name)["spec"] == {"hard": {"pods": "1"}}
+    eventually(lambda: tend(plane, throttle) or quota(plane, name)["spec"] == {"hard": {"pods": "1"}}, "it")
     assert image(plane, name).endswith(":v1")
 
 
 def test_a_rollback_does_not_bring_back_a_throttle_that_was_lifted_meanwhile(plane, name):
     serve_v2(plane, name)
-    execute(plane, action("throttle_tenant", name))
+    execute(plane, throttle := action("throttle_tenant", name))
     eventually(lambda: quota(plane, name)["status"].get("used"), "the quota")
     rollback = roll_back(name, "v2", "v1")
     execute(plane, rollback)
-    eventually(lambda: settle(plane, rollback) and len(pods(plane, name)) == 2, "the new pod")
+    eventually(lambda: tend(plane, throttle) or len(pods(plane, name)) == 2, "the new pod")
 
     execute(plane, action("unthrottle_tenant", name))
     finish_rollout(plane, name, rollback)
+    assert tend(plane, throttle) is None
     assert quota(plane, name)["spec"] == {}
 
 

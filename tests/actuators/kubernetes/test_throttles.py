@@ -5,7 +5,7 @@ import json
 import pytest
 
 from galewatch.actuators.base import Outcome, Withheld
-from tests.actuators.kubernetes.scene import action, execute, pod, quota, roll_back, settle, tend
+from tests.actuators.kubernetes.scene import abort, action, execute, pod, quota, roll_back, settle, tend
 from tests.kubelet import images_of, pods_in, running_pods, serving, workload
 from tests.programs import eventually
 
@@ -73,7 +73,9 @@ def test_a_rollout_that_cannot_use_its_room_is_not_lent_more_and_more(plane, nam
     safe = {"runAsNonRoot": True, "allowPrivilegeEscalation": False, "capabilities": {"drop": ["ALL"]}}
     safe["seccompProfile"] = {"type": "RuntimeDefault"}
     for number in range(8):
-        settle(plane, rollback) if for_a_rollback else tend(plane, throttle)
+        if for_a_rollback:
+            settle(plane, rollback)
+        tend(plane, throttle)
         eventually(lambda: (now := quota(plane, name))["status"]["hard"] == now["spec"]["hard"], "the limit")
         task = pod(
             name, f"task-{number}", None, containers=[{"name": "a", "image": "a", "securityContext": safe}]
@@ -160,3 +162,39 @@ def test_a_limit_that_a_person_set_during_a_loan_stays(plane, name):
             lambda: tend(plane, throttle) or "throttled-at" not in json.dumps(quota(plane, name)), "the end"
         )
     assert quota(plane, name)["spec"] == {"hard": hard}
+
+
+def scale(plane, namespace, replicas):
+    plane.kubectl("scale", "deployment/web", f"--replicas={replicas}", "-n", namespace)
+    eventually(lambda: sum(asked_for(plane, namespace)) == replicas, "the scaling")
+
+
+def asked_for(plane, namespace):
+    return [each["spec"]["replicas"] for each in plane.get("replicasets", "-n", namespace)["items"]]
+
+
+def test_a_release_is_lent_the_surge_of_the_size_that_was_throttled(plane, name):
+    start(plane, name, 3)
+    throttle = throttled(plane, name)
+    scale(plane, name, 120)
+    release(plane, name)
+
+    eventually(lambda: sum(asked_for(plane, name)) == 150, "the surge")
+    eventually(lambda: tend(plane, throttle) or limit(plane, name) > 3, "the loan")
+    assert limit(plane, name) == 4
+
+
+def test_only_the_throttles_tending_writes_its_quota_for_a_rollback(plane, name):
+    start(plane, name, 1)
+    with running_pods(plane, name, [name]):
+        release(plane, name)
+        eventually(lambda: web(plane, name) == ["web:v2"], "v2")
+    throttle = throttled(plane, name)
+    scale(plane, name, 3)
+    execute(plane, rollback := roll_back(name, "v2", "v1"))
+    eventually(lambda: sum(asked_for(plane, name)) == 4, "the surge")
+
+    assert (settle(plane, rollback), limit(plane, name)) == (Outcome.RUNNING, 1)
+    eventually(lambda: tend(plane, throttle) or limit(plane, name) >= 4, "room beyond the throttled size")
+    lent = limit(plane, name)
+    assert (abort(plane, rollback), limit(plane, name)) == (Outcome.FAILED, lent)

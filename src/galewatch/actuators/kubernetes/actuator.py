@@ -126,9 +126,12 @@ async def _tend(standing: Standing, api: Api) -> str | None:
     change = _change_for(attempt, api)
     target = await change.read()
     mark = Mark.on(target)
-    # An object that was made anew has no mark, and an attempt that never ran has changed nothing else.
-    if mark and mark.state is not Outcome.VOID and mark.action != Mark.of(attempt, mark.state).action:
-        return None  # A later action, such as the undo, has had its effect.
+    if not mark or mark.action != Mark.of(attempt, mark.state).action:
+        if not standing.went_here:
+            return None  # Nothing shows that it was done to this object, so nothing shows that it was undone.
+        # An object that was made anew has no mark, and a void or overruled attempt leaves no effect.
+        if mark and mark.state not in (Outcome.VOID, Outcome.OVERRULED):
+            return None  # A later action, such as the undo, has had its effect.
     return await change.tend(target)
 
 

@@ -31,6 +31,8 @@ class Demand:
     def owed(self, size: float) -> int:
         """The pods that it lacks, but for those by which it would outgrow `size`."""
         surge = max(0, self.wants - self.desired)
+        if size < self.desired:  # It was scaled up since, and its controller's surge grew with it.
+            surge = math.ceil(surge * size / self.desired)
         return int(max(0, min(self.wants, size + surge) - self.has))
 
     def add(self, collection: str, found: Object, has: int, wants: int, revision: object = "") -> None:

@@ -25,7 +25,7 @@ from galewatch.actuators.kubernetes.change import (
     some_of,
 )
 from galewatch.actuators.kubernetes.mark import Mark
-from galewatch.actuators.kubernetes.owners import Peers
+from galewatch.actuators.kubernetes.owners import TURN_ANNOTATION, Peers
 
 CORDON_ANNOTATION = "galewatch.io/cordoned-by"
 PODS_ANNOTATION = "galewatch.io/evicting"
@@ -69,10 +69,11 @@ class Drain(_NodeChange):
         if not remaining:
             late = some_of([_name(pod) for pod in pods])
             return Reply(Outcome.DONE, late and f"these pods came after the cordon, and stay: {late}")
-        if listed is None:
+        if listed is None or TURN_ANNOTATION not in annotations(target):
             annotations(target)[PODS_ANNOTATION] = " ".join(pod["metadata"]["uid"] for pod in remaining)
+            annotations(target)[TURN_ANNOTATION] = target["metadata"]["resourceVersion"]
             await self.api.write(self.collection, target)
-        return await self._evict_all(remaining, Mark.on(target))
+        return await self._evict_all(remaining, target)
 
     async def cut_short(self, target: Object, reason: str) -> Reply:
         return _overruled(target) or Reply(Outcome.FAILED, f"aborted, and the node stays cordoned: {reason}")
@@ -101,14 +102,14 @@ class Drain(_NodeChange):
                 objections.append(f'these pods {harm}, and the param {param} is not "yes": {some_of(names)}')
         return "; ".join(objections)
 
-    async def _evict_all(self, pods: list[Object], mark: Mark | None) -> Reply:
-        peers, obstacle = Peers(self.api, self.name), ""
+    async def _evict_all(self, pods: list[Object], target: Object) -> Reply:
+        peers, mark, obstacle = Peers(self.api, target), Mark.on(target), ""
         for pod in pods:
             if is_terminating(pod):
                 continue
             family = await peers.family_of(pod)
-            if not self.attempt.by_person and await peers.is_protected(pod, family):
-                obstacle = obstacle or f"; {_name(pod)} is protected, so only a person may evict it"
+            if not self.attempt.by_person and (why := await peers.protection_of(pod, family)):
+                obstacle = obstacle or f"; {_name(pod)} {why}"
                 continue
             needs_peer = family is not None and is_serving(pod)
             peer = await peers.peer_in(family) if family and needs_peer else None
@@ -150,6 +151,7 @@ class Undrain(_NodeChange):
 
 def _forget_pods(node: Object) -> None:
     annotations(node).pop(PODS_ANNOTATION, None)
+    annotations(node).pop(TURN_ANNOTATION, None)
 
 
 def _overruled(node: Object) -> Reply | None:

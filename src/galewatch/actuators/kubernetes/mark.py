@@ -41,3 +41,8 @@ class Mark(NamedTuple):
 
     def __str__(self) -> str:
         return f"v1.{self.fence}.{self.attempt}.{self.action}.{self.state}"
+
+
+def is_running_on(target: Object) -> bool:
+    """Whether an action is under way on it. Unlike `Mark.on`, it takes any label."""
+    return labels(target).get(MARK_LABEL, "").endswith(f".{Outcome.RUNNING}")

@@ -2,13 +2,14 @@
 
 from typing import NamedTuple
 
-from galewatch.actuators.base import Outcome
 from galewatch.actuators.kubernetes import PROTECTED_LABEL, is_protected
 from galewatch.actuators.kubernetes.api import Api, ApiError, Object, Page
-from galewatch.actuators.kubernetes.change import controller, is_serving, labels
-from galewatch.actuators.kubernetes.mark import MARK_LABEL
+from galewatch.actuators.kubernetes.change import annotations, controller, is_serving, labels
+from galewatch.actuators.kubernetes.mark import is_running_on
 
 PEERS_PAGE_SIZE = 20
+TURN_ANNOTATION = "galewatch.io/turn"
+"""A `resourceVersion` at which the node already had its drain's mark. It puts running drains in order."""
 
 
 def selector_of(workload: Object) -> str:
@@ -21,6 +22,11 @@ def selector_of(workload: Object) -> str:
         if term["operator"] == "In"
     ]
     return ",".join(terms)
+
+
+def _turn_of(node: Object) -> int | None:
+    turn = annotations(node).get(TURN_ANNOTATION, "")
+    return int(turn) if turn.isdecimal() else None
 
 
 class Family(NamedTuple):
@@ -37,11 +43,12 @@ class Family(NamedTuple):
 class Peers:
     """Finds the pods that go on serving when a drain evicts others. It remembers, so it lasts one round."""
 
-    def __init__(self, api: Api, node: str) -> None:
-        self._api, self._node = api, node
+    def __init__(self, api: Api, node: Object) -> None:
+        self._api, self._node, self._turn = api, node["metadata"]["name"], _turn_of(node)
         self._families: dict[str, Family | None] = {}
         self._found: dict[Family, Object | None] = {}
-        self._is_draining: dict[str, bool] = {}
+        self._goes_first: dict[str, bool] = {}
+        self._job_labels: dict[str, str | None] = {}
         self._namespaces: dict[str, bool] = {}
         """Whether each is protected."""
 
@@ -54,9 +61,20 @@ class Peers:
             self._families[owner["uid"]] = await self._family(pod["metadata"]["namespace"], owner)
         return self._families[owner["uid"]]
 
-    async def is_protected(self, pod: Object, family: Family | None) -> bool:
+    async def protection_of(self, pod: Object, family: Family | None) -> str:
+        """Why the agent may not evict it. Empty if it may."""
+        try:
+            is_kept = await self._is_protected(pod, family)
+        except ApiError as error:
+            if error.status != 403:
+                raise
+            return f"may be protected, and the agent lacks a right from rbac.yaml to find out: {error}"
+        return "is protected, so only a person may evict it" if is_kept else ""
+
+    async def _is_protected(self, pod: Object, family: Family | None) -> bool:
         """By a label on its workload, on itself or on its namespace. The first that there is decides."""
-        for label in family.protected if family else None, labels(pod).get(PROTECTED_LABEL):
+        of_workload = family.protected if family else await self._label_of_job(pod)
+        for label in of_workload, labels(pod).get(PROTECTED_LABEL):
             if label is not None:
                 return is_protected(label)
         if (name := pod["metadata"]["namespace"]) not in self._namespaces:
@@ -64,10 +82,25 @@ class Peers:
             self._namespaces[name] = any(is_protected(labels(each).get(PROTECTED_LABEL)) for each in found)
         return self._namespaces[name]
 
-    async def peer_in(self, family: Family) -> Object | None:
-        """A ready pod on a node that is not being drained.
+    async def _label_of_job(self, owned: Object, kind: str = "Job") -> str | None:
+        """That of its owner, if that is of this kind. A Job with none has its CronJob's."""
+        owner = controller(owned)
+        if (owner.get("apiVersion"), owner.get("kind")) != ("batch/v1", kind):
+            return None
+        if owner["uid"] not in self._job_labels:
+            batch, label = f"apis/batch/v1/namespaces/{owned['metadata']['namespace']}", None
+            if found := await self._named(f"{batch}/{kind.lower()}s", owner):
+                label = labels(found).get(PROTECTED_LABEL)
+                if label is None and kind == "Job":
+                    label = await self._label_of_job(found, "CronJob")
+            self._job_labels[owner["uid"]] = label
+        return self._job_labels[owner["uid"]]
 
-        A drain marks its node before it looks for peers, so two drains never rely on each other's pods.
+    async def peer_in(self, family: Family) -> Object | None:
+        """A ready pod on a node that is not being drained, or whose drain has a later turn.
+
+        A drain looks for peers only once it has its turn, so it sees the mark of each with an earlier one.
+        So a drain relies only on later ones: none rely on each other's pods, and none wait for each other.
         """
         if family not in self._found:
             self._found[family] = await self._search(family)
@@ -90,21 +123,23 @@ class Peers:
         ):
             for pod in page.items:
                 is_ready_kin = controller(pod).get("uid") in family.owners and is_serving(pod)
-                if is_ready_kin and not await self._is_being_drained(pod["spec"]["nodeName"]):
+                if is_ready_kin and not await self._may_go_first(pod["spec"]["nodeName"]):
                     return pod
         return None
 
-    async def _is_being_drained(self, name: str) -> bool:
-        if name not in self._is_draining:
+    async def _may_go_first(self, name: str) -> bool:
+        """Whether that node has a drain which may be relying on this node's pods."""
+        if name not in self._goes_first:
             try:
                 node = await self._api.get(f"api/v1/nodes/{name}")
             except ApiError as error:
                 if not error.gone:
                     raise
                 return False
-            is_running = labels(node).get(MARK_LABEL, "").endswith(f".{Outcome.RUNNING}")
-            self._is_draining[name] = is_running and node["spec"].get("unschedulable", False)
-        return self._is_draining[name]
+            is_drained = is_running_on(node) and node["spec"].get("unschedulable", False)
+            is_later = self._turn is not None and (_turn_of(node) or 0) > self._turn
+            self._goes_first[name] = is_drained and not is_later
+        return self._goes_first[name]
 
     async def _family(self, namespace: str, owner: Object) -> Family | None:
         """None if the owner is known to have been deleted."""

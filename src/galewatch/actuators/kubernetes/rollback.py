@@ -15,7 +15,6 @@ from galewatch.actuators.kubernetes.change import (
 )
 from galewatch.actuators.kubernetes.ownership import hand_back_template, note_as_applied
 from galewatch.actuators.kubernetes.templates import Template
-from galewatch.actuators.kubernetes.throttle import Headroom
 from galewatch.actuators.kubernetes.workloads import WORKLOADS, Leftover, Workload
 
 LAST_ROLLBACK_LABEL = "galewatch.io/last-rollback"
@@ -99,8 +98,6 @@ class Rollback(Change):
         if hand_back_template(target):
             await self.api.write(self.collection, target)
             return Reply(Outcome.RUNNING, workload.progress)  # What was read is out of date now.
-        if headroom := await Headroom.under_throttle(self.api, self._namespace):
-            await headroom.lend_to(self.name)
         obstacle = await self._unblock(target, leftovers) or workload.obstacle
         return Reply(
             Outcome.RUNNING, f"{BLOCKED}{obstacle}; {workload.progress}" if obstacle else workload.progress
@@ -115,8 +112,6 @@ class Rollback(Change):
     async def finish(self, target: Object) -> None:
         hand_back_template(target)
         annotations(target).pop(EVICTED_ANNOTATION, None)
-        if headroom := await Headroom.under_throttle(self.api, self._namespace):
-            await headroom.take_back()
 
     def _workload(self, target: Object) -> Workload:
         return WORKLOADS[target["kind"]](self.api, target)

@@ -2,7 +2,8 @@
 
 The quota stops the namespace from growing. It must not stop a workload from replacing its pods, which a
 rolling update does by starting new ones first. So the throttle records each workload's size, and while it is
-in force, room is lent to a workload that is within that size and its rollout's surge.
+in force, room is lent to a workload that is within that size and its rollout's surge. Only the throttle's
+own tending lends, to a rollback too, so that a stop or a hold on the tenant covers every write to the quota.
 
 A quota cannot say whom its room is for, so another pod may take a loan. Two things keep that small. A
 controller whose loan was taken is woken as soon as there is room again, and a workload that gets nowhere
@@ -22,6 +23,8 @@ from galewatch.actuators.base import Outcome, Reply
 from galewatch.actuators.kubernetes.api import Api, ApiError, Object
 from galewatch.actuators.kubernetes.change import LIVE_PODS, Change, annotations, checked, is_terminating
 from galewatch.actuators.kubernetes.demands import Demand, demands_in
+from galewatch.actuators.kubernetes.mark import MARK_LABEL, is_running_on
+from galewatch.actuators.kubernetes.workloads import WORKLOADS
 
 QUOTA_NAME = "galewatch-throttle"
 LIMIT_ANNOTATION = "galewatch.io/throttled-at"  # The limit to go back to. Present only while it is raised.
@@ -69,12 +72,24 @@ class Throttle(_QuotaChange):
             return f"someone removed the quota {QUOTA_NAME}" if is_alive else None
         headroom = Headroom(self.api, self.attempt.target, target)
         demands = await demands_in(self.api, self.attempt.target)
-        sizes = _recorded_sizes(target) or {name: demand.has for name, demand in demands.items()}
+        sizes: dict[str, float] = {**(_recorded_sizes(target) or {n: one.has for n, one in demands.items()})}
+        if any(demand.lacking for demand in demands.values()):
+            sizes |= dict.fromkeys(await self._rolling_back(), math.inf)
         if any(demand.owed(sizes.get(name, 0)) for name, demand in demands.items()):
             await headroom.lend(demands, sizes)
         elif all(demand.revisions < 2 for demand in demands.values()):
             await headroom.take_back()
         return None
+
+    async def _rolling_back(self) -> list[str]:
+        """The workloads with a running rollback. They are lent room whatever their size was."""
+        apps = f"apis/apps/v1/namespaces/{self.attempt.target}"
+        return [
+            each["metadata"]["name"]
+            for kind in WORKLOADS.values()
+            for each in await self.api.items(f"{apps}/{kind.plural}", labelSelector=MARK_LABEL)
+            if is_running_on(each)
+        ]
 
 
 class Unthrottle(_QuotaChange):
@@ -109,28 +124,14 @@ class Headroom:
     def __init__(self, api: Api, namespace: str, quota: Object) -> None:
         self._api, self._namespace, self._quota = api, namespace, quota
 
-    @classmethod
-    async def under_throttle(cls, api: Api, namespace: str) -> "Headroom | None":
-        try:
-            quota = await _read_quota(api, namespace)
-        except ApiError as error:
-            if error.status != 403:
-                raise
-            return None  # An agent that may not read the quota cannot have set it.
-        return cls(api, namespace, quota) if _has_limit(quota) else None
-
-    async def lend_to(self, workload: str) -> None:
-        """Whatever its size was."""
-        await self.lend(await demands_in(self._api, self._namespace), {workload: math.inf}, only=workload)
-
-    async def lend(self, demands: dict[str, Demand], sizes: Mapping[str, float], only: str = "") -> None:
+    async def lend(self, demands: dict[str, Demand], sizes: Mapping[str, float]) -> None:
         """Raises the limit so that the pods fit which workloads of these sizes are owed."""
         notes, limits = annotations(self._quota), self._quota["spec"]["hard"]
         loans = self._loans(demands)
         owed = {
             name: pods
             for name, past in loans.items()
-            if only in ("", name) and past.allow_another and (pods := demands[name].owed(sizes.get(name, 0)))
+            if past.allow_another and (pods := demands[name].owed(sizes.get(name, 0)))
         }
         used = self._quota.get("status", {}).get("used", {}).get("pods")
         if not owed or used is None or (limit := _count(used) + sum(owed.values())) <= _count(limits["pods"]):

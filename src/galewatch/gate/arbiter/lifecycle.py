@@ -111,6 +111,7 @@ class Lifecycle:
                 in_force[declared.undoes] = replace(undone, half_undone=True)
         elif effect != "none" and not (is_shadow and act.kind in in_force and not in_force[act.kind].shadow):
             force = Force(act.by, act.id, clock.time, is_shadow, effect == "some", params=act.params)
+            force = replace(force, actuator=address_of(act.actuator))
             if act.reverts is None and (last := in_force.get(act.kind)):
                 force = replace(force, first_finished=last.first_finished or last.finished)
             in_force[act.kind] = replace(force, rollback=rollback) if force.half_done else force

@@ -50,6 +50,8 @@ class Force(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     params: Params = {}
     first_finished: float | None = None
     """If it repeats an action whose symptom never went: when the first of them finished."""
+    actuator: str = ""
+    """The address of the one that carried it out. Releases before 0.7.0 did not record it."""
 
 
 class Window(NamedTuple):

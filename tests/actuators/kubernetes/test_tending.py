@@ -1,0 +1,64 @@
+"""An action counts as undone only on the word of the cluster that it was done to."""
+
+import asyncio
+from dataclasses import replace
+from types import SimpleNamespace
+
+import pytest
+
+from galewatch.actuators.base import Outcome
+from galewatch.executor.tending import Tending
+from galewatch.gate.overview import overview
+from galewatch.log.entries import Head
+from tests.actuators.kubernetes.scene import abort, action, ask, execute, settle, tend
+from tests.gate.rig import ACTUATOR, Rig
+
+
+def news_of_an_uncordoned_node(plane, actuator, is_marked):
+    """The gate has a drain in force, which went to `ACTUATOR`. Returns what tending at `actuator` logs."""
+
+    async def answer(value):
+        return value
+
+    rig, logged = Rig(), []
+    rig.fail("h5")
+    rig.do("drain_host", "h5")
+    plane.try_kubectl("delete", "node", "h5")
+    plane.create_node("h5")
+    if is_marked:
+        drain = replace(action("drain_host", "h5"), id=rig.last_act().id)
+        assert (execute(plane, drain), settle(plane, drain)) == (Outcome.RUNNING, Outcome.DONE)
+        plane.kubectl("uncordon", "h5")
+    machine = SimpleNamespace(
+        actuator=actuator,
+        barrier=lambda: answer(Head(0, 0)),
+        ask=lambda *_: answer(overview(rig.gate)),
+        append=lambda record: answer(logged.append(record.note)),
+        tend=lambda _, *arguments: ask(plane, "tend", *arguments),
+    )
+    asyncio.run(Tending(machine, machine, machine, machine, machine).tend(lambda _: True))
+    return logged
+
+
+@pytest.mark.parametrize(
+    ("actuator", "is_marked", "is_undone"),
+    [
+        pytest.param("kubernetes:///new", False, False, id="another actuator's"),
+        pytest.param("kubernetes:///new", True, True, id="another kubeconfig for the same cluster"),
+        pytest.param(ACTUATOR, False, True, id="registered anew"),
+    ],
+)
+def test_a_drain_is_called_undone_only_where_it_was_done(plane, actuator, is_marked, is_undone):
+    assert (
+        news_of_an_uncordoned_node(plane, actuator, is_marked) == ["someone uncordoned the node"] * is_undone
+    )
+
+
+def test_an_uncordon_during_a_second_drain_undoes_the_first_too(plane, name):
+    execute(plane, first := action("drain_host", name))
+    assert abort(plane, first) == Outcome.FAILED
+    execute(plane, second := action("drain_host", name))
+    plane.kubectl("uncordon", name)
+
+    assert settle(plane, second) == Outcome.OVERRULED
+    assert tend(plane, first) == "someone uncordoned the node"
