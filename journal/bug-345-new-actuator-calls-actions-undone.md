@@ -1,0 +1,25 @@
+# Bug 345: a new actuator called the former one's actions undone
+
+Found by a model-run tester of orders, rules and effects, on a real control plane.
+
+## How it showed
+
+After the setting changed from a webhook to Kubernetes, a drain and a throttle left `in_force`, with vetoes that blamed a person.
+
+## Cause
+
+Every action in force was tended at the present actuator. Since the fix of 184, an object with no mark counted as made anew.
+
+## Fix
+
+An action in force records its actuator's address. At any other, it is tended only if the object has that action's own
+mark, so a new kubeconfig for the same cluster still works.
+
+## Test
+
+`test_a_drain_is_called_undone_only_where_it_was_done` in `tests/actuators/kubernetes/test_tending.py`.
+
+## Cost
+
+A new optional field in the gate's state and in `in_force` of `/v1/overview`. Earlier releases did not record it, so their
+actions need the mark: a node that is registered anew, or a quota that is deleted, is not noticed for those. Time was not measured.
