@@ -8,9 +8,9 @@
 counted as healthy instances of v2.
 
 **Fix.** They stay only while the list may be partial. Once another instance has been scraped, they go at once if Kubernetes service
-discovery gave it, and after 30 s if their own job did. The listed ones then all count as ready, as on 0.6.0.
+discovery gave it, and after 30 s if their own job did. The listed ones then count as ready, but see [375](bug-375-pods-that-never-start-count-as-ready.md).
 
-**Tests.** The first three in `tests/discovery/test_successors_and_namesakes.py`. The script ends in a rollback, and so does 316's on a real Prometheus.
+**Tests.** Those on pods and instances in `tests/discovery/test_successors_and_namesakes.py`. The script ends in a rollback, and so does 316's on a real Prometheus.
 
 **Cost.** A job that lists a dead instance, and lacks the only live one for over 30 s, no longer keeps that one's host from a drain.
 Not timed: it adds one pass over a service's targets.

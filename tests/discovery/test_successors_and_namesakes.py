@@ -42,6 +42,13 @@ def test_pods_that_kubernetes_has_replaced_do_not_outvote_unready_ones(
     for _ in range(2):
         now = following.read([*apps(), *pods(2, health, "false")])
         assert now.instances["shop/web"].keys() == ids(pods(2))
+        assert following.ready("shop/web") == set()
+
+
+def test_pods_whose_scrapes_alone_fail_all_count(following):
+    following.read([*apps(), *pods(1, ready="true")])
+    for _ in range(2):
+        following.read([*apps(), *pods(2, "down", "true")])
         assert following.ready("shop/web") == {"box20", "box21", "box22"}
 
 

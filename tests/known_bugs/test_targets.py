@@ -1,4 +1,4 @@
-"""What a follower of Prometheus's targets knows, and the inventory does not record for the next."""
+"""What discovery from Prometheus's targets still gets wrong."""
 
 import pytest
 
@@ -23,3 +23,11 @@ def test_371_a_namesake_on_the_same_hosts_renames_nothing_across_a_change_of_fol
     following.read([*apps(), *first])
     following.fail_over()
     assert webs(following.read([*apps(), *first, *second])).keys() == {"web", "beta/web"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 375: the last ready pods stay ready")
+def test_375_pods_that_kubernetes_says_are_no_longer_ready_are_not(monkeypatch):
+    following = Following(monkeypatch)
+    following.read([*apps(), *pods(2, ready="true")])
+    following.read([*apps(), *pods(2, "down", "false")])
+    assert following.ready("shop/web") == set()

@@ -227,6 +227,13 @@ class _Reading:
             elif lacking and self._is_awaited(("instances", service)):
                 hosts.update((one.id, one.host) for one in lacking)
                 ready = {one.id for one in lacking}
+        # A failed scrape may be Prometheus's fault, but a pod that Kubernetes holds back has not served.
+        ready -= {
+            name
+            for name, its in targets.items()
+            if all(one.discovered_labels.pod_ready == "false" for one in its)
+            and not (name in logged and logged[name].ready)
+        }
         return tuple(Instance(name, hosts[name], ready=name in ready) for name in sorted(hosts))
 
     def _are_replaced(self, service: str, listed: list[Target]) -> bool:

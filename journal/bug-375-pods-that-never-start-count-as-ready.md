@@ -1,0 +1,16 @@
+# Bug 375: under Prometheus discovery, pods that never started counted as ready
+
+**Found by** the model that fixed [368](bug-368-departed-pods-outvote-successors.md), with a variant of its script.
+
+**How it showed.** v1's pods were replaced by pods that never became ready or answered a scrape. Nobody was paged in 150 s. 0.6.0 does the same.
+
+**Cause.** If no instance of a service is up, the scrapes are taken for the fault, and all count as ready. That overruled Kubernetes's own word.
+
+**Fix.** A pod that Kubernetes service discovery says is not ready does not become ready by that rule. The variant now pages `deploy not ready`.
+
+**Test.** `test_pods_that_kubernetes_has_replaced_do_not_outvote_unready_ones` in `tests/discovery/test_successors_and_namesakes.py`.
+
+**Cost.** Such pods do not keep their hosts from a drain, as with Kubernetes discovery. Not timed.
+
+**What is left.** If all of a service's pods were ready and cease to be at once, they stay ready. Without Kubernetes service discovery,
+successors that never answer a scrape all count as ready.
