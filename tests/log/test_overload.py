@@ -2,6 +2,7 @@
 
 import pytest
 
+from galewatch.log import api
 from galewatch.log.entries import Appended, Batch, Kind, Stored
 from galewatch.log.requests import Declined
 from tests.log.slow_stage import SlowStage
@@ -86,6 +87,18 @@ def test_a_stop_is_taken_however_much_is_uncommitted():
     stage.stalled = set()
     stage.settle()
     assert isinstance(stage.answers[stop], Appended)
+
+
+@pytest.mark.parametrize("hung", [(1, 2, 3), (0, 1, 2), (0, 1, 2, 3, 4)])
+def test_a_large_entry_earns_no_patience_while_no_majority_of_disks_writes(hung):
+    stage = Stage.running()
+    cast = stage.cast
+    stage.stalled = {cast[nth] for nth in hung}
+    stage.submit(FRAME, [Batch(1)])
+    stage.run(1)
+    assert stage.members[cast[0]].commit_overdue_s < 0
+    stage.run(1.3)
+    assert stage.members[cast[0]].commit_overdue_s >= api.PATIENCE_S
 
 
 def send_for(stage, seconds):

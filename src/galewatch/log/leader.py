@@ -95,8 +95,12 @@ class Leader:
         state, store = self._state, self._state.store
         if store.commit_index == store.tail.last.index:
             return 0.0
-        sending_s = store.tail.weight_between(store.commit_index, store.tail.last.index) / SLOWEST_BYTES_PER_S
-        return state.now - self._waiting_since - sending_s
+        waited_s = state.now - self._waiting_since
+        stuck = sum(stream.stalled for stream in self._by_speed) + store.stuck(state.now)
+        if len(state.members.voters) - stuck < state.members.majority:
+            return waited_s  # It is not the sending that takes the time.
+        uncommitted = store.tail.weight_between(store.commit_index, store.tail.last.index)
+        return waited_s - uncommitted / SLOWEST_BYTES_PER_S
 
     def append(
         self, request: int, kind: Kind, payload: bytes, batches: Sequence[Batch], basis: Basis | None
