@@ -46,7 +46,10 @@ def tls(request, tmp_path):
 @asynccontextmanager
 async def serving(tls, most=100, room=4 * MIB):
     async def handle(request):
-        if request.path == "/wait":
+        if request.path == "/store":
+            await bodies.read_body(request, 16 * MIB)
+            request.transport.write(b"stored")
+        if request.path != "/":
             await asyncio.Event().wait()
         return web.Response(text=str(len(await bodies.read_body(request, 16 * MIB))))
 
@@ -58,7 +61,7 @@ async def serving(tls, most=100, room=4 * MIB):
 
     app, writers = web.Application(middlewares=[connections.counted, as_json_errors]), []
     app[bodies.UPLOADS] = Transfers(64 * MIB)
-    app.add_routes([web.route("*", path, handle) for path in ("/", "/wait")])
+    app.add_routes([web.route("*", path, handle) for path in ("/", "/wait", "/store")])
     runner, held = web.AppRunner(app, read_bufsize=connections.READ_AHEAD_BYTES), Connections(most, int, room)
     await runner.setup()
     await held.listen(runner.server, *(address := ("127.0.0.1", free_port())), tls[0])
@@ -219,3 +222,31 @@ def test_cycles_are_collected_once_enough_bytes_have_arrived(no_automatic_collec
 
     monkeypatch.setattr(garbage, "SECONDS_BETWEEN_MAX", 3600)
     asyncio.run(scenario())
+
+
+@pytest.mark.parametrize("others", [b"", b"POST / HTTP/1.1\r\nHost: x\r\nContent-Length: 9\r\n\r\n"])
+def test_a_change_that_has_arrived_is_not_displaced_while_others_can_be(tls, others):
+    async def scenario():
+        async with serving(tls, most=10) as (_, send):
+            head = b"POST /store HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n"
+            changes = []
+            for size in [1, 300_000] * 3 + [1]:
+                changes.append((await send(head % size + bytes(size)))[0])
+                await changes[-1].readuntil(b"stored")
+            await until_closed([(await send(others, bool(others)))[0] for _ in range(30)], 27)
+            for reader in changes:
+                with pytest.raises(TimeoutError):
+                    await asyncio.wait_for(closing(reader), 0.01)
+
+    uvloop.run(scenario())
+
+
+def test_a_new_connection_gets_in_when_all_others_wait_for_their_changes(tls):
+    async def scenario():
+        async with serving(tls, most=10) as (_, send):
+            for _ in range(15):
+                reader, _ = await send(b"POST /store HTTP/1.1\r\nHost: x\r\nContent-Length: 0\r\n\r\n")
+                await reader.readuntil(b"stored")
+            assert await answer((await send(GET + b"\r\n"))[0]) == (200, b"0")
+
+    uvloop.run(scenario())

@@ -27,6 +27,7 @@ HEADERS_PATIENCE_S = 60.0
 READ_AHEAD_BYTES = 64 << 10
 """The server stops reading a body at twice this, until its route takes some."""
 _BACKLOG, _ACCEPTED_AT_ONCE = 4096, 64
+_STORING_PER_OTHER = 32
 _FRAMING_BYTES = 16
 """Allowed for each line of a request's head, besides its words."""
 
@@ -44,16 +45,18 @@ class Connections:
         self._most, self.on_bytes, self._unread_bytes_max = most, on_bytes, unread_bytes_max
         self._idle: dict[_Connection, None] = {}
         self._busy: dict[_Connection, None] = {}
-        """Those whose request is with its route. In each, the one that has been there longest comes first."""
+        """Those whose request is with its route."""
+        self._storing: dict[_Connection, None] = {}
+        """Busy with a change that has wholly arrived, and may take effect. In each, the oldest is first."""
         self._holding: dict[_Connection, int] = {}
         self._tls_buffers: dict[_Connection, int] = {}
         self.unread_bytes = self._tls_bytes = 0
 
     def __len__(self) -> int:
-        return len(self._idle) + len(self._busy)
+        return len(self._idle) + len(self._busy) + len(self._storing)
 
     def __contains__(self, connection: "_Connection") -> bool:
-        return connection in self._idle or connection in self._busy
+        return connection in self._idle or connection in self._busy or connection in self._storing
 
     async def listen(
         self, http: Callable[[], asyncio.Protocol], host: str, port: int, tls: ssl.SSLContext | None
@@ -82,8 +85,11 @@ class Connections:
         self._idle[connection] = None
 
     def _displace_one(self) -> None:
-        """The larger crowd gives up its oldest."""
-        crowd = self._idle if len(self._idle) >= len(self._busy) else self._busy
+        """The larger crowd gives up its oldest. A sender that loses its answer may store its events twice,
+        so those go only when they leave next to no room for new connections."""
+        crowd = max(self._idle, self._busy, key=len)
+        if len(self._storing) > _STORING_PER_OTHER * len(crowd):
+            crowd = self._storing
         next(iter(crowd)).cut_off()
 
     def buffered(self, connection: "_Connection", size: int) -> None:
@@ -94,10 +100,14 @@ class Connections:
             while self._tls_bytes > TLS_BUFFER_BYTES_MAX:
                 self._displace_one()
 
-    def mark(self, connection: "_Connection", *, busy: bool) -> None:
-        old, new = (self._idle, self._busy) if busy else (self._busy, self._idle)
-        if connection in old:
-            new[connection] = old.pop(connection)
+    def mark(self, connection: "_Connection", *, busy: bool, storing: bool = False) -> None:
+        if connection in self:
+            self._leave_crowd(connection)
+            (self._storing if storing else self._busy if busy else self._idle)[connection] = None
+
+    def _leave_crowd(self, connection: "_Connection") -> None:
+        for crowd in self._idle, self._busy, self._storing:
+            crowd.pop(connection, None)
 
     def charge(self, connection: "_Connection", size: int) -> int:
         """Adds to its unread bytes, and returns them. When there are too many, the largest holders go."""
@@ -115,8 +125,7 @@ class Connections:
         return held
 
     def remove(self, connection: "_Connection") -> None:
-        self._idle.pop(connection, None)
-        self._busy.pop(connection, None)
+        self._leave_crowd(connection)
         self.unread_bytes -= self._holding.pop(connection, 0)
         self._tls_bytes -= self._tls_buffers.pop(connection, 0)
 
@@ -206,9 +215,15 @@ class _Connection(asyncio.Protocol):
             self._deadline.cancel()
             self._deadline = None
 
-    def begin(self) -> None:
+    def _note_arrival(self) -> None:
+        if self._is_busy:  # Otherwise it has had its answer, and the body was only thrown away.
+            self._connections.mark(self, busy=True, storing=True)
+
+    def begin(self, request: web.Request) -> None:
         self._is_busy = True
         self._connections.mark(self, busy=True)
+        if request.method not in ("GET", "HEAD"):
+            request.content.on_eof(self._note_arrival)
         self._release(0)
         self._end_deadline()
 
@@ -246,7 +261,7 @@ def reading_body(request: web.Request) -> None:
 async def counted(request: web.Request, handler: Handler) -> web.StreamResponse:
     if not (connection := _connection_of(request)):
         return await handler(request)  # Its sender has gone.
-    connection.begin()
+    connection.begin(request)
     try:
         response = await handler(request)
         connection.buffered(response.content_length or 0)
