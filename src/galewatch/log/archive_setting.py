@@ -62,5 +62,6 @@ class Archives(msgspec.Struct, frozen=True):
         former = list(dict.fromkeys(used))[:_FORMER_MAX]
         # Even an address that was used before may have been emptied since, so its place is made anew.
         gathered = not (former or self.current)
-        drained = [address for address in self.drained if address != self.current]
+        finished_with = self.former if self.gathered else self.drained  # 0.6.0's snapshots list none.
+        drained = [address for address in finished_with if address != self.current]
         return Archives(change.address, change.position, False, gathered, former, drained=drained)

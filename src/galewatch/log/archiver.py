@@ -17,9 +17,9 @@ from typing import NoReturn, TypeVar
 import msgspec
 
 from galewatch.cluster.config import Site
-from galewatch.errors import Malformed, Unavailable
+from galewatch.errors import InvalidInput, Malformed, Unavailable
 from galewatch.log import ranges
-from galewatch.log.archive import Archive
+from galewatch.log.archive import Archive, check_address
 from galewatch.log.archive_setting import ArchiveChange, Archives
 from galewatch.log.disk import Disk, DiskFull
 from galewatch.log.member import Member
@@ -61,12 +61,24 @@ class _Duty:
         self.failure, self.failing_since, self._worked_at = "", math.inf, self._loop.time()
 
 
+def _founding_address(site: Site) -> str | None:
+    """One that a setting could not have is left unused, since it may hold a key."""
+    try:
+        if site.cluster.archive is not None:
+            check_address(site.cluster.archive)
+    except InvalidInput as error:
+        logger.warning("cluster.json's archive is ignored: %s", error)
+        return None
+    return site.cluster.archive
+
+
 class Archiver:
     def __init__(
         self, site: Site, member: Member, disk: Disk, settings: Settings, propose: Callable[[bytes], None]
     ) -> None:
         """`propose` appends an `ARCHIVE` entry, if it can."""
         self._site = site
+        self._first = _founding_address(site)
         self._member = member
         self._disk = disk
         self._settings = settings
@@ -83,7 +95,7 @@ class Archiver:
     @property
     def archive(self) -> Archive:
         """As the log now has it. The one that `init` named is used until the log says otherwise."""
-        archives, first = self._member.store.ledger.archives, self._site.cluster.archive
+        archives, first = self._member.store.ledger.archives, self._first
         archives = msgspec.structs.replace(archives, gathered_index=0)  # Progress makes it no other archive.
         if first is not None and first not in (archives.current, *archives.former):
             former, drained = [*archives.former, first], [*archives.drained, first]
@@ -120,7 +132,7 @@ class Archiver:
                 await asyncio.sleep(min(_LOOK_S, self._settings.archive_retry_s))
 
     async def _move(self, archive: Archive) -> None:
-        archives, member, first = archive.archives, self._member, self._site.cluster.archive
+        archives, member, first = archive.archives, self._member, self._first
         if archives.position < 0 and first is not None:
             self._record(ArchiveChange("set", first, 0))
         elif archives.created:
