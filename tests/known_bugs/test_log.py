@@ -9,7 +9,7 @@ from galewatch.log.entries import Appended, Batch, Kind
 from tests.log.stage import Stage
 from tests.log.test_archive import archive_at
 from tests.log.test_full_disks import fill
-from tests.log.test_overload import FRAME, with_links
+from tests.log.test_overload import FRAME, MBIT, with_links
 
 
 @pytest.mark.xfail(
@@ -59,3 +59,22 @@ def test_335_a_modest_frame_of_100_kb_is_not_declined_behind_bulky_ones():
     modest = stage.submit(bytes(100_000), [Batch(10_000)])
     stage.until(lambda: modest in stage.answers, 60)
     assert isinstance(stage.answers[modest], Appended)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="bug 350: only commits that are over 1 s late count as sluggish",
+)
+def test_350_a_leader_with_a_narrow_link_gives_way_though_senders_wait_for_their_answers():
+    stage = with_links(1000)
+    narrow, in_flight = stage.leader, []
+    stage.bytes_per_s[narrow] = 6 * MBIT
+    for _ in range(600):
+        if stage.leader != narrow:
+            break
+        in_flight = [request for request in in_flight if request not in stage.answers]
+        if len(in_flight) < 12:
+            in_flight.append(stage.submit(bytes(15_000), [Batch(1)]))
+        stage.run(0.025)
+    assert stage.leader != narrow
