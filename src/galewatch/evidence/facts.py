@@ -11,7 +11,7 @@ from operator import attrgetter
 import msgspec
 from msgspec.structs import replace
 
-from galewatch.evidence.variants import ENDED, MARKS, Origin, is_unlabelled, origin_of
+from galewatch.evidence.variants import ENDED, MARKS, Origin, is_unlabelled, labels_of, origin_of
 
 VARIANTS_MAX = 64
 STATEMENTS_MAX = 8
@@ -51,6 +51,13 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The newest `ts` of the variants whose place it has taken. A late copy of theirs counts for nothing."""
     is_relabelled: bool = False
     """An edit of `labels.signals` may have changed the hash of its labels, and it has not spoken since."""
+    senders: tuple[int, ...] = ()
+    """Of one that `is_pooled`: the hashes of the labels under which its value was stated, if known."""
+
+    @property
+    def is_pooled(self) -> bool:
+        """Up to 0.6.0, all plain events had the variant `PLAIN`, whatever their labels."""
+        return self.labels == self.family == 0
 
     @property
     def value(self) -> float | None:
@@ -68,7 +75,9 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def doubted(self, time: float) -> "Fact":
         """One that holds until its variant speaks, or until what this one rests on is retracted."""
         rests_on = _spanning(None, self.statements[-1:]) if self.statements else self.forgotten
-        return Fact((), rests_on, self.labels, self.family, doubted_at=time, is_relabelled=self.is_relabelled)
+        return replace(
+            self, statements=(), forgotten=rests_on, has_ended=False, doubted_at=time, replaced=0.0
+        )
 
     def is_over(self, silent_before: float) -> bool:
         return bool(self.statements) and (self.has_ended or self.heard < silent_before)
@@ -136,7 +145,7 @@ def heard(
     `holding` has the values that hold an action back. A scraped variant that has been silent for
     `moved_after_s` counts as ended.
     """
-    labels, family = variant >> 16 & 0xFFFFFFFF, variant >> 48 & 0x1FFF
+    labels, family = labels_of(variant), variant >> 48 & 0x1FFF
     is_alert, known = origin_of(variant) == Origin.ALERT, list(map(_labels_of, facts))
     at = known.index(labels) if labels in known else None
     silent_before = -math.inf if is_alert else new.ts - moved_after_s
@@ -144,6 +153,9 @@ def heard(
         if at is None or variant & MARKS != ENDED:
             return facts, False
         return (*facts[:at], replace(facts[at], has_ended=True), *facts[at + 1 :]), False
+    is_plain = origin_of(variant) == Origin.PLAIN
+    if is_plain and labels and 0 in known and (parted := _out_of_pool(facts, labels)):
+        return heard(parted, new, variant, holding, moved_after_s)[0], True
     if at is None and any(one.family == family and new.ts <= one.replaced for one in facts):
         return facts, False
     if at is None:
@@ -162,8 +174,8 @@ def heard(
     fact, labels = old.stated(new), _ANY_LABELS if is_unlabelled(variant & ~MARKS) else labels
     if old.labels not in (labels, _ANY_LABELS) and old.family == family and old.statements:
         fact = replace(fact, replaced=old.heard)
-    if (fact.labels, fact.family) != (labels, family) or fact.has_ended or fact.is_relabelled:
-        fact = replace(fact, labels=labels, family=family, has_ended=False, is_relabelled=False)
+    if (fact.labels, fact.family) != (labels, family) or fact.has_ended or fact.is_relabelled or fact.senders:
+        fact = replace(fact, labels=labels, family=family, has_ended=False, is_relabelled=False, senders=())
     if gone := [one for one in others if fact.replaces(one, silent_before)]:
         fact = replace(fact, replaced=max(fact.replaced, *(one.heard for one in gone)))
         return (*(one for one in others if one not in gone), fact), True
@@ -212,13 +224,22 @@ def _holds(fact: Fact, holding: Container[float]) -> bool:
     return fact.value in holding or fact.in_doubt
 
 
+def _out_of_pool(facts: Facts, labels: int) -> Facts:
+    """The facts once these labels have taken their share of the pooled one, or none if they have no share."""
+    pool = next((one for one in facts if one.is_pooled), None)
+    if pool is None or (pool.senders and labels not in pool.senders):
+        return ()
+    rest = tuple(one for one in pool.senders if one != labels)
+    others = [one for one in facts if one is not pool and one.labels != labels]
+    own = [replace(pool, labels=labels, senders=()), *(one for one in facts if one.labels == labels)]
+    return *others, *([replace(pool, senders=rest)] if rest else []), max(own, key=attrgetter("heard"))
+
+
 def _heir_to(facts: Facts, variant: int, value: float, silent_before: float) -> int | None:
     """Which fact a variant takes over as it first speaks."""
     family, is_plain = variant >> 48 & 0x1FFF, origin_of(variant) == Origin.PLAIN
     for at, one in enumerate(facts):
-        # Up to 0.6.0, all plain events had the variant `PLAIN`, whatever their labels.
-        was_plain = (one.labels, one.family) == (0, 0)
-        if one.labels == _ANY_LABELS or (was_plain if is_plain else one.is_relabelled):
+        if one.labels == _ANY_LABELS or (one.is_relabelled and not is_plain):
             return at
     kin = [at for at, one in enumerate(facts) if family and one.family == family]
     over = (at for at in kin if facts[at].is_over(silent_before))

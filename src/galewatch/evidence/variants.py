@@ -79,6 +79,11 @@ def identity_of(variant: _Variants) -> _Variants:
     return variant & 0xFFFFFFFFFFFC
 
 
+def labels_of(variant: int) -> int:
+    """The hash of all but the replica label."""
+    return variant >> 16 & 0xFFFFFFFF
+
+
 def are_twins(one: int, other: int) -> bool:
     return one >> 16 == other >> 16
 

@@ -25,6 +25,7 @@ from galewatch.gate.history.repair import Repair
 from galewatch.gate.history.rows import History
 from galewatch.gate.released import convert as released
 from galewatch.gate.released.old_folder import shut_out_earlier_releases
+from galewatch.gate.released.pooled_facts import recall_senders
 from galewatch.gate.released.recall import recall
 from galewatch.gate.reopen import MarkedRows, Reopening
 from galewatch.gate.server import fold
@@ -174,6 +175,7 @@ class HandOver:
         reopening = await asyncio.to_thread(Reopening, history, sealed, steps, attested.digest)
         async for entries in self._entries(start, attested.confirmed):
             await asyncio.to_thread(reopening.refold, entries, attested.set_aside)
+        await recall_senders(self._log, reopening.seen)
         return reopening
 
     async def _entries(self, after: int, last: int) -> AsyncIterator[list[Entry]]:
