@@ -16,6 +16,7 @@ import msgspec
 import zstandard
 
 from galewatch.errors import Malformed
+from galewatch.evidence.observations import Observations
 from galewatch.evidence.retraction import retract
 from galewatch.evidence.samples import Samples
 from galewatch.evidence.upgrade_debts import await_labels
@@ -81,6 +82,10 @@ class Reopening:
         saved.memory.digest = digest
         self.clock, self._world = saved.memory.clock, World.unpack(saved.world)
         self._shard = Shard(self._world, self.clock, Roster(), saved.partition, Layout())
+
+    @property
+    def seen(self) -> Observations:
+        return self._shard.seen
 
     def recollection(self, is_of_0_4_0: bool) -> Recollection:
         """For a state from before 0.6.0."""
