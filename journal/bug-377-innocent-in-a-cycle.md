@@ -1,0 +1,11 @@
+# Bug 377: an innocent deploy in a cycle is rolled back (open)
+
+**Found by** the model-run tester of causes and rules, on real processes.
+
+**How it showed.** `web` depended on `db`, db on `auth`, and auth on web. db and its dependants failed in one sample, and auth stayed well.
+web's deploy was rolled back. Without the cycle, and on 0.6.0, it is excused.
+
+**Cause.** Since the fix of bug 175, `_may_have_broken` takes all that is downstream for the deploy's victim, with no path of failing
+services between them.
+
+**Not fixed.** `test_377_*` in `tests/known_bugs/test_witnesses.py` shows it.
