@@ -114,6 +114,8 @@ class Lifecycle:
             force = replace(force, actuator=address_of(act.actuator))
             if act.reverts is None and (last := in_force.get(act.kind)):
                 force = replace(force, first_finished=last.first_finished or last.finished)
+                if force.half_done and not last.shadow and act.kind in self._world.undos:
+                    force = replace(force, over=last.over or last)
             in_force[act.kind] = replace(force, rollback=rollback) if force.half_done else force
         if rollback and effect == "all":
             state = state.rolled_back(rollback, act.kind if is_shadow else None)

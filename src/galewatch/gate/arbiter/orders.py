@@ -164,7 +164,9 @@ class Orders:
                 if force.action == order.action and (force.half_done or not lasts):
                     in_force = {other: kept for other, kept in state.in_force.items() if other != kind}
                     if lasts and order.state == "done":
-                        in_force[kind] = replace(force, half_done=False)
+                        in_force[kind] = replace(force, half_done=False, over=None)
+                    elif force.over:
+                        in_force[kind] = force.over
                     if (rollback := force.rollback) and order.state == "done":
                         earliest = min(rollback.earliest, rollback.time)  # A person finished it since then.
                         rollback = rollback._replace(time=self._clock.time, earliest=earliest)

@@ -52,6 +52,8 @@ class Force(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """If it repeats an action whose symptom never went: when the first of them finished."""
     actuator: str = ""
     """The address of the one that carried it out. Releases before 0.7.0 did not record it."""
+    over: "Force | None" = None
+    """If it is half done: the earlier one of its kind, which stands again if this one has left nothing."""
 
 
 class Window(NamedTuple):
