@@ -6,6 +6,6 @@
 
 **Fix.** It is found by the run that made its machine clear.
 
-**Test.** `test_a_failed_scrape_does_not_take_the_date_from_a_recovery`.
+**Test.** `test_a_failed_scrape_does_not_take_the_date_from_a_recovery`. The tester's script passes.
 
 **Cost.** None in formats. Not timed.

@@ -7,6 +7,6 @@
 **Fix.** A successor starts unknown, so it clears by the usual rule. A twin that was clear all along must have a run that `is_whole`. A clear machine measures no gaps,
 so for that twin only the declared interval, a rule's 15 s and the learnt copies apply.
 
-**Test.** `test_a_successor_does_not_pay_with_copies_of_one_reading`.
+**Test.** `test_a_successor_does_not_pay_with_copies_of_one_reading`. The tester's script passes.
 
 **Cost.** None in formats. Not timed.

@@ -5,7 +5,8 @@ import random
 
 import pytest
 
-from galewatch.evidence.variants import ENDED
+from galewatch.evidence.event import Event
+from galewatch.evidence.variants import ENDED, Origin, variant
 from tests.evidence.stage import Stage, edited
 from tests.evidence.test_debts import SDA, SDB, disk, scrape
 
@@ -82,3 +83,25 @@ def test_a_condition_that_was_already_declared_takes_on_debts(name):
     stage.edit(edited(declared(name), ("condition: host_faulty", f"condition: {name}")))
     assert scrape(stage, {SDA: 50, SDB: 0}, times=5) == "unknown"
     assert scrape(stage, {SDA: 0, SDB: 0}, times=3) == "clear"
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_a_debt_is_paid_after_a_rename_that_maps_the_old_metric(is_silent):
+    stage = Stage()
+    scrape(stage, {SDA: 50, SDB: 0}, times=3)
+    mapping = "\nsignals:", "\nlabels: {signals: {hw_errors: errors}}\nsignals:"
+    stage.edit(edited(("hw_errors", "errors"), mapping))
+    sda, sdb = (variant(Origin.SCRAPE, {"disk": one, "__name__": "hw_errors"}) for one in ("sda", "sdb"))
+    stage.expire(after_s=200 * is_silent)
+    assert scrape(stage, {sdb: 0}, times=4, signal="errors") == "unknown"
+    assert scrape(stage, {sdb: 0, sda: 5}, times=4, signal="errors") == "unknown"
+    assert scrape(stage, {sdb: 0, sda: 0}, times=3, signal="errors") == "clear"
+
+
+@pytest.mark.parametrize(("label", "state"), [("pod", "clear"), ("disk", "unknown")])
+def test_a_sender_of_plain_events_may_move(label, state):
+    stage = Stage()
+    for name, value in [("old", 50)] * 3 + [("new", 0)] * 15:
+        stage.time += 10
+        stage.append([Event(stage.time, "hw_errors", host="h0", value=value, labels={label: name})])
+    assert stage.state() == state

@@ -14,8 +14,8 @@ import numpy as np
 from galewatch.evidence.facts import Facts, inherited
 from galewatch.evidence.silence import LONG_AGO
 from galewatch.evidence.tables import Tables, new_table
-from galewatch.evidence.variants import identity_of
-from galewatch.native.layouts import FIRING, GUESSED, OWES, UNKNOWN, Records, blank_rows
+from galewatch.evidence.variants import PLAIN, UNLABELLED, identity_of, origin_of
+from galewatch.native.layouts import ENDED, FIRING, GUESSED, OWES, UNKNOWN, Records, blank_rows
 from galewatch.native.table import Table
 from galewatch.policy.schema import Action, Policy
 from galewatch.policy.world import World
@@ -51,6 +51,11 @@ def _counterparts(series: int, signal: str, old: World, new: World) -> list[int]
     return new.series_about(signal, target, old.subject_name(series, target))
 
 
+def _is_relabelled(was: str, signal: str, old: Policy, new: Policy) -> bool:
+    """Whether a metric goes on under another variant: its name is a label only while it is mapped."""
+    return was != signal and (new.labels.signals.get(was) == signal or old.labels.signals.get(signal) == was)
+
+
 def with_debts(table: Table, name: str, forerunner: str, old: Tables, world: World, position: int) -> Table:
     """A table like that of the condition `name`, which also has the debts of a forerunner."""
     source, signal = old.by_condition[forerunner], world.policy.conditions[name].signal
@@ -62,6 +67,7 @@ def with_debts(table: Table, name: str, forerunner: str, old: Tables, world: Wor
         sampled = source.sampled(np.arange(len(source.first)), LONG_AGO)
         slots = np.flatnonzero(is_unheard[: len(sampled)] & (sampled > -math.inf))
         records["heard"][slots] = records["sampled"][slots] = sampled[slots]
+    is_relabelled = _is_relabelled(old_signal, signal, old.world.policy, world.policy)
     added, indebted = [rows], list[int]()
     for old_slot in np.flatnonzero(source.owing).tolist():
         theirs = source.copy_rows(np.array([old_slot]))
@@ -70,7 +76,9 @@ def with_debts(table: Table, name: str, forerunner: str, old: Tables, world: Wor
         for slot in map(world.subject_of, series):
             ours = rows[slice(*rows["slot"].searchsorted([slot, slot + 1]))]
             indebted.append(slot)
-            if has_same_subjects and (not len(ours) or _among(ours, theirs).any()):
+            if has_same_subjects and is_relabelled and not len(ours):
+                added.append(_unlabelled(theirs, source, table, position))
+            elif has_same_subjects and (not len(ours) or _among(ours, theirs).any()):
                 added.append(_emptied(owing[~_among(owing, ours)], source, table, position))
                 _charge(ours, _among(ours, owing))
             else:  # The labels do not say which variant stands for the one that fired.
@@ -110,6 +118,14 @@ def _emptied(owing: Records, source: Table, table: Table, position: int) -> Reco
     return rows[rows["heard"] > -math.inf]  # The rest stand in for instances that have left.
 
 
+def _unlabelled(theirs: Records, source: Table, table: Table, position: int) -> Records:
+    """A debt for each of a series' variants, which any new one may take. So the one that fired pays too."""
+    rows = _emptied(theirs[theirs["flags"] & (OWES | ENDED) != ENDED], source, table, position)
+    is_hashed = (rows["variant"] != PLAIN) & (rows["pod"] == 0)
+    rows["variant"][is_hashed] = UNLABELLED | origin_of(rows["variant"][is_hashed])
+    return rows
+
+
 def facts_in_doubt(facts: Mapping[int, Facts], old: World, new: World, time: float) -> dict[int, Facts]:
     """All the facts of each series that a look-alike now reads, where the one that it read held it."""
     holding = dict[tuple[str, str], set[float]]()
@@ -121,10 +137,7 @@ def facts_in_doubt(facts: Mapping[int, Facts], old: World, new: World, time: flo
             holding.setdefault(pair, set()).update(one.equals for one in was.unless if one.fact == pair[0])
     found = dict[int, Facts]()
     for (fact, signal), values in sorted(holding.items()):
-        # A metric's name is among its labels only while it is mapped to a signal of another name.
-        is_relabelled = new.policy.labels.signals.get(fact) == signal != fact or (
-            old.policy.labels.signals.get(signal) == fact != signal
-        )
+        is_relabelled = _is_relabelled(fact, signal, old.policy, new.policy)
         stays = old.policy.signals.get(signal) == new.policy.signals[signal]
         for series in sorted(one for one in facts if old.signal_of(one) == fact):
             for heir in _counterparts(series, signal, old, new):

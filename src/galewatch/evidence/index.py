@@ -15,7 +15,8 @@ from galewatch.evidence.variants import BARE, Origin, mark_early, variant
 from galewatch.native.events import ODD, WORDED, SeriesTable
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import STRAY, Catalog, Key, Naming, needed_names
-from galewatch.policy.schema import Signal, Subject
+from galewatch.policy.label_names import Scrapers
+from galewatch.policy.schema import Labels, Signal, Subject
 
 Slots = Mapping[Subject, Sequence[int]]
 
@@ -29,8 +30,8 @@ SHORTHANDS_MIN = 1 << 17
 class SeriesIndex:
     """Finds series a whole batch at a time."""
 
-    def __init__(self, catalog: Catalog, signals: Mapping[str, Signal]) -> None:
-        self.catalog = catalog
+    def __init__(self, catalog: Catalog, signals: Mapping[str, Signal], labels: Labels | None = None) -> None:
+        self.catalog, self._scrapers = catalog, Scrapers(labels or Labels())
         self._table = SeriesTable(Event, catalog.size - 1)
         self._shorthands: Shorthands | None = None
         self.named = np.zeros(catalog.size, np.bool_)
@@ -245,7 +246,8 @@ class SeriesIndex:
             if detail.labels and (detail.key is None or detail.key[0] in self._declared):
                 variants = np.zeros(count, np.int64) if variants is None else variants
                 if labels := {name: value for name, value in detail.labels.items() if value}:
-                    variants[detail.row] = variant(Origin.PLAIN, labels)
+                    scraper = {name: labels.pop(name) for name in self._scrapers.among(labels)}
+                    variants[detail.row] = variant(Origin.PLAIN, labels, None, scraper)
         return variants
 
     def _finish(

@@ -15,7 +15,7 @@ from galewatch.gate.memory import Answer, Retracted
 from galewatch.gate.pages import Page
 from galewatch.gate.support import Mood
 from galewatch.policy.catalog import Catalog, Naming
-from galewatch.policy.schema import Policy, Signal, Subject, Target
+from galewatch.policy.schema import Labels, Policy, Signal, Subject, Target
 from galewatch.policy.world import Edit, Need
 from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Method
@@ -148,6 +148,7 @@ class WholeCatalog(msgspec.Struct, frozen=True):
     present: bytes
     """A bit for each series, as `np.packbits` makes them: whether its subject is in the inventory now."""
     signals: dict[str, Signal]
+    labels: Labels
 
 
 class Aliases(msgspec.Struct, frozen=True):

@@ -165,7 +165,7 @@ def _as_one(numberings: list[api.Renumbering]) -> tuple[int, list[Naming], Slots
 
 
 def _index_of(whole: api.WholeCatalog) -> SeriesIndex:
-    index = SeriesIndex(whole.catalog, whole.signals)
+    index = SeriesIndex(whole.catalog, whole.signals, whole.labels)
     index.follow(
         whole.catalog.version, [], np.unpackbits(np.frombuffer(whole.present, np.uint8)).view(np.bool_)
     )

@@ -16,24 +16,15 @@ from typing import Any, NamedTuple
 
 from galewatch.ingest.directory import Directory as Directory
 from galewatch.policy.aliases import without_port
+from galewatch.policy.label_names import EXPORTED, INSTANCE_ID, Scrapers, spelt
 from galewatch.policy.schema import Labels, Subject
 
-EXPORTED = "exported_"
 _RANDOM = "[bcdfghjklmnpqrstvwxz2456789]"
 """The characters that Kubernetes draws the ends of names from."""
 _POD_SUFFIX = re.compile(rf"(-{_RANDOM}{{6,10}})?-{_RANDOM}{{5}}$|-\d{{1,9}}$")
 """What a Deployment, a DaemonSet or a StatefulSet adds to its own name."""
 _HOSTNAME_MAX = 63
 """A pod's hostname is its name, cut to this length."""
-_INSTANCE_ID = "service.instance.id"
-_NEW_AT_A_RESTART = (
-    *(_INSTANCE_ID, "container.id", "container_id", "process.pid", "process.parent_pid", "pod_ip"),
-    *("k8s.pod.uid", "k8s.pod.ip", "k8s.pod.start_time", "k8s.replicaset.name", "k8s.replicaset.uid"),
-    *("pod_template_hash", "pod_template_generation", "controller_revision_hash"),
-)
-"""What SDKs, and Prometheus's usual relabelling, say of a process beside its pod and address."""
-_OWN_MARK = re.compile("galewatch[._]io[/_](attempt|last[-_]rollback)$")
-"""The Kubernetes actuator labels what it acts on, and a scraper may copy an object's labels to its series."""
 _POINT_NEARNESS = 3
 """Each `exported_` counts for one, and there are at most two."""
 LABEL_SETS_KEPT, LABEL_SET_CHARACTERS_MAX = 1024, 4096
@@ -73,10 +64,9 @@ class Subjects:
     def __init__(self, names: Labels, directory: Directory) -> None:
         self._directory = directory
         lists = names.service, names.host, names.tenant, names.node, names.address, names.namespace, names.pod
-        self._spellings = [*map(_spelt, lists), [_INSTANCE_ID]]
+        self._spellings = [*map(spelt, lists), [INSTANCE_ID]]
         self._replicas = names.replica
-        moving = names.host, names.node, names.address, names.pod
-        self._scrapers = {*(key for keys in moving for key in _spelt(keys)), *_NEW_AT_A_RESTART}
+        self._scrapers = Scrapers(names)
         self._roles = lru_cache(LABEL_SETS_KEPT)(self._roles_among)
 
     def take(self, of: Subject, labels: dict[str, str]) -> tuple[str | None, str | None, str | None]:
@@ -107,17 +97,8 @@ class Subjects:
         is_plain = not (namespace or pod or nearness)
         are_ids = bool(service and host) and host not in (service, "host.name") and is_plain
         replica = next(filter(present.__contains__, self._replicas), "")
-        scraper = tuple(key for key in keys if key in self._scrapers or _OWN_MARK.search(key))
+        scraper = self._scrapers.among(keys)
         return Roles._make([*found, replica, scraper, nearness, outer, are_ids])
-
-
-def _spelt(keys: list[str]) -> list[str]:
-    """With the forms that they take on the way here. A list that has an exported form keeps its own order."""
-    # Prometheus before 3.0, and the Collector's exporters to it, turn dots into underscores.
-    keys = [*keys, *(key.replace(".", "_") for key in keys if key.startswith("k8s."))]
-    own = [EXPORTED + key for key in keys if not key.startswith(EXPORTED) and EXPORTED + key not in keys]
-    # A series that was scraped twice, as by federation, may have clashed twice.
-    return [*(EXPORTED + key for key in own), *own, *keys]
 
 
 class Reading:

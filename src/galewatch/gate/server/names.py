@@ -73,7 +73,7 @@ class RecentNames:
         now = api.Cursor(self._epoch, clock.index, clock.index, clock.time)
         if later is None or not all(revision.numbering for revision in later):
             whole = api.WholeCatalog(
-                world.catalog, np.packbits(world.present).tobytes(), world.policy.signals
+                world.catalog, np.packbits(world.present).tobytes(), world.policy.signals, world.policy.labels
             )
             return api.Names(now, aliases, [], whole), self.changed_index
         told = list(takewhile(lambda revision: revision.log_index <= confirmed, later))

@@ -61,7 +61,7 @@ class Rehearsal:
         self._ties = itertools.count()
         self._step_at = start
         self._found(policy, inventory)
-        self._series = SeriesIndex(self._gate.world.catalog, policy.signals)
+        self._series = SeriesIndex(self._gate.world.catalog, policy.signals, policy.labels)
 
     def _found(self, policy: Policy, inventory: Inventory) -> None:
         gate, machines = self._gate, [Machine(f"n{zone + 1}", NAME, 0, zone, True) for zone in range(ZONES)]

@@ -1,0 +1,37 @@
+"""How the policy's labels may be spelt, and which labels only say where an exporter runs."""
+
+import re
+from collections.abc import Iterable
+
+from galewatch.policy.schema import Labels
+
+EXPORTED = "exported_"
+INSTANCE_ID = "service.instance.id"
+_NEW_AT_A_RESTART = (
+    *(INSTANCE_ID, "container.id", "container_id", "process.pid", "process.parent_pid", "pod_ip"),
+    *("k8s.pod.uid", "k8s.pod.ip", "k8s.pod.start_time", "k8s.replicaset.name", "k8s.replicaset.uid"),
+    *("pod_template_hash", "pod_template_generation", "controller_revision_hash"),
+)
+"""What SDKs, and Prometheus's usual relabelling, say of a process beside its pod and address."""
+_OWN_MARK = re.compile("galewatch[._]io[/_](attempt|last[-_]rollback)$")
+"""The Kubernetes actuator labels what it acts on, and a scraper may copy an object's labels to its series."""
+
+
+def spelt(keys: list[str]) -> list[str]:
+    """With the forms that they take on the way here. A list that has an exported form keeps its own order."""
+    # Prometheus before 3.0, and the Collector's exporters to it, turn dots into underscores.
+    keys = [*keys, *(key.replace(".", "_") for key in keys if key.startswith("k8s."))]
+    own = [EXPORTED + key for key in keys if not key.startswith(EXPORTED) and EXPORTED + key not in keys]
+    # A series that was scraped twice, as by federation, may have clashed twice.
+    return [*(EXPORTED + key for key in own), *own, *keys]
+
+
+class Scrapers:
+    """The labels that change when an exporter moves, though what it reports on does not."""
+
+    def __init__(self, names: Labels) -> None:
+        moving = names.host, names.node, names.address, names.pod
+        self._keys = {*(key for keys in moving for key in spelt(keys)), *_NEW_AT_A_RESTART}
+
+    def among(self, keys: Iterable[str]) -> tuple[str, ...]:
+        return tuple(key for key in keys if key in self._keys or _OWN_MARK.search(key))
