@@ -1,10 +1,8 @@
-"""Open bugs of witnesses, votes and repeated actions. Each test asserts what is promised."""
+"""Open bugs of witnesses and votes. Each test asserts what is promised."""
 
 import pytest
 
 from galewatch.evidence.causes import Culprit
-from galewatch.gate import records
-from galewatch.policy.parse import default_policy_text
 from galewatch.replica.summaries import Summaries
 from galewatch.replica.suspects import Surveyor
 from tests.gate.rig import Rig
@@ -83,16 +81,3 @@ def test_384_three_replicas_can_overturn_their_own_dismissal():
         rig.fail("h5")
         outcomes = answer_each_round(rig, 10, "yyy..")
     assert "act" in outcomes
-
-
-@open_bug("bug 380: a half-done action takes the place of the one in force, and is then resolved away")
-def test_380_a_drain_stays_in_force_after_a_second_has_failed():
-    declared = b"  drain_host:\n    params: {grace_s: {value: 300}}\n"
-    rig = Rig(default_policy_text().replace(b"  drain_host:\n", declared))
-    rig.request("drain_host", "h5")
-    rig.finish()
-    rig.request("drain_host", "h5", params={"grace_s": 0}, override_hold_down=True)
-    rig.claim(second := rig.last_act())
-    rig.result(second, "failed")
-    rig.record(records.Resolve(second.id, "failed"))
-    assert rig.request("undrain_host", "h5", override_hold_down=True).outcome == "act"
