@@ -1,11 +1,13 @@
-# Bug 379: an excuse outlives the dependency's outage (open)
+# Bug 379: an excuse outlived the outage
 
-**Found by** the model-run tester of causes and rules, on real processes.
+**Found by** the model-run tester of this release's changes to causes.
 
-**How it showed.** A bad deploy was rightly excused while its dependency failed. The dependency recovered, and the deploy went on breaking one
-service that used both. No rollback came in 35 s. It comes if that service recovers too. 0.6.0 has this only if the dependency was not deployed.
+**How it showed.** A bad deploy stayed excused after its dependency had recovered, while it broke a service that uses both.
 
-**Cause.** A second look at a culprit is about no service, so the excused deploy's own victims go on accusing the dependency. By the
-code, the excuse then lasts its full hour.
+**Cause.** A second look at a culprit is about no one service, so the excused deploy's victims went on accusing the dependency.
 
-**Not fixed.** `test_379_*` in `tests/known_bugs/test_witnesses.py` shows it.
+**Fix.** Once the dependency has recovered, a dependant is no witness if a chain of failing dependencies leads from it to a fresh deploy.
+
+**Test.** `test_an_outage_is_over_though_a_bad_deploy_still_breaks_a_dependant`, in `tests/replica/test_dependants_as_witnesses.py`. The tester's scene comes out right on real processes, in one run.
+
+**Cost.** One walk of each failing witness's failing dependencies. It was not timed. No format changes.

@@ -7,7 +7,7 @@ can delay or withdraw a vote, and never supplies one.
 
 import math
 from collections import Counter
-from collections.abc import Hashable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -115,6 +115,8 @@ class _Inquiry:
         self._topology, self._draws = panorama.topology, panorama.witnesses.draws
         self._glanced, self._closer_looks = [panorama.slots], 0
         self._catalog, self._until = self._topology.catalog, -math.inf
+        self._harmless_until = math.inf
+        """If the failing series were never seen well, they may have done harm ever since the deploy."""
         self._failing, self._onset = ([], onset) if onset else self._own_failure()
         self._hearing, self._fleet = (
             Hearing(self._witnesses, self._onset),
@@ -132,6 +134,8 @@ class _Inquiry:
             fired_ts = witnesses.fired_at(slots)
             return slots.tolist(), Onset(fired_ts, fired_ts, fired_ts - ALERTS_APART_S)
         slots, rows = slots[is_elevated], rows[is_elevated]
+        if not rows["learnt"].any():
+            self._harmless_until = witnesses.latest_deploy(self._service)[0]
         rose, period = np.sort(rows["rose_at"]), rows["period"].max().item()
         # A spike may have come just before. But the others were still well one period before they rose.
         began = max(rose.item(0), rose[:3].item(-1) - period)
@@ -238,10 +242,14 @@ class _Inquiry:
         others = [one for one in self._draws.dependants(dependency, asked) if one not in apart]
         hearing.fetch(others)
         reading, *readings = (self._panorama.read(hearing, one) for one in (dependency, *others))
+        is_victim = self._is_broken_in_a_cycle(dependency, reading)
+        has_recovered = self._service == BLANK and reading.ratio < 1 and reading.calm_at > self._onset.ts
 
         def voice(service: int, its: Reading) -> Witness:
             if its.ratio > 1 and (
-                self._may_have_broken(service, its) or self._may_have_broken(dependency, reading)
+                is_victim
+                or (service != dependency and self._may_have_broken(service, its))
+                or (has_recovered and self._fails_by_a_deploy(service, dependency))
             ):
                 return self._witness(service, 1.0)
             # Once a dependency has recovered, only a dependant that has failed since still accuses it.
@@ -269,7 +277,34 @@ class _Inquiry:
         """Whether the deploy itself explains a failure: it is of a dependant, and did not come first."""
         if self._service == BLANK or witness not in self._draws.downstream(self._service):
             return False
-        return not -math.inf < reading.rose_at <= self._onset.well_at
+        return not -math.inf < reading.rose_at <= min(self._onset.well_at, self._harmless_until)
+
+    def _is_broken_in_a_cycle(self, dependency: int, reading: Reading) -> bool:
+        """Whether the deploy explains a dependency's failure: it did not come first, and there is a way
+        round the cycle on which no service is seen to be well."""
+        if self._service == BLANK or -math.inf < reading.rose_at <= self._onset.well_at:
+            return False
+        downstream = self._draws.downstream(self._service)
+
+        def may_pass_it_on(services: set[int]) -> set[int]:
+            self._hearing.fetch(between := services & downstream - {self._service})
+            unwell = {one for one in between if self._hearing.service(one).ratio >= 1}
+            return unwell | services & {self._service}
+
+        return dependency in downstream and self._service in self._upstream(dependency, may_pass_it_on)
+
+    def _fails_by_a_deploy(self, service: int, suspect: int) -> bool:
+        """Whether a chain of failing dependencies leads to one that was just deployed, the suspect apart."""
+        failing = self._upstream(service, lambda its: set(filter(self._panorama.fails, its - {suspect})))
+        return any(map(self._witnesses.is_deployed, failing))
+
+    def _upstream(self, service: int, among: Callable[[set[int]], set[int]]) -> Iterator[int]:
+        """Its dependencies to any depth, nearest first, through those that `among` keeps."""
+        asked, level = {service}, {service}
+        while level:
+            ahead = {one for its in level for one in self._panorama.dependencies(its)} - asked
+            asked |= ahead
+            yield from (level := among(ahead))
 
     def _has_other_cause(self, service: int, suspect: int) -> bool:
         """Whether a service unrelated to the suspect explains a witness's failure."""
@@ -331,6 +366,16 @@ class _Inquiry:
     def _fails_by_a_dependency(self, service: int) -> bool:
         return self._panorama.has_failing_dependency(service) and self._panorama.fails(service)
 
+    def _fails_only_there(self, service: int, slot: int) -> bool:
+        """Whether an instance fails with its host, while its service has since been seen well elsewhere.
+        A bad deploy of something that it depends on would not spare the other instances."""
+        if not self._panorama.is_local(slot):
+            return False
+        self._hearing.fetch([service])
+        readings = self._hearing.readings
+        others = (readings[one] for one in self._witnesses.slots_of(service))
+        return any(one.ratio < 1 and one.heard > readings[slot].rose_at for one in others)
+
     def _place(
         self, cause: Culprit, slots: list[int], voices: Counter[int], hosts: list[int]
     ) -> tuple[Suspect, float]:
@@ -339,7 +384,8 @@ class _Inquiry:
         for slot in slots:
             service, reading = self._catalog.instance_services[slot], self._hearing.readings[slot]
             is_void = reading.ratio > 1 and (
-                self._may_have_broken(service, reading) or self._fails_by_a_dependency(service)
+                self._fails_by_a_dependency(service)
+                or (self._may_have_broken(service, reading) and not self._fails_only_there(service, slot))
             )
             ratio = 1.0 if is_void else reading.ratio
             witnesses.append(witness := self._witness(service, ratio, 1 / voices[service]))

@@ -157,12 +157,16 @@ class Witnesses:
         self._are_deployed: dict[int, bool] = {}
         self._slots: dict[int, list[int]] = {}
 
+    def latest_deploy(self, service: int) -> tuple[float, float]:
+        """When it began, and when it last made progress."""
+        signal, histories = self.world.deploy_signal, self._seen.histories.by_series
+        history = histories.get(self.world.series[signal].item(service)) if signal else None
+        deploys = changes(history) if history else []
+        return (deploys[-1].ts, deploys[-1].progress) if deploys else (-math.inf, -math.inf)
+
     def is_deployed(self, service: int) -> bool:
         if (found := self._are_deployed.get(service)) is None:
-            signal, histories = self.world.deploy_signal, self._seen.histories.by_series
-            history = histories.get(self.world.series[signal].item(service)) if signal else None
-            deploys = changes(history) if history else []
-            latest = max(deploys[-1].ts, deploys[-1].progress) if deploys else -math.inf
+            latest = max(self.latest_deploy(service))
             found = self._are_deployed[service] = self.time - latest <= self._within_s
         return found
 
