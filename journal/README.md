@@ -154,6 +154,7 @@ Redesigns and checks that came of them:
 - [A ledger of versions](a-ledger-of-versions.md)
 - [Partial lists of Prometheus's targets](partial-target-lists.md)
 - [A permit before each effect](permits.md)
+- [Review of the checks that changed for 0.7.0](review-of-changed-checks.md)
 
 | bug | what it was |
 |---|---|
@@ -325,3 +326,50 @@ Redesigns and checks that came of them:
 | [336](bug-336-halt-note-unreadable-to-0-6-0.md) | A local stop that was noted during an upgrade is unreadable to 0.6.0 |
 | [337](bug-337-facts-refused-while-gates-hang.md) | While gates hang, a modest sender's facts get 503 |
 | [338](bug-338-csv-offset-still-reversed.md) | A CSV's `GMT+1` was still reversed unless it directly followed the minutes |
+| [339](bug-339-upgrade-strands-labelled-fact.md) | a labelled plain fact from 0.6.0 could not be ended after the upgrade |
+| [340](bug-340-storm-holds-back-a-scraper.md) | in a storm, a scraper with facts in its bodies is held back (partly open) |
+| [341](bug-341-stored-and-cut-off.md) | requests over TLS were cut off after they were stored |
+| [342](bug-342-surge-of-the-scaled-size.md) | a release under a throttle was lent the surge of its scaled-up size |
+| [343](bug-343-drains-wait-for-each-other.md) | two drains waited for each other |
+| [344](bug-344-overruled-second-drain.md) | a node that was uncordoned during a second drain stayed listed as drained |
+| [345](bug-345-new-actuator-calls-actions-undone.md) | a new actuator called the former one's actions undone |
+| [346](bug-346-protected-job.md) | the agent's drain evicted the pod of a protected Job |
+| [347](bug-347-rollback-writes-quota.md) | a rollback wrote the throttle's quota under a hold on the tenant, and after a stop |
+| [348](bug-348-rollout-feeds-a-fast-creator.md) | a rollout lets a fast creator of pods grow a throttled namespace (open) |
+| [349](bug-349-stop-waits-on-hung-disks.md) | with no majority of disks writing, a stop waited 35 s for its 503 |
+| [350](bug-350-narrow-leader-keeps-leading.md) | a leader on a narrow link keeps leading if senders have few batches in flight (open) |
+| [351](bug-351-key-in-founding-archive.md) | a key in cluster.json's archive URL went into the log |
+| [352](bug-352-move-after-upgrade-copies-twice.md) | a move after the upgrade stored the whole archive twice |
+| [353](bug-353-silent-version-on-instances-upgraded-in-place.md) | a silent version was judged by the samples of the one before |
+| [354](bug-354-good-version-whose-pods-were-replaced.md) | a good version was passed over once its pods had been replaced |
+| [355](bug-355-stop-then-start-deploy.md) | a stop-then-start deploy was only paged |
+| [356](bug-356-new-instances-outweigh-a-healthy-past.md) | new instances put a healthy version in doubt |
+| [357](bug-357-version-that-failed-twice.md) | a rollback went to a version that had only ever failed |
+| [358](bug-358-a-shrunk-service-goes-back-to-a-failing-version.md) | a version that shrank its service to one instance, and failed, was gone back to |
+| [359](bug-359-failed-scrape-drops-fact.md) | one failed scrape ended a running test's fact |
+| [360](bug-360-a-declared-condition-took-no-debts.md) | switching an action to a condition that was already declared undrained a faulty host |
+| [361](bug-361-a-failed-scrape-undated-a-recovery.md) | a second undo never came if a scrape failed after the recovery |
+| [362](bug-362-a-successor-paid-with-copies.md) | a successor paid a debt with copies of one reading |
+| [363](bug-363-another-exporter-paid.md) | after a reboot, a healthy exporter paid another's debt |
+| [364](bug-364-a-mapped-rename-stranded-debts.md) | renaming a signal by `labels.signals` left a debt that could never be paid |
+| [364](bug-364-mapped-look-alike-never-ends.md) | , for facts: a look-alike that was renamed by `labels.signals` never ended |
+| [365](bug-365-servers-whose-values-differ.md) | servers with no replica label fired on one or two scrapes, if their values differed |
+| [366](bug-366-switched-look-alike-forgets.md) | a look-alike that was switched to a fact that had spoken forgot a running test |
+| [367](bug-367-early-fact-under-alias-with-port.md) | an early fact under an alias with a port was lost |
+| [368](bug-368-departed-pods-outvote-successors.md) | departed pods outvoted their failing successors |
+| [369](bug-369-upgrade-forgets-a-revert.md) | the upgrade from 0.6.0 forgot a revert that only the inventory showed |
+| [370](bug-370-failing-version-scaled-down.md) | a rollback went to a failing version that was scaled down to one pod |
+| [371](bug-371-namesake-renames-a-service.md) | a namesake in a second namespace renamed a service |
+| [372](bug-372-labels-after-an-upgrade.md) | after an upgrade, a host drained on labelled plain events was never undrained |
+| [373](bug-373-a-plain-sender-that-moved.md) | a JSON Lines sender whose pod label changed never undrained its host |
+| [375](bug-375-pods-that-never-start-count-as-ready.md) | under Prometheus discovery, pods that never started counted as ready |
+| [376](bug-376-rack-under-a-shared-service.md) | a rack's outage rolled back a service that its neighbours depend on |
+| [377](bug-377-cycle-with-a-well-service.md) | an innocent deploy in a cycle was rolled back |
+| [377](bug-377-innocent-in-a-cycle.md) | an innocent deploy in a cycle is rolled back (open) |
+| [378](bug-378-dependants-before-the-first-scrape.md) | dependants that failed before the first scrape excused a bad deploy |
+| [379](bug-379-excuse-outlives-the-outage.md) | an excuse outlived the outage |
+| [380](bug-380-a-failed-second-drain.md) | Resolving a failed second drain forgets the first |
+| [381](bug-381-a-whole-number-in-a-snapshot.md) | A gate that was restored wrote another snapshot than one that kept running |
+| [383](bug-383-restart-ends-an-excuse.md) | a restart of all five machines rolls back an excused deploy (open) |
+| [384](bug-384-three-cannot-overturn.md) | three models can dismiss a need, and cannot take that back (open) |
+| [385](bug-385-a-broken-promise-at-full-size.md) | One full-size run ended with a broken promise |
