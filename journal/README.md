@@ -155,6 +155,7 @@ Redesigns and checks that came of them:
 - [Partial lists of Prometheus's targets](partial-target-lists.md)
 - [A permit before each effect](permits.md)
 - [Review of the checks that changed for 0.7.0](review-of-changed-checks.md)
+- [Model-run testers of 0.7.0, and their leads](testers-of-0.7.0.md)
 
 | bug | what it was |
 |---|---|
@@ -253,6 +254,7 @@ Redesigns and checks that came of them:
 | [192](bug-192-hung-executor-keeps-actions.md) | an executor whose calls hung kept its actions for five minutes |
 | [193](bug-193-groups-move-late.md) | with six of ten machines up, nothing committed for 22 s |
 | [194](bug-194-votes-that-do-not-come.md) | votes did not come after a change of group, or in a new session |
+| [195](bug-195-three-models-cannot-dismiss.md) | With two zones' models down, three noes never decide |
 | [196](bug-196-broken-link-starves-an-empty-member.md) | one broken link starved a member with an empty disk |
 | [197](bug-197-call-never-leaves-dead-machine.md) | the client's `call` never left a machine that drops packets |
 | [198](bug-198-hung-archive.md) | a hung archive blocked reads of the newest positions, and the next archive |
@@ -288,11 +290,20 @@ Redesigns and checks that came of them:
 | [226](bug-226-admitted-losses.md) | a power cut could pass for a torn write, and copies could overwrite each other |
 | [227](bug-227-acknowledged-without-effect.md) | an acknowledged patch could be set aside, and three limits that remain |
 | [228](bug-228-old-release-on-a-member-that-missed-the-upgrade.md) | 0.5.0 can start on a member that missed the upgrade, and act |
+| [229](bug-229-untraced-actions.md) | Actions against the fleet's script, and missed rollbacks, were never traced |
+| [230](bug-230-copies-pass-for-readings.md) | One or two readings can pass for three |
 | [231](bug-231-scores-in-outages.md) | Bugs 231 and 232: wrong, missed and late rollbacks in outages (partly fixed) |
+| [232](bug-232-late-rollbacks-in-outages.md) | A rollback in an outage can wait 33 s |
+| [233](bug-233-votes-on-a-partial-view.md) | A replica that starts while no peer answers votes on a partial view |
 | [234](bug-234-protected-pods-and-refusals.md) | protected pods were evicted, refusals used up the attempts, and a person's cordon is lifted |
+| [235](bug-235-clocks-full-disks-and-gates-down.md) | Three fast clocks blind the agent, a stop can wait for room, and with the gates down a patch stops evidence |
+| [236](bug-236-admitted-leaks.md) | An actuator URL's path is logged, a revoked token reads metrics in a minority, and an unknown name is taken at its word |
+| [237](bug-237-lenient-checks.md) | The checks cannot see missed actions, retractions or labelled series |
+| [238](bug-238-documents-promise-less.md) | The documents promise less than the brief, and contradict one another |
 | [301](bug-301-token-made-again-is-the-revoked-one.md) | A token that is made again under the same key brings the revoked secret back |
 | [302](bug-302-group-churn-keeps-dead-claim.md) | a dead executor's action was never taken over while groups came and went |
 | [303](bug-303-changing-errors-keep-claim.md) | a claimant that got only errors kept its action, if their text changed |
+| [304](bug-304-upgrade-lifts-a-veto.md) | The upgrade lifted the veto on a host that had left and returned |
 | [305](bug-305-restart-unprotects-host.md) | a restart of Prometheus took a host's protection away |
 | [306](bug-306-backlog-of-a-moved-exporter.md) | a second URL's backlog drained a repaired host again |
 | [307](bug-307-namespaces-merged.md) | Prometheus discovery made one service of prod/web and staging/web |
@@ -362,6 +373,7 @@ Redesigns and checks that came of them:
 | [371](bug-371-namesake-renames-a-service.md) | a namesake in a second namespace renamed a service |
 | [372](bug-372-labels-after-an-upgrade.md) | after an upgrade, a host drained on labelled plain events was never undrained |
 | [373](bug-373-a-plain-sender-that-moved.md) | a JSON Lines sender whose pod label changed never undrained its host |
+| [374](bug-374-gate-and-checker-disagree.md) | The gate and the checker disagree on 9 of 240 random policies |
 | [375](bug-375-pods-that-never-start-count-as-ready.md) | under Prometheus discovery, pods that never started counted as ready |
 | [376](bug-376-rack-under-a-shared-service.md) | a rack's outage rolled back a service that its neighbours depend on |
 | [377](bug-377-cycle-with-a-well-service.md) | an innocent deploy in a cycle was rolled back |
@@ -370,6 +382,7 @@ Redesigns and checks that came of them:
 | [379](bug-379-excuse-outlives-the-outage.md) | an excuse outlived the outage |
 | [380](bug-380-a-failed-second-drain.md) | Resolving a failed second drain forgets the first |
 | [381](bug-381-a-whole-number-in-a-snapshot.md) | A gate that was restored wrote another snapshot than one that kept running |
+| [382](bug-382-a-fact-stated-just-before-the-upgrade.md) | A labelled fact that was stated just before the upgrade is ended under any labels |
 | [383](bug-383-restart-ends-an-excuse.md) | a restart of all five machines rolls back an excused deploy (open) |
 | [384](bug-384-three-cannot-overturn.md) | three models can dismiss a need, and cannot take that back (open) |
 | [385](bug-385-a-broken-promise-at-full-size.md) | One full-size run ended with a broken promise |

@@ -1,0 +1,3 @@
+# 233. A replica that starts while no peer answers votes on a partial view
+
+The manual admitted it. It shares its cause, fix, test and cost with [173](bug-173-unheard-witnesses.md).

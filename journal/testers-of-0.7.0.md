@@ -1,0 +1,105 @@
+# Model-run testers of 0.7.0, and their leads
+
+Three testers began on 0.6.0, and others then tried each group of fixes on real processes. Their finds are the bugs from 301 on.
+
+## One record against every promise
+
+Five runs of 0.6.0, on 5 to 12 machines with 114 faults. The ids are those of the list of promises that the testers were given, and the numbers are bugs. The known bugs' own scripts were not run.
+
+| verdict | promises |
+|---|---|
+| Broken | B5, D16, R13, K23 (321); B7 (302, 318); B11, K3, K8 (303); D2 (302, 303, 321); K2, S1 (302); S8 (302, 318); L15 (317, 323); S4 (317); K21 (319); K24 (320); D4, D9, D14 (322); D20 (323); A5, C3 (329) |
+| Kept | B1 B2 B3 B4 B9 B10 B12; L1 L2 (kills and wipes only) L3 L4 L7 L11 (time never fell) L13 (seals lost) L14 (all machines read alike); D1 D3 D5 D6 (two machines) D8 D10 (rack) D13 D17 D18; R1 R3 R4 R5; T1 (/v1/events) T2 T16 T18 (facts); A1 A2 A3 A4 A9 A10 A12 A14 A16 A19; K1 K4 K5 K6 (new credentials only) K22 (resolves only); S2 S5 S6 S7 S9 S10 S11 S13; O2 (needs were decided as groups moved) O3 O4 (exit status) |
+| Not exercised, or not checked | B6 B8 B13; L5 L6 (their faults ran, their timings were not checked) L8 L9 L10 L12 L16; D7 D11 D12 D15 D19 D21 D22 D23; R2 R6 to R12 R14 R15; T3 to T15 T17 T19 T20; A6 A7 A8 A11 A13 A15 A17 A18 A20; K7 K9 to K20; all F; S3 S12 S14 S15; C1 C2 C5 to C8; O1 O5 to O18; all U; all M |
+
+## Leads that were not followed
+
+Most are from reading only, and later fixes may have removed some.
+
+### The core
+
+- A `blocked: ` note is sent to the log once (executor/core.py:189, `last_note`). If that one append fails, `held up` should never page.
+- A stop does not abort a blocking call in its first 10 s (executor/core.py, `executing_since`).
+- `returned KIND` resolves by itself after an hour (arbiter/expiry.py), against the manual. It needs an hour's run.
+- Past 4,096 resolved pages, the resolves still owed live only in executors' memory, so a restart of all of them should leave alerts firing for four hours.
+- On a `more` page, a bad deploy loses `is_own_incident`, and may wait up to an hour to be told.
+- With two workers in a zone, each change in the number of groups gives pages to other executors, and starts their Alertmanager repeats afresh.
+- On ten machines only workers get actions and pages, so if the five added machines cannot reach the target or pager, the members never step in.
+- A worker that joins but never votes (a crash loop) is never "gone", and keeps its zone's groups.
+- A trouble that is raised with no pager is lost as in 319. `why` may show samples that were set aside.
+- Not tried: a patch or policy that is set aside; and of the earlier leads, the ration of facts from new producers, slow S3 uploads, 65,536 producers, and the `stays_in_service` wake-up.
+
+### Clients and connectors
+
+- Under Prometheus discovery, a partial list that lacks under a quarter of the services removes them at once. That should free a last host for a drain, and lose their deploys, as in 316.
+- A lagging URL's copy of a moved exporter's fact (`burn_in`) may come back as 306's samples do.
+- OTLP's instrumentation scope is no part of a series, so two receivers' gauges of one name should mix.
+- An empty `tokenFile` logs in as anonymous. Until the next probe (30 s), that 403 should fail an action that another machine could do (K8).
+- A plugin's standard error, and a pager peer's answer, are quoted in troubles with little or no hiding of secrets.
+- A webhook's `Retry-After` as a date is read as 0 (`actuators/http.py:102`).
+- `inventory accept` takes the loss that stands now, not the one that was paged.
+- Not run: a real Collector, the client over TLS, client certificates, `proxy-url`, impersonation, file and URL sources, and `variants` (the earlier tester ran 116).
+
+### The operator's tools
+
+- Branch w/versions (2b9490d, e699ac3; not on main when I stopped): 56 plain stories act the same after an upgrade as after a restart, but for one kind. A service lists its instances, v2 never reports, and v3 fails. 0.7.0 alone (2b9490d) had neither rolled back nor paged 20 s later, where the upgraded cluster went to v1. It may only be waiting for late samples. One random story (diff.py, seed 3, k0) missed a rollback only after the upgrade.
+- After the fix of 314, each log process gained 5 descriptors in the second minute of the outage. Dropped S3 clients are not closed, and are now collected more rarely.
+- log/archive.py `_ask_former` takes a passing error for "not there". In a move of an upgraded archive, a plain name that one member's marker uses could then be left uncopied.
+- A replacement cannot be cancelled, and now blocks the replacement of any other member.
+- `machine renew` reads ca.pem before it would make a new one, so a folder without it may give a traceback.
+- `unapproved drain_host` was delivered twice just after an upgrade (once, on 6bac3d1).
+- 0.6.0 would log a halt note of 0.7.0 with its padding, if one goes back while halted.
+- Not tried: a whole rotation, upgrades with Kubernetes or at the brief's size, limits by cgroup or RLIMIT_AS, and Object Lock.
+
+### The fixes to the log and recovery
+
+- Going back to 0.6.0 when a member holds a `segment_end` mark that it has not sealed (a power cut just then). 0.6.0 ends no segment there, so members' boundaries could differ for good.
+- Steady time leaves out a pause of all five, so votes and prefixes from before a long freeze may pass for fresh (B3, D6).
+- A member with an old ledger (full, or cut off) may archive into the former archive under the hashed name, after the move has copied only the plain one.
+- `recover` from a machine's folder prefers its stale address for a name that was removed and added again. recovery/logged.py also takes `Enlist` and `Setting` records that the gate refused.
+- `settings set` with a password and a read-only DIR may fail after the setting has taken effect.
+- A replacement whose newcomer never comes cannot be cancelled, and now blocks replacing any other member.
+- Not tried: pipelined numbered batches, claims that commit late, an interrupted founding.
+
+### The fixes to the gateway
+
+- Not run: a token revoked while a batch is in doubt; 0.6.0's client against this server; `why`; the console; models.
+- 161 also changes 0.6.0's programs with no upgrade: a fact begun with `{by: alice}` and ended with `{by: bob}` now holds for good.
+- `Producer(client, "fixed-name")`, restarted at seq 1 after over 64 batches, drops every batch with a plain `Rejected`, and hands none back. 0.6.0's `except BatchRejected` misses it.
+- `Statements.turn` waits up to 10 s with a basis taken before it. Under patches that is outdated after 5 s, and as a frame takes its oldest basis, its neighbours fail too.
+- `Connections.listen` with TLS raises if one of a name's addresses cannot be bound (`::1` with IPv6 off).
+- `bounds.py` `_opened`: a load that hangs once is never tried again. Retry-After now has no cap, for a 503 too.
+- `send_columns` refuses ts (T,1), series (H,), value (T,H), which 0.6.0 broadcast rightly.
+
+### The fixes to orders and Kubernetes
+
+- executor/view.py `confirm`: after a long catch-up it asks only for a newer stop, so a hold that was acknowledged during that wait is missed.
+- owners.py `_is_being_drained`: a pod whose Node was deleted passes for a ready peer.
+- expiry.py: renaming a kind and its timed budget's rule refunds the budget, since `Spent` matches by either old name.
+- slots.py `_out_of_turn`: a new need is in no queue, so it can take freed room while older ones gather votes.
+- throttle.py `_count` raises on a person's limit such as `1Ki`, which ends that round of tending for every action.
+- rollback.py `_unblock`: an evicted pod that is stuck ending gives no `blocked` note, so nothing pages before the deadline.
+- A host whose symptom returns after a half-done undrain is not drained again.
+
+### The verdicts on versions, and discovery
+
+- 150 remains across the upgrade: v2 failing, its pods replaced and the inventory at v3 on 0.6.0, upgrade, then v3's back-dated notice: v3->v2. Seen once each with versioned and unversioned pods; a restart of this release is right. No script.
+- Failing v2 pods are removed, and their successors (a second patch) send one 0 and then errors: v2 is "Well", v3->v2. Seen on this release only; 0.6.0 not tried.
+- Two of three failing v2 pods give way, in two patches, to unready ones: v3 was not rolled back in 40 s.
+- A v2 whose ready pods never report delays v3's rollback by about two minutes (documented); 0.6.0 took 5 s.
+- 371 probably also escapes a hold on the old id.
+- Found right: 20 deploys in a row, a deploy after a rollback, and restarts or upgrades in mid-rollout otherwise.
+- Not tried: a real Kubernetes or Prometheus, scaling in progress.py, address-only pods, alerts, recording rules, killing only the gates. No healthy hotfix was tested.
+
+### The fixes to runs and facts
+
+- An early fact in the waiting room is keyed by its signal, so a rename before its host joins loses it (early.py, follow_policy).
+- An early deploy under a service's short name is lost (the journal admits it).
+- A rename that changes `of` (instance to host) with no rows yet keeps only `heard`: a healthy disk then clears the host while the bad one rests between the thresholds (forerunners.py, the else branch).
+- Two facts merged into one: `found |= dict.fromkeys` overwrites the first one's doubts.
+- retraction.py: `owes &= bool(base_proof_first)` runs for empty places and unrelated samples. After a retune has zeroed the proof, any retraction drops the debt.
+- A debt that was carried through a silence may not be lifted by retracting only its firing range: `restart` re-dates the machine past `last_time`.
+- Once the upgrade's UNLABELLED mark works, the first disk to report takes the debt, even a healthy one.
+- A label that changes every second sample resets `strangers`: no run, and no `crowded` page.
+- 359 should also hold for tenants' `launch`, since `has_ended` ignores `of`.
+- Not tried at all: a fast clock put back, retractions after a rename, gates disagreeing after restarts.
