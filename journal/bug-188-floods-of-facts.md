@@ -25,3 +25,5 @@ notices at all five gateways gave 4 s, at a load of 16.
 **Cost.** A flood is taken at 1,000 to 5,000 a second by the whole cluster. Medians of two runs each beside 0.6.0, over HTTP
 with 10,000 hosts and 40,000 services, at a load of 14 to 17: 100 facts 6 to 7 ms on both, and 10,000 take 0.85 to 1.05 s
 against 0.07 to 0.09.
+
+**Still open on a busy host.** At a load of about 60, one drain in ten took 16 s under notices and 19 s under facts.

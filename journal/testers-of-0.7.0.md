@@ -103,3 +103,7 @@ Most are from reading only, and later fixes may have removed some.
 - A label that changes every second sample resets `strangers`: no run, and no `crowded` page.
 - 359 should also hold for tenants' `launch`, since `has_ended` ignores `of`.
 - Not tried at all: a fast clock put back, retractions after a rename, gates disagreeing after restarts.
+
+### The fixes to causes and votes
+
+Leads, in process only: a deploy that all depend on is blamed though the whole fleet failed 20 s before it did (panorama.py `look` ignores order); with two bad deploys that share
