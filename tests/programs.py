@@ -12,7 +12,7 @@ import socket
 import subprocess
 import sys
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from unittest import mock
 
@@ -20,6 +20,7 @@ import pytest
 
 TOOLS = Path(os.environ.get("GALEWATCH_TOOLS") or Path(__file__).resolve().parent.parent / ".tools")
 PATIENCE_S = 120
+_claims = ExitStack()
 
 
 def conda(name, *packages):
@@ -61,15 +62,19 @@ def released(commit):
 
 
 def free_port():
-    """A free loopback port, below those that outgoing connections use."""
+    """A free loopback port, below those that outgoing connections use.
+
+    A program may bind it only seconds later. So this process keeps the UDP port of the same number, and no
+    test is given it again.
+    """
     while True:
-        port = random.SystemRandom().randrange(30_000, 32_768)
-        with socket.socket() as probe:
-            try:
-                probe.bind(("127.0.0.1", port))
-            except OSError:
-                continue
-        return port
+        address = ("127.0.0.1", random.SystemRandom().randrange(30_000, 32_768))
+        with suppress(OSError), ExitStack() as claim:
+            claim.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(address)
+            with socket.socket() as probe:
+                probe.bind(address)
+            _claims.push(claim.pop_all())
+            return address[1]
 
 
 def eventually(check, what, timeout_s=PATIENCE_S, gap_s=0.1):

@@ -27,3 +27,38 @@ metadata: {name: galewatch}
 roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: galewatch}
 subjects:
   - {kind: ServiceAccount, name: galewatch, namespace: default}
+---
+# A throttle lends room to rollouts by raising its quota. This keeps other pods out of that room.
+# It does nothing in a namespace with no such loan, and needs Kubernetes 1.30 or later.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: galewatch-throttle}
+spec:
+  failurePolicy: Ignore
+  paramKind: {apiVersion: v1, kind: ResourceQuota}
+  matchConstraints:
+    resourceRules: [{apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [CREATE]}]
+  matchConditions:
+    - name: room-is-lent
+      expression: params != null && params.metadata.?annotations[?'galewatch.io/lent-to'].hasValue()
+    - name: nobody-has-set-another-limit
+      expression: >-
+        params != null && quantity(params.metadata.?annotations[?'galewatch.io/raised-to'].orValue('-1'))
+        == quantity(params.spec.?hard.?pods.orValue('0'))
+  variables:
+    - {name: notes, expression: params.metadata.annotations}
+  validations:
+    - message: "exceeded quota: galewatch-throttle, whose spare room is lent to a rollout"
+      reason: Forbidden
+      expression: >-
+        quantity(params.status.used.pods).isLessThan(quantity(variables.notes['galewatch.io/throttled-at']))
+        || object.metadata.?ownerReferences.orValue([]).exists(
+          owner, owner.uid in variables.notes['galewatch.io/lent-to'].split(' '))
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: galewatch-throttle}
+spec:
+  policyName: galewatch-throttle
+  paramRef: {name: galewatch-throttle, parameterNotFoundAction: Allow}
+  validationActions: [Deny]

@@ -9,6 +9,7 @@ from tests.kubernetes import control_plane
 @pytest.fixture(scope="module")
 def plane(tmp_path_factory):
     with control_plane(tmp_path_factory.mktemp("kubernetes")) as plane:
+        plane.create_node("elsewhere")
         yield plane
 
 

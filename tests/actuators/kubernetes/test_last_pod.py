@@ -69,6 +69,15 @@ def test_a_pod_whose_peer_died_before_the_listing_waits_for_it(plane, name, kind
     assert plane.evictions(name) == [here]
 
 
+def test_a_pod_whose_node_was_deleted_is_no_peer(plane, name):
+    plane.create_node(doomed := f"{name}-doomed")
+    run(plane, name, "web", "Deployment", name, doomed)
+    plane.kubectl("delete", "node", doomed)
+
+    note = reply(plane, "settle", begin(plane, name)).note
+    assert ("last ready pod" in note, plane.evictions(name)) == (True, [])
+
+
 @pytest.mark.parametrize("was_ready", [False, True])
 def test_a_pod_that_becomes_the_last_during_the_first_round_stays(plane, name, monkeypatch, was_ready):
     async def evict_and_swap(*arguments):

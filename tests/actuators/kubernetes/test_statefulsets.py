@@ -78,6 +78,18 @@ def test_broken_pods_are_evicted_once_each_from_the_highest_and_one_at_a_time(pl
     assert plane.evictions(name) == ["web-2", "web-1", "web-0"]
 
 
+def test_an_evicted_pod_that_outlives_its_grace_period_holds_the_rollback_up(plane, name):
+    release(plane, name, {"type": "RollingUpdate"}, ["v2"] * 3)
+    set_ready(plane, name, "web-2", False)
+    eventually(lambda: status(plane, name).get("readyReplicas") == 2, "the controller")
+    rollback = begin(plane, name)
+    eventually(lambda: settle(plane, rollback) and plane.evictions(name), "the eviction")
+    assert not reply(plane, "settle", rollback).note.startswith("blocked: ")
+
+    plane.kubectl("delete", "pod/web-2", "--grace-period=1", "--wait=false", "-n", name)
+    eventually(lambda: reply(plane, "settle", rollback).note.startswith("blocked: web-2 was"), "the note", 30)
+
+
 def test_a_canarys_rollback_is_done_only_when_its_pods_are_replaced(plane, name):
     release(plane, name, {"rollingUpdate": {"partition": 2}}, ["v1", "v1", "v2"])
     rollback = begin(plane, name)

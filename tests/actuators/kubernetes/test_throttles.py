@@ -1,12 +1,15 @@
 """A throttle keeps a namespace from growing and lets rollouts through, though others take its room."""
 
 import json
+import time
+from contextlib import contextmanager
 
 import pytest
 
 from galewatch.actuators.base import Outcome, Withheld
 from tests.actuators.kubernetes.scene import abort, action, execute, pod, quota, roll_back, settle, tend
 from tests.kubelet import images_of, pods_in, running_pods, serving, workload
+from tests.kubernetes import RBAC
 from tests.programs import eventually
 
 
@@ -37,12 +40,35 @@ def limit(plane, namespace):
     return int(quota(plane, namespace)["spec"]["hard"]["pods"])
 
 
+def annotations(plane, namespace):
+    return quota(plane, namespace)["metadata"]["annotations"]
+
+
 def release(plane, namespace, kind="deployment"):
     plane.kubectl("set", "image", f"{kind}/web", "app=web:v2", "-n", namespace)
 
 
 def web(plane, namespace):
     return [images_of(one) for one in pods_in(plane, namespace) if images_of(one).startswith("web:")]
+
+
+def add_task(plane, namespace, name="task", *options, **spec):
+    manifest = json.dumps(pod(namespace, name, None, **spec))
+    return plane.try_kubectl("create", "--filename=-", *options, stdin=manifest)
+
+
+def refusal(plane, namespace):
+    """Of a pod that is never stored."""
+    return add_task(plane, namespace, "probe", "--dry-run=server").stderr
+
+
+@contextmanager
+def without_the_policy(plane):
+    plane.kubectl("delete", "validatingadmissionpolicybinding/galewatch-throttle")
+    try:
+        yield
+    finally:
+        plane.kubectl("apply", "--filename", RBAC)
 
 
 def test_pods_that_are_stuck_ending_leave_no_room(plane, name):
@@ -72,15 +98,16 @@ def test_a_rollout_that_cannot_use_its_room_is_not_lent_more_and_more(plane, nam
 
     safe = {"runAsNonRoot": True, "allowPrivilegeEscalation": False, "capabilities": {"drop": ["ALL"]}}
     safe["seccompProfile"] = {"type": "RuntimeDefault"}
-    for number in range(8):
-        if for_a_rollback:
-            settle(plane, rollback)
-        tend(plane, throttle)
-        eventually(lambda: (now := quota(plane, name))["status"]["hard"] == now["spec"]["hard"], "the limit")
-        task = pod(
-            name, f"task-{number}", None, containers=[{"name": "a", "image": "a", "securityContext": safe}]
-        )
-        plane.try_kubectl("create", "--filename=-", stdin=json.dumps(task))
+    containers = [{"name": "a", "image": "a", "securityContext": safe}]
+    with without_the_policy(plane):
+        eventually(lambda: tend(plane, throttle) or limit(plane, name) == 2, "the first loan")
+        eventually(lambda: not add_task(plane, name, containers=containers).returncode, "the first theft")
+        for number in range(8):
+            if for_a_rollback:
+                settle(plane, rollback)
+            tend(plane, throttle)
+            eventually(lambda: (now := quota(plane, name))["status"]["hard"] == now["spec"]["hard"], "it")
+            add_task(plane, name, f"task-{number}", containers=containers)
     assert 2 <= len(pods_in(plane, name)) <= 4
 
 
@@ -91,34 +118,71 @@ def test_a_recreation_that_had_stopped_its_pods_gets_them_back(plane, name):
         lambda: not plane.get("deployment/web", "-n", name)["status"].get("replicas"), "the old pods to end"
     )
     throttle = throttled(plane, name)
-    assert quota(plane, name)["metadata"]["annotations"]["galewatch.io/sizes"] == "web=3"
+    assert annotations(plane, name)["galewatch.io/sizes"] == "web=3"
 
     with running_pods(plane, name, [name]):
         eventually(lambda: tend(plane, throttle) or web(plane, name) == ["web:v2"] * 3, "the new pods")
 
 
-def test_a_controller_whose_room_was_taken_is_woken_at_the_next_loan(plane, name):
+def test_a_controller_that_has_backed_off_is_woken_though_it_changed_while_room_was_lent(plane, name):
+    def touch():
+        plane.kubectl("annotate", "replicasets", "--all", "--overwrite", f"at={time.time()}", "-n", name)
+
+    async def touch_before_the_loan(_):
+        if limit(plane, name) == 1:
+            touch()
+            time.sleep(1)  # For the controller to be refused once more.
+
+    start(plane, name, 1)
+    throttle = throttled(plane, name)
+    release(plane, name)
+    eventually(lambda: "exceeded quota" in json.dumps(plane.get("replicasets", "-n", name)), "a refusal")
+    for _ in range(20):  # Each refusal doubles its wait, from 5 ms to 1,000 s.
+        touch()
+
+    eventually(
+        lambda: tend(plane, throttle, touch_before_the_loan) or "web:v2" in web(plane, name),
+        "the new pod",
+        gap_s=3,
+    )
+
+
+def test_no_other_pod_gets_the_room_that_was_lent_nor_that_of_the_pod_that_was_replaced(plane, name):
     start(plane, name, 1)
     throttle = throttled(plane, name)
     plane.kubectl("create", "quota", "own", "--hard=requests.cpu=1", "-n", name)  # It refuses web's pods.
-    eventually(lambda: plane.get("quota/own", "-n", name)["status"].get("used"), "the tenant's own quota")
+    eventually(lambda: "must specify" in refusal(plane, name), "the tenant's own quota")
     release(plane, name)
     eventually(lambda: tend(plane, throttle) or limit(plane, name) == 2, "the loan")
-    eventually(lambda: quota(plane, name)["status"]["hard"] == {"pods": "2"}, "the limit")
-    sized = [{"name": "a", "image": "a", "resources": {"requests": {"cpu": "1m"}}}]
-    eventually(
-        lambda: (
-            not plane.try_kubectl(
-                "create", "-f-", stdin=json.dumps(pod(name, "thief", None, containers=sized))
-            ).returncode
-        ),
-        "the theft",
-    )
-    plane.kubectl("delete", "quota/own", "-n", name)
+    eventually(lambda: "lent to a rollout" in refusal(plane, name), "the policy", 30)
 
-    assert (tend(plane, throttle), limit(plane, name)) == (None, 3)
-    assert "galewatch.io/woken" in json.dumps(plane.get("replicasets", "-n", name))
-    eventually(lambda: "web:v2" in web(plane, name), "the new pod")
+    plane.kubectl("delete", "quota/own", "-n", name)
+    with running_pods(plane, name, [name]):
+        eventually(lambda: web(plane, name) == ["web:v2"], "the update")
+    eventually(lambda: quota(plane, name)["status"]["used"] == {"pods": "1"}, "the old pod's room")
+    assert (limit(plane, name), "lent to a rollout" in add_task(plane, name).stderr) == (2, True)
+
+
+@pytest.mark.parametrize("room", ["a pod ends", "50", "1Ki"])
+def test_a_loan_keeps_no_pod_from_room_that_was_not_lent(plane, name, room):
+    start(plane, name, 1)
+    add_task(plane, name, "old")
+    throttle = throttled(plane, name)
+    release(plane, name)
+    eventually(lambda: tend(plane, throttle) or len(web(plane, name)) == 2, "the new pod")
+    eventually(lambda: "lent to a rollout" in refusal(plane, name), "the policy")
+
+    if room == "a pod ends":
+        with running_pods(plane, name, [name]):
+            eventually(lambda: web(plane, name) == ["web:v2"], "the update")
+        plane.kubectl("delete", "pod/old", "-n", name)
+    else:
+        hard = json.dumps({"spec": {"hard": {"pods": room}}})
+        plane.kubectl("patch", "quota/galewatch-throttle", "-n", name, "-p", hard)
+    eventually(lambda: not add_task(plane, name).returncode, "the room")
+    with running_pods(plane, name, [name]):
+        eventually(lambda: tend(plane, throttle) or "lent-to" not in str(annotations(plane, name)), "the end")
+    assert quota(plane, name)["spec"]["hard"] == {"pods": "2" if room == "a pod ends" else room}
 
 
 def test_a_daemonset_gets_room_for_its_surge(plane, name):

@@ -3,6 +3,7 @@
 import abc
 import re
 from collections.abc import Sequence
+from datetime import UTC, datetime, timedelta
 from typing import ClassVar
 
 from galewatch.actuators.base import Attempt, Outcome, Reply
@@ -93,6 +94,12 @@ def is_serving(pod: Object) -> bool:
 
 def is_terminating(pod: Object) -> bool:
     return "deletionTimestamp" in pod["metadata"]
+
+
+def is_overdue(pod: Object, by: timedelta = timedelta()) -> bool:
+    """Whether it was deleted, and its grace period ended at least that long ago."""
+    deadline = pod["metadata"].get("deletionTimestamp")
+    return deadline is not None and datetime.now(UTC) >= datetime.fromisoformat(deadline) + by
 
 
 def some_of(names: Sequence[str]) -> str:

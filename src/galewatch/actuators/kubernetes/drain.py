@@ -9,7 +9,7 @@ straight after reads which show that the drain still stands, and that the pod's 
 
 import asyncio
 import time
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 
 from galewatch.actuators.base import BLOCKED, Outcome, Reply
 from galewatch.actuators.kubernetes.api import FIELD_MANAGER, ApiError, Object, TooLate
@@ -20,6 +20,7 @@ from galewatch.actuators.kubernetes.change import (
     annotations,
     checked,
     controller,
+    is_overdue,
     is_serving,
     is_terminating,
     some_of,
@@ -183,8 +184,7 @@ def _must_leave(pod: Object) -> bool:
     """DaemonSet pods and static pods belong to their node."""
     if controller(pod).get("kind") == "DaemonSet" or MIRROR_ANNOTATION in annotations(pod):
         return False
-    deadline = pod["metadata"].get("deletionTimestamp")
-    return deadline is None or datetime.now(UTC) < datetime.fromisoformat(deadline) + DELETION_PATIENCE
+    return not is_overdue(pod, DELETION_PATIENCE)
 
 
 def _is_unmanaged(pod: Object) -> bool:

@@ -47,7 +47,7 @@ class Peers:
         self._api, self._node, self._turn = api, node["metadata"]["name"], _turn_of(node)
         self._families: dict[str, Family | None] = {}
         self._found: dict[Family, Object | None] = {}
-        self._goes_first: dict[str, bool] = {}
+        self._leaving: dict[str, bool] = {}
         self._job_labels: dict[str, str | None] = {}
         self._namespaces: dict[str, bool] = {}
         """Whether each is protected."""
@@ -123,23 +123,26 @@ class Peers:
         ):
             for pod in page.items:
                 is_ready_kin = controller(pod).get("uid") in family.owners and is_serving(pod)
-                if is_ready_kin and not await self._may_go_first(pod["spec"]["nodeName"]):
+                if is_ready_kin and not await self._is_leaving(pod["spec"]["nodeName"]):
                     return pod
         return None
 
-    async def _may_go_first(self, name: str) -> bool:
-        """Whether that node has a drain which may be relying on this node's pods."""
-        if name not in self._goes_first:
+    async def _is_leaving(self, name: str) -> bool:
+        """Whether that node was deleted, or has a drain which may be relying on this node's pods.
+
+        A deleted node's pods still say that they are ready, until they are collected a minute later.
+        """
+        if name not in self._leaving:
             try:
                 node = await self._api.get(f"api/v1/nodes/{name}")
             except ApiError as error:
                 if not error.gone:
                     raise
-                return False
+                return True
             is_drained = is_running_on(node) and node["spec"].get("unschedulable", False)
             is_later = self._turn is not None and (_turn_of(node) or 0) > self._turn
-            self._goes_first[name] = is_drained and not is_later
-        return self._goes_first[name]
+            self._leaving[name] = is_drained and not is_later
+        return self._leaving[name]
 
     async def _family(self, namespace: str, owner: Object) -> Family | None:
         """None if the owner is known to have been deleted."""

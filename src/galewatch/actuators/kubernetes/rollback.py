@@ -9,6 +9,7 @@ from galewatch.actuators.kubernetes.change import (
     Declined,
     annotations,
     checked,
+    is_overdue,
     is_terminating,
     labels,
     some_of,
@@ -134,8 +135,13 @@ class Rollback(Change):
         evicted = dict(
             pair.partition("=")[::2] for pair in annotations(target).get(EVICTED_ANNOTATION, "").split()
         )
-        if any(is_terminating(one.pod) and one.pod["metadata"]["name"] in evicted for one in leftovers):
-            return ""
+        for one in leftovers:
+            if is_terminating(one.pod) and (name := one.pod["metadata"]["name"]) in evicted:
+                return (
+                    f"{name} was evicted, and has not ended in its grace period"
+                    if is_overdue(one.pod)
+                    else ""
+                )
         broken = next((one for one in leftovers if one.is_broken and not one.obstacle), None)
         if broken is None:
             return next((one.obstacle for one in leftovers if one.obstacle), "")

@@ -5,16 +5,16 @@ rolling update does by starting new ones first. So the throttle records each wor
 in force, room is lent to a workload that is within that size and its rollout's surge. Only the throttle's
 own tending lends, to a rollback too, so that a stop or a hold on the tenant covers every write to the quota.
 
-A quota cannot say whom its room is for, so another pod may take a loan. Two things keep that small. A
-controller whose loan was taken is woken as soon as there is room again, and a workload that gets nowhere
-is lent room only a few times, and then ever more rarely.
+A quota cannot say whom its room is for, so a loan names its controllers, and the admission policy in
+`rbac.yaml` keeps other pods out of it. A controller that was refused waits ever longer to try again, so each
+loan wakes it. A workload that gets nowhere has only a few loans, and then ever rarer ones.
 """
 
 import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import xxhash
@@ -30,7 +30,7 @@ QUOTA_NAME = "galewatch-throttle"
 LIMIT_ANNOTATION = "galewatch.io/throttled-at"  # The limit to go back to. Present only while it is raised.
 RAISED_ANNOTATION = "galewatch.io/raised-to"  # Any other limit is then a person's.
 LOANS_ANNOTATION = "galewatch.io/loans"  # Such as "web=5c0ffee5,2,1799100004": the fields of `_Loans`.
-CONTESTED_ANNOTATION = "galewatch.io/contested"  # Present once a loan has gone to another pod.
+LENT_ANNOTATION = "galewatch.io/lent-to"  # The UIDs of the controllers whose pods may use the loans.
 WOKEN_ANNOTATION = "galewatch.io/woken"
 SIZES_ANNOTATION = "galewatch.io/sizes"  # Such as "web=3 db=1".
 SIZES_CHARACTERS_MAX = 200_000  # An object's annotations may hold 256 KiB.
@@ -134,26 +134,30 @@ class Headroom:
             if past.allow_another and (pods := demands[name].owed(sizes.get(name, 0)))
         }
         used = self._quota.get("status", {}).get("used", {}).get("pods")
-        if not owed or used is None or (limit := _count(used) + sum(owed.values())) <= _count(limits["pods"]):
+        if not owed or used is None:
             return
-        if any(loans[name].number for name in owed):
-            notes[CONTESTED_ANNOTATION] = "true"
+        limit = max(_count(used) + sum(owed.values()), _count(limits["pods"]))
         loans |= {name: _Loans(loans[name].state, loans[name].number + 1, int(time.time())) for name in owed}
         notes[LIMIT_ANNOTATION] = self._limit_without_loans()
         notes[RAISED_ANNOTATION] = limits["pods"] = str(limit)
         notes[LOANS_ANNOTATION] = " ".join(
             f"{name}={','.join(map(str, past))}" for name, past in loans.items() if past.number
         )
+        notes[LENT_ANNOTATION] = " ".join(
+            found["metadata"]["uid"]
+            for name, past in loans.items()
+            if past.number
+            for _, found in demands[name].lacking
+        )
         await self._api.write(_quotas(self._namespace), self._quota)
-        if CONTESTED_ANNOTATION in notes:
-            await self._wake([one for name in owed for one in demands[name].lacking], limit)
+        await self._until_enforced(limit)
+        await self._wake(owed)
 
     async def take_back(self) -> None:
         """A rollout that still needs room is lent it again at the next look."""
         if LIMIT_ANNOTATION in annotations(self._quota):
             self._quota["spec"]["hard"]["pods"] = self._limit_without_loans()
-            for name in LIMIT_ANNOTATION, RAISED_ANNOTATION, LOANS_ANNOTATION:
-                annotations(self._quota).pop(name, None)
+            _forget_loans(self._quota)
             await self._api.write(_quotas(self._namespace), self._quota)
 
     def _limit_without_loans(self) -> str:
@@ -176,17 +180,21 @@ class Headroom:
                     loans[name] = _Loans(state, int(number), int(last))
         return loans
 
-    async def _wake(self, controllers: list[tuple[str, Object]], limit: int) -> None:
-        """A controller that was refused waits ever longer to try again, unless its object changes."""
+    async def _until_enforced(self, limit: int) -> None:
+        """Admission goes by the quota's status, which follows its spec."""
         deadline = time.monotonic() + ENFORCED_WITHIN_S
         while time.monotonic() < deadline:
             status = (await _read_quota(self._api, self._namespace)).get("status", {})
-            if _count(status.get("hard", {}).get("pods", "0")) >= limit:  # Admission goes by the status.
-                break
+            if _count(status.get("hard", {}).get("pods", "0")) >= limit:
+                return
             await asyncio.sleep(ENFORCED_POLL_S)
-        for collection, found in controllers:
+
+    async def _wake(self, names: Iterable[str]) -> None:
+        """A controller tries again at once when its object changes."""
+        demands = await demands_in(self._api, self._namespace)
+        for collection, found in (one for name in names for one in demands[name].lacking):
             annotations(found)[WOKEN_ANNOTATION] = f"{time.time():.3f}"
-            with contextlib.suppress(ApiError):  # After a conflict it has changed anyway.
+            with contextlib.suppress(ApiError):  # After a conflict, it has changed since the room was there.
                 await self._api.write(collection, found)
 
 
@@ -218,10 +226,16 @@ def _has_limit(quota: Object) -> bool:
 
 def _set_limit(quota: Object, pods: str | None) -> None:
     quota["spec"] = {} if pods is None else {"hard": {"pods": pods}}
-    for name in LIMIT_ANNOTATION, RAISED_ANNOTATION, LOANS_ANNOTATION, CONTESTED_ANNOTATION:
+    _forget_loans(quota)
+
+
+def _forget_loans(quota: Object) -> None:
+    for name in LIMIT_ANNOTATION, RAISED_ANNOTATION, LOANS_ANNOTATION, LENT_ANNOTATION:
         annotations(quota).pop(name, None)
 
 
 def _count(quantity: str) -> int:
-    """The server rewrites 2000 as `2k`."""
-    return int(quantity.replace("k", "000").replace("M", "000000"))
+    """The server rewrites 2000 as `2k`, and keeps a person's `1Ki` or `1e3`."""
+    digits = quantity.rstrip("kKMGTPEi")
+    base, power = (1024 if quantity.endswith("i") else 1000), quantity[len(digits) :].upper().rstrip("I")
+    return int(float(digits) * base ** ["", *"KMGTPE"].index(power))
