@@ -16,7 +16,7 @@ does not.
 
 The limit leaves out pods that are ending. The quota records each workload's loans since it last gained a pod: after
 three, the wait is 2 minutes and doubles. The same tenant now ends at 6 pods. A quota cannot reserve room for one
-workload, so some loans can still be taken, and nobody is paged for a rollout that waits.
+workload. The admission policy of bug 348 does, and this backoff remains for clusters without it.
 
 ## What did not work
 

@@ -62,6 +62,11 @@ def refusal(plane, namespace):
     return add_task(plane, namespace, "probe", "--dry-run=server").stderr
 
 
+def refuse_the_workloads_pods(plane, namespace):
+    plane.kubectl("create", "quota", "own", "--hard=requests.cpu=1", "-n", namespace)
+    eventually(lambda: "must specify" in refusal(plane, namespace), "the tenant's own quota")
+
+
 @contextmanager
 def without_the_policy(plane):
     plane.kubectl("delete", "validatingadmissionpolicybinding/galewatch-throttle")
@@ -124,34 +129,33 @@ def test_a_recreation_that_had_stopped_its_pods_gets_them_back(plane, name):
         eventually(lambda: tend(plane, throttle) or web(plane, name) == ["web:v2"] * 3, "the new pods")
 
 
-def test_a_controller_that_has_backed_off_is_woken_though_it_changed_while_room_was_lent(plane, name):
-    def touch():
-        plane.kubectl("annotate", "replicasets", "--all", "--overwrite", f"at={time.time()}", "-n", name)
+def test_a_controller_is_woken_though_it_changed_while_room_was_lent(plane, name):
+    def look():
+        changes = ["annotate", "replicasets", "--all", "--overwrite", f"at={time.time()}", "-n", name]
 
-    async def touch_before_the_loan(_):
-        if limit(plane, name) == 1:
-            touch()
-            time.sleep(1)  # For the controller to be refused once more.
+        async def change_before_the_first_write(_):
+            if changes:
+                plane.kubectl(*changes)
+                changes.clear()
+
+        assert tend(plane, throttle, change_before_the_first_write) is None
+        return "galewatch.io/woken" in json.dumps(plane.get("replicasets", "-n", name))
 
     start(plane, name, 1)
     throttle = throttled(plane, name)
+    refuse_the_workloads_pods(plane, name)
     release(plane, name)
-    eventually(lambda: "exceeded quota" in json.dumps(plane.get("replicasets", "-n", name)), "a refusal")
-    for _ in range(20):  # Each refusal doubles its wait, from 5 ms to 1,000 s.
-        touch()
+    eventually(lambda: "ReplicaFailure" in json.dumps(plane.get("deployment/web", "-n", name)), "a refusal")
 
-    eventually(
-        lambda: tend(plane, throttle, touch_before_the_loan) or "web:v2" in web(plane, name),
-        "the new pod",
-        gap_s=3,
-    )
+    eventually(look, "the annotation", 60)
+    plane.kubectl("delete", "quota/own", "-n", name)
+    eventually(lambda: "web:v2" in web(plane, name), "the new pod")
 
 
 def test_no_other_pod_gets_the_room_that_was_lent_nor_that_of_the_pod_that_was_replaced(plane, name):
     start(plane, name, 1)
     throttle = throttled(plane, name)
-    plane.kubectl("create", "quota", "own", "--hard=requests.cpu=1", "-n", name)  # It refuses web's pods.
-    eventually(lambda: "must specify" in refusal(plane, name), "the tenant's own quota")
+    refuse_the_workloads_pods(plane, name)
     release(plane, name)
     eventually(lambda: tend(plane, throttle) or limit(plane, name) == 2, "the loan")
     eventually(lambda: "lent to a rollout" in refusal(plane, name), "the policy", 30)
