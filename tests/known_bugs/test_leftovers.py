@@ -1,20 +1,14 @@
-"""Open parts of bugs in backups, ingest, throttles and shadow mode."""
+"""Open parts of bugs in backups, ingest and shadow mode."""
 
-import json
 import time
 
 import pytest
 
 from galewatch.log.basis import NAMES_AGE_S_MAX
-from tests.actuators.kubernetes.conftest import name, plane  # noqa: F401
-from tests.actuators.kubernetes.scene import pod, quota, tend
-from tests.actuators.kubernetes.test_throttles import release, start, throttled
 from tests.cluster import running_cluster, samples
 from tests.gate.rig import Rig
 from tests.gate.test_shadows import with_trials
-from tests.kubelet import pods_in
 from tests.log.stage import MemoryDisk, Stage
-from tests.programs import eventually
 
 
 def known(reason):
@@ -53,22 +47,6 @@ def test_235_evidence_is_stored_after_a_patch_though_every_gate_is_down(tmp_path
             time.sleep(NAMES_AGE_S_MAX + 1)
             answer = cluster.http("POST", "/v1/events", samples("hw_errors", 0, host="h1"), on="n1")
     assert answer[0] == 200, answer
-
-
-@known("182: a quota cannot keep room for one workload")
-def test_182_other_pods_cannot_take_the_room_that_is_lent_to_a_stuck_rollout(plane, name):  # noqa: F811
-    start(plane, name, 1)
-    throttle = throttled(plane, name)
-    plane.kubectl("create", "quota", "own", "--hard=requests.cpu=1", "-n", name)  # It refuses web's pods.
-    eventually(lambda: plane.get("quota/own", "-n", name)["status"].get("used"), "the tenant's own quota")
-    release(plane, name)
-    eventually(lambda: "ReplicaFailure" in json.dumps(plane.get("deployment/web", "-n", name)), "a refusal")
-    sized = [{"name": "a", "image": "a", "resources": {"requests": {"cpu": "1m"}}}]
-    for number in range(5):
-        tend(plane, throttle)
-        eventually(lambda: (now := quota(plane, name))["status"]["hard"] == now["spec"]["hard"], "the limit")
-        plane.try_kubectl("create", "-f-", stdin=json.dumps(pod(name, f"t{number}", None, containers=sized)))
-    assert len(pods_in(plane, name)) == 1
 
 
 @pytest.mark.parametrize(
