@@ -4,6 +4,7 @@ import pytest
 
 from galewatch.cluster.config import Machine
 from galewatch.gate import records
+from galewatch.gate.timers import NEVER
 from galewatch.policy.world import Need
 from tests.gate.rig import WORKERS
 
@@ -94,3 +95,49 @@ def test_a_slot_is_not_escalated_for_the_time_that_the_cluster_was_down(rig, vot
     rig.vote(*DRAIN, votes)
     rig.wait(1.1)
     assert rig.outcomes(*DRAIN) == outcomes
+
+
+@pytest.mark.parametrize("dismissal", ["nnn..", "nnnnn"])
+@pytest.mark.parametrize(("review", "acts"), [("yyy..", True), ("yy...", False), ("yyyn.", False)])
+def test_three_zones_overturn_a_dismissal_if_no_other_answers(rig, dismissal, review, acts):
+    rig.fail("h5")
+    assert answer_each_round(rig, 10, dismissal) == ["no_action"]
+    while rig.gate.shard.dismissals[Need(*DRAIN)].review_at < NEVER:
+        rig.fail("h5")
+        hear(rig, 1, WORKERS)
+    for second in "", *rig.gate.world.deciders(Need(*DRAIN))[1:]:
+        rig.vote(*DRAIN, review, second=second)
+    hear(rig, 7, WORKERS)
+    assert rig.outcomes(*DRAIN) == ["no_action"]
+    hear(rig, 2, WORKERS)
+    assert rig.outcomes(*DRAIN) == ["no_action", *["act"] * acts]
+
+
+def crash_loop(rig, seconds, names):
+    """They vote only while they have no group."""
+    for _ in range(seconds):
+        looping = [name for name in names if rig.gate.memory.roster.workers[name].groups]
+        for name in looping:
+            rig.record(records.Join(name, "s"))
+            rig.record(records.Join(name, "next"))
+        for name in set(names).difference(looping):
+            rig.record(records.Join(name, "s"))
+        hear(rig, 1, [name for name in WORKERS + REASONING if name not in looping])
+
+
+def test_a_worker_that_joins_and_never_votes_loses_its_groups_for_a_while(ten):
+    crash_loop(ten, 55, ["r0"])
+    assert placed_on(ten) == REASONING
+    crash_loop(ten, 15, ["r0"])
+    placements = ten.gate.memory.roster.placements
+    crash_loop(ten, 580, ["r0"])
+    assert (placed_on(ten), ten.gate.memory.roster.placements) == (WORKERS[:1] + REASONING[1:], placements)
+    hear(ten, 30, WORKERS + REASONING)
+    assert placed_on(ten) == REASONING
+
+
+def test_a_worker_that_was_stuck_takes_over_from_one_that_dies(ten):
+    crash_loop(ten, 70, ["r0"])
+    assert "r0" not in placed_on(ten)
+    hear(ten, 30, WORKERS[1:] + REASONING)
+    assert placed_on(ten) == REASONING

@@ -51,7 +51,7 @@ class Shop(Rehearsal):
     def deploy(self, *services):
         self.send([Event(self.time, "deploy", service, text="v2") for service in services])
 
-    def run(self, seconds, failing=()):
+    def run(self, seconds, failing=(), faint=()):
         for _ in range(seconds):
             self.second += 1
             self.run_until(1.8e9 + self.second)
@@ -64,7 +64,7 @@ class Shop(Rehearsal):
                         "error_rate",
                         name,
                         f"{name}-{side}",
-                        value=0.5 if name in failing else value,
+                        value=0.5 if name in failing else 0.018 if name in faint else value,
                     )
                     for name, its in zip(heard, values, strict=True)
                     for side, value in zip("ab", its, strict=True)

@@ -22,6 +22,9 @@ SILENT_AFTER_S = 1.5
 """A worker this quiet is not waited for."""
 GONE_AFTER_S = 20.0
 """A worker this quiet loses its groups, if its zone has another."""
+STUCK_AFTER_S, STUCK_FOR_S = 60.0, 600.0
+"""So does one that is heard for the first without voting, as in a crash loop. It may be its groups that it
+cannot bear, so it is given none for the second."""
 SHORT_FOR_S = 2.0
 """If a group has been silent in most zones for so long, its silent workers are taken to be gone."""
 TURN_S_MAX = 60.0
@@ -53,6 +56,8 @@ class Worker(msgspec.Struct):
     load: int = 0
     peak_load: int = 0
     """Its groups' events a second, and those of its busiest group."""
+    mute_steady: float = math.inf
+    """Since when it has been heard, and has not voted."""
 
     def weigh(self, loads: dict[str, int]) -> None:
         its = [load for group, load in loads.items() if group in self.groups]
@@ -63,6 +68,16 @@ class Worker(msgspec.Struct):
 
     def is_gone(self, clock: Clock) -> bool:
         return clock.steady - self.heard_steady >= GONE_AFTER_S
+
+    def is_stuck(self, clock: Clock) -> bool:
+        return clock.steady - self.mute_steady >= STUCK_AFTER_S
+
+    def hear(self, prefix: int, clock: Clock) -> None:
+        self.prefix, self.heard_steady = prefix, clock.steady
+        if not prefix:
+            self.mute_steady = min(self.mute_steady, clock.steady)
+        elif self.groups or not 0 <= clock.steady - self.mute_steady - STUCK_AFTER_S < STUCK_FOR_S:
+            self.mute_steady = math.inf
 
     def is_voting(self, clock: Clock) -> bool:
         """A worker that is still catching up reports prefix 0."""
@@ -95,7 +110,8 @@ class Roster(msgspec.Struct):
     def join(self, join: Join, clock: Clock) -> None:
         worker = self.workers.get(join.worker)
         if worker and worker.session != join.session:
-            worker.session, worker.seq, worker.prefix, worker.heard_steady = join.session, 0, 0, clock.steady
+            worker.session, worker.seq = join.session, 0
+            worker.hear(0, clock)
 
     def end_sessions(self) -> None:
         for worker in self.workers.values():
@@ -127,7 +143,8 @@ class Roster(msgspec.Struct):
         worker = self.workers.get(report.worker)
         if worker is None or worker.session != report.session or report.seq <= worker.seq:
             return None
-        worker.seq, worker.prefix, worker.heard_steady = report.seq, report.prefix, clock.steady
+        worker.seq = report.seq
+        worker.hear(report.prefix, clock)
         if report.loads:
             self.loads.update(report.loads)
             worker.weigh(report.loads)
@@ -202,6 +219,7 @@ def _able(workers: list[Worker], clock: Clock) -> list[Worker]:
     A zone that is gone altogether keeps its placement, for which its workers hold the beliefs.
     """
     up = [worker for worker in workers if not worker.is_gone(clock)]
+    up = [worker for worker in up if not worker.is_stuck(clock)] or up
     up = up or [worker for worker in workers if worker.groups] or workers
     return [worker for worker in up if not worker.machine.holds_log] or up
 

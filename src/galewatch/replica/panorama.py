@@ -15,7 +15,7 @@ from galewatch.evidence.causes import Culprit
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.schema import Target
-from galewatch.replica.weighing import Suspect, Witness
+from galewatch.replica.weighing import CLEARED, Suspect, Witness
 from galewatch.replica.witnesses import FAILING, NO_ALERT, Hearing, Onset, Reading, Witnesses, together
 
 Flags = NDArray[np.bool_]
@@ -113,34 +113,47 @@ class Panorama:
             return reading
         return together([Reading() if self.is_local(slot) else hearing.readings[slot] for slot in slots])
 
-    def look(self, onset: Onset, service: int) -> "Look":
-        """For a failing service, or `BLANK`. What it may have broken itself is no witness for it."""
+    def look(self, onset: Onset, service: int, harmless_until: float) -> "Look":
+        """For a failing service, or `BLANK`. What it may have broken itself is no witness for it: whatever
+        depends on it, unless that failed well before it could have done harm."""
         age_s = max(self.witnesses.time - onset.ts, 1.0)
         grain_s = ONSET_GRAIN_S * 2 ** int(math.log2(age_s))
         ts = math.ceil(onset.ts / grain_s) * grain_s
-        shared = Onset(ts, max(ts, math.floor(onset.lately / grain_s) * grain_s))
-        look = self._look(shared, BLANK)
-        is_involved = service != BLANK and look.failing
-        if is_involved and not look.failing.isdisjoint(self.witnesses.draws.downstream(service)):
-            return self._look(shared, service)
-        return look
-
-    def _look(self, onset: Onset, service: int) -> "Look":
-        if (look := self._looks.get((onset, service))) is None:
-            apart = self.witnesses.draws.downstream(service) if service != BLANK else ()
-            look = self._looks[onset, service] = Look(self, onset, apart)
-        return look
+        shared = Onset(ts, max(ts, math.floor(onset.lately / grain_s) * grain_s), is_wary=onset.is_wary)
+        if (look := self._looks.get((shared, BLANK))) is None:
+            look = self._looks[shared, BLANK] = Look(self, shared, (), ())
+        if service == BLANK or not look.failing:
+            return look
+        if look.failing.keys().isdisjoint(downstream := self.witnesses.draws.downstream(service)):
+            return look
+        if (shared, service) not in self._looks:
+            # A failure can show in dependants a little sooner than where it began.
+            earlier = {one for one, ts in look.failing.items() if ts <= harmless_until - SPREADS_WITHIN_S}
+            alone = {
+                one
+                for one in earlier & downstream
+                if all(its == service or not self.fails(its) for its in self.dependencies(one))
+            }
+            # If few failed first, they must not speak alone, with all that is well or came later left out.
+            is_most = 2 * len(earlier & downstream) > len(self.sampled & downstream)
+            apart, alone = (downstream - earlier, alone) if is_most else (downstream, set())
+            self._looks[shared, service] = Look(self, shared, apart, alone)
+        return self._looks[shared, service]
 
 
 class Look:
     """What the sample says of the time since one onset."""
 
-    def __init__(self, panorama: Panorama, onset: Onset, apart: Container[int]) -> None:
+    def __init__(
+        self, panorama: Panorama, onset: Onset, apart: Container[int], ahead: Container[int]
+    ) -> None:
+        """Services `apart` are left out. Those `ahead` failed before any dependency of theirs did."""
         self._panorama, services, witnesses = panorama, panorama.services, panorama.witnesses
         ratios, dues, heard, *_, rose_at = witnesses.read(panorama.slots, onset, as_of_now=True)
         everyone = ~np.fromiter(map(apart.__contains__, services.tolist()), np.bool_, len(services))
         self.due, fails = float(dues.max(initial=-math.inf)), (ratios >= FAILING) & everyone
-        self.failing = set(services[fails].tolist())
+        self.failing = dict(zip(services[fails].tolist(), rose_at[fails].tolist(), strict=True))
+        """Since when each does."""
         self._is_heard = heard >= onset.ts
         # Alerts, and metrics that exist only while there are errors, are heard only from what fails. As far
         # as the failures are of that sort, a series that says nothing is well.
@@ -154,6 +167,10 @@ class Look:
         independent = self._is_unexplained = everyone
         if fails.any():
             independent = everyone & panorama.are_independent
+            are_ahead = np.fromiter(map(ahead.__contains__, services.tolist()), np.bool_, len(services))
+            # If the rest are seen to be well, the outage would be found over as soon as it was blamed.
+            if are_ahead.any() and self._odds_of_most(independent) >= CLEARED:
+                independent |= are_ahead
             self._is_unexplained = independent & ~panorama.are_local
         self.background, self.odds_of_most = self._share(self._is_unexplained), self._odds_of_most(everyone)
         total, failing, alone = (

@@ -6,8 +6,8 @@ Invariants:
 - A report's prefix is never ahead of the recheck: before it names a position, every proposal whose grounds
   changed up to that position has been withdrawn, in that report or an earlier one.
 
-A replica reasons about a rollback at once, but holds its vote until guilt is knowable, and withdraws it if
-its survey of other causes comes to say something else.
+A replica reasons about a rollback at once, but holds its vote whenever guilt is not knowable, and withdraws
+it if its survey of other causes comes to say something else.
 
 Replicas reason ahead of the slot when they can (`foresight.py`), and only as many as it takes (`turns.py`).
 """
@@ -18,23 +18,22 @@ from collections.abc import Callable, Container
 from msgspec.structs import replace
 
 from galewatch.evidence import premises
-from galewatch.evidence.causes import Culprit
 from galewatch.evidence.premises import Plan, Standing
 from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.samples import Samples
 from galewatch.gate import api
-from galewatch.gate.records import Proposal, Recovery, Report, Withdrawal
-from galewatch.gate.roster import replica_name
+from galewatch.gate.records import Proposal, Report
 from galewatch.gate.support import VOTE_LASTS_S
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World, split_key, target_key
 from galewatch.replica import turns
+from galewatch.replica.alarms import Alarms
 from galewatch.replica.beliefs import Beliefs
 from galewatch.replica.findings import Findings, Vigil, implicated
-from galewatch.replica.lineage import Recent
 from galewatch.replica.load import LoadMeter
 from galewatch.replica.options import Options
-from galewatch.replica.outcomes import Outcomes
+from galewatch.replica.outbox import Outbox
+from galewatch.replica.questions import Questions, proposal_of, reuse
 from galewatch.replica.reasoner import Conclusion, Question, Seat
 from galewatch.replica.stance import Stance
 from galewatch.replica.surroundings import NOTHING_SUSPECTED, Pace
@@ -43,15 +42,11 @@ from galewatch.replica.suspects import Survey
 REPORT_BUSY_S = 0.1
 """Between reports while one of this worker's slots is open."""
 REPORT_IDLE_S = 0.5
-PROPOSALS_PER_REPORT_MAX = 2000
 RENEW_AFTER_S = VOTE_LASTS_S - 15
 """Leaves time for the next call before a vote lapses."""
-ALARM_GRAIN_S = 0.1
 LOOK_AGAIN_S = 0.5
 """For a need that waits only for more samples of the same, of which the fold says nothing."""
 BLAME_WITHIN_S = 8.0
-QUIET_AFTER_S = 120.0
-"""Longer than a slow scrape. After so long with no event at all, no run is about to finish."""
 
 _UNTOUCHED, _DEFAULTS = Standing(), Options()
 
@@ -63,12 +58,11 @@ class Stances:
         self._zone, self.groups, self.beliefs = zone, set[str](), Beliefs(World.empty(), zone)
         self.on_edit: Callable[[World, Touched | None], None] = lambda world, touched: None
         """Called with the world after each patch, and with no `Touched` whenever it has been replaced."""
-        self._load, self._outcomes, self._findings, self._vigil = LoadMeter(), Outcomes(), Findings(), Vigil()
-        self._recoveries: dict[Culprit, Recovery] = {}
+        self._load, self._findings, self._vigil = LoadMeter(), Findings(), Vigil()
+        self._pace, self._alarms, self._outbox, self._questions = Pace(), Alarms(), Outbox(), Questions(zone)
         self._awaiting: set[Need] = set()
         """Needs whose surveys wait for other workers' summaries."""
         self._is_unanswered = False
-        self._pace, self._evidence_at, self._dormant = Pace(), 0.0, set[Need]()
         self._stances: dict[Seat, Stance] = {}
         self._seconds: dict[Need, str] = {}
         """The group of each stance that is not the need's owner's."""
@@ -77,10 +71,7 @@ class Stances:
         self._asked: dict[Need, tuple[api.Question, float]] = {}
         """What the gate last said of a need, and when."""
         self._open: set[Need] = set()
-        self._alarms: dict[Need, float] = {}
-        self._proposals: dict[Seat, Proposal] = {}
-        self._withdrawals: dict[Seat, Withdrawal] = {}
-        self.prefix, self._time, self._next_alarm, self._calls_made = 0, 0.0, 0.0, 0
+        self.prefix, self._time = 0, 0.0
         self.index = 0
         """Of the entry that ends the prefix."""
         self.urgent = False
@@ -97,11 +88,7 @@ class Stances:
         """The log time at which a replica's turn next comes, even if nothing else happens."""
         if self._pace.queued:
             return self._time
-        return min([math.inf if self._is_quiet else self._vigil.wakes_at, *self._alarms.values()])
-
-    @property
-    def _is_quiet(self) -> bool:
-        return self._time > self._evidence_at + QUIET_AFTER_S
+        return min(math.inf if self._alarms.is_quiet else self._vigil.wakes_at, self._alarms.next_at)
 
     @property
     def _world(self) -> World:
@@ -113,8 +100,8 @@ class Stances:
         self.beliefs = Beliefs(World.unpack(opening.world), self._zone)
         self.beliefs.restore(opening.observed, earlier)
         self._follow_policy(old)
-        self._standings, self._asked, self._open, self._vigil, self._proposals = {}, {}, set(), Vigil(), {}
-        self._shadow_standings = {}
+        self._standings, self._asked, self._open, self._vigil = {}, {}, set(), Vigil()
+        self._shadow_standings, self._outbox.proposals = {}, {}
         for stance in self._stances.values():  # The gate has none of this session's votes.
             stance.is_held, stance.survey_at = stance.proposal is not None, 0.0
         self.absorb(opening.update)
@@ -182,9 +169,6 @@ class Stances:
         self.beliefs.surroundings.read_only(self.groups if is_partial else None)
         self.index = update.index
         self.prefix, self._time = update.position, update.time
-        if runs or update.edits:
-            stirred.update(self._dormant)
-            self._evidence_at, self._dormant = update.time, set()
         self.beliefs.catch_up(update.time, update.position)
         for key, standing in update.standings.items():
             self._shadow_standings.pop(key, None)
@@ -192,7 +176,9 @@ class Stances:
                 self._shadow_standings[key] = shadows
             self._vigil.follow(key, next(iter(shadows.values())).excuse if shadows else standing.excuse)
             if self.is_detailed:
-                self._outcomes.follow(split_key(key)[1], self._standings.get(key, _UNTOUCHED), standing)
+                self._questions.outcomes.follow(
+                    split_key(key)[1], self._standings.get(key, _UNTOUCHED), standing
+                )
             self._standings[key] = standing
             if standing == _UNTOUCHED:
                 del self._standings[key]
@@ -203,11 +189,9 @@ class Stances:
                 del self._asked[question.need]
             (self._open.add if question.open else self._open.discard)(question.need)
             stirred.add(question.need)
-        if self._time >= self._next_alarm:
-            self._next_alarm = self._time + ALARM_GRAIN_S
-            stirred.update(need for need, time in self._alarms.items() if time <= self._time)
+        if self._alarms.advance(self._time, bool(runs or update.edits), stirred):
             self._findings.sweep(self._time, self._is_asking)
-            self._outcomes.judge(self.beliefs.seen)
+            self._questions.outcomes.judge(self.beliefs.seen)
         self._look_for_recoveries()
         stirred.update(self._pace.advance(self._time))
         self.recheck()
@@ -217,7 +201,7 @@ class Stances:
         stirred = sorted(self.beliefs.stirred)
         self.beliefs.stirred.clear()
         for need in stirred:
-            self._alarms.pop(need, None)
+            self._alarms.cancel(need)
             if not self._world.knows(need):
                 self._drop(need)
                 continue
@@ -270,7 +254,7 @@ class Stances:
             )
             stance.holds = outlook.holds
             self.urgent |= outlook.holds and stance.is_told and not outlook.asked.parked
-            if stance.asking is None and self._is_time(need, self._asks_in(stance, outlook)):
+            if stance.asking is None and self._alarms.is_time(need, self._asks_in(stance, outlook)):
                 self._ask(stance)
 
     def _prospect(self, need: Need, standing: Standing) -> tuple[Plan, int, turns.Outlook] | None:
@@ -284,13 +268,13 @@ class Stances:
         found = premises.Premises(need, seen, time)
         if symptoms := found.symptoms():
             if not plan.is_shown_by(symptoms):
-                self._look_again(need, LOOK_AGAIN_S)
+                self._alarms.look_again(need, LOOK_AGAIN_S)
                 return None
             due_s, began = 0.0, symptoms.began
         elif found.awaits_proof():
-            self._look_again(need, LOOK_AGAIN_S)
+            self._alarms.look_again(need, LOOK_AGAIN_S)
             return None
-        elif not self._is_quiet and (expected := self.beliefs.foresight.forecast(found)):
+        elif not self._alarms.is_quiet and (expected := self.beliefs.foresight.forecast(found)):
             due_s, began = expected
         else:
             return None
@@ -324,27 +308,13 @@ class Stances:
             stance.proposal.began + RENEW_AFTER_S - self._time, outlook.held_s - turns.HOLD_DOWN_LEAD_S
         )
 
-    def _is_time(self, need: Need, wait_s: float | None) -> bool:
-        """If that time is still to come, sets an alarm."""
-        if wait_s is not None and wait_s > 0:
-            self._alarms[need] = min(self._time + wait_s, self._alarms.get(need, math.inf))
-        return wait_s is not None and wait_s <= 0
-
-    def _look_again(self, need: Need, wait_s: float) -> None:
-        """For what only new events can change. If none has come for long, it waits for the next."""
-        if self._is_quiet:
-            self._dormant.add(need)
-        else:
-            self._is_time(need, wait_s)
-
     def _withdraw(self, seat: Seat) -> None:
         if (old := self._stances.pop(seat, None)) is None:
             return
         if seat.second:
             del self._seconds[seat.need]
         if old.is_told:
-            self._proposals.pop(seat, None)
-            self._withdrawals[seat] = Withdrawal(*seat)
+            self._outbox.withdraw(seat)
         if old.asking:
             self.calls[seat] = None
 
@@ -364,10 +334,11 @@ class Stances:
                 stance.survey_at = 0.0
                 self._awaiting.add(need)
                 return None
-            stance.survey, stance.survey_at = survey, self._pace.next_at(survey, stance.holds, self._time)
-        self._look_again(need, stance.survey_at - self._time)
-        if stance.survey.awaits_s and self._is_quiet:
-            self._is_time(need, max(stance.survey.awaits_s, stance.survey_at - self._time))
+            is_pressing = stance.holds and (survey.awaits_s > 0 or need in self._open)
+            stance.survey, stance.survey_at = survey, self._pace.next_at(survey, is_pressing, self._time)
+        self._alarms.look_again(need, stance.survey_at - self._time)
+        if stance.survey.awaits_s and self._alarms.is_quiet:
+            self._alarms.is_time(need, max(stance.survey.awaits_s, stance.survey_at - self._time))
         return stance.survey
 
     def _review(self, stance: Stance, is_urgent: bool) -> None:
@@ -382,23 +353,24 @@ class Stances:
                 self.urgent |= stance.is_told
                 self._withdraw(stance.seat)
                 self.beliefs.stirred.add(stance.seat.need)
+        elif survey.awaits_s and stance.is_told:
+            self._hold_back(stance)
         elif stance.is_held and stance.proposal and not (survey.awaits_s and self._may_wait(stance)):
-            stance.is_held, stance.is_told, self._proposals[stance.seat] = False, True, stance.proposal
+            stance.is_held, stance.is_told, self._outbox.proposals[stance.seat] = False, True, stance.proposal
             self.urgent |= stance.seat.need in self._open
 
     def _hold_back(self, stance: Stance) -> None:
-        """A yes does not stand while a witness cannot be heard. It is told again, with no new call."""
+        """A yes does not stand while a witness is awaited. It is told again, with no new call."""
         if stance.is_told and stance.proposal and stance.proposal.act:
-            self._proposals.pop(stance.seat, None)
-            stance.is_held, stance.is_told = True, False
-            self._withdrawals[stance.seat], self.urgent = Withdrawal(*stance.seat), True
+            self._outbox.withdraw(stance.seat)
+            stance.is_held, stance.is_told, self.urgent = True, False, True
 
     def _may_wait(self, stance: Stance) -> bool:
         """A yes waits for every witness. A no that names a cause is cast before the slot is escalated."""
         need, proposal = stance.seat.need, stance.proposal
         if proposal is None or proposal.cause is None or need not in self._open:
             return True
-        return not self._is_time(need, self._asked[need][1] + BLAME_WITHIN_S - self._time)
+        return not self._alarms.is_time(need, self._asked[need][1] + BLAME_WITHIN_S - self._time)
 
     def fetched(self, is_unanswered: bool = False) -> None:
         """Other workers have been asked for summaries. For some, perhaps, none answered."""
@@ -412,7 +384,7 @@ class Stances:
 
     def _look_for_recoveries(self) -> None:
         for recovery in self._vigil.look(self._time, self.beliefs.surroundings.is_over):
-            self._recoveries[recovery.culprit], self.urgent = recovery, True
+            self._outbox.recoveries[recovery.culprit], self.urgent = recovery, True
             self._findings.forget(recovery.culprit)
 
     # Calls
@@ -427,31 +399,14 @@ class Stances:
         stance.bearing = survey.bearing
         if culprit := implicated(survey.suspects):
             if finding := self._findings.shared(culprit, self._time):
-                lineage = self.beliefs.weigher.reasons(self.beliefs.about(need) + survey.beliefs)
-                self._propose(
-                    stance,
-                    replace(finding, shared=True, params=stance.plan.params, trace=[], lineage=lineage),
-                )
+                self._propose(stance, reuse(self.beliefs, stance, survey, finding))
                 return
             if self._findings.must_wait(culprit, seat, self._is_asking):
-                self._is_time(need, LOOK_AGAIN_S)
+                self._alarms.is_time(need, LOOK_AGAIN_S)
                 return
-        self._calls_made += 1
-        beliefs, readings = self.beliefs.about(need) + survey.beliefs, tuple[Recent, ...]()
-        if self.is_detailed:
-            readings, stance.sampled_at = self.beliefs.recent(need)
-            beliefs += self._outcomes.beliefs(need, self._standing(need), self._time)
-        stance.asking = self.calls[seat] = Question(
-            replica_name(second or self._world.owner(need), self._zone),
-            seat,
-            self._world.policy.actions[need.kind],
-            stance.plan.params,
-            beliefs,
-            self.prefix,
-            self._time,
-            self._calls_made,
-            suspects=survey.suspects,
-            readings=readings,
+        standing = self._standing(need) if self.is_detailed else None
+        stance.asking = self.calls[seat] = self._questions.pose(
+            self.beliefs, stance, survey, self.prefix, self._time, standing
         )
 
     def sampled_at(self, question: Question) -> list[int]:
@@ -467,20 +422,7 @@ class Stances:
         self.beliefs.stirred.add(need)
         if conclusion is None:
             return
-        proposal = Proposal(
-            need=need,
-            call=f"{question.reasoned_at}.{question.number}",
-            act=conclusion.act,
-            params=conclusion.params,
-            reasoned_at=question.reasoned_at,
-            began=question.began,
-            after=stance.after,
-            round=0,
-            summary=conclusion.summary,
-            trace=conclusion.trace,
-            lineage=self.beliefs.weigher.reasons(question.beliefs),
-            cause=conclusion.cause,
-        )
+        proposal = proposal_of(self.beliefs, stance, question, conclusion)
         if culprit := implicated(question.suspects):
             self._findings.answered(culprit, proposal)
         self._propose(stance, proposal)
@@ -498,20 +440,11 @@ class Stances:
                 round=self._asked[need][0].round if need in self._asked else 0,
             ),
         )
-        self._review(stance, is_urgent=False)
+        self._review(stance, is_urgent=answer.act and stance.holds)  # It may be the vote that decides.
 
     def report(self, worker: str, session: str, seq: int) -> Report:
         """The driver sends each report until it commits, and only then asks for the next."""
-        withdrawals, self._withdrawals = list(self._withdrawals.values()), {}
-        proposals = [self._proposals.pop(seat) for seat in list(self._proposals)[:PROPOSALS_PER_REPORT_MAX]]
-        recoveries, self._recoveries, self.urgent = list(self._recoveries.values()), {}, bool(self._proposals)
-        return Report(
-            worker,
-            session,
-            seq,
-            self.prefix,
-            withdrawals,
-            proposals,
-            self._load.take(self._world, self.groups, self._time),
-            recoveries=recoveries,
-        )
+        loads = self._load.take(self._world, self.groups, self._time)
+        report = self._outbox.report(worker, session, seq, self.prefix, loads)
+        self.urgent = bool(self._outbox.proposals)
+        return report

@@ -39,22 +39,25 @@ NOISE_MIN, NOISE_SAMPLES = 0.01, 20_000
 
 ROW = np.dtype(
     [
-        *((name, "<f8") for name in ("heard", "rose_at", "calm_at")),
+        *((name, "<f8") for name in ("heard", "rose_at", "calm_at", "blind_to")),
         *((name, "<i8") for name in ("first", "last")),
         *((name, "<f4") for name in ("value", "usual", "spread", "period")),
-        *((name, "u1") for name in ("elevated", "learnt")),
+        *((name, "u1") for name in ("elevated", "high", "learnt")),
     ],
     align=True,
 )
 """`heard`, `value` and `last` are the newest sample's time, value and position. `elevated` has a bit for each
 recent sample, the newest lowest. `rose_at` and `first` are where the latest rise began, and `calm_at` is when
-the last that was more than noise ended. Values are turned so that higher is worse."""
+the last that was more than noise ended. Values are turned so that higher is worse.
+
+A summary that began in the middle of a series, as after a restart, may take a failure for usual if that
+began before `blind_to`. `high` has the bits that `elevated` could have had with the past known."""
 
 TOLD = np.dtype([("at", "<f8"), ("fired_ts", "<f8")])
 """When another worker last spoke of a series' condition, or 0, and what it said (see `conditions.py`)."""
 
 Rows = NDArray[Any]
-_BLANK = np.array((-math.inf, -math.inf, -math.inf, 0, 0, 0, 0, 0, 0, 0, 0), ROW)
+_BLANK = np.array((*[-math.inf] * 4, *[0] * 9), ROW)
 
 
 class Symptom(NamedTuple):
@@ -64,6 +67,20 @@ class Symptom(NamedTuple):
     sign: float
     fires: float
     clears: float
+
+    @property
+    def floor(self) -> float:
+        """Nothing up to this is elevated, whatever is usual. The best is taken to be 0, or where a fall is
+        the symptom a whole: 1, or 100."""
+        best = -(10.0 ** math.ceil(math.log10(-self.clears))) if self.clears < 0 else 0.0
+        return best + RISE_MIN * (self.fires - best)
+
+    def limits(self, rows: Rows) -> NDArray[np.float32]:
+        """Above which a sample is elevated."""
+        usual = rows["usual"]
+        rise = np.maximum(SPREADS * rows["spread"], RISE_MIN * (self.fires - usual))
+        limits = np.where(rows["learnt"] >= LEARNT_MIN, np.minimum(usual + rise, self.fires), self.clears)
+        return limits.astype(np.float32)
 
 
 def symptoms_of(world: World) -> dict[str, Symptom]:
@@ -146,12 +163,11 @@ class Summaries:
         if not is_new.all():
             series, rows, ts, value, positions = (its[is_new] for its in (series, rows, ts, value, positions))
         before, usual = rows["elevated"].copy(), rows["usual"].copy()
-        rise = np.maximum(SPREADS * rows["spread"], RISE_MIN * (symptom.fires - usual))
-        limit = np.where(
-            rows["learnt"] >= LEARNT_MIN, np.minimum(usual + rise, symptom.fires), symptom.clears
-        )
-        is_elevated = value > limit.astype(np.float32)
+        is_elevated = value > symptom.limits(rows)
         now = rows["elevated"] = before << 1 | is_elevated
+        rows["high"] = rows["high"] << 1 | is_elevated | (value > np.float32(symptom.floor))
+        is_blind = (rows["blind_to"] > -math.inf) & (rows["learnt"] < LEARNT_MIN)
+        rows["blind_to"][is_blind] = ts[is_blind]
 
         rose, calmed = is_elevated & (before & 0b11 == 0), now & 0b1111 == 0b1110
         rows["rose_at"][rose], rows["first"][rose], rows["calm_at"][calmed] = (
@@ -195,6 +211,8 @@ class Summaries:
             slots = np.flatnonzero(table.first)
             series, rows = self.world.series[signal][slots], table.rows[table.first[slots]]
             is_sampled = origin_of(rows["variant"]) != Origin.ALERT
+            has_past = np.isfinite(rows["value"][:, -DEPTH]) & is_sampled
+            self.rows["blind_to"][series[has_past & (self.rows["heard"][series] == -math.inf)]] = seen.time
             for place in range(-DEPTH, 0):
                 has = np.flatnonzero(np.isfinite(rows["value"][:, place]) & is_sampled)
                 ts, value, at = (rows[name][has, place] for name in ("ts", "value", "position"))
@@ -204,7 +222,20 @@ class Summaries:
         """Takes another worker's recent samples where they are newer, and its baselines where better."""
         ours = self.rows[series]
         merged = np.where(theirs["heard"] > ours["heard"], theirs, ours)
-        learned = np.where(theirs["learnt"] > ours["learnt"], theirs, ours)
-        for name in "usual", "spread", "learnt":
+        our_start, their_start = (
+            np.where(its["learnt"], its["blind_to"], math.inf) for its in (ours, theirs)
+        )
+        is_better = np.where(
+            our_start == their_start, theirs["learnt"] > ours["learnt"], their_start < our_start
+        )
+        learned = np.where(is_better, theirs, np.where(ours["learnt"], ours, merged))
+        was_blinder = merged["blind_to"] > learned["blind_to"]
+        for name in "usual", "spread", "learnt", "blind_to":
             merged[name] = learned[name]
+        for signal, symptom in self.symptoms.items() if was_blinder.any() else ():
+            # Those samples were judged without the past that is known now.
+            rose = was_blinder & np.isin(series, self.world.series[signal])
+            rose &= merged["value"] > symptom.limits(merged)
+            merged["elevated"][rose] = merged["high"][rose]
+            merged["rose_at"][rose] = np.where(learned["elevated"] & 0b11, learned, merged)["rose_at"][rose]
         self.rows[series] = merged

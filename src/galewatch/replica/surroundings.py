@@ -58,8 +58,8 @@ class Pace:
             del self.queued[need]
         return due
 
-    def next_at(self, survey: Survey, holds: bool, time: float) -> float:
-        is_pressing = holds and survey.awaits_s > 0 and survey.bearing is None
+    def next_at(self, survey: Survey, may_decide: bool, time: float) -> float:
+        is_pressing = may_decide and survey.bearing is None
         due = time + min(PRESSING_EVERY_S if is_pressing else SURVEY_EVERY_S, survey.awaits_s or math.inf)
         self._booked[is_pressing] = max(self._booked[is_pressing], time) + 1 / REPEATS_PER_S[is_pressing]
         return min(max(due, self._booked[is_pressing]), time + SURVEY_APART_S_MAX)

@@ -21,7 +21,17 @@ from galewatch.policy.world import Need
 from galewatch.replica.lineage import Belief
 from galewatch.replica.panorama import SPREADS_WITHIN_S, Panorama
 from galewatch.replica.summaries import Summaries
-from galewatch.replica.weighing import CLEARED, ELSEWHERE_MIN, Suspect, Witness, odds, odds_of_hosts, weigh
+from galewatch.replica.weighing import (
+    BLAMED,
+    CLEARED,
+    ELSEWHERE_MIN,
+    Suspect,
+    Witness,
+    may_be_spreading,
+    odds,
+    odds_of_hosts,
+    weigh,
+)
 from galewatch.replica.witnesses import FAILING, Draws, Hearing, Onset, Reading, Witnesses
 
 DEPENDENCIES_MAX, DEPENDANTS_FIRST, DEPENDANTS_MAX = 24, 4, 48
@@ -31,6 +41,7 @@ STALE_AFTER_S, REDRAWN_AFTER_S = 0.25, 30.0
 CONVICTED = 300.0
 """Between `CLEARED` and these odds, it is worth waiting for witnesses that have yet to report."""
 WELL_CLEARED = 0.1
+DOUBTED_FOR_S = 1.0
 USUAL_PERIOD_S = 10.0
 """A dependency is waited for this long at least, whatever its own period has seemed to be."""
 JITTERED_PERIODS = 0.9
@@ -93,14 +104,21 @@ class Surveyor:
         """None unless the action reverts a deploy."""
         if (panorama := self._panorama(need.kind, time)) is None:
             return None
-        return _Inquiry(panorama, self._seen.world.targets["service"][need.target]).survey(time)
+        service = self._seen.world.targets["service"][need.target]
+        found = (inquiry := _Inquiry(panorama, service)).survey(time)
+        if found.bearing is None and inquiry.has_doubts():
+            # If it takes the past that this worker missed to tell, a yes waits.
+            feared = _Inquiry(panorama, service, is_wary=True).survey(time)
+            awaits_s = max(found.awaits_s, DOUBTED_FOR_S * (feared.bearing is not None))
+            return found._replace(awaits_s=awaits_s, series=np.union1d(found.series, feared.series))
+        return found
 
     def revisit(self, culprit: Culprit, since: float, time: float) -> Revisit:
         """Looks at something that was blamed at `since`, for every kind of rollback."""
         panoramas = dict.fromkeys(self._panorama(kind, time) for kind in self._seen.world.policy.actions)
         is_place = culprit.kind in ("host", "rack")  # Only signals of instances can speak of one.
         able = [one for one in panoramas if one and not (is_place and one.witnesses.of != "instance")]
-        inquiries = [_Inquiry(one, BLANK, Onset(since, time)) for one in able]
+        inquiries = [_Inquiry(one, BLANK, Onset(since, time), is_wary=True) for one in able]
         found = [inquiry.odds_now(culprit) for inquiry in inquiries]
         # Silence is no recovery. But a signal that says nothing must not outweigh one that says all is well.
         is_over = min(found, default=0) < CLEARED and max(found, default=0) < 1 / CLEARED
@@ -110,18 +128,22 @@ class Surveyor:
 class _Inquiry:
     """One survey about a failing service. With a `BLANK` one and an onset, a second look at a culprit."""
 
-    def __init__(self, panorama: Panorama, service: int, onset: Onset | None = None) -> None:
+    def __init__(
+        self, panorama: Panorama, service: int, onset: Onset | None = None, is_wary: bool = False
+    ) -> None:
         self._panorama, self._witnesses, self._service = panorama, panorama.witnesses, service
         self._topology, self._draws = panorama.topology, panorama.witnesses.draws
         self._glanced, self._closer_looks = [panorama.slots], 0
         self._catalog, self._until = self._topology.catalog, -math.inf
-        self._harmless_until = math.inf
-        """If the failing series were never seen well, they may have done harm ever since the deploy."""
+        self._harmless_until = -math.inf
+        """It did not cause what was failing by then: when all its failing series were last seen well, or
+        if they never were, at the deploy."""
         self._failing, self._onset = ([], onset) if onset else self._own_failure()
-        self._hearing, self._fleet = (
-            Hearing(self._witnesses, self._onset),
-            panorama.look(self._onset, service),
-        )
+        # What is only feared of the rest of the fleet must not make a failing witness seem common.
+        self._yardstick = panorama.look(self._onset, service, self._harmless_until)
+        self._onset = self._onset._replace(is_wary=is_wary)
+        self._hearing = Hearing(self._witnesses, self._onset)
+        self._fleet = panorama.look(self._onset, service, self._harmless_until)
 
     def _own_failure(self) -> tuple[list[int], Onset]:
         """The slots of its series that are elevated, and since when."""
@@ -132,11 +154,13 @@ class _Inquiry:
         self._cited = int(rows["first"].max(initial=0)), int(rows["last"].max(initial=0))
         if not (is_elevated := rows["elevated"] & 0b11 != 0).any():
             fired_ts = witnesses.fired_at(slots)
-            return slots.tolist(), Onset(fired_ts, fired_ts, fired_ts - ALERTS_APART_S)
+            self._harmless_until = fired_ts - ALERTS_APART_S
+            return slots.tolist(), Onset(fired_ts, fired_ts, self._harmless_until)
         slots, rows = slots[is_elevated], rows[is_elevated]
-        if not rows["learnt"].any():
-            self._harmless_until = witnesses.latest_deploy(self._service)[0]
         rose, period = np.sort(rows["rose_at"]), rows["period"].max().item()
+        self._harmless_until = rose.item(0) - JITTERED_PERIODS * period
+        if not rows["learnt"].any():
+            self._harmless_until = min(self._harmless_until, witnesses.latest_deploy(self._service)[0])
         # A spike may have come just before. But the others were still well one period before they rose.
         began = max(rose.item(0), rose[:3].item(-1) - period)
         lately = max(began, np.sort(rows["heard"]).item(len(rows) // 2) - 2.5 * period)
@@ -170,6 +194,9 @@ class _Inquiry:
         slots = np.concatenate([np.fromiter(self._hearing.readings, np.int64), *self._glanced])
         return self._witnesses.series.take(slots)
 
+    def has_doubts(self) -> bool:
+        return self._witnesses.has_doubts(self.series(), self._onset)
+
     def odds_now(self, culprit: Culprit) -> float:
         """0 if it has left, or if only fresh deploys are left to ask, so that nothing more will be learnt."""
         if culprit.kind == "fleet":
@@ -197,6 +224,14 @@ class _Inquiry:
     def _await(self, found: float, dues: Iterable[float]) -> None:
         if CLEARED < found < CONVICTED:
             self._until = max([self._until, *dues])
+
+    def _await_spread(self, heard: Iterable[tuple[Witness, Reading]], background: float) -> None:
+        """An outage strikes one witness after another, so at first those that are well do not clear it."""
+        fresh = [
+            one for one, its in heard if one.ratio <= 1 or its.rose_at > self._onset.ts - SPREADS_WITHIN_S
+        ]
+        if may_be_spreading(fresh, background):
+            self._until = max(self._until, self._onset.ts + SPREADS_WITHIN_S)
 
     def _witness(self, service: int, ratio: float, weight: float = 1.0) -> Witness:
         return Witness(self._catalog.services[service], ratio, self._witnesses.is_deployed(service), weight)
@@ -243,13 +278,12 @@ class _Inquiry:
         hearing.fetch(others)
         reading, *readings = (self._panorama.read(hearing, one) for one in (dependency, *others))
         is_victim = self._is_broken_in_a_cycle(dependency, reading)
-        has_recovered = self._service == BLANK and reading.ratio < 1 and reading.calm_at > self._onset.ts
 
         def voice(service: int, its: Reading) -> Witness:
             if its.ratio > 1 and (
                 is_victim
                 or (service != dependency and self._may_have_broken(service, its))
-                or (has_recovered and self._fails_by_a_deploy(service, dependency))
+                or (reading.ratio < 1 and self._fails_by_a_deploy(service, dependency))
             ):
                 return self._witness(service, 1.0)
             # Once a dependency has recovered, only a dependant that has failed since still accuses it.
@@ -258,9 +292,9 @@ class _Inquiry:
             return self._witness(service, 1.0 if is_void else its.ratio)
 
         itself, dependants = voice(dependency, reading), tuple(map(voice, others, readings))
-        background, every = self._fleet.background, self._topology.dependants.get(name, set())
+        background, every = self._yardstick.background, self._topology.dependants.get(name, set())
         if itself.ratio > 1 or any(one.ratio > 1 and not one.is_deployed for one in dependants):
-            background = self._fleet.background_without(
+            background = self._yardstick.background_without(
                 {dependency, *every.intersection(self._panorama.sampled)}
             )
         state = _state(reading, self._onset) + " after a deploy of its own" * itself.is_deployed
@@ -269,15 +303,21 @@ class _Inquiry:
         found = odds(suspect)
         if reading.heard < self._onset.ts and found < CONVICTED:
             self._until = max(self._until, reading.due, reading.heard + 1.25 * USUAL_PERIOD_S)
-        undeployed = (its.due for one, its in zip(dependants, readings, strict=True) if not one.is_deployed)
-        self._await(found, [reading.due, *undeployed])
+        undeployed = [its for one, its in zip(dependants, readings, strict=True) if not one.is_deployed]
+        self._await(found, [reading.due, *(its.due for its in undeployed)])
+        if found < BLAMED:
+            self._await_spread(zip(dependants, readings, strict=True), background)
+            if undeployed and all(its.heard < self._onset.ts for its in undeployed):
+                # Its dependants may show an outage first, so its own word is not enough.
+                due = min(max(its.due for its in undeployed), self._onset.ts + SPREADS_WITHIN_S)
+                self._until = max(self._until, due)
         return suspect, found
 
     def _may_have_broken(self, witness: int, reading: Reading) -> bool:
         """Whether the deploy itself explains a failure: it is of a dependant, and did not come first."""
         if self._service == BLANK or witness not in self._draws.downstream(self._service):
             return False
-        return not -math.inf < reading.rose_at <= min(self._onset.well_at, self._harmless_until)
+        return not -math.inf < reading.rose_at <= self._harmless_until
 
     def _is_broken_in_a_cycle(self, dependency: int, reading: Reading) -> bool:
         """Whether the deploy explains a dependency's failure: it did not come first, and there is a way
@@ -341,6 +381,10 @@ class _Inquiry:
             if (place := odds_of_hosts(odds(suspect) for suspect, _ in found)) < WELL_CLEARED:
                 break
         self._await(place, (due for _, due in found))
+        if place < BLAMED:
+            witnesses = (one for suspect, _ in found for one in suspect.witnesses)
+            heard = zip(witnesses, map(self._hearing.readings.__getitem__, slots), strict=True)
+            self._await_spread(heard, min((suspect.background for suspect, _ in found), default=1.0))
         yield from (suspect for suspect, _ in found)
         is_mute = all(one.is_deployed for suspect, _ in found for one in suspect.witnesses)
         if place > 2 or (is_mute and place > CLEARED):
@@ -380,7 +424,7 @@ class _Inquiry:
         self, cause: Culprit, slots: list[int], voices: Counter[int], hosts: list[int]
     ) -> tuple[Suspect, float]:
         """Also until when its witnesses are worth waiting for."""
-        witnesses, due, background = [], -math.inf, self._fleet.background
+        witnesses, due, background = [], -math.inf, self._yardstick.background
         for slot in slots:
             service, reading = self._catalog.instance_services[slot], self._hearing.readings[slot]
             is_void = reading.ratio > 1 and (
@@ -391,7 +435,7 @@ class _Inquiry:
             witnesses.append(witness := self._witness(service, ratio, 1 / voices[service]))
             due = due if witness.is_deployed else max(due, reading.due)
         if any(one.ratio > 1 and not one.is_deployed for one in witnesses):
-            background = self._fleet.background_without(voices, hosts)
+            background = self._yardstick.background_without(voices, hosts)
         claim = _tally(f"on the {cause.kind} {cause.name}, of", "other instances", witnesses)
         claim = claim or f"nothing else is known to run on the {cause.kind} {cause.name}"
         return Suspect(cause, claim, background, tuple(witnesses)), due

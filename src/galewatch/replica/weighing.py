@@ -31,6 +31,8 @@ ACCUSED = 4.0
 something is always failing beside one of a wide service's instances."""
 CLEARED = 0.5
 """Below these odds a suspect is taken to be well."""
+SPREADING_STRUCK, SPREADING_WITNESSES, SPREADING_ODDS = 0.35, 2, 3.0
+"""An outage that has just begun has struck about that share. It takes so many that fail, and such odds."""
 ELSEWHERE_MIN = 3
 """So many services must fail with no failing dependency before the whole fleet is named."""
 
@@ -95,6 +97,12 @@ def odds(suspect: Suspect) -> float:
         * dependants
         / (1 if fails else of_a_scatter())
     )
+
+
+def may_be_spreading(witnesses: Sequence[Witness], background: float) -> bool:
+    failing = {one.name for one in witnesses if one.ratio >= BLAMED and not one.is_deployed}
+    found = math.prod(evidence(one, SPREADING_STRUCK, background) for one in witnesses)
+    return len(failing) >= SPREADING_WITNESSES and found >= SPREADING_ODDS
 
 
 def odds_of_hosts(hosts: Iterable[float]) -> float:

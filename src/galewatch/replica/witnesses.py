@@ -16,7 +16,7 @@ from galewatch.policy.catalog import BLANK
 from galewatch.policy.schema import Subject
 from galewatch.policy.world import World
 from galewatch.replica.conditions import Conditions
-from galewatch.replica.summaries import RECENT, Summaries
+from galewatch.replica.summaries import RECENT, Rows, Summaries
 
 SURELY = 1e4
 """No series says more than this."""
@@ -45,6 +45,8 @@ class Onset(NamedTuple):
     """Its newest run of bad samples began no earlier. What was failing then may still be why."""
     well_at: float = -math.inf
     """It was last seen well then, so it did not cause what was failing already."""
+    is_wary: bool = False
+    """Whether a level that a summary cannot know to have been usual before it is read as a failure."""
 
 
 class Reading(NamedTuple):
@@ -200,9 +202,22 @@ class Witnesses:
         fired_ts = self._conditions.fired_ts(slots)
         return float(fired_ts[np.isfinite(fired_ts)].min(initial=self.time))
 
+    def has_doubts(self, series: Integers, onset: Onset) -> bool:
+        """Whether a wary reading of these would differ."""
+        return bool(self._are_doubted(self.summaries.rows.take(series), onset).any())
+
+    def _are_doubted(self, rows: Rows, onset: Onset) -> NDArray[np.bool_]:
+        floor = self.summaries.symptoms[self.signal].floor
+        are_doubted: NDArray[np.bool_] = (rows["blind_to"] >= onset.ts) & (rows["usual"] > floor)
+        are_doubted &= rows["high"] & 0b111 != 0
+        return are_doubted
+
     def read(self, slots: Integers, onset: Onset, as_of_now: bool = False) -> tuple[Floats, ...]:
         """The fields of a `Reading`, as columns. `as_of_now`, the newest samples count however old."""
         rows = self.summaries.rows.take(self.series.take(slots))
+        if onset.is_wary:
+            is_doubted = self._are_doubted(rows, onset)
+            rows["elevated"][is_doubted], rows["rose_at"][is_doubted] = rows["high"][is_doubted], onset.ts
         heard, calm_at, period = rows["heard"], rows["calm_at"], rows["period"].astype(np.float64)
         has_recovered = (rows["elevated"] & 0b111 == 0) & (calm_at > rows["rose_at"])
         bits, is_heard = np.where(has_recovered, 0, rows["elevated"]), heard >= onset.ts

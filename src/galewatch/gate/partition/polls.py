@@ -11,6 +11,7 @@
 
 A replica may be alive and give no answer, as when its model is down or hangs. So once most zones have
 answered, the rest have `PATIENCE_S`, and the votes are then taken to be all in. A late one still counts.
+Likewise most zones overturn a dismissal, if they are all for that and the rest have had `REVIEW_PATIENCE_S`.
 
 Invariant: each replica has one vote, whatever the number of rounds.
 """
@@ -37,6 +38,8 @@ from galewatch.gate.timers import NEVER
 
 REVIEW_FIRST_S, REVIEW_LAST_S = 60.0, 3600.0
 PATIENCE_S = 3.0
+REVIEW_PATIENCE_S = 8.0
+"""From when the calls began. Only one call in a hundred takes longer."""
 
 
 class Dismissal(msgspec.Struct, frozen=True, gc=False):
@@ -98,7 +101,7 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
         ayes, noes = self._sides(began or 0, sessions, time)
         named = sum(vote.cause is not None for vote in noes)
         if dismissal:
-            needed = ayes_to_overturn(*electorate()[:2])
+            needed = self._needed_to_overturn(ayes, noes, electorate(), time)
         else:
             needed = min(AYES_AGAINST_A_CAUSE, electorate().alive) if named else 2
         tally = Tally(ayes, noes, needed, is_dismissed=False)
@@ -116,6 +119,18 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
         agree = not noes or (named == len(noes) and not ayes)
         self.mood = "waiting" if agree and not dismissal else "split"
         return tally if self.mood == "split" else None, dismissal
+
+    def _needed_to_overturn(
+        self, ayes: tuple[Vote, ...], noes: tuple[Vote, ...], electorate: Electorate, time: float
+    ) -> int:
+        """Zones that give no answer in time count as dead, as they did for the dismissal."""
+        needed, zones = ayes_to_overturn(*electorate[:2]), len({zone_of(vote.replica) for vote in ayes})
+        if noes or zones <= ZONES // 2 or len(ayes) >= needed:
+            return needed
+        if time < (closes_at := max(vote.began for vote in ayes) + REVIEW_PATIENCE_S):
+            self.closes_at = closes_at
+            return needed
+        return min(needed, zones * electorate.seats // ZONES)
 
     def _sides(self, began: int, sessions: dict[str, str], time: float) -> tuple[tuple[Vote, ...], ...]:
         """A replica that has not heard of the target's last action is answering an older question."""

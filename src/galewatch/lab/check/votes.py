@@ -11,13 +11,15 @@ from typing import NamedTuple
 from galewatch.lab.check.api import Decision, Enlist, Join, Proposal, Report
 from galewatch.lab.check.fresh import LAG_S_MAX
 from galewatch.lab.check.history import History
-from galewatch.lab.check.log import Log
+from galewatch.lab.check.log import ROUNDING_S, Log
 from galewatch.lab.check.needs import Episode
 from galewatch.lab.check.promises import Check, Findings
 
 MACHINES_MIN = 2
 GROUP = 5
 CALL_AGE_S_MAX = 60.0
+ANSWER_S = 8.0
+"""If most zones would overturn a dismissal, the others count as alive only for so long with no answer."""
 
 
 class _Vote(NamedTuple):
@@ -184,7 +186,10 @@ def _check_majority(
     if episode.dismissed:
         groups = {vote.proposal.second for vote in backers + against} | {""}
         alive = ballots.zones_alive(lambda report: decision.time - log.time_at(report.prefix) <= LAG_S_MAX)
-        silent = alive - {ballots.zone_of(vote.worker) for vote in backers}
+        backing = {ballots.zone_of(vote.worker) for vote in backers}
+        newest = max((vote.proposal.reasoned_at for vote in backers), default=decision.position)
+        has_waited = decision.time - log.time_at(newest) >= ANSWER_S - ROUNDING_S
+        silent = set() if has_waited and 2 * len(backing) > GROUP else alive - backing
         carried &= 5 * len(backers) >= 4 * GROUP * len(groups) or not (against or silent)
     findings.expect(
         Check.MAJORITY,

@@ -1,0 +1,25 @@
+"""When the checker lets fewer than four fifths overturn a dismissal."""
+
+import pytest
+
+from tests.check.scene import MACHINES, Scene
+
+
+@pytest.mark.parametrize(
+    ("ayes", "noes", "waits_s", "is_kept"),
+    [(3, 0, 8, True), (3, 0, 7, False), (2, 0, 8, False), (3, 1, 8, False)],
+)
+def test_zones_that_live_must_have_had_their_time_to_answer(ayes, noes, waits_s, is_kept):
+    def votes(machines, act):
+        return [scene.vote(machine, "drain_host", "h0", act=act) for machine in machines]
+
+    scene = Scene()
+    scene.fail("h0")
+    scene.decide("drain_host", "h0", outcome="no_action", supporters=votes(MACHINES[:ayes], False))
+    votes(MACHINES[ayes : ayes + noes], False)
+    backers = votes(MACHINES[:ayes], True)
+    scene.wait(waits_s)
+    for machine in MACHINES:
+        scene.append("report", worker=machine, session="s", seq=scene.head, prefix=scene.head)
+    scene.act("drain_host", "h0", supporters=backers)
+    assert ("MAJORITY" not in scene.judge().broken) == is_kept
