@@ -179,9 +179,9 @@ class Look:
         if not independent.all():  # If none of those fails, one service may have broken all the others.
             slack = INDEPENDENTS_SLACK if alone else 1.0
             self.odds_of_most = min(self.odds_of_most, slack * self._odds_of_most(independent))
-        new = set(services[fails & self._is_unexplained & (rose_at > onset.ts - SPREADS_WITHIN_S)].tolist())
-        self.is_spreading = self.background >= SPREADING_SHARE and len(new) >= SPREADING_MIN
-        """Much has just begun to fail for no known reason. It may be an outage of everything, half begun."""
+        unexplained = set(services[fails & self._is_unexplained].tolist())
+        self.is_spreading = self.background >= SPREADING_SHARE and len(unexplained) >= SPREADING_MIN
+        """Much fails for no known reason. It may be an outage half begun, and it hides any smaller one."""
         claim = f"of {total} services across the fleet that were not just deployed, {failing} are failing"
         itself = Witness("", self.odds_of_most / FLEET_RARITY)
         self.suspect = Suspect(Culprit("fleet"), claim, self.background, (), itself, alone)
