@@ -119,3 +119,13 @@ def test_a_notice_of_the_restored_version_does_not_hide_that_the_rollback_did_no
     rig.errors("s4")
     rig.wait(60)
     assert list(rig.pages) == ["no better rollback_deploy"]
+
+
+def test_a_log_that_was_long_away_pages_and_stops_nothing(rig):
+    rig.wait(600)
+    for away_s, keys in (240, []), (1800, ["away"]):
+        rig.time, rig.term = rig.time + away_s, rig.term + 1
+        rig.wait(0)
+        assert list(rig.pages) == keys
+    assert f"the 30 minutes before position {rig.head}" in rig.pages["away"].summary
+    assert rig.gate.memory.controls.stop is None

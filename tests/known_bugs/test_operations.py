@@ -14,7 +14,7 @@ from galewatch.gateway import settings
 from galewatch.policy.parse import default_policy_text, parse_policy
 from tests.cluster import running_cluster
 from tests.programs import eventually
-from tests.system.repairs import is_stopped, kill_all
+from tests.system.repairs import is_stopped, kill_all, put_back
 from tests.wire.test_identity import ping, serving, sites  # noqa: F401
 
 
@@ -22,7 +22,7 @@ def open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@open_bug("bug 109: snapshots of all five machines that are put back look like a power cut")
+@open_bug("bug 109: with no worker or archive, recent snapshots of all five look like a power cut")
 def test_109_a_stop_that_snapshots_undo_is_kept_or_somebody_is_told(tmp_path):
     with running_cluster(tmp_path) as cluster:
         kill_all(cluster)
@@ -30,12 +30,8 @@ def test_109_a_stop_that_snapshots_undo_is_kept_or_somebody_is_told(tmp_path):
         asyncio.run(cluster.start_all())
         cluster.json("POST", "/v1/stop")
         kill_all(cluster)
-        # A snapshot keeps the inode by which a member knows its own folder, so that file stays in place.
-        for path in cluster.folder.rglob("*"):
-            if path.is_file() and path.name != "identity":
-                path.unlink()
-        but_identity = shutil.ignore_patterns("identity")
-        shutil.copytree(tmp_path / "snapshot", cluster.folder, dirs_exist_ok=True, ignore=but_identity)
+        for name in cluster.names:
+            put_back(tmp_path / "snapshot", cluster.folder, name)
         asyncio.run(cluster.start_all())
         assert is_stopped(cluster) or cluster.json("GET", "/v1/overview")["pages"]
 

@@ -1,6 +1,7 @@
 """What the tests of repairs do as an operator would."""
 
 import json
+import shutil
 import subprocess
 import sys
 
@@ -56,3 +57,13 @@ def troubled(cluster, name, words):
 def kill_all(cluster):
     for name in cluster.running:
         cluster.kill(name)
+
+
+def put_back(snapshot, folder, name):
+    """One machine's files. A snapshot keeps the inode by which a member knows its folder, so that stays."""
+    for path in (folder / "data" / name).rglob("*"):
+        if path.is_file() and path.name != "identity":
+            path.unlink()
+    but_identity = shutil.ignore_patterns("identity")
+    shutil.copytree(snapshot / "data" / name, folder / "data" / name, dirs_exist_ok=True, ignore=but_identity)
+    shutil.copy(snapshot / "witness" / name, folder / "witness" / name)

@@ -28,6 +28,7 @@ from galewatch.gate.answers import Answers
 from galewatch.gate.arbiter import edits
 from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
 from galewatch.gate.checkpoint import Checkpoint, Effect
+from galewatch.gate.clock import Moment
 from galewatch.gate.controls import check_tenants
 from galewatch.gate.levels import Batch, joined_targets
 from galewatch.gate.memory import Answer, Memory, Retracted, remember
@@ -44,6 +45,7 @@ from galewatch.policy.world import Edit, Need, World
 PAGES_EVERY_S = 1.0
 PLACE_EVERY_S = 5.0
 VETOES_EVERY_S = 3600.0
+AWAY_S = 300.0
 POLICIES_MAX = 1000
 FAILURES_TO_HALT, FAILURES_WITHIN_S = 3, 3600.0
 WHOLE = Layout()
@@ -101,8 +103,10 @@ class Gate:
         for entry in entries:
             if is_step := entry.count and entry.kind is not Kind.EVENTS:
                 fold_before(entry.first)
+                before = self.clock.now
             self._advance(entry)
             if is_step:
+                self._page_if_long_away(before)
                 self._step(entry)
             elif entry.kind is Kind.MARK and self.memory.controls.unseen_stop:
                 self._read_mark(entry)
@@ -139,6 +143,18 @@ class Gate:
         self._collect()
         output, self._output = self._output, Output()
         return output
+
+    def _page_if_long_away(self, before: Moment) -> None:
+        """Only a person can tell a long power cut from snapshots of every member that were put back."""
+        clock = self.clock
+        away_s = (clock.time - before.time) - (clock.steady - before.steady)
+        if away_s >= AWAY_S and clock.index > self.decides_after + 1:
+            summary = (
+                f"The log has nothing from the {away_s / 60:,.0f} minutes before position {clock.position}."
+                " If its machines were only down, all is well. If they were put back from snapshots, every"
+                " later stop, hold and action is forgotten: run `galewatch stop`, and check the fleet"
+            )
+            self.arbiter.pages.notify(Cause("away", summary, {}))
 
     def _read_mark(self, entry: Entry) -> None:
         with contextlib.suppress(msgspec.DecodeError):  # Another sort of statement.

@@ -40,7 +40,12 @@ class Replace(msgspec.Struct, frozen=True, array_like=True, tag=True):
     new: Machine
 
 
-Request = Write | Barrier | ListMembers | Replace
+class BeginGeneration(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    ended: int
+    cause: str
+
+
+Request = Write | Barrier | ListMembers | Replace | BeginGeneration
 
 
 class ForLeader(msgspec.Struct, frozen=True, array_like=True):

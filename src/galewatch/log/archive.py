@@ -57,6 +57,13 @@ class Archive:
             if _whole(store, name) != data:
                 raise Unavailable(f"the archive did not give back {name} as it was written: may it be read?")
 
+    def sighting(self, generation: int) -> bytes:
+        """Empty if there is none. Each generation has its own, since a copy of the cluster may write here."""
+        return _whole(self._current(), _sighting(generation)) or b""
+
+    def keep_sighting(self, generation: int, sighting: bytes) -> None:
+        self._current().put(_sighting(generation), sighting)
+
     def look_for_sign(self) -> None:
         if not self.holds(sign := _sign(self._machine)):
             raise Unavailable(f"{sign} is gone from {self.archives.current}: is it mounted?")
@@ -173,6 +180,10 @@ class Archive:
 
 def _sign(machine: str) -> str:
     return f"seen-by-{machine}"
+
+
+def _sighting(generation: int) -> str:
+    return f"sighting-{generation}"
 
 
 def _read_local(disk: Disk, local: Segment) -> bytes:

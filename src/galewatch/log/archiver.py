@@ -8,6 +8,7 @@ Invariants:
 """
 
 import asyncio
+import contextlib
 import logging
 import math
 from collections.abc import Awaitable, Callable
@@ -21,11 +22,13 @@ from galewatch.errors import InvalidInput, Malformed, Unavailable
 from galewatch.log import ranges
 from galewatch.log.archive import Archive, check_address
 from galewatch.log.archive_setting import ArchiveChange, Archives
+from galewatch.log.client import LogClient
 from galewatch.log.disk import Disk, DiskFull
 from galewatch.log.member import Member
 from galewatch.log.ranges import Ranges
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
+from galewatch.log.sightings import LOOK_EVERY_S, Lookout
 from galewatch.trouble import Trouble
 
 logger = logging.getLogger(__name__)
@@ -117,6 +120,29 @@ class Archiver:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_doing(self._moving, self._move))
             tasks.create_task(self._keep_doing(self._gathering, self._gather))
+            tasks.create_task(self._keep_looking_out())
+
+    async def _keep_looking_out(self) -> NoReturn:
+        """A failure of the archive is for the other duties to report."""
+        duty = _Duty()
+        while True:
+            if self._member.leads and self.archive.archives.created:
+                with contextlib.suppress(Unavailable), contextlib.closing(LogClient(self._site)) as log:
+                    await self._look_out(duty, self.archive, log)
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    async def _look_out(self, duty: _Duty, archive: Archive, log: LogClient) -> None:
+        """Each leader checks the log against the archive's sighting before it writes another."""
+        member, generation = self._member, self._member.members.generation
+        kept = await duty.call(archive.sighting, generation)
+
+        async def keep(sighting: bytes) -> None:
+            if lookout.generation == generation:
+                await duty.call(archive.keep_sighting, generation, sighting)
+
+        lookout: Lookout = Lookout(log, "its archive", kept, keep)
+        while member.leads and archive is self.archive and member.members.generation == generation:
+            await lookout.look()
 
     async def _keep_doing(self, duty: _Duty, do_round: Callable[[Archive], Awaitable[None]]) -> NoReturn:
         while True:

@@ -145,6 +145,10 @@ class LogClient:
                 raise Unavailable(f"{new.name} has not caught up yet; the replacement goes on by itself")
             await asyncio.sleep(4 * _RETRY_GAP_S)
 
+    async def begin_generation(self, ended: int, cause: str) -> None:
+        """Asks the leader to end that one. Ask again while the head is still of it."""
+        await self._router.call(api.BeginGeneration(ended, cause), True, _now() + api.PATIENCE_S)
+
     async def hand_over(self) -> None:
         """If this machine's member leads, it gives that up."""
         machine = self._site.machine

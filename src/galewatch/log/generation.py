@@ -2,7 +2,8 @@
 
 It begins a new *generation*, which stops all actions until a person resumes them. The stop goes in before the
 leader's opening tick. Nothing commits in a term before that tick does, so no claim can get ahead of the stop,
-and a leader that fails sooner leaves its successor the same reasons to do the same.
+and a leader that fails sooner leaves its successor the same reasons to do the same. A loss that only others
+can see begins one later: see `sightings.py`.
 
 A generation's number is the Unix second at which it began. Counting would give the same number twice to a
 backup that is restored twice.
@@ -44,14 +45,16 @@ def opening_entries(
     just_recovered = last.term == members.generation
     if not moved and (just_recovered or not restored):
         return []
-    generation = next_generation(members.generation, now)
-    machines = voters + [machine for machine in configured if not machine.holds_log] if moved else []
-    record = _NewGeneration(generation, MOVED if moved else RESTORED, machines)
-    members = msgspec.structs.replace(
-        members, voters=voters if moved else members.voters, generation=generation
-    )
+    if not moved:
+        return beginning(members, RESTORED, now, [])
+    workers = [machine for machine in configured if not machine.holds_log]
+    return beginning(msgspec.structs.replace(members, voters=voters), MOVED, now, voters + workers)
+
+
+def beginning(members: Members, cause: str, now: float, moved_to: list[Machine]) -> list[tuple[Kind, bytes]]:
+    members = msgspec.structs.replace(members, generation=next_generation(members.generation, now))
     return [
-        (Kind.STOP, pack_record(record)),
+        (Kind.STOP, pack_record(_NewGeneration(members.generation, cause, moved_to))),
         (Kind.MEMBERS, msgspec.msgpack.encode(members)),
     ]
 

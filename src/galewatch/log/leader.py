@@ -152,6 +152,13 @@ class Leader:
             self._change_members(Members(members.voters, new, old))
         return False
 
+    def begin_generation(self, ended: int, cause: str) -> None:
+        """Unless that one has ended already. It may have to be asked again."""
+        state = self._state
+        if state.members.generation == ended and self._may_change_members():
+            for kind, payload in generation.beginning(state.members, cause, state.clock.time(), []):
+                self._append(kind, payload)
+
     def hand_over(self) -> None:
         """Stop taking entries, and ask a follower that has them all to take over. Gives up if none can."""
         state = self._state

@@ -274,6 +274,8 @@ class _Process:
             return _pass_on(link, request)
         if isinstance(request, api.Replace):
             return self._replace(request)
+        if isinstance(request, api.BeginGeneration):
+            return self._begin_generation(request)
         if isinstance(request, api.Write):
             check_append(request.kind, request.payload, request.batches)
         number, reply = next(self._numbers), self._loop.create_future()
@@ -317,6 +319,10 @@ class _Process:
         self._stir()
         done = self._member.replace(request.old, request.new)
         return api.FromLeader(done) if isinstance(done, Declined) else api.FromLeader(replaced=done)
+
+    async def _begin_generation(self, request: api.BeginGeneration) -> api.FromLeader:
+        self._stir()
+        return api.FromLeader(self._member.begin_generation(request.ended, request.cause))
 
     async def _on_read(self, read: api.Read) -> list[Entry] | None:
         member, span = self._member, read.span

@@ -22,6 +22,7 @@ from galewatch.cluster.folder import write_file
 from galewatch.gate.released import old_folder, old_settings
 from galewatch.node import children
 from galewatch.node.children import Child
+from galewatch.node.lookout import until_new_generation
 from galewatch.node.peers import Peers
 from galewatch.node.stop_switch import StopSwitch
 from galewatch.recovery import install
@@ -81,9 +82,8 @@ class Supervisor:
     async def _take_part(self) -> NoReturn:
         site = self._site
         if self._server.generation == site.cluster.generation:
-            running = [self._clear_old_files(), self._discover_if_wanted()]
-            running += [child.keep_running() for child in self._children]
-            await _first(self._watch_peers(), self._switch.serve(), self._execute_unless_halted(), *running)
+            running = self._clear_old_files(), self._discover_if_wanted(), self._run_children()
+            await _first(self._watch_peers(), self._switch.serve(), *running)
         # The port stays open, so that other old members learn of the recovery from this one.
         while True:
             log.error(
@@ -93,6 +93,14 @@ class Supervisor:
                 self._server.generation,
             )
             await asyncio.sleep(REMIND_EVERY_S)
+
+    async def _run_children(self) -> NoReturn:
+        """A worker's start afresh in a new generation, since they may have read entries that are gone."""
+        site = self._site
+        while True:
+            running = [child.keep_running() for child in self._children]
+            lookout = [] if site.machine.holds_log else [until_new_generation(site)]
+            await _first(self._execute_unless_halted(), *running, *lookout)
 
     async def _clear_old_files(self) -> None:
         await old_folder.clear_once_converted(self._site)
