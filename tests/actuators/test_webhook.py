@@ -203,7 +203,7 @@ def test_no_part_of_a_urls_credentials_is_quoted_however_the_answer_escapes_them
     note, why_not = asyncio.run(scenario())
     secrets = "Someone", "Open", "Sesame", "First", "Second", "4711", "U29tZW9uZTpPcGVuJlNlc2FtZQ"
     assert [secret for secret in secrets if secret in note + why_not] == []
-    assert ("moved" in note, "PathKey" in note, "PathKey" in why_not) == (True, True, False)
+    assert ("moved" in note, "PathKey" in note, "PathKey" in why_not) == (True, False, False)
 
 
 def test_a_target_that_allows_no_abort_is_still_settled():

@@ -10,8 +10,6 @@ import pytest
 
 from galewatch.cluster import roster
 from galewatch.errors import Unavailable
-from galewatch.gateway import settings
-from galewatch.policy.parse import default_policy_text, parse_policy
 from tests.cluster import running_cluster
 from tests.programs import eventually
 from tests.system.repairs import is_stopped, kill_all, put_back
@@ -36,14 +34,7 @@ def test_109_a_stop_that_snapshots_undo_is_kept_or_somebody_is_told(tmp_path):
         assert is_stopped(cluster) or cluster.json("GET", "/v1/overview")["pages"]
 
 
-@open_bug("bug 236: the path of an actuator's URL is logged, and may hold a key")
-def test_236_a_key_in_an_actuators_path_is_not_logged():
-    policy = parse_policy(default_policy_text())
-    logged, _ = settings.check("actuator", "https://hooks.example/services/hunter2", policy, "tag")
-    assert "hunter2" not in logged
-
-
-@open_bug("bug 236: a machine that no list names is taken at its word about its address")
+@open_bug("bug 236: a log member that no list in reach names is taken at its word about its address")
 def test_236_a_copy_of_a_machine_that_a_peer_has_not_heard_of_is_refused(sites):  # noqa: F811
     server, real, copy = sites
     server = dataclasses.replace(

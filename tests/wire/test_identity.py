@@ -12,6 +12,7 @@ from galewatch.cluster.config import PORTS_PER_MACHINE, Cluster, Machine, Port, 
 from galewatch.errors import Unavailable
 from galewatch.lab.bench.ports import free_ports
 from galewatch.wire import instances
+from galewatch.wire.machine import STATUS, MachineStatus
 from galewatch.wire.rpc import Link, Method, Server
 
 PING = Method("ping", None, None)
@@ -32,8 +33,10 @@ def sites(tmp_path, monkeypatch):
 
 
 @contextlib.asynccontextmanager
-async def serving(site):
+async def serving(site, listed=None, log_members=()):
     server = Server(site)
+    server.dial_back.log_members = lambda: list(log_members)
+    server.on(STATUS, lambda _: asyncio.sleep(0, MachineStatus(roster=listed)))
     server.on(PING, lambda _: asyncio.sleep(0))
     task = asyncio.create_task(server.serve(Port.SUPERVISOR))
     # Under another name, or this one process would take the probe's answer for that of a dial back.
@@ -104,6 +107,47 @@ def test_a_machine_that_was_added_later_is_looked_for_where_the_log_has_it(sites
             with pytest.raises(Unavailable, match="reaches another n2"):
                 await ping(copy, server)
             await ping(real, server)
+
+    asyncio.run(run())
+
+
+def listing(site, *machines):
+    return dataclasses.replace(site, cluster=msgspec.structs.replace(site.cluster, machines=list(machines)))
+
+
+@pytest.mark.parametrize("who_knows", ["a peer", "its log"])
+def test_a_name_that_it_has_no_list_for_is_looked_for_where_others_have_it(sites, who_knows, monkeypatch):
+    monkeypatch.setattr("galewatch.wire.fanout.PATIENCE_S", PATIENCE_S)
+    server, real, copy = sites
+    n3 = Machine("n3", "127.0.0.1", free_ports(PORTS_PER_MACHINE), 1, True)
+    server, peer = listing(server, server.machine, n3), dataclasses.replace(server, machine=n3)
+    listed, members = ([real.machine], []) if who_knows == "a peer" else ([], [real.machine])
+
+    async def run():
+        async with (
+            serving(server, None, members),
+            serving(peer, roster.Roster(1, listed)),
+            serving(real),
+            serving(copy),
+        ):
+            with pytest.raises(Unavailable, match="reaches another n2"):
+                await ping(copy, server)
+            await ping(real, server)
+
+    asyncio.run(run())
+
+
+def test_a_worker_that_nobody_lists_is_refused_until_it_is_added(sites):
+    server, worker, _ = sites
+    server = listing(server, server.machine)
+    worker = dataclasses.replace(worker, machine=msgspec.structs.replace(worker.machine, holds_log=False))
+
+    async def run():
+        async with serving(server), serving(worker):
+            with pytest.raises(Unavailable, match="has none for it"):
+                await ping(worker, server)
+            roster.write(server, roster.Roster(1, [server.machine, worker.machine]))
+            await ping(worker, server)
 
     asyncio.run(run())
 

@@ -1,13 +1,16 @@
 """Keeps a URL's credentials out of the log, which every reader can see and nobody can erase.
 
-The credentials are the user, the password and the query, and a pager's path too: chat and paging services put
-their keys there. The whole URL goes into the file `DIR/secrets/NAME`, and the setting is what is left:
+The credentials are the user, the password and the query, and a pager's or an actuator's path too: services
+put their keys there. The whole URL goes into the file `DIR/secrets/NAME`, and the setting is what is left:
 `https://host/path#credentials=NAME`. The file is read at each call. It must name the setting's own address,
 so a setting cannot send a password anywhere else.
+
+The log must tell two actuators on one host apart, so their paths are *veiled*: a short hash stands for each.
 
 A pager's setting may list several URLs: the peers of an Alertmanager cluster. They share one file.
 """
 
+import hashlib
 import re
 from pathlib import Path
 
@@ -21,6 +24,7 @@ from galewatch.errors import InvalidInput
 
 _MARKER = "#credentials="
 _NAME = re.compile(r"\w[\w.-]{0,63}", re.ASCII)
+_VEIL = re.compile(r"/(~[0-9a-f]{8})?")
 _BETWEEN_URLS = re.compile(r"(?:,?\s+|(?<=/alerts),)(?=https?://)", re.IGNORECASE)
 """A comma alone may be part of a webhook's query."""
 _PASSWORD_WITH_SLASH = re.compile(r"://[^/@\s]*:\d*/[^@\s?]*@")
@@ -35,7 +39,8 @@ def split(text: str, role: str, name: str) -> tuple[str, Credentials | None]:
             f"the {role} URL is ambiguous. Write a password's '/' as %2F, or a path's '@' as %40"
         )
     has_fragment = any(url.raw_fragment for url in urls)
-    addresses = [url.origin() if role == "pager" and not has_fragment else _address(url) for url in urls]
+    to_log = _address if has_fragment else {"pager": URL.origin, "actuator": _veiled}.get(role, _address)
+    addresses = [to_log(url) for url in urls]
     has_credentials = any(
         url.raw_user or url.raw_password or url.raw_query_string or url.path != address.path
         for url, address in zip(urls, addresses, strict=True)
@@ -55,6 +60,15 @@ def name_in(setting: str) -> str | None:
 
 def address_of(setting: str) -> str:
     return setting.partition(_MARKER)[0]
+
+
+def place_of(actuator: str) -> str:
+    """The same for all settings of one actuator, whatever their credentials, and veiled or not."""
+    address = address_of(actuator)
+    try:
+        return str(_veiled(parse_http_url(address, "actuator")))
+    except InvalidInput:  # Such as Kubernetes.
+        return address
 
 
 def keep(folder: Path, credentials: Credentials) -> None:
@@ -85,7 +99,7 @@ def resolve_all(folder: Path, setting: str) -> list[URL]:
         return addresses
     urls = _parse(read(folder, name).url, name)
     if len(urls) != len(addresses) or any(
-        _address(address) not in (_address(url), url.origin())
+        _address(address) not in (_address(url), url.origin(), _veiled(url))
         for url, address in zip(urls, addresses, strict=True)
     ):
         raise InvalidInput(f"{_path(folder, name)} must hold {address_of(setting)}, with its credentials")
@@ -98,6 +112,13 @@ def _parse(text: str, role: str) -> list[URL]:
 
 def _address(url: URL) -> URL:
     return url.with_user(None).with_query(None).with_fragment(None)
+
+
+def _veiled(url: URL) -> URL:
+    address = _address(url)
+    if _VEIL.fullmatch(address.path):
+        return address
+    return address.with_path(f"/~{hashlib.sha256(address.raw_path.encode()).hexdigest()[:8]}")
 
 
 def _path(folder: Path, name: str) -> Path:

@@ -1,6 +1,7 @@
 """The webhook actuator: `POST URL/execute` and `POST URL/settle`."""
 
 import contextlib
+import dataclasses
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Literal
 
@@ -115,7 +116,7 @@ class Webhook:
             self._connects = error.outcome is not Outcome.UNSENT
             raise
         self._connects = True
-        return answer
+        return dataclasses.replace(answer, url=url, path_is_secret=True)  # The route is no secret.
 
 
 def _quoting(outcome: Outcome, answer: Answer) -> Reply:

@@ -142,9 +142,7 @@ class Targets:
     def _url(self, setting: str) -> URL:
         """A former setting that differs only in its password is the same actuator: it wants the new one."""
         url = credentials.resolve(self._folder, setting)
-        if setting != self._current and credentials.address_of(setting) == credentials.address_of(
-            self._current
-        ):
+        if setting != self._current and credentials.place_of(setting) == credentials.place_of(self._current):
             with suppress(InvalidInput):
                 newer = credentials.resolve(self._folder, self._current)
                 return newer if newer.with_user(None) == url.with_user(None) else url

@@ -132,7 +132,8 @@ def _shown(name: SettingName, value: str) -> str:
     try:
         if name == "reasoner":
             return reasoner.shown(value)
-        return credentials.address_of(credentials.split(value, name, "x")[0] if _is_http(value) else value)
+        logged = credentials.split(value, name, "x")[0] if _is_http(value) else value
+        return credentials.place_of(logged) if name == "actuator" else credentials.address_of(logged)
     except InvalidInput:
         return "not a valid URL"
 

@@ -4,6 +4,7 @@ import base64
 import contextlib
 import functools
 import hashlib
+import os
 import re
 import time
 from collections.abc import Iterator
@@ -18,6 +19,7 @@ if TYPE_CHECKING:
     from botocore.loaders import Loader
     from types_boto3_s3 import S3Client
 
+FSTAB, MOUNTS = Path("/etc/fstab"), Path("/proc/self/mounts")
 RECONNECT_EVERY_S = 10.0
 """While a bucket fails, its keys are looked up again this often: they may have been renewed."""
 _URL = re.compile(r"s3://[\w.-]+(/.*)?|https?://([\w.-]+|\[[0-9a-f:.]+\])(:\d+)?/+[^/].*", re.IGNORECASE)
@@ -75,6 +77,14 @@ def _failing_as_unavailable(*errors: type[Exception]) -> Iterator[None]:
         raise Unavailable(f"the archive failed: {str(error) or type(error).__name__}") from None
 
 
+def _mount_points(table: Path) -> set[Path]:
+    """But for the root, which a chroot does not list as mounted."""
+    lines = os.fsdecode(table.read_bytes()).splitlines() if table.exists() else []
+    rows = [line.split() for line in lines if not line.lstrip().startswith("#")]
+    points = (re.sub(r"\\([0-7]{3})", lambda code: chr(int(code[1], 8)), row[1]) for row in rows if row[1:])
+    return {Path(point) for point in points} - {Path("/")}
+
+
 class _SharedFolder:
     def __init__(self, path: Path, machine: str) -> None:
         self._path = path
@@ -83,6 +93,9 @@ class _SharedFolder:
     def create(self) -> None:
         with _failing_as_unavailable(OSError):
             self._path.parent.stat()
+            for point in _mount_points(FSTAB) & set(self._path.resolve().parents):
+                if point not in _mount_points(MOUNTS):
+                    raise Unavailable(f"{FSTAB} lists {point}, which is not mounted")
             Folder(self._path)
 
     def size(self, name: str) -> int | None:

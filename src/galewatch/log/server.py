@@ -102,6 +102,7 @@ class _Process:
 
     async def run(self) -> None:
         server = Server(self._site)
+        server.dial_back.log_members = lambda: self._member.members.machines
         server.on_notice(api.PEER, self._on_peer)
         server.on_notice(api.ADDRESS, self._on_address)
         server.on(api.LEADER, self._on_leader)

@@ -7,10 +7,13 @@ server that is greeted by an instance that it does not know dials the caller's n
 import asyncio
 import contextlib
 import dataclasses
+from collections.abc import Callable
 
 from galewatch.cluster import roster
 from galewatch.cluster.config import Machine, Port, Site
+from galewatch.wire.fanout import Fanout
 from galewatch.wire.link import Link
+from galewatch.wire.machine import STATUS
 
 
 class DialBack:
@@ -18,6 +21,8 @@ class DialBack:
         # With no instance of our own, the other side has no reason to dial back in turn.
         self._site = dataclasses.replace(site, instance="")
         self._asking: dict[str, asyncio.Task[str | None]] = {}
+        self.log_members: Callable[[], list[Machine]] = list
+        """The log's process knows of a newcomer before any roster has it."""
 
     def ask(self, caller: Machine) -> "asyncio.Task[str | None]":
         """The instance at the address that we have for the caller's name, or None if nothing answers."""
@@ -31,12 +36,20 @@ class DialBack:
             task.cancel()
 
     async def _find(self, caller: Machine) -> str | None:
-        listed = *self._site.cluster.machines, *roster.read(self._site).machines
-        known = [one for one in listed if one.name == caller.name]
-        # Only a newcomer, of which this machine has not heard yet, is taken at its word about its address.
-        for machine in dict.fromkeys(known or [caller]):
+        for machine in dict.fromkeys(await self._addresses(caller)):
             with contextlib.closing(Link(self._site, machine, Port.SUPERVISOR)) as link:
                 welcome = await link.greet()
             if welcome is not None and welcome.name == caller.name:
                 return welcome.instance
         return None
+
+    async def _addresses(self, caller: Machine) -> list[Machine]:
+        """A log member that no list in reach names is taken at its word. It may be a successor that this
+        machine has slept through, and the two may need each other for a majority."""
+        listed = [*self._site.cluster.machines, *roster.read(self._site).machines, *self.log_members()]
+        if not any(one.name == caller.name for one in listed):
+            with contextlib.closing(Fanout(self._site, Port.SUPERVISOR)) as supervisors:
+                members = dict.fromkeys(one for one in listed if one.holds_log)
+                told = await supervisors.ask(members, STATUS, None)
+            listed = [one for status in told.values() if status.roster for one in status.roster.machines]
+        return [one for one in listed if one.name == caller.name] or [caller] * caller.holds_log

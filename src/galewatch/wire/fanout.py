@@ -6,8 +6,8 @@ from collections.abc import Iterable
 
 from galewatch.cluster.config import Machine, Port, Site
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.wire.methods import Rep, Req
-from galewatch.wire.rpc import Link, Method
+from galewatch.wire.link import Link
+from galewatch.wire.methods import Method, Rep, Req
 
 PATIENCE_S = 1.0
 

@@ -126,7 +126,9 @@ class _Accepted(Connection):
             instances.confirm(name, hello.instance, self)
             self._admit()
         elif answer.result() is None:
-            self._refuse(Welcome(f"it cannot reach {name}'s supervisor at {name}'s address"))
+            self._refuse(
+                Welcome(f"it cannot reach {name}'s supervisor at {name}'s address, or has none for it")
+            )
         else:
             self._refuse(Welcome(f"it reaches another {name} at {name}'s address", twin=True))
 

@@ -159,18 +159,20 @@ def test_calls_go_through_the_kubeconfigs_proxy(plane, name, configure):
     assert requests[0] == [b"CONNECT", f"127.0.0.1:{plane.port}".encode()]
 
 
-def test_a_credential_plugin_is_run_and_its_failure_is_not_final(plane, name, configure):
+def test_a_credential_plugin_is_run_and_its_failure_is_not_final(plane, name, configure, caplog):
     version = "client.authentication.k8s.io/v1"
     token = (plane.folder / "agent.token").read_text()
     credential = json.dumps({"apiVersion": version, "kind": "ExecCredential", "status": {"token": token}})
     plugin = plane.folder / "plugin"
-    plugin.write_text("#!/bin/sh\necho the login service is down >&2; exit 1")
+    plugin.write_text("#!/bin/sh\necho the login service refuses hunter2 >&2; exit 1")
     plugin.chmod(0o700)
     configure({"exec": {"apiVersion": version, "command": "./plugin", "interactiveMode": "Never"}})
     drain = action("drain_host", name)
 
     assert execute(plane, drain) == Outcome.UNSENT
-    assert "the login service is down" in reply(plane, "probe")
+    told = reply(plane, "probe")
+    assert "ended with status 1" in told and "hunter2" not in told
+    assert caplog.text.count("the login service refuses hunter2") == 1
     plugin.write_text(f"#!/bin/sh\necho '{credential}'")
     assert execute(plane, drain) == Outcome.RUNNING
 

@@ -6,12 +6,16 @@ The client library can, but it leaves a plugin that hangs running, with its pipe
 import asyncio
 import base64
 import contextlib
+import functools
+import logging
 import os
 import signal
 import tempfile
 from pathlib import Path
 
 import msgspec
+
+log = logging.getLogger(__name__)
 
 OUTPUT_BYTES_MAX = 1 << 20
 COMPLAINT_BYTES_MAX = 400
@@ -78,6 +82,14 @@ class Plugin(msgspec.Struct, rename="camel"):
                 await process.wait()
                 raise
             if status:
-                complaint = os.pread(complaints.fileno(), COMPLAINT_BYTES_MAX, 0).decode(errors="replace")
-                raise ValueError(f"its credential plugin ended with status {status}: {complaint.strip()}")
+                _report(os.pread(complaints.fileno(), COMPLAINT_BYTES_MAX, 0).decode(errors="replace"))
+                raise ValueError(
+                    f"its credential plugin ended with status {status}, and this machine's output says why"
+                )
             return os.pread(output.fileno(), OUTPUT_BYTES_MAX, 0)
+
+
+@functools.lru_cache(maxsize=1)  # It is run every second while it fails.
+def _report(complaint: str) -> None:
+    """Only here. An error's text goes into the log and to whoever asks, and this may hold any secret."""
+    log.error("the credential plugin said: %s", complaint.strip())

@@ -15,7 +15,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from galewatch.actuators.base import BLOCKED
-from galewatch.actuators.credentials import address_of
+from galewatch.actuators.credentials import address_of, place_of
 from galewatch.evidence.premises import AGENT, Plan, plan
 from galewatch.evidence.releases import Rollback, current_release
 from galewatch.gate.actions import Act, State
@@ -289,7 +289,7 @@ class Lifecycle:
         """
         if self._controls.stop:
             return act
-        if address_of(act.actuator) == address_of(setting := self._controls.setting("actuator") or ""):
+        if place_of(act.actuator) == place_of(setting := self._controls.setting("actuator") or ""):
             # The former credentials may be lost or revoked, and their query may name the original's fleet.
             return replace(act, state="claimed", off_limits=False, actuator=setting)
         return replace(
