@@ -2,12 +2,19 @@
 
 import asyncio
 import shutil
+from pathlib import Path
 
 from tests.cluster import running_cluster, webhook
 from tests.programs import released
 from tests.system.repairs import drain, is_stopped, kill_all, succeeds
 
 COMMIT = "74e8a05"
+
+
+def test_the_manual_gives_the_steps_that_are_tried_here():
+    manual = (Path(__file__).parents[2] / "docs" / "upgrading.md").read_text()
+    assert "For 0.4.0, run `galewatch stop`, stop every machine, and copy each one's whole folder" in manual
+    assert "Put back the copy of every machine's folder" in manual
 
 
 def test_0_4_0_starts_stopped_from_the_copies_and_acts_once_resumed(tmp_path):

@@ -4,6 +4,7 @@ import asyncio
 import gzip
 import json
 import os
+import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -11,6 +12,7 @@ from pathlib import Path
 import pytest
 import yaml
 
+from galewatch.client.producer import COLUMNS
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate.records import Retract
 from galewatch.log.basis import NAMES_AGE_S_MAX
@@ -55,15 +57,23 @@ def test_a_gateway_whose_gate_hangs_turns_to_another(cluster):
         assert cluster.json("POST", "/v1/hold", {"target": "after"}, on="n5")["of"] == "host"
 
 
-def test_with_no_gate_an_alias_is_refused_at_once_and_numbers_once_they_are_old(cluster):
+def test_with_no_gate_an_alias_is_refused_at_once_and_events_go_by_their_names(cluster):
     body = write_request(("hw_errors", {"instance": "10.0.0.3:9100"}, [0]), start=int(time.time()))
+    (number,) = cluster.json("POST", "/v1/series", b'[{"signal": "hw_errors", "host": "h1"}]', on="n2")
+    as_columns, unknown = {"Content-Type": COLUMNS}, struct.pack("<ddI", time.time(), 0, 1 << 24)
     with cluster.paused("gate", *cluster.running):
         assert cluster.http("PATCH", "/v1/inventory", adding("unseen", aliases=["10.0.0.3"]))[0] == 503
         logged = time.monotonic()
         assert cluster.http("POST", "/api/v1/write", body, on="n2")[0] == 503
         time.sleep(max(0, logged + NAMES_AGE_S_MAX + 0.5 - time.monotonic()))
-        assert cluster.http("POST", "/v1/events", samples("hw_errors", 0, host="h1"), on="n2")[0] == 503
+        sent = [*samples("hw_errors", 0, 1, host="h1"), *samples("hw_errors", 50, host="unseen")]
+        first = cluster.send(sent, on="n2")["first"]
+        stored = cluster.send(struct.pack("<ddI", now := time.time(), 0, number), on="n2", headers=as_columns)
+        assert cluster.http("POST", "/v1/events", unknown, on="n2", headers=as_columns)[0] == 503
     assert owner_of(cluster, "10.0.0.3", "n2") == "unseen"
+    assert [entry_at(cluster, first + n)["event"] for n in range(4)] == sent
+    assert entry_at(cluster, stored["first"])["event"] == sent[0] | {"ts": now}
+    eventually(lambda: any(one["subject"] == "unseen" for one in cluster.decisions()), "a decision")
 
 
 def test_an_order_finds_a_target_that_was_just_added(cluster):

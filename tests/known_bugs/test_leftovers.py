@@ -1,11 +1,7 @@
 """Open parts of bugs in backups, ingest and shadow mode."""
 
-import time
-
 import pytest
 
-from galewatch.log.basis import NAMES_AGE_S_MAX
-from tests.cluster import running_cluster, samples
 from tests.gate.rig import Rig
 from tests.gate.test_shadows import with_trials
 from tests.log.stage import MemoryDisk, Stage
@@ -36,17 +32,6 @@ def test_226_backups_of_running_members_leave_no_hole(entries_meanwhile):
     stage.run(20)
     assert [member.census.lost for member in stage.members.values()] == [[]] * 5
     assert stage.leader
-
-
-@known("235: only a gate can tell a gateway what a patch did")
-def test_235_evidence_is_stored_after_a_patch_though_every_gate_is_down(tmp_path):
-    with running_cluster(tmp_path) as cluster:
-        cluster.send(samples("hw_errors", 0, host="h1"), on="n1")
-        with cluster.paused("gate", *cluster.names):
-            cluster.http("PATCH", "/v1/inventory", {"hosts": [{"id": "late", "rack": "r0"}]}, on="n1")
-            time.sleep(NAMES_AGE_S_MAX + 1)
-            answer = cluster.http("POST", "/v1/events", samples("hw_errors", 0, host="h1"), on="n1")
-    assert answer[0] == 200, answer
 
 
 @pytest.mark.parametrize(

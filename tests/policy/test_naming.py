@@ -93,6 +93,24 @@ def test_an_event_counts_by_its_names_whatever_has_overtaken_its_frame(seed, mon
     assert epochs > 1
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_events_that_are_spelt_out_count_by_their_names_however_old_their_index(seed, monkeypatch):
+    monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 6))
+    fleet, world, stored, epochs = Fleet(seed), bare_world(), [], 0
+    for turn in range(120):
+        epochs += world.apply(fleet.patch(), turn * 2 * FORMER_NAMES_S).closed is not None
+        if turn % 10 == 0:
+            (index := index_of(world)).rows(EVENTS)
+            with index.spelling_out():
+                stored.append(entry := entry_of(index.rows(EVENTS)))
+            assert Frame(entry).events(world.catalog, 0, len(EVENTS)) == EVENTS
+        world.topology.former.expire(float("inf"))
+        expected = [meant(event, fleet.services) for event in EVENTS]
+        for entry in stored:
+            assert counted(Samples.read([entry]), world) == expected
+    assert epochs > 1
+
+
 def test_an_event_that_could_be_about_two_instances_is_reported():
     world = bare_world()
     world.apply(Patch(services=[listing("a", Instance("p", "h0"), Instance("q", "h0"), Instance("r", "h1"))]))

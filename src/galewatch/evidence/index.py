@@ -1,7 +1,8 @@
 """From events, which name their series, to `Rows`, which number them."""
 
+import contextlib
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 from itertools import repeat
 
@@ -156,6 +157,15 @@ class SeriesIndex:
         return [one == STRAY and key[0] in self._declared for key, one in zip(keys, series, strict=True)]
 
     # Making rows
+
+    @contextlib.contextmanager
+    def spelling_out(self) -> Iterator[None]:
+        """Meanwhile all rows carry their names, so that no patch changes their meaning. Nothing may wait."""
+        usual, self._spelt_out = self._spelt_out, np.ones_like(self._spelt_out)
+        try:
+            yield
+        finally:
+            self._spelt_out = usual
 
     def rows_of_columns(self, series: Integers, ts: Floats, value: Floats) -> Rows:
         """Each of the series has a name."""

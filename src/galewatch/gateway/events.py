@@ -1,6 +1,8 @@
 """Evidence in, and the log out."""
 
 import asyncio
+import contextlib
+import math
 from itertools import repeat
 from typing import cast
 
@@ -10,7 +12,7 @@ import zstandard
 from aiohttp import web
 
 from galewatch.client.producer import COLUMNS, WIDE_COLUMNS
-from galewatch.errors import InvalidInput, Refusal
+from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import Frame
 from galewatch.gate.records import FORMAT, unpack_patch
@@ -60,12 +62,15 @@ async def post_events(request: web.Request) -> web.Response:
     async def store(columns: Columns | None) -> Stored:
         authorize(request, "send")  # Again, by the copy that the basis speaks of.
         basis, index = backend.basis, backend.names.index
+        if backend.names.is_stuck and not is_current:
+            basis = msgspec.structs.replace(basis, names_time=math.inf)
         try:
-            rows = (
-                columns.rows(index, _tagged(backend, basis.generation))
-                if columns
-                else index.rows_of_lines(body)
-            )
+            with index.spelling_out() if basis.is_ageless else contextlib.nullcontext():
+                rows = (
+                    columns.rows(index, _tagged(backend, basis.generation))
+                    if columns
+                    else index.rows_of_lines(body)
+                )
         except InvalidInput as error:
             if columns and not is_current:  # Another machine may have given out a number that is news here.
                 raise Outdated(str(error)) from None
@@ -76,7 +81,7 @@ async def post_events(request: web.Request) -> web.Response:
             raise InvalidInput("the body holds no event")
         batch = Batch(len(rows.series), producer, seq, digest)
         try:
-            return await intake.store_rows(sender, rows, batch, len(body))
+            return await intake.store_rows(sender, rows, batch, len(body), basis)
         except web.HTTPRequestEntityTooLarge:  # The policy says which events count as facts.
             if stored := await first_answer(basis):
                 return stored
@@ -99,8 +104,9 @@ async def post_events(request: web.Request) -> web.Response:
         except Outdated:
             await check_tokens(request)
             authorize(request, "send")
-            await current_names(request, numbers=True)
-            is_current = True
+            with contextlib.suppress(Unavailable):  # With no gate, the events can go by their names.
+                await current_names(request, numbers=True)
+                is_current = True
             stored = await store(columns)
     return json_response({"first": stored.first, "count": stored.count})
 

@@ -72,9 +72,9 @@ class _Waiting(msgspec.Struct, frozen=True):
     answer: asyncio.Future[Stored | Refused | _Failure]
 
     @property
-    def footing(self) -> tuple[int, int, int]:
+    def footing(self) -> tuple[int, int, int, bool]:
         """What all of a frame's batches must share."""
-        return self.rows.epoch, self.basis.generation, self.basis.tokens_index
+        return self.rows.epoch, self.basis.generation, self.basis.tokens_index, self.basis.is_ageless
 
 
 class _Lane:

@@ -37,6 +37,8 @@ class Names:
         self.settings: api.Settings | None = None
         self.index, self.directory = SeriesIndex(Catalog(), {}), Directory()
         self.cursor, self.generation = api.Cursor(), -1
+        self.is_stuck = False
+        """A request has waited for the gates in vain, and none has told it anything since."""
         self._wanted_index = self._wanted_numbers = 0
         self._pull: asyncio.Task[None] | None = None
         self._closed = deque[Catalog](maxlen=CLOSED_KEPT)
@@ -84,7 +86,11 @@ class Names:
                     self._wanted_numbers = max(self._wanted_numbers, numbers)
                     await asyncio.shield(self._start_pull())
         except TimeoutError:
+            self.is_stuck = True
             raise Unavailable("this machine has yet to catch up with the policy and inventory") from None
+        except Unavailable:
+            self.is_stuck = True
+            raise
 
     def _has(self, index: int, numbers: int) -> bool:
         cursor = self.cursor
@@ -113,7 +119,7 @@ class Names:
                 told = names.aliases
                 directory.update(told.hosts, told.services, told.instances, told.renamed)
                 self.index, self.directory, self.cursor = index, directory, names.cursor
-                self.settings = news.settings or self.settings
+                self.settings, self.is_stuck = news.settings or self.settings, False
         finally:
             self._pull = None
 

@@ -7,6 +7,8 @@ go, and the leader declines it if the log has since had something that they must
 See journal/current-names.md for what the alternatives cost.
 """
 
+import math
+
 import msgspec
 
 from galewatch.errors import Unavailable
@@ -29,7 +31,11 @@ class Basis(msgspec.Struct, frozen=True, array_like=True):
     names_index: int | None = None
     """The same for the policy and the series' numbers, if the write depends on them."""
     names_time: float = 0.0
-    """No patch that those numbers miss has an earlier log time."""
+    """No patch that those numbers miss has an earlier log time. Infinite if its events carry their names."""
+
+    @property
+    def is_ageless(self) -> bool:
+        return self.names_time == math.inf
 
     def lacks(self, latest: Latest, time: float) -> str | None:
         """What keeps an entry that rests on this from being appended at that log time."""

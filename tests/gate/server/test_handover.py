@@ -16,6 +16,7 @@ from galewatch.gate.history.rows import History
 from galewatch.gate.records import RULES
 from galewatch.gate.server.handover import HandOver
 from galewatch.log.attestations import Attested, Seal, Waiting
+from tests.gate.server.test_marks import Log
 
 
 @pytest.fixture
@@ -70,3 +71,13 @@ def test_a_member_binds_itself_only_once_three_agree_and_0_5_0_is_shut_out(membe
     with mock.patch("pathlib.Path.mkdir", side_effect=OSError(errno.ENOSPC, "full")):
         assert member.statement(own, own, own).seal is None
     assert member.statement(own, own, own).seal == own and lock.is_dir()
+
+
+def test_offers_alone_hand_nothing_over_however_long_the_earlier_release_goes_on():
+    log, seal = Log(ticks=9), Seal(0, 9, 9, "", "snapshot", RULES, True)
+    log.attested.confirmed, members = 9, ["n1", "n2", "n3"]
+    log.say(*(Waiting(name, 0, RULES, offer=seal) for name in members))
+    log.say(*(Waiting(name, 0, RULES, seal, seal) for name in members[:2]))
+    log.tick(5)
+    assert not log.attested.seals and not log.attested.taken_over_at
+    assert log.say(Waiting("n3", 0, RULES, seal, seal)).seals == [seal]
