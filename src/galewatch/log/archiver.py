@@ -120,10 +120,9 @@ class Archiver:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_doing(self._moving, self._move))
             tasks.create_task(self._keep_doing(self._gathering, self._gather))
-            tasks.create_task(self._keep_looking_out())
 
-    async def _keep_looking_out(self) -> NoReturn:
-        """A failure of the archive is for the other duties to report."""
+    async def keep_looking_out(self) -> NoReturn:
+        """See `sightings.py`. A failure of the archive is for `run` to report."""
         duty = _Duty()
         while True:
             if self._member.leads and self.archive.archives.created:

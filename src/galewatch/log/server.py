@@ -122,6 +122,7 @@ class _Process:
                 self._introduce(),
                 self._narrate(),
                 self._archiver.run(),
+                self._archiver.keep_looking_out(),
             )
             tasks = [group.create_task(duty) for duty in duties]
             await terminated.wait()
