@@ -20,5 +20,9 @@ upgrade that can never finish, which `test_after_an_upgrade_that_cannot_finish_t
 The tester's script can no longer be staged: it looks for the bytes of rules 6, and needs three statements with no folder marked.
 With 7 for 6 and without that precondition it passes, because 0.5.0 refuses the three folders.
 
+**Independent check,** by a model that did not write the fix. That test was **not as strict** as the script. It fails if a member binds itself without marking its folder, or before three offers match.
+But it passed when the ledger was made to count offers as statements, which is the bug itself. `test_offers_alone_hand_nothing_over_however_long_the_earlier_release_goes_on` now fails on that.
+The script can also be staged with its precondition, if it looks for the bytes of an *offer* under rules 7. It then passed on real processes: 0.5.0 ran on, and the second upgrade changed none of five decisions.
+
 **Cost.** One more poll, 0.1 s, in an upgrade. Between the third offer and the end, a marked folder cannot go back. Not
 covered: a log in which *0.6.0* was cut short in this way and 0.5.0 then ran on. Its statements must replay as they did.

@@ -10,6 +10,9 @@
 a late `mode`. Only requiring `prefix` would end that, and would break every program that lifts a stop with an empty body, as the manual allows.
 The CLI and the console always send one.
 
+No narrower rule exists. *Stop, resume, stop, resume* from a program that sends no `prefix` reaches the gateway as the same four requests as *stop, retry, stop, late resume*.
+The first must lift the second stop and the other must not. A redirect that supplies the `prefix` would tell a live sender from a dead one, but curl and urllib follow none for a POST.
+
 **Tests.** `test_a_lift_that_names_no_position_cannot_choose_between_two_orders`, and the case passes. `tests/known_bugs/test_orders.py` shows the rest.
 
 **Cost.** A lift with no `prefix` reads the controls first. Not timed.

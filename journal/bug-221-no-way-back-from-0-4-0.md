@@ -7,3 +7,5 @@ Found by a model-run tester of the operator's tools, from 0.4.0's `--help`.
 **Test.** `tests/formats/test_going_back_to_0_4_0.py` follows those steps with the real 0.4.0.
 
 **Cost.** None.
+
+**Checked later.** That test could not fail without the fix, which is only in the manual. A second one now holds the manual to those steps.

@@ -11,8 +11,11 @@ could upload different bytes under one name.
 **Fix.** Every write syncs the witness before it is acknowledged. Every archived segment is named for its content, as
 those of later generations already were. Markers with plain names still work.
 
-Two parts stay open. Five members on one host cannot tell a mount point without its mount from a shared folder, when the
-address is first set. Backups that all missed a segment leave a hole, and the bytes are then nowhere.
+No archive is begun under a mount point that `/etc/fstab` lists and that is not mounted (`tests/log/test_mount_points.py`).
+
+Two parts stay open. For five members on one host, a mount point that fstab does not list is an empty folder like any other, which is a
+lawful archive. And backups that all missed a segment leave a hole: the bytes are then nowhere. `cp` fails when that happens, and the
+manual says to copy again. Keeping a sealed segment's former name as a link would not end it, since a slow copy can miss two seals.
 
 **Tests.**
 `tests/log/test_starting.py::test_an_acknowledged_entry_that_a_power_cut_takes_does_not_pass_for_a_torn_write` and
