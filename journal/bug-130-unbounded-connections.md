@@ -21,3 +21,5 @@ two cases fail there and pass now.
 **Cost.** A displaced connection is closed with no answer. Medians of two runs each beside 0.6.0, over HTTP with 10,000 hosts
 and 40,000 services, at a load of 14 to 17: one event 5.6 to 6.3 ms against 5.5 to 6.6, and 100,000 take 62 to 66 ms against
 62 to 65.
+
+**Checked later.** With the bound on unread bytes lifted, or that on connections, these tests fail.

@@ -16,3 +16,5 @@ which was not run on 0.6.0, where it would hang. Both cases pass: the slowest re
 
 **Cost.** An archive that needs over 5 s to look up an object, or moves under 256 KiB/s, counts as failing. In the first
 seconds of a hang, four readers of old positions can still hold up a gateway's other pages.
+
+**Checked later.** With the deadline taken out, that test hung until it was killed after a minute.

@@ -11,3 +11,5 @@
 **Tests.** `test_a_stalled_upload_of_the_inventory_holds_up_nobody`. The case passes.
 
 **Cost.** Two large uploads can now arrive at once, and the later gets 503. It was not timed.
+
+**Checked later.** That test fails when the body is read inside the turn.
