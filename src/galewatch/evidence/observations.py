@@ -6,6 +6,7 @@ Invariants:
 - What a checkpoint may still be encoding is replaced, and never changed in place.
 """
 
+import copy
 import math
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -15,13 +16,14 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence import edits, facts, forerunners, silence
+from galewatch.evidence import backlog, edits, facts, forerunners, silence
+from galewatch.evidence.allowance import Allowance
 from galewatch.evidence.census import Censuses
 from galewatch.evidence.conditions import Moment, Reading, State, reading_of
 from galewatch.evidence.deploys import Deploys, Histories
 from galewatch.evidence.early import Awaited, Early, WaitingRoom
 from galewatch.evidence.facts import Facts, Statement
-from galewatch.evidence.ledger import Ledger
+from galewatch.evidence.ledger import BLANK, Ledger
 from galewatch.evidence.releases import Notice
 from galewatch.evidence.rollouts import Rollouts
 from galewatch.evidence.samples import Resolver, Samples
@@ -54,6 +56,7 @@ class Observed(msgspec.Struct, frozen=True):
     """Pairs of a series that has changed, and the position where it last did."""
     time: float
     ledgers: dict[int, Ledger] = {}
+    verdict_turns: Allowance = msgspec.field(default_factory=backlog.new_turns)
 
 
 OBSERVED_BULK = "records", "facts", "notices", "ledgers", "awaited", "changes"
@@ -73,6 +76,7 @@ class Observations:
         self._waiting = WaitingRoom()
         self.time = 0.0
         """The log time of the last `expire`, at which series are read unless another is given."""
+        self.verdict_turns = backlog.new_turns()
         self._changed = np.zeros(0, np.int64)
         self._take(Tables(world, gives_hints))
 
@@ -280,7 +284,7 @@ class Observations:
                 at = cursor.next
                 if why & CHANGED:
                     self.note(numbers.item(at), positions.item(at))
-                if why & (CHANGED | REVISED):
+                if why & (CHANGED | REVISED) and not self._awaits_its_turn(numbers.item(at)):
                     self.deploys.changed(numbers.item(at), samples.ts.item(at))
                 if why & LATECOMER:
                     self._hear_latecomer(samples, at, samples.spans[cursor.span][1])
@@ -289,6 +293,12 @@ class Observations:
                 cursor.next = at + 1
 
         return fold_before
+
+    def _awaits_its_turn(self, series: int) -> bool:
+        """Whether the verdict that its samples bear on is put off, and so will take them in anyway."""
+        if self.verdict_turns.paid_at <= self.time:
+            return False
+        return backlog.is_put_off(self.world.deploy_series_of(series), self)
 
     def _hear_latecomer(self, samples: Samples, at: int, time: float) -> None:
         position, series = samples.positions.item(at), samples.series.item(at)
@@ -330,9 +340,11 @@ class Observations:
         policy, signal = self.world.policy, self.world.signal_of(series) or ""
         declared = policy.signals[signal]
         if declared.role == "deploy" and event.version:
+            review_at = self.histories.ledgers.get(series, BLANK).review_at
             self.deploys.notice(
                 series, Notice(event.version, event.ts, event.position, event.sent_ts), position
             )
+            backlog.put_off(series, review_at, self)
         elif declared.role == "fact":
             old, holding = self.facts.get(series, ()), self._holding.get(signal, ())
             statement = Statement(event.stated_ts, event.position, event.sent_ts, event.value)
@@ -349,6 +361,8 @@ class Observations:
         """Takes the policy that an edit at this position brings. The watcher is not told of what it changes:
         every reading should be taken afresh."""
         old, histories = self.world, self.histories
+        for series in list(histories.ledgers):
+            backlog.hurry(series, self)
         self.deploys.review(self.time, None)  # By the conditions under which the versions ran.
         doubts = forerunners.facts_in_doubt(self.facts, old, world, self.time)
         for signal, declared in old.policy.signals.items():
@@ -414,13 +428,14 @@ class Observations:
             changes.reshape(-1).view(np.uint8).data,
             self.time,
             sifted(self.histories.ledgers),
+            copy.copy(self.verdict_turns),
         )
 
     def restore(self, saved: Observed) -> None:
         """Nothing may have been folded yet."""
         self.tables.restore(saved.tables, saved.records, saved.time)
         self.facts.update(saved.facts)
-        self.time = saved.time
+        self.time, self.verdict_turns = saved.time, copy.copy(saved.verdict_turns)
         self.histories.by_series.update(saved.notices)
         for series, ledger in saved.ledgers.items():
             self.histories.put(series, ledger)

@@ -13,6 +13,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
+from galewatch.evidence import backlog
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises
 from galewatch.gate.levels import QUIET, Level
@@ -75,6 +76,12 @@ class Partition:
             else:
                 watch.went_at, watch.went_ts, watch.absent_since = position, ts, shard.time
 
+    def may_wait(self, need: Need) -> bool:
+        """Whether nothing that the arbiter has been told of it would have to be taken back."""
+        if (watch := self.watches.get(need)) and not (watch.told.is_quiet and watch.absent_since == NEVER):
+            return False
+        return need.kind not in self._shard.seen.world.undos
+
     def await_recovery(self, need: Need, since: float) -> None:
         """For a symptom that was present at this time, of which the evidence may have no memory."""
         self.due.add(need)
@@ -135,6 +142,8 @@ class Partition:
         watch = self._watch(need)
         told, poll = watch.told, watch.poll
         found = Premises(need, shard.seen, shard.time) if reads else None
+        if found and found.notices:
+            backlog.hurry_if_failing(need, shard.seen)
         level = watch.read(found, position) if found else told
         if need in shard.dismissals and (
             level.has_gone or level.went_at != told.went_at or level.is_of_another_version(told)

@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterable
 import msgspec
 
 from galewatch.cluster.config import ZONES
-from galewatch.evidence import redeploys
+from galewatch.evidence import backlog, redeploys
 from galewatch.evidence.causes import Culprit
 from galewatch.evidence.losses import losses, subject_of
 from galewatch.evidence.observations import Observations, Observed
@@ -17,6 +17,7 @@ from galewatch.evidence.premises import Premises
 from galewatch.evidence.releases import is_mere_repeat
 from galewatch.gate.clock import Clock
 from galewatch.gate.levels import Batch, Level, Silence, needs_touched
+from galewatch.gate.partition.line import Lines
 from galewatch.gate.partition.partition import Partition
 from galewatch.gate.partition.polls import Dismissal, Electorate, Poll
 from galewatch.gate.partition.watches import Watch
@@ -52,6 +53,7 @@ class ShardState(msgspec.Struct):
     sessions: dict[str, str] = {}
     time: float = 0
     edited_at: dict[str, int] = {}
+    lines: Lines = msgspec.field(default_factory=Lines)
 
 
 def _awaited_states(world: World) -> dict[str, str | None]:
@@ -74,6 +76,7 @@ class Shard:
         """Of the last step. The clock may be further on than the events that are being folded."""
         self._edited_at = saved.edited_at if saved else {}
         """Where each kind of action last changed its meaning."""
+        self._lines = saved.lines if saved else Lines()
         self.asked: set[Need] = set()
         """Needs whose round or mood the replicas have yet to hear of."""
         self._is_patching = False
@@ -101,6 +104,7 @@ class Shard:
             self.sessions,
             self.time,
             self._edited_at,
+            self._lines,
         )
 
     # Questions
@@ -155,7 +159,9 @@ class Shard:
                 continue
             if awaited == "firing" != state and not is_news and need not in partition.watches:
                 continue  # A healthy pod has come or gone, say, or a healthy service repeated its version.
-            if not self._is_patching:
+            if not self._is_patching and partition.may_wait(need) and backlog.follows_a_deploy(need, seen):
+                self._lines.add(need, is_failing=role == "sample")
+            elif not self._is_patching:
                 partition.moved(need, series, position, may_have_gone=role == "sample" and state != awaited)
             elif not world.policy.actions[need.kind].undoes:  # A target that joins has nothing to undo.
                 partition.due.add(need)  # Only an event is a recovery.
@@ -303,6 +309,7 @@ class Shard:
         """A batch for each partition that has news."""
         before, self.time, position = self.time, self._clock.time, self._clock.position
         self.seen.expire(self.time, position)
+        self.examine(self._lines.take(self.time))
         if (sessions := self._roster.sessions(self._clock)) != self.sessions:
             self.sessions = sessions
             for partition in self._partitions.values():

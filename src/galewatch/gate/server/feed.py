@@ -7,6 +7,9 @@ takes its share of them from a feeder (`replica/feeder.py`). Feeds advance toget
     (pack)    any thread          packs the events since the last cut
     deliver   the gate's thread   adds the updates to what each worker has yet to collect
 
+An entry of events decides nothing, so one that takes long to fold is *foretold*: it goes to the feeds before
+the gate folds it. The workers then fold it at the same time as the gate, and not afterwards.
+
 Invariants:
 - A feed's updates hold all that follows its opening, once and in order, or it is closed.
 - Packing touches nothing that changes. One round is delivered before the next is cut.
@@ -15,6 +18,7 @@ Invariants:
 from collections.abc import Callable, Iterable
 from operator import attrgetter
 
+import numpy as np
 from msgspec.structs import replace
 
 from galewatch.evidence.premises import Standing
@@ -23,6 +27,8 @@ from galewatch.gate.api import Question, Update
 from galewatch.gate.gate import Gate
 from galewatch.gate.memory import Retracted
 from galewatch.gate.output import Output
+from galewatch.log.entries import Entry
+from galewatch.policy.catalog import STRAY
 from galewatch.policy.world import Edit, Need, World, split_key
 
 QUEUED_EVENTS_MAX = 2_000_000
@@ -55,11 +61,16 @@ class Feed:
         )
 
     @property
+    def index(self) -> int:
+        """How far it has been delivered."""
+        return self._place[0]
+
+    @property
     def has_news(self) -> bool:
-        return self._place[0] > self.sent_index
+        return self.index > self.sent_index
 
     def add(self, update: Update) -> None:
-        self._place = update.index, update.position, update.time
+        self._place = max(self._place, (update.index, update.position, update.time))
         self._samples += update.samples
         self._edits += update.edits
         self._groups = self._groups if update.groups is None else update.groups
@@ -144,6 +155,10 @@ class Feeds:
     def have_news(self) -> bool:
         return self._gate.clock.index > self._cut_index
 
+    @property
+    def delivered_index(self) -> int:
+        return min((feed.index for feed in self._audience.feeds), default=self._gate.clock.index)
+
     def open(self, worker: str, session: str, remote: bool = False) -> Feed:
         gate, feed = self._gate, Feed(self, self._gate, worker, session, remote)
         self._seat({**self._feeds, worker: feed})
@@ -165,9 +180,19 @@ class Feeds:
         if self._audience.feeds:
             self._targets |= output.targets
             self._needs |= output.needs
-        if readers := self._audience.readers:
+        if readers := [feed for feed in self._audience.readers if feed.index < self._gate.clock.index]:
             self._runs += [(readers, run) for run in output.samples if len(run.series)]
             self.unpacked += sum(len(run.series) for run in output.samples)
+
+    def foretell(self, entry: Entry) -> list[Feed]:
+        """The gate must fold this entry next, and by itself. Returns the feeds that now have it."""
+        world, run = self._gate.world, Samples.read([entry])
+        resolved = run.resolved(world)
+        run.annotate(np.flatnonzero(resolved.series == STRAY).tolist(), world.policy.signals)
+        packed, feeds = run.pack([len(run.series)]), self._audience.feeds
+        for feed in (told := [feed for feed in feeds if feed.index == entry.index - 1]):
+            feed.add(Update(entry.index, entry.last, entry.time, [] if feed.remote else packed, {}, [], []))
+        return told
 
     def cut(self) -> Callable[[], Round]:
         """The function that completes the updates may be called on any thread."""

@@ -2,7 +2,10 @@
 
 from collections import deque
 from collections.abc import Iterator
+from itertools import groupby
 from typing import NamedTuple
+
+import numpy as np
 
 from galewatch.capture import Parts
 from galewatch.evidence.samples import Samples
@@ -13,6 +16,7 @@ from galewatch.gate.output import Output
 from galewatch.gate.server.confirmer import Confirmer, Restart
 from galewatch.log.attestations import Attested, Seal
 from galewatch.log.entries import Entry
+from galewatch.policy.world import World
 
 SEAL_EVERY_S = 10.0
 """A period, in the log's steady time. This and the next two decide where members take snapshots, so all must
@@ -22,6 +26,8 @@ WORK_TO_SEAL = 7_000_000
 """A period opens with a seal if replaying since the last would be this much work. See `_work`."""
 PASS_POSITIONS_MAX, PASS_RECORDS_MAX = 50_000, 16
 """Nothing else happens in the process during a pass, and some output waits out two or three for its marks."""
+HEAVY_STATEMENTS = 5000
+"""So many facts or deploy notices take a good part of a second."""
 
 
 class Failed(Restart):
@@ -42,6 +48,22 @@ class Pass(NamedTuple):
     @property
     def indexes(self) -> range:
         return range(self.entries[0].index, self.entries[-1].index + 1)
+
+    def apart_from(self, indexes: set[int]) -> list["Pass"]:
+        """The same entries, with each of these in a pass of its own."""
+        runs = [list(its) for _, its in groupby(self.entries, lambda e: e.index in indexes and e.index)]
+        return [Pass(its, self.period if its is runs[-1] else None) for its in runs]
+
+
+def heavy_entries(samples: Samples, world: World) -> set[int]:
+    """The indexes of those that have many facts and deploy notices."""
+    heavy, roles = set[int](), ["sample", *(signal.role for signal in world.policy.signals.values())]
+    for entry in (frame.entry for frame in samples.frames if frame.entry.count >= HEAVY_STATEMENTS):
+        first, stop = samples.positions.searchsorted([entry.first, entry.last + 1])
+        counts = np.bincount(world.series_signal.take(samples.series[first:stop], mode="clip")).tolist()
+        if sum(n for n, role in zip(counts, roles, strict=False) if role != "sample") >= HEAVY_STATEMENTS:
+            heavy.add(entry.index)
+    return heavy
 
 
 class Candidate(NamedTuple):

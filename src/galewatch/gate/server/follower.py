@@ -17,7 +17,7 @@ from galewatch.gate.history.files import Files
 from galewatch.gate.history.repair import Repair
 from galewatch.gate.output import Output
 from galewatch.gate.server.feed import Feeds
-from galewatch.gate.server.fold import Failed, Fold, Pass
+from galewatch.gate.server.fold import Failed, Fold, Pass, heavy_entries
 from galewatch.gate.server.sealer import Sealer
 from galewatch.gate.server.suspects import Suspects
 from galewatch.log.attestations import Attestation
@@ -31,6 +31,7 @@ ROUND_GAP_S = 0.002
 """Between rounds of updates, for each feed. So a gate answers at most 500 pulls a second in all."""
 UNPACKED_EVENTS_MAX = 1_000_000
 """The gate applies no more until so many have been packed for the feeds."""
+FORETELLING_S, SENDING_S = 0.25, 0.03
 MARK_GAP_S = 0.025
 """From one of a gate's marks to its next. Output after a quiet spell is marked at once."""
 RESERVE_AFTER_S = 0.06
@@ -90,8 +91,31 @@ class Follower:
             samples = await unpacking if unpacking else None
             while self.feeds.unpacked > UNPACKED_EVENTS_MAX:
                 await self.fed.wait(lambda: self.feeds.unpacked <= UNPACKED_EVENTS_MAX, api.WAIT_S)
-            self._apply(one, samples)
+            if samples and (heavy := heavy_entries(samples, self._gate.world)):
+                await self._apply_apart(one, heavy)
+            else:
+                self._apply(one, samples)
             await asyncio.sleep(BREATH_S if self._backlog.qsize() and len(one.entries) > 1 else 0)
+
+    async def _apply_apart(self, whole: Pass, heavy: set[int]) -> None:
+        for one in whole.apart_from(heavy):
+            if one.entries[0].index in heavy:
+                await self._foretell(one.entries[0])
+            self._apply(one, None)
+
+    async def _foretell(self, entry: Entry) -> None:
+        """The gate will answer nothing for a while, so the workers first get a moment to collect it."""
+        feeds = self.feeds
+        await self.fed.wait(lambda: feeds.delivered_index >= entry.index - 1, FORETELLING_S)
+        try:
+            told = feeds.foretell(entry)
+        except Exception:
+            return  # The gate then fails on it in its turn.
+        self.fed.ring()
+        deadline = asyncio.get_running_loop().time() + FORETELLING_S
+        while any(feed.has_news for feed in told) and asyncio.get_running_loop().time() < deadline:
+            await asyncio.sleep(BREATH_S)
+        await asyncio.sleep(SENDING_S)
 
     def _apply(self, one: Pass, samples: Samples | None) -> None:
         first = one.entries[0].index
