@@ -1,7 +1,7 @@
 """When thousands of services are deployed at once, the versions that they replace are judged in turn.
 
-A verdict costs several times what its notice did, and few are ever needed. One that is put off is like that of
-a late notice: until it comes, nothing goes back to that version. So a service that fails is judged at once.
+A verdict costs several times what its notice did, and few are ever needed. One that is put off is like that
+of a late notice: until it comes, nothing goes back to that version. So a failing service is judged at once.
 """
 
 from __future__ import annotations

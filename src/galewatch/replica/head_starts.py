@@ -1,7 +1,7 @@
 """How many rollbacks a worker looks at before the gate asks.
 
-A head start only saves time. So when a deploy of the whole fleet offers more than a worker can take, it passes
-them over, and reasons about each once its slot opens.
+A head start only saves time. So when a deploy of the whole fleet offers more than a worker can take, it
+passes them over, and reasons about each once its slot opens.
 """
 
 from galewatch.evidence.allowance import Allowance

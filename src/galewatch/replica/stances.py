@@ -17,7 +17,7 @@ from collections.abc import Callable, Container
 
 from msgspec.structs import replace
 
-from galewatch.evidence import premises
+from galewatch.evidence import backlog, premises
 from galewatch.evidence.premises import Plan, Standing
 from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.samples import Samples
@@ -30,6 +30,7 @@ from galewatch.replica import turns
 from galewatch.replica.alarms import Alarms
 from galewatch.replica.beliefs import Beliefs
 from galewatch.replica.findings import Findings, Vigil, implicated
+from galewatch.replica.head_starts import HeadStarts
 from galewatch.replica.load import LoadMeter
 from galewatch.replica.options import Options
 from galewatch.replica.outbox import Outbox
@@ -63,6 +64,7 @@ class Stances:
         self._awaiting: set[Need] = set()
         """Needs whose surveys wait for other workers' summaries."""
         self._is_unanswered = False
+        self._head_starts = HeadStarts()
         self._stances: dict[Seat, Stance] = {}
         self._seconds: dict[Need, str] = {}
         """The group of each stance that is not the need's owner's."""
@@ -205,12 +207,22 @@ class Stances:
             if not self._world.knows(need):
                 self._drop(need)
                 continue
+            if self._can_wait(need) and not self._head_starts.admit(len(self._stances), self._time):
+                continue
+            backlog.hurry_if_failing(need, self.beliefs.seen)
             seats = self._seats(need)
             for seat in self._held(need):
                 if seat not in seats:
                     self._withdraw(seat)
             if seats:
                 self._recheck(need, seats)
+
+    def _can_wait(self, need: Need) -> bool:
+        """Whether it is a rollback on which there is nothing to withdraw, and the gate has not asked yet."""
+        is_asked = need in self._asked and not self._asked[need][0].parked
+        if is_asked or need in self._seconds or Seat(need) in self._stances:
+            return False
+        return backlog.follows_a_deploy(need, self.beliefs.seen)
 
     def _seats(self, need: Need) -> list[Seat]:
         owner, *seconds = self._world.deciders(need)

@@ -1,0 +1,146 @@
+"""A deploy of the whole fleet is worked through in turn, and holds up nothing else. These count work."""
+
+import pytest
+
+from galewatch.evidence import backlog
+from galewatch.evidence.allowance import Allowance
+from galewatch.evidence.event import Event
+from galewatch.evidence.frame import pack_frame
+from galewatch.evidence.samples import Samples
+from galewatch.evidence.verdicts import Judge
+from galewatch.gate.gate import Gate
+from galewatch.gate.partition import line
+from galewatch.gate.server.fold import Pass, heavy_entries
+from galewatch.log.entries import Kind
+from galewatch.policy.world import Need
+from galewatch.replica import head_starts
+from galewatch.replica.options import Options
+from galewatch.replica.stances import Stances
+from tests.cluster import small_inventory
+from tests.replica.test_following import Followed, known, over_the_wire
+
+SERVICES, BURST, PER_S = 120, 10, 4
+PARAMS = {"from": "v2", "to": "v1"}
+
+
+@pytest.fixture(autouse=True)
+def small_allowances(monkeypatch):
+    def small(**_):
+        return Allowance(float(PER_S), BURST)
+
+    for module in line, backlog, head_starts:
+        monkeypatch.setattr(module, "Allowance", small)
+
+
+class Fleet(Followed):
+    def __init__(self):
+        super().__init__()
+        self.configure(inventory=small_inventory(SERVICES))
+        self.services = sorted(self.gate.world.topology)
+        self.scrape(0)
+
+    def frame(self, events):
+        return Kind.EVENTS, pack_frame([self.index().rows(events)]), len(events)
+
+    def scrape(self, value, services=None):
+        topology = self.gate.world.topology
+        instances = [(one, host) for one in services or self.services for host in topology[one].hosts]
+        for _ in range(3):
+            self.wait(0.1)
+            self.append(*self.frame([Event(self.time, "error_rate", *one, value=value) for one in instances]))
+
+    def notices(self, version="v2"):
+        self.wait(0.1)
+        return self.frame([Event(self.time, "deploy", one, text=version) for one in self.services])
+
+    @property
+    def open(self):
+        return self.gate.arbiter.cases.open
+
+
+def test_an_unrelated_need_does_not_wait_for_a_bad_deploy_of_the_whole_fleet():
+    fleet = Fleet()
+    fleet.append(*fleet.notices())
+    fleet.scrape(0.5)
+    fleet.send("quota_used", 2, 2, 2, tenant="t0")
+    assert fleet.vote("throttle_tenant", "t0") == ["act"]
+    assert BURST <= len(fleet.open) <= 2 * BURST + 2 * PER_S
+    opened = set(fleet.open)
+    for _ in range(SERVICES // PER_S):
+        fleet.wait(1)
+        opened |= fleet.open
+    assert {need.target for need in opened} == set(fleet.services)
+
+    twin = Gate()
+    for entry in fleet.entries:
+        twin.apply([entry])
+        twin = Gate(twin.checkpoint()) if entry.index % 3 == 0 else twin
+    assert twin.checkpoint() == fleet.gate.checkpoint()
+
+
+def test_a_need_that_the_arbiter_knows_of_never_waits():
+    fleet = Fleet()
+    fleet.append(*fleet.notices())
+    fleet.scrape(0.5)
+    fleet.wait(0.1)
+    first = min(fleet.open)
+    fleet.scrape(0, [first.target])
+    assert fleet.vote(*first, params=PARAMS) == ["no_action"]
+
+
+def test_verdicts_come_in_turn_and_say_the_same_but_a_failing_service_has_its_own_at_once(monkeypatch):
+    fleet, judged, verdict = Fleet(), [], Judge.verdict
+    monkeypatch.setattr(Judge, "verdict", lambda *args: judged.append(1) or verdict(*args))
+    fleet.append(*fleet.notices())
+    fleet.wait(0.1)
+    assert len(judged) <= BURST + PER_S
+    fleet.scrape(0.5, [last := fleet.services[-1]])
+    fleet.wait(0.1)
+    assert fleet.vote("rollback_deploy", last, params=PARAMS) == ["act"]
+    for _ in range(10):
+        fleet.wait(SERVICES / PER_S / 10)
+        fleet.scrape(0)
+    verdicts = [fleet.gate.seen.notices(one)[-1].before for one in fleet.services]
+    assert {(one.version, one.heard, one.failing, one.doubted) for one in verdicts} == {("v1", True, (), ())}
+
+
+def test_a_worker_takes_few_head_starts_and_reasons_about_each_rollback_once_it_is_asked():
+    fleet = Fleet()
+    feed, stances = fleet.worker(stances=Stances(0, Options(neighbours=False)))  # Else needs share calls.
+    fleet.append(*fleet.notices())
+    fleet.scrape(0.5)
+    stances.absorb(feed.take())
+    assert len(stances.calls) <= 3 * BURST + 2 * PER_S
+    called = set(stances.calls)
+    for _ in range(SERVICES // PER_S + 5):
+        fleet.wait(1)
+        stances.absorb(feed.take())
+        called |= stances.calls.keys()
+    assert {seat.need for seat in called} == {Need("rollback_deploy", one) for one in fleet.services}
+
+
+def test_an_entry_with_many_notices_reaches_the_workers_before_the_gate_folds_it(monkeypatch):
+    monkeypatch.setattr("galewatch.gate.server.fold.HEAVY_STATEMENTS", SERVICES)
+    fleet = Fleet()
+    (feed, early), frame = fleet.worker(), fleet.notices()
+    early.absorb(feed.take())
+    entry = fleet.entry(*frame)
+    assert heavy_entries(Samples.read(fleet.entries), fleet.gate.world) == {entry.index}
+    assert fleet.feeds.foretell(entry) == [feed]
+    fleet.feeds.deliver(fleet.feeds.cut()())
+    early.absorb(over_the_wire(feed.collect()))
+    assert (early.index, early.beliefs.seen.notices("s0")[-1].version) == (entry.index, "v2")
+    late_feed, late = fleet.worker("n2")
+    fleet.take(fleet.gate.apply([entry]))
+    assert not feed.take().samples
+    late.absorb(late_feed.take())
+    for seen in fleet.gate.seen, early.beliefs.seen, late.beliefs.seen:
+        seen.expire(fleet.time + 60, fleet.head)
+    assert known(early.beliefs.seen, None) == known(late.beliefs.seen, None) == known(fleet.gate.seen, None)
+
+
+def test_a_pass_that_is_split_keeps_its_seal_for_its_last_entry():
+    entries = Fleet().entries[:6]
+    parts = Pass(entries, 7).apart_from({2, 3, 5})
+    assert [list(one.indexes) for one in parts] == [[1], [2], [3], [4], [5], [6]]
+    assert [one.period for one in parts] == [None] * 5 + [7]
