@@ -12,7 +12,6 @@ from galewatch.evidence.frame import Detail, Rows
 from galewatch.gateway import pace
 from galewatch.gateway.intake import HELD_BYTES_EACH, HELD_BYTES_MAX, HELD_BYTES_RESERVED, Intake
 from galewatch.gateway.shares import RESERVED_EVENTS, Shares
-from galewatch.gateway.statements import Statements
 from galewatch.gateway.unmatched import Unmatched
 from galewatch.log.basis import Basis
 from galewatch.log.entries import Appended, Batch, Stored
@@ -74,14 +73,14 @@ class StuckGates:
         self.names = SimpleNamespace(index=SimpleNamespace(catalog=None))
         self.settings = SimpleNamespace(policy=parse_policy(default_policy_text()))
         self.let_go = asyncio.Event()
-        self.log = SimpleNamespace(append=self._append)
+        self.log = SimpleNamespace(append=self._append, book=self._book)
         self.gates = SimpleNamespace(await_majority=self._wait, ask_any=self._wait)
 
-    async def _append(self, kind, payload, batches, resend, basis):
+    async def _append(self, kind, payload, batches, resend, basis, is_modest):
         return Appended(1, [Stored(1, batch.count) for batch in batches])
 
-    async def head_index(self):
-        return 1
+    async def _book(self, work_s):
+        return 0
 
     async def _wait(self, *_):
         await self.let_go.wait()
@@ -147,63 +146,6 @@ def test_facts_wait_for_the_gates_by_what_they_cost(one_period):
     asyncio.run(asyncio.wait_for(scene(), 60))
 
 
-def test_a_flood_of_facts_is_rationed_and_a_modest_senders_are_not(one_period, monkeypatch):
-    monkeypatch.setattr("galewatch.gateway.statements.PER_S", 1e-3)
-
-    async def scene():
-        (backend := StuckGates()).let_go.set()
-        intake = Intake(backend)
-        running = asyncio.create_task(intake.run())
-        for _ in range(2):
-            await store(intake, FLOOD, 25_000, "deploy")
-        with pytest.raises(Unavailable, match="facts and deploy notices a second"):
-            await store(intake, FLOOD, 10, "deploy")
-        await store(intake, FLOOD, 10, "hw_errors")
-        await store(intake, MODEST, 10, "deploy")
-        running.cancel()
-
-    asyncio.run(asyncio.wait_for(scene(), 60))
-
-
-@pytest.mark.parametrize("count", [5000, 400])
-def test_after_the_gates_were_behind_many_facts_wait_for_votes_and_nothing_else_does(
-    count, one_period, monkeypatch
-):
-    monkeypatch.setattr("galewatch.gateway.statements.BEHIND_S_HARMLESS", 0.3)
-    monkeypatch.setattr("galewatch.gateway.statements.VOTING_S", 3600)
-    monkeypatch.setattr("galewatch.gateway.statements.PATIENCE_S", 1.5)
-
-    async def scene():
-        intake = Intake(backend := StuckGates())
-        running = asyncio.create_task(intake.run())
-        await store(intake, FLOOD, 5000, "deploy")
-        second = store(intake, FLOOD, count, "deploy")
-        await asyncio.sleep(0.1)
-        await asyncio.sleep(0.7)  # In two steps, so that the gates are asked first on a busy host too.
-        backend.let_go.set()
-        with pytest.raises(Unavailable, match="busy with facts"):
-            await second
-        await store(intake, FLOOD, 20_000, "hw_errors")
-        await store(intake, MODEST, 10, "deploy")
-        running.cancel()
-
-    asyncio.run(asyncio.wait_for(scene(), 60))
-
-
-def test_a_large_body_of_facts_is_not_added_to_what_other_gateways_gave_the_gates(one_period, monkeypatch):
-    monkeypatch.setattr("galewatch.gateway.statements.PATIENCE_S", 1.5)
-
-    async def scene():
-        intake = Intake(StuckGates())
-        running = asyncio.create_task(intake.run())
-        with pytest.raises(Unavailable, match="busy with facts"):
-            await store(intake, FLOOD, 45_000, "burn_in")
-        await store(intake, FLOOD, 1000, "burn_in")
-        running.cancel()
-
-    asyncio.run(asyncio.wait_for(scene(), 60))
-
-
 def test_a_large_body_may_hold_only_so_many_facts(one_period):
     async def scene():
         (backend := StuckGates()).let_go.set()
@@ -221,7 +163,7 @@ def test_bulky_requests_that_the_leader_holds_back_keep_nobody_else_waiting(one_
     async def scene():
         backend, appended = StuckGates(), []
 
-        async def append(kind, payload, batches, resend, basis):
+        async def append(kind, payload, batches, resend, basis, is_modest):
             appended.extend(batch.seq for batch in batches if batch.producer == "bulky")
             if any(batch.count == 2 for batch in batches):
                 await backend.let_go.wait()
@@ -246,24 +188,21 @@ def test_bulky_requests_that_the_leader_holds_back_keep_nobody_else_waiting(one_
     asyncio.run(asyncio.wait_for(scene(), 60))
 
 
-def test_gates_that_hang_keep_no_modest_senders_facts_out(monkeypatch):
-    """Here the gates' every silence lasts 0.6 s, and 600 facts come in each."""
-    monkeypatch.setattr("galewatch.gateway.statements.PATIENCE_S", 1.5)
-
+def test_the_leader_is_told_which_frames_are_of_modest_senders(one_period):
     async def scene():
-        silences = asyncio.Queue()
+        backend, flags = StuckGates(), []
 
-        async def await_majority(*_):
-            silences.put_nowait(None)
-            await asyncio.sleep(0.6)
+        async def append(kind, payload, batches, resend, basis, is_modest):
+            flags.append(is_modest)
+            return Appended(1, [Stored(1, batch.count) for batch in batches])
 
-        (backend := StuckGates()).gates = SimpleNamespace(await_majority=await_majority)
-        statements = Statements(backend)
-        running = asyncio.create_task(statements.run())
-        for _ in range(10):
-            async with statements.turn(600, is_flood=False):
-                pass
-            await silences.get()
+        backend.log.append, intake = append, Intake(backend)
+        running = asyncio.create_task(intake.run())
+        await store(intake, MODEST, 10_000)
+        await store(intake, FLOOD, RESERVED_EVENTS + 1)
+        bulky = Rows(np.ones(1, np.int64), np.zeros(1), np.zeros(1), [Detail(0, "x" * (1 << 20))], 1)
+        await intake.store_rows(FLOOD + 10, bulky, Batch(1), 1 << 20)
+        assert flags == [True, False, False]
         running.cancel()
 
     asyncio.run(asyncio.wait_for(scene(), 60))

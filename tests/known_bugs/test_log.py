@@ -5,11 +5,10 @@ import contextlib
 import pytest
 
 from galewatch.errors import Unavailable
-from galewatch.log.entries import Appended, Batch, Kind
+from galewatch.log.entries import Appended, Kind
 from tests.log.stage import Stage
 from tests.log.test_archive import archive_at
 from tests.log.test_full_disks import fill
-from tests.log.test_overload import FRAME, MBIT, with_links
 
 
 @pytest.mark.xfail(
@@ -45,36 +44,3 @@ def test_226_members_on_one_host_do_not_take_a_bare_mount_point_for_an_archive(t
             archive_at(mount_point, name).check(members)
             passed.append(name)
     assert not passed
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="bug 335: the leader tells modest senders only by a frame's size",
-)
-def test_335_a_modest_frame_of_100_kb_is_not_declined_behind_bulky_ones():
-    stage = with_links(40)
-    for _ in range(10):
-        stage.submit(FRAME, [Batch(1)])
-    modest = stage.submit(bytes(100_000), [Batch(10_000)])
-    stage.until(lambda: modest in stage.answers, 60)
-    assert isinstance(stage.answers[modest], Appended)
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="bug 350: only commits that are over 1 s late count as sluggish",
-)
-def test_350_a_leader_with_a_narrow_link_gives_way_though_senders_wait_for_their_answers():
-    stage = with_links(1000)
-    narrow, in_flight = stage.leader, []
-    stage.bytes_per_s[narrow] = 6 * MBIT
-    for _ in range(600):
-        if stage.leader != narrow:
-            break
-        in_flight = [request for request in in_flight if request not in stage.answers]
-        if len(in_flight) < 12:
-            in_flight.append(stage.submit(bytes(15_000), [Batch(1)]))
-        stage.run(0.025)
-    assert stage.leader != narrow

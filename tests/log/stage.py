@@ -217,10 +217,10 @@ class Stage:
             assert self.now < deadline, {name: member.status() for name, member in self.members.items()}
             self.run(self.settings.beat_s)
 
-    def submit(self, payload=b"x", batches=(), at=None, kind=Kind.RECORD, basis=None):
+    def submit(self, payload=b"x", batches=(), at=None, kind=Kind.RECORD, basis=None, is_modest=False):
         request = next(self._requests)
         self.members[at or self.leader].append(
-            request, Kind.EVENTS if batches else kind, payload, batches, basis
+            request, Kind.EVENTS if batches else kind, payload, batches, basis, is_modest
         )
         self.settle()
         return request

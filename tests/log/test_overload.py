@@ -140,3 +140,37 @@ def test_a_leap_of_one_members_monotonic_clock_moves_neither_of_the_logs_times(w
     last = stage.log(stage.leader)[-1]
     assert last.time == pytest.approx(stage.wall, abs=0.01)
     assert stage.now - 3 < last.steady <= stage.now
+
+
+def test_a_large_frame_of_modest_senders_is_not_declined_behind_bulky_ones():
+    stage = with_links(40)
+    for _ in range(10):
+        stage.submit(FRAME, [Batch(1)])
+    modest = stage.submit(bytes(100_000), [Batch(10_000)], is_modest=True)
+    stage.until(lambda: modest in stage.answers, 60)
+    assert isinstance(stage.answers[modest], Appended)
+
+
+def send_twelve_at_a_time(stage, seconds):
+    in_flight = []
+    for _ in range(round(seconds / 0.025)):
+        in_flight = [request for request in in_flight if request not in stage.answers]
+        if stage.leader and len(in_flight) < 12:
+            in_flight.append(stage.submit(bytes(15_000), [Batch(1)]))
+        stage.run(0.025)
+
+
+@pytest.mark.parametrize(("mbit", "gives_way"), [(6, True), (10, True), (50, False)])
+def test_a_leader_whose_link_is_full_gives_way_though_senders_wait_for_their_answers(mbit, gives_way):
+    stage = with_links(1000)
+    narrow = stage.leader
+    stage.bytes_per_s[narrow] = mbit * MBIT
+    send_twelve_at_a_time(stage, 15)
+    assert (stage.leader != narrow) == gives_way
+
+
+def test_each_heir_that_does_no_better_stays_longer_than_the_last():
+    stage = with_links(6)
+    term = stage.members["a"].state.term
+    send_twelve_at_a_time(stage, 240)
+    assert term < stage.members["a"].state.term <= term + 3

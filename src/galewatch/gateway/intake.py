@@ -20,10 +20,10 @@ from aiohttp import web
 from galewatch.bell import Bell
 from galewatch.errors import Refusal, Unavailable
 from galewatch.evidence.frame import Rows, pack_frame
-from galewatch.gateway import statements
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.pace import Pace
 from galewatch.gateway.shares import Shares
+from galewatch.gateway.statements import Statements
 from galewatch.log.basis import Basis, Outdated
 from galewatch.log.entries import Batch, Kind, Refused, Stored
 
@@ -67,6 +67,8 @@ class _Waiting(msgspec.Struct, frozen=True):
     size: int
     bulk: int
     """The bytes of its texts, labels and names."""
+    is_modest: bool
+    """In both respects."""
     basis: Basis
     since: float
     answer: asyncio.Future[Stored | Refused | _Failure]
@@ -94,7 +96,7 @@ class Intake:
         self._bell = Bell()
         self._held_bytes = 0
         self._pace, self._shares, self._bulk_shares = Pace(backend, self._bell), Shares(), Shares()
-        self._statements = statements.Statements(backend)
+        self._statements = Statements()
         self.events_stored = 0
 
     def admit(self, sender: int, size: int = 0) -> None:
@@ -120,32 +122,37 @@ class Intake:
     ) -> Stored:
         """`basis` is the backend's when the rows were numbered, if not just now. It may raise `Outdated`."""
         basis = basis or self._backend.basis
-        if not (count := self._statements_in(rows, size)):
+        signals = self._backend.settings.policy.signals if rows.details else {}
+        count, work_s = self._statements.estimate(rows, signals)
+        if not count:
             return await self._store(sender, rows, batch, batch.count, size, basis)
-        is_few = count < statements.MANY and self._shares.is_modest(sender, time.monotonic())
-        if not (is_few or self._statements.is_in_ration(count)):
-            self._refuse(sender, f"it takes {statements.PER_S:,} facts and deploy notices a second")
-        # A busy sender's samples must not wait for the odd fact among them.
-        async with self._statements.turn(count, is_flood=not is_few and 2 * count >= batch.count):
+        if count > STATEMENTS_MAX and size > ALWAYS_TAKEN_BYTES:
+            cause = (
+                f"one request may hold {STATEMENTS_MAX:,} facts and deploy notices, not {count:,}: split it"
+            )
+            raise web.HTTPRequestEntityTooLarge(ALWAYS_TAKEN_BYTES, size, text=cause)
+        async with self._statements.turn(self._backend.log, sender, work_s, self._pace.machines):
             return await self._store(sender, rows, batch, batch.count + STATEMENT_WEIGHT * count, size, basis)
 
     async def _store(
         self, sender: int, rows: Rows, batch: Batch, weight: int, size: int, basis: Basis
     ) -> Stored:
         now, bulk = time.monotonic(), len(msgspec.msgpack.encode(rows.details)) if rows.details else 0
+        is_bulky = bulk > 0 and not self._bulk_shares.take(sender, bulk // BULK_BYTES_PER_SHARE, now)
+        is_light = self._shares.take(sender, weight, now)
         waiting = _Waiting(
             rows,
             batch,
             weight,
             size,
             bulk,
+            is_light and not is_bulky,
             basis,
             now,
             asyncio.get_running_loop().create_future(),
         )
-        is_bulky = bulk > 0 and not self._bulk_shares.take(sender, bulk // BULK_BYTES_PER_SHARE, now)
         with self._lane_for(waiting, is_bulky) as lane:
-            (lane.modest if self._shares.take(sender, weight, now) else lane.others).append(waiting)
+            (lane.modest if is_light else lane.others).append(waiting)
             self._bell.ring()
             verdict = await waiting.answer
         if isinstance(verdict, _Failure):
@@ -172,22 +179,9 @@ class Intake:
             if producer in lasts and lasts[producer][1] is waiting:
                 del lasts[producer]
 
-    def _statements_in(self, rows: Rows, size: int) -> int:
-        """How many are facts or deploy notices, which always carry their names."""
-        signals = self._backend.settings.policy.signals if rows.details else {}
-        stated = {name for name, signal in signals.items() if signal.role != "sample"}
-        count = sum(detail.key[0] in stated for detail in rows.details if detail.key)
-        if count > STATEMENTS_MAX and size > ALWAYS_TAKEN_BYTES:
-            cause = (
-                f"one request may hold {STATEMENTS_MAX:,} facts and deploy notices, not {count:,}: split it"
-            )
-            raise web.HTTPRequestEntityTooLarge(ALWAYS_TAKEN_BYTES, size, text=cause)
-        return count
-
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._pace.run())
-            tasks.create_task(self._statements.run())
             for lane in self._lanes.values():
                 tasks.create_task(self._keep_sending(lane, tasks))
 
@@ -222,8 +216,9 @@ class Intake:
         basis = min((waiting.basis for waiting in frame), key=lambda basis: basis.names_index or 0)
         try:
             payload = pack_frame([waiting.rows for waiting in frame])
+            is_modest = all(waiting.is_modest for waiting in frame)
             appended = await self._backend.log.append(
-                Kind.EVENTS, payload, batches, resend=lane.resend, basis=basis
+                Kind.EVENTS, payload, batches, resend=lane.resend, basis=basis, is_modest=is_modest
             )
         except Unavailable as error:
             # Those who queued behind this frame have waited as long, and would fail the same way.

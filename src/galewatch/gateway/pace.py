@@ -34,7 +34,7 @@ class Pace:
 
     @property
     def frame_gap_s(self) -> float:
-        return FRAME_GAP_S * (self._machines - ZONES)
+        return FRAME_GAP_S * (self.machines - ZONES)
 
     @property
     def has_room(self) -> bool:
@@ -55,12 +55,12 @@ class Pace:
         await asyncio.gather(self._keep_reopening(), self._watch_lag())
 
     @property
-    def _machines(self) -> int:
+    def machines(self) -> int:
         return len(self._backend.settings.machines) if self._backend.configured else ZONES
 
     @property
     def _window(self) -> int:
-        return UNFOLDED_EVENTS_MAX // self._machines
+        return UNFOLDED_EVENTS_MAX // self.machines
 
     async def _keep_reopening(self) -> None:
         """Each quarter of the window is watched on its own, so that it slides."""
@@ -72,7 +72,7 @@ class Pace:
 
     async def _reopen(self, events: int, index: int) -> None:
         await self._backend.gates.await_majority(index, Port.GATE)
-        if self._machines > ZONES:
+        if self.machines > ZONES:
             await self._backend.gates.await_majority(index, Port.REPLICAS)
         self._unfolded -= events
         self._bell.ring()

@@ -4,7 +4,8 @@ Whatever is appended holds up everything after it, stops and decisions included.
 many bytes as it has lately been committing in half a second. The rest wait here, outside the log, where
 declining them still means that they were not stored.
 
-- Records never wait here, and small frames go ahead of large ones.
+- Records never wait here, and small frames go ahead of large ones. A frame of modest senders counts as small,
+  since their gateway bounds what they send.
 - A large frame goes in once the log has all but caught up, however large it is. If that was slow, a gap
   follows, in which the several rounds of a decision can pass.
 - No frame overtakes an earlier one of the same producer.
@@ -35,6 +36,7 @@ class Write(NamedTuple):
     batches: Sequence[Batch]
     basis: Basis | None
     came_at: float
+    is_modest: bool
 
 
 class Admission:
@@ -68,11 +70,11 @@ class Admission:
         state, waiting, producers_waiting, large_waits = self._state, self._waiting, set[str](), False
         self._waiting = []
         for write in waiting:
-            is_small = len(write.payload) <= SMALL_FRAME_BYTES
+            is_small = write.is_modest or len(write.payload) <= SMALL_FRAME_BYTES
             producers = {batch.producer for batch in write.batches if batch.producer is not None}
             in_turn = (is_small or not large_waits) and producers.isdisjoint(producers_waiting)
             # Just after a pause, the leader would stamp events with the time at which the pause began.
-            if in_turn and self._has_room(len(write.payload)) and state.wall_clock():
+            if in_turn and self._has_room(len(write.payload), is_small) and state.wall_clock():
                 yield write
                 if not is_small:
                     self._last_large_index, self._last_large_at = state.store.tail.last.index, state.now
@@ -88,11 +90,11 @@ class Admission:
             self._state.requests.answer(write.request, declined)
         self._waiting = []
 
-    def _has_room(self, size: int) -> bool:
+    def _has_room(self, size: int, is_small: bool) -> bool:
         store, floor = self._state.store, self._state.settings.admitted_bytes_min
         self._forget_old_commits()
         room = floor + self._committed_bytes * _QUEUED_S / _MEASURED_S
-        if size <= SMALL_FRAME_BYTES:
+        if is_small:
             since = max(store.commit_index, self._last_large_index)
             return store.tail.weight_between(since, store.tail.last.index) <= room
         queued = store.tail.weight_between(store.commit_index, store.tail.last.index)

@@ -25,6 +25,14 @@ class Write(msgspec.Struct, frozen=True, array_like=True, tag=True):
     payload: bytes
     batches: list[Batch]
     basis: Basis | None = None
+    is_modest: bool = False
+    """See `admission.py`."""
+
+
+class Book(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """See `ration.py`."""
+
+    work_s: dict[str, float]
 
 
 class Barrier(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -45,7 +53,7 @@ class BeginGeneration(msgspec.Struct, frozen=True, array_like=True, tag=True):
     cause: str
 
 
-Request = Write | Barrier | ListMembers | Replace | BeginGeneration
+Request = Write | Book | Barrier | ListMembers | Replace | BeginGeneration
 
 
 class ForLeader(msgspec.Struct, frozen=True, array_like=True):
@@ -60,6 +68,7 @@ class FromLeader(msgspec.Struct, frozen=True, array_like=True):
     head: Head | None = None
     members: Members | None = None
     replaced: bool = False
+    wait_s: float = 0.0
 
 
 class Read(msgspec.Struct, frozen=True, array_like=True):

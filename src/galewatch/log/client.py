@@ -53,15 +53,20 @@ class LogClient:
         *,
         resend: bool,
         basis: Basis | None = None,
+        is_modest: bool = False,
     ) -> Appended:
         """With `resend`, the entry may be appended twice.
 
         Without, it is sent again only if it certainly was not. With a `basis`, it may raise `Outdated`.
         """
         reply = await self._router.call(
-            api.Write(kind, payload, list(batches), basis), resend, _now() + api.PATIENCE_S
+            api.Write(kind, payload, list(batches), basis, is_modest), resend, _now() + api.PATIENCE_S
         )
         return _present(reply.appended)
+
+    async def book(self, work_s: dict[str, float]) -> float:
+        """Returns how long to wait before appending events that are so much work. See `ration.py`."""
+        return (await self._router.call(api.Book(work_s), True, _now() + api.PATIENCE_S)).wait_s
 
     async def barrier(self) -> Head:
         """A head that includes everything acknowledged to anyone before this call."""

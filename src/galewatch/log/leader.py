@@ -28,6 +28,7 @@ from galewatch.log.basis import Basis
 from galewatch.log.entries import Batch, Entry, Head, Kind, Latest, Refused, Stored
 from galewatch.log.ledger import Members
 from galewatch.log.messages import Accepted, Heartbeat, HeartbeatReply, Rejected, TakeOver
+from galewatch.log.ration import Ration
 from galewatch.log.replication import Stream
 from galewatch.log.requests import Declined
 from galewatch.log.sequencer import Sequencer
@@ -56,6 +57,7 @@ class Leader:
         self._state = state
         self._sequencer = Sequencer(state)
         self._admission = Admission(state)
+        self.ration = Ration()
         self._sluggishness = Sluggishness(state)
         self._streams: dict[str, Stream] = {}
         self._by_speed: list[Stream] = []
@@ -103,9 +105,15 @@ class Leader:
         return waited_s - uncommitted / SLOWEST_BYTES_PER_S
 
     def append(
-        self, request: int, kind: Kind, payload: bytes, batches: Sequence[Batch], basis: Basis | None
+        self,
+        request: int,
+        kind: Kind,
+        payload: bytes,
+        batches: Sequence[Batch],
+        basis: Basis | None,
+        is_modest: bool,
     ) -> None:
-        write = Write(request, kind, payload, batches, basis, self._state.now)
+        write = Write(request, kind, payload, batches, basis, self._state.now, is_modest)
         if kind == Kind.EVENTS and not self._obstacle(kind):
             self._admission.add(write)
             self._take_admitted()
@@ -117,7 +125,7 @@ class Leader:
             self._take(write)
 
     def _take(self, write: Write) -> None:
-        state, (request, kind, payload, batches, basis, _) = self._state, write
+        state, (request, kind, payload, batches, basis, *_) = self._state, write
         if declined := self._obstacle(kind) or self._sequencer.objection(kind, payload, basis):
             state.requests.answer(request, declined)
         else:
@@ -244,8 +252,9 @@ class Leader:
         state = self._state
         index = self._reached(state.store.durable_index, _DURABLE)
         if index >= self._opening.index and (committed := state.commit(index, index)):
-            for observer in (self._sequencer, self._admission, self._sluggishness):
-                observer.committed(committed)
+            self._sequencer.committed(committed)
+            self._admission.committed(committed)
+            self._sluggishness.committed(committed, self._sequencer.times()[1])
             self._waiting_since = state.answered_at = state.now
             # Readers act on records and ticks. News of mere events can always ride on the next append.
             self._has_news |= any(entry.kind != Kind.EVENTS for entry in committed)
@@ -356,11 +365,11 @@ class Leader:
         """What is uncommitted would take too long to drain, so the heir goes on from what it has."""
         state, streams = self._state, self._streams
         quick = [name for name in self._heirs() if not streams[name].slow_disk]
-        is_sluggish = self._sluggishness.is_shown(self._sequencer.times()[1], len(quick))
+        is_sluggish = self._sluggishness.is_shown(len(quick))
         if is_sluggish and state.now - self._heir_asked_at >= state.settings.hand_over_s:
             self._heir_asked_at = state.now
             heir = max(quick, key=lambda name: streams[name].durable)
-            state.send(heir, TakeOver(state.name, state.term, sluggish=True))
+            state.send(heir, TakeOver(state.name, state.term, self._sluggishness.next_trial_s))
 
     def _outpaced(self) -> bool:
         """Whether a follower has synced entries that came after those we are stuck on.

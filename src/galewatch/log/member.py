@@ -122,10 +122,17 @@ class Member:
         payload: bytes,
         batches: Sequence[Batch] = (),
         basis: Basis | None = None,
+        is_modest: bool = False,
     ) -> None:
         check_append(kind, payload, batches)
         if leader := self._leader_for(request):
-            leader.append(request, kind, payload, batches, basis)
+            leader.append(request, kind, payload, batches, basis, is_modest)
+
+    def book(self, work_s: dict[str, float]) -> float | Declined:
+        self._read_clock()
+        if not isinstance(self._role, Leader):
+            return self._not_leading()
+        return self._role.ration.book(work_s, self.state.now)
 
     def barrier(self, request: int) -> None:
         if leader := self._leader_for(request):
@@ -267,8 +274,8 @@ class Member:
             case messages.Vote():
                 self._election.on_vote(message)
             case messages.TakeOver():
-                if message.sluggish:
-                    state.on_trial_until = state.now + state.settings.heirs_trial_s
+                if message.trial_s:
+                    state.on_trial_until, state.trial_s = state.now + message.trial_s, message.trial_s
                 self._election.stand()
             case messages.Accepted() | messages.Rejected() | messages.HeartbeatReply():
                 if isinstance(self._role, Leader):

@@ -42,8 +42,8 @@ class Vote(_Message, frozen=True):
 class TakeOver(_Message, frozen=True):
     """The leader asks a follower to stand for election at once."""
 
-    sluggish: bool = False
-    """The leader gives way because it is slow. See `sluggishness.py`."""
+    trial_s: float = 0.0
+    """Unless 0, the leader gives way because it is slow. See `sluggishness.py`."""
 
 
 class Heartbeat(_Message, frozen=True):

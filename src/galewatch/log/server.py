@@ -276,6 +276,8 @@ class _Process:
             return _pass_on(link, request)
         if isinstance(request, api.Replace):
             return self._replace(request)
+        if isinstance(request, api.Book):
+            return self._book(request)
         if isinstance(request, api.BeginGeneration):
             return self._begin_generation(request)
         if isinstance(request, api.Write):
@@ -291,7 +293,7 @@ class _Process:
         return reply
 
     def _let_write(self, number: int, write: api.Write) -> None:
-        self._member.append(number, write.kind, write.payload, write.batches, write.basis)
+        self._member.append(number, write.kind, write.payload, write.batches, write.basis, write.is_modest)
         self._stir()
 
     def _propose_archive(self, change: bytes) -> None:
@@ -316,6 +318,10 @@ class _Process:
                 caller.reply.set_result(api.FromLeader(answer))
             case Unknown(reason):
                 caller.reply.set_exception(Unavailable(reason))
+
+    async def _book(self, request: api.Book) -> api.FromLeader:
+        booked = self._member.book(request.work_s)
+        return api.FromLeader(booked) if isinstance(booked, Declined) else api.FromLeader(wait_s=booked)
 
     async def _replace(self, request: api.Replace) -> api.FromLeader:
         self._stir()

@@ -61,7 +61,7 @@ class State:
         """When this member last learned of a commit, and was then close to the newest that it knew of."""
         self.appended_at = self.now
         """The last entry was stamped no later than this, leaving out the leaps of this clock since."""
-        self.on_trial_until = -math.inf
+        self.on_trial_until, self.trial_s = -math.inf, 0.0
         """See `sluggishness.py`."""
         self.configured = founders
         self._founders = Members([machine for machine in founders if machine.holds_log])

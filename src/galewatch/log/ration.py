@@ -1,0 +1,35 @@
+"""The whole cluster's ration of the facts and deploy notices that gates and replicas fold one by one.
+
+It is kept by the leader, because that is the one process which every gateway asks. A gateway books what a
+request will cost before it appends it, and is told how long to wait. Nothing is replicated: a new leader
+allows one more burst, and a gateway that books and then fails has only wasted its turn.
+"""
+
+import math
+
+from galewatch.log.requests import Declined
+
+SHARE = 0.2
+"""Of a gate's time, for each account. The rest is for decisions, and for hosts that are slow or busy."""
+BURST_S = 0.3
+"""Of work, which need not wait after a quiet spell."""
+STALL_S = 0.5
+"""Nothing is decided while one request is folded. Its work beyond this counts twice, so that votes follow."""
+PATIENCE_S = 10.0
+
+
+class Ration:
+    def __init__(self) -> None:
+        self._paid_at: dict[str, float] = {}
+        """By account: when the work booked so far will have been spread over enough time."""
+
+    def book(self, work_s: dict[str, float], now: float) -> float | Declined:
+        """Returns how long to wait."""
+        paid_at = {account: max(self._paid_at.get(account, -math.inf), now) for account in work_s}
+        wait_s = max(0.0, max(paid_at.values(), default=now) - BURST_S / SHARE - now)
+        if wait_s > PATIENCE_S:
+            cause = f"the cluster has taken its fill of facts and deploy notices for the next {wait_s:.0f} s"
+            return Declined(f"overloaded: {cause}", overloaded=True)
+        for account, its in work_s.items():
+            self._paid_at[account] = paid_at[account] + (its + max(0.0, its - STALL_S)) / SHARE
+        return wait_s

@@ -1,0 +1,126 @@
+"""The whole cluster takes only as many facts and deploy notices as its gates fold with time to spare."""
+
+import asyncio
+import random
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from galewatch.errors import Unavailable
+from galewatch.evidence.frame import Detail, Rows
+from galewatch.gateway import statements
+from galewatch.gateway.intake import Intake
+from galewatch.gateway.statements import Statements
+from galewatch.log import ration
+from galewatch.log.basis import Outdated
+from galewatch.log.requests import Declined
+from tests.gateway.test_shares import FLOOD, MODEST, StuckGates, store
+from tests.log.stage import Stage
+
+
+@pytest.fixture(autouse=True)
+def one_period(monkeypatch):
+    monkeypatch.setattr("galewatch.gateway.shares.PERIOD_S", 1e12)
+
+
+class Leader:
+    """Its clock stands still, and it notes the waits that it would ask for."""
+
+    def __init__(self):
+        self.ration, self.waits = ration.Ration(), []
+
+    async def book(self, work_s):
+        if isinstance(wait_s := self.ration.book(work_s, 0), Declined):
+            raise Unavailable(wait_s.reason)
+        self.waits.append(wait_s)
+        return 0
+
+
+def on_five_gateways(scene):
+    """Their gates never fold anything."""
+
+    async def run():
+        leader, intakes = Leader(), []
+        for _ in range(5):
+            (backend := StuckGates()).log.book = leader.book
+            intakes.append(Intake(backend))
+        running = [asyncio.create_task(intake.run()) for intake in intakes]
+        await scene(leader, intakes)
+        for task in running:
+            task.cancel()
+
+    asyncio.run(asyncio.wait_for(run(), 60))
+
+
+def test_one_gateways_flood_of_notices_holds_back_the_others_and_no_facts_or_modest_senders():
+    async def scene(leader, intakes):
+        await store(intakes[0], FLOOD, 20_000, "deploy")
+        for count, intake in zip((20_000, 400), intakes[1:], strict=False):
+            with pytest.raises(Unavailable, match="facts and deploy notices"):
+                await store(intake, FLOOD, count, "deploy")
+        await store(intakes[0], MODEST, 10, "deploy")
+        await store(intakes[3], FLOOD, 10_000, "burn_in")
+        assert leader.waits == [0, 0]
+
+    on_five_gateways(scene)
+
+
+def test_a_scrape_of_10_000_hosts_facts_does_not_wait_for_gates_that_are_behind():
+    async def scene(leader, intakes):
+        await asyncio.gather(*(store(intakes[n % 5], FLOOD, 1000, "burn_in") for n in range(10)))
+        await store(intakes[0], FLOOD + 10, 10, "burn_in")
+        assert not any(leader.waits)
+
+    on_five_gateways(scene)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_whatever_is_booked_a_gate_four_times_slower_than_estimated_is_soon_idle_again(seed):
+    draw, book, now, turns = random.Random(seed), ration.Ration().book, 0.0, []
+    largest_s = draw.choice([0.01, 0.3, 2.5])
+    while now < 300:
+        now, work_s = now + draw.expovariate(50), draw.uniform(0, largest_s)
+        if not isinstance(wait_s := book({"fact": work_s}, now), Declined):
+            turns.append((now + wait_s, work_s))
+    busy_until = 0.0
+    for at, work_s in turns:
+        assert busy_until - at <= 4 * ration.BURST_S
+        busy_until = max(busy_until, at) + 4 * work_s
+    assert sum(work_s for _, work_s in turns) >= 300 * ration.SHARE / 2
+
+
+def test_facts_cost_more_as_their_series_gain_variants():
+    signals, estimate = StuckGates().settings.policy.signals, Statements().estimate
+
+    def work_s(labels):
+        details = [Detail(row, key=("burn_in", None, "h1", None)) for row in range(len(labels))]
+        columns = np.ones(len(labels), np.int64), np.zeros(len(labels)), np.zeros(len(labels))
+        return estimate(Rows(*columns, details, 1, variants=np.array(labels) << 16), signals)[1]["fact"]
+
+    alone = work_s([1] * 64)
+    assert work_s([1] * 64) == alone
+    work_s(list(range(64)))
+    assert work_s([1] * 64) > 4 * alone
+
+
+def test_a_request_that_must_be_made_anew_books_once():
+    async def scene():
+        leader, taking = Leader(), Statements()
+        log, work_s = SimpleNamespace(book=leader.book), {"deploy": 1000 * statements.WORK_S["deploy"]}
+        with pytest.raises(Outdated):
+            async with taking.turn(log, FLOOD, work_s, 5):
+                raise Outdated("the policy has changed")
+        for bookings in 1, 2:
+            async with taking.turn(log, FLOOD, work_s, 5):
+                assert len(leader.waits) == bookings
+
+    asyncio.run(scene())
+
+
+def test_only_the_leader_books():
+    stage = Stage.running()
+    leader, follower, *_ = (stage.members[name] for name in stage.cast)
+    assert not follower.book({"fact": 60}).overloaded
+    assert leader.book({"fact": 60}) == 0
+    assert leader.book({"fact": 60}).overloaded
