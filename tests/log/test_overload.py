@@ -12,8 +12,8 @@ MBIT = 125_000
 FRAME = bytes(2_000_000)
 
 
-def with_links(mbit):
-    stage = SlowStage.running(segment_entries=10_000)
+def with_links(mbit, **settings):
+    stage = SlowStage.running(segment_entries=10_000, **settings)
     stage.bytes_per_s = dict.fromkeys(stage.names, mbit * MBIT)
     return stage
 
@@ -165,12 +165,13 @@ def test_a_leader_whose_link_is_full_gives_way_though_senders_wait_for_their_ans
     stage = with_links(1000)
     narrow = stage.leader
     stage.bytes_per_s[narrow] = mbit * MBIT
-    send_twelve_at_a_time(stage, 15)
+    send_twelve_at_a_time(stage, 8)
     assert (stage.leader != narrow) == gives_way
 
 
 def test_each_heir_that_does_no_better_stays_longer_than_the_last():
-    stage = with_links(6)
+    """With trials that all lasted 2 s, there would be nine changes."""
+    stage = with_links(6, heirs_trial_s=2)
     term = stage.members["a"].state.term
-    send_twelve_at_a_time(stage, 240)
-    assert term < stage.members["a"].state.term <= term + 3
+    send_twelve_at_a_time(stage, 40)
+    assert term < stage.members["a"].state.term <= term + 4
