@@ -184,6 +184,7 @@ class Fold:
         inventory = msgspec.convert(fleet | {"services": [self.service]}, Inventory)
         self.seen = Observations(World.of(POLICIES[self.by_alert, 0.05], inventory), self)
         self.position, self.rollbacks, self.waiting, self.bad, self.numbers = 0, (), [], {}, {}
+        self.strays = {}, {}
 
     def moved(self, series, position):
         pass
@@ -204,11 +205,13 @@ class Fold:
     def step(self, now):
         if self.waiting:
             series, ts, value, variants, pods, texts = zip(*self.waiting, strict=True)
+            (strays, ids), self.strays = self.strays, ({}, {})
             positions = self.position + 1 + np.arange(len(series))
             columns = positions, np.array(series), np.array(ts), np.array(value)
             texts = {at: text for at, text in zip(positions.tolist(), texts, strict=True) if text}
             spans, self.waiting, self.position = [(self.position + 1, now)], [], self.position + len(series)
-            self.seen.fold(Samples(*columns, spans, texts, np.array(variants), pods=np.array(pods)))
+            more = {"pods": np.array(pods), "strays": strays, "stray_instances": ids}
+            self.seen.fold(Samples(*columns, spans, texts, np.array(variants), **more))
         self.position += 1
         self.seen.expire(now, self.position)
 
@@ -216,8 +219,12 @@ class Fold:
         series = self._series("error_rate" if signal == "alert" else signal, turn, host)
         pod = 1000 + turn if self.told.shape == "pods" else 0
         self.waiting.append((series, ts, value, ALERT if signal == "alert" else 0, pod, None))
-        if self.told.stints[turn].is_retracted and signal != "latency_ms" and value > 0.5 and series:
-            self.bad.setdefault((turn, series), []).append((self.position + len(self.waiting), now))
+        position = self.position + len(self.waiting)
+        if not series:  # A frame keeps the names of an event that has no series.
+            self.strays[0][position] = signal, "s", self.hosts[host], None
+            self.strays[1][position] = f"p{turn}-{host}"
+        if self.told.stints[turn].is_retracted and signal != "latency_ms" and value > 0.5:
+            self.bad.setdefault((turn, host), []).append((position, now))
 
     def notice(self, now, ts, version):
         self.waiting.append((self.seen.histories.series_of("s"), ts, math.nan, 0, 0, version))
@@ -246,10 +253,17 @@ class Fold:
         self.rollbacks += (Rollback(release.position, now, to),)
 
     def retract(self, now, turn):
-        for (its_turn, series), bad in self.bad.items():
+        """Just that stint's bad samples: by their series, or one by one if their instance is not listed."""
+        for (its_turn, host), bad in self.bad.items():
             if its_turn == turn:
                 self.step(now)
-                retract(self.seen, Retraction([series], bad[0][0], bad[-1][0], bad[-1][1] + 1), self.position)
+                if series := self._series("error_rate", turn, host):
+                    orders = [Retraction([series], bad[0][0], bad[-1][0], bad[-1][1] + 1)]
+                else:
+                    names = "error_rate", "s", self.hosts[host]
+                    orders = [Retraction([], at, at, time + 1, names=names) for at, time in bad]
+                for order in orders:
+                    retract(self.seen, order, self.position)
 
     def answer(self, now):
         """The rollback that is admissible, as (from, to), and whether the failure would lead to a page."""

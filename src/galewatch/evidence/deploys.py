@@ -10,7 +10,7 @@ from __future__ import annotations
 import heapq
 import math
 from itertools import pairwise
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -21,6 +21,7 @@ from galewatch.evidence.ledger import BLANK, KEPT_S, Ledger, Stay
 from galewatch.evidence.releases import History, Notice, Verdict, bounded, failures, resets
 from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.traces import LATE_S, traces_in
+from galewatch.evidence.unlisted import Unlisted
 from galewatch.evidence.verdicts import Judge
 from galewatch.native.table import VARIANTS_MAX
 from galewatch.policy.schema import Policy
@@ -28,6 +29,9 @@ from galewatch.policy.world import World
 
 if TYPE_CHECKING:
     from galewatch.evidence.observations import Observations
+    from galewatch.evidence.samples import Samples
+
+T = TypeVar("T")
 
 POLL_S, IDLE_POLL_S = 1.0, 10.0
 """Healthy samples are not announced, so a verdict that awaits some is retaken: sooner if anything fires."""
@@ -57,6 +61,7 @@ class Histories:
         self.world = world
         self.by_series: dict[int, History] = {}
         self.ledgers: dict[int, Ledger] = {}
+        self.unlisted = Unlisted()
         self._reviews: list[tuple[float, int]] = []
         """A heap, which may also hold times that no longer stand."""
 
@@ -92,7 +97,7 @@ class Histories:
 
     def carry(self, old: Histories) -> None:
         """Takes over what was kept under another policy."""
-        before, world = old.world, self.world
+        before, world, self.unlisted = old.world, self.world, old.unlisted
         was, now = rollback_symptoms(before.policy), rollback_symptoms(world.policy)
         names = {name: [name] if name in now else [one for one in now if one not in was] for name in was}
         conditions = before.policy.conditions, world.policy.conditions
@@ -108,12 +113,9 @@ class Histories:
             if history := old.by_series.get(series):
                 self.by_series[moved] = tuple(_notice_renamed(one, names) for one in history)
             ledger = old.ledgers.get(series, BLANK)
-            self.put(
-                moved,
-                replace(
-                    ledger, departed=tuple(_stay_renamed(s, names, same_layout) for s in ledger.departed)
-                ),
-            )
+            departed = tuple(_stay_renamed(one, names, same_layout) for one in ledger.departed)
+            early = {slot: _renamed(its, names) for slot, its in ledger.early.items()}
+            self.put(moved, replace(ledger, departed=departed, early=early))
 
 
 def _notice_renamed(notice: Notice, names: dict[str, list[str]]) -> Notice:
@@ -137,10 +139,13 @@ def _notice_renamed(notice: Notice, names: dict[str, list[str]]) -> Notice:
 
 
 def _stay_renamed(stay: Stay, names: dict[str, list[str]], same_layout: set[str]) -> Stay:
-    traces = {new: its for old, its in stay.traces.items() for new in names[old]}
-    series = {new: its for old, its in stay.series.items() for new in names[old]}
+    traces, early = _renamed(stay.traces, names), _renamed(stay.early, names)
     rows = {name: its for name, its in stay.rows.items() if name in same_layout}
-    return replace(stay, traces=traces, series=series, rows=rows)
+    return replace(stay, traces=traces, early=early, series=_renamed(stay.series, names), rows=rows)
+
+
+def _renamed(by_condition: dict[str, T], names: dict[str, list[str]]) -> dict[str, T]:
+    return {new: its for old, its in by_condition.items() for new in names[old]}
 
 
 class Deploys:
@@ -229,8 +234,13 @@ class Deploys:
             self._histories.put(deploys, replace(ledger, departed=departed).due_by(self._seen.time))
         return bool(names)
 
+    def strays(self, samples: Samples, start: int, stop: int) -> None:
+        """Keeps those among some rows that may be of instances which are about to be listed."""
+        self._histories.unlisted.hear(samples, start, stop, self._symptom_signals, self._world)
+
     def retract(self, retraction: Retraction, position: int) -> None:
         world, histories = self._world, self._histories
+        histories.unlisted.retract(retraction)
         taken = {one for one in retraction.series if world.signal_of(one) in self._symptom_signals}
         for deploys in sorted(set(map(world.deploy_series_of, taken))):
             if not world.present[deploys]:
@@ -317,9 +327,10 @@ class Deploys:
             if one.left + KEPT_S > last_left.get(one.version, time)
         )
         joined = {slot: since for slot, since in ledger.joined.items() if since + KEPT_S > time}
+        early = {slot: its for slot, its in ledger.early.items() if slot in joined}
         is_changing = joined or any(max(one.left, history[-1].ts) + KEPT_S > time for one in departed)
         review_at = min(ledger.review_at, time + KEPT_S if is_changing else math.inf)
-        return replace(ledger, departed=departed, joined=joined, review_at=review_at)
+        return replace(ledger, departed=departed, joined=joined, early=early, review_at=review_at)
 
 
 def _periods(history: History) -> list[tuple[Notice, Notice]]:

@@ -67,6 +67,8 @@ class Stay(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """When it was given its version in place. Its traces go back further, to the version before."""
     had_aliases: bool = False
     """Late samples that name it by one of those no longer find it."""
+    early: dict[str, list[Trace]] = {}
+    """By condition: of its samples from before it was listed."""
 
 
 class Ledger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -91,6 +93,8 @@ class Ledger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """A wide service is not judged again before this."""
     passed: dict[int, float] = {}
     """By slot: `Stay.passed_at`, for as long as the instance keeps that version."""
+    early: dict[int, dict[str, list[Trace]]] = {}
+    """By slot: `Stay.early`, for those of `joined` that have any."""
 
     def due_by(self, time: float) -> "Ledger":
         """With a review by that log time, or as soon after as it has rested."""

@@ -28,6 +28,8 @@ class Retraction(msgspec.Struct, frozen=True):
     """The log time at `last`. A sample that is dated later must have come later."""
     catalog_version: int = 0
     """Under which the series have these numbers."""
+    names: tuple[str, str | None, str | None] | None = None
+    """Its signal, service and host, for the samples of instances that are not listed yet."""
 
     def covers(self, position: int) -> bool:
         return self.first <= position <= self.last

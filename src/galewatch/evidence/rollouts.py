@@ -18,7 +18,7 @@ from galewatch.evidence.conditions import State
 from galewatch.evidence.ledger import BLANK, KEPT_S, NO_ROLLOUT, Ledger, Shown, Stay
 from galewatch.evidence.releases import History, Notice, bounded, resets, version_at
 from galewatch.evidence.timeline import STINTS_MAX, is_mostly_ready
-from galewatch.evidence.traces import LATE_S
+from galewatch.evidence.traces import LATE_S, Trace
 from galewatch.evidence.variants import Origin, origin_of
 from galewatch.evidence.verdicts import first_heard, stays_of
 from galewatch.policy.topology import Census, Count, Move, Touched
@@ -137,6 +137,7 @@ class Rollouts:
     def _with_moves(self, ledger: Ledger, service: int, move: Move, reversioned: list[int]) -> Ledger:
         """Keeps the traces of instances that leave, or leave their version, for the notices to come."""
         joined, passed, touched = dict(ledger.joined), dict(ledger.passed), self._touched
+        early, heard = dict(ledger.early), self._early_traces(move)
         before = touched.old_census.get(service, self._topology.census(service))
         totals, stays = {its and bounded(its): count.total for its, count in before.items()}, list[Stay]()
         ended = [*move.left, *reversioned]
@@ -153,10 +154,13 @@ class Rollouts:
                     rows={} if stay.slot in touched.reversioned else self._rows_of(stay),
                     passed_at=passed.pop(stay.slot, -math.inf),
                     had_aliases=stay.slot not in touched.reversioned and move.service in self._realiased,
+                    early=early.pop(stay.slot, {}),
                 )
             )
+        is_news = bool(heard) or self._bears_on_verdict(service, move, reversioned)
         return replace(
             ledger,
+            early=early | heard,
             joined=joined | dict.fromkeys([*move.joined, *reversioned], self._time),
             passed=passed | dict.fromkeys(reversioned, self._time),
             departed=(*ledger.departed, *stays)[
@@ -166,7 +170,18 @@ class Rollouts:
                 ) :
             ],
             reported=min(ledger.reported, first_heard(stays)),
-        ).due_by(self._time if self._bears_on_verdict(service, move, reversioned) else self._time + KEPT_S)
+        ).due_by(self._time if is_news else self._time + KEPT_S)
+
+    def _early_traces(self, move: Move) -> dict[int, dict[str, list[Trace]]]:
+        """Of those that join, by slot and condition."""
+        unlisted, ids = self._seen.histories.unlisted, self._world.catalog.instance_ids
+        found = defaultdict[int, dict[str, list[Trace]]](dict)
+        for signal, tables in self._seen.tables.by_signal.items() if unlisted.newcomers else ():
+            for slot in move.joined if self._series(signal, move.joined) else ():
+                if newcomer := unlisted.take((signal, move.service, ids[slot] or ""), self._time):
+                    for name in filter(self._deploys.shares.__contains__, tables):
+                        found[slot][name] = newcomer.traces(tables[name])
+        return dict(found)
 
     def _bears_on_verdict(self, service: int, move: Move, reversioned: list[int]) -> bool:
         """Whether some that now come may have run a version that was lately replaced."""

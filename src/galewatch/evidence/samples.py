@@ -123,6 +123,9 @@ class Samples:
             if text := detail.text or detail.integer:
                 self.versions[position] = bounded(text)
 
+    def time_at(self, position: int) -> float:
+        return self.spans[bisect_right(self.spans, (position, math.inf)) - 1][1]
+
     def version_at(self, row: int) -> str | None:
         """Of a deploy that has been annotated: its text, or else a build number that came as its value."""
         value = self.value.item(row)

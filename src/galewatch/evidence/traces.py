@@ -8,9 +8,11 @@ import enum
 import math
 from collections import defaultdict
 from collections.abc import Sequence
+from itertools import chain, takewhile
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from galewatch.evidence.conditions import Moment
 from galewatch.evidence.retraction import Retraction
@@ -58,15 +60,18 @@ class Trace(msgspec.Struct, frozen=True, array_like=True, gc=False):
     fired_ts: float = math.inf
     """If it fires."""
     is_alert: bool = False
+    variant: int = 0
 
 
 def traces_in(table: Table, rows: Records) -> defaultdict[int, list[Trace]]:
     """Of copies of a table's rows, by slot."""
     found = defaultdict[int, list[Trace]](list)
-    for slot, pod, origin, has_ended, heard, fired_ts, interval_s, packed in table.pasts(rows):
+    for variant, past in zip(rows["variant"].tolist(), table.pasts(rows), strict=True):
+        slot, pod, origin, has_ended, heard, fired_ts, interval_s, packed = past
         stretches = tuple([Stretch(*one) for one in STRETCH.iter_unpack(packed) if one[4]][::-1])
+        is_alert = origin == Origin.ALERT
         found[slot].append(
-            Trace(stretches, heard, pod, interval_s, bool(has_ended), fired_ts, origin == Origin.ALERT)
+            Trace(stretches, heard, pod, interval_s, bool(has_ended), fired_ts, is_alert, variant)
         )
     return found
 
@@ -83,6 +88,58 @@ def traces_of(table: Table, slots: Integers) -> defaultdict[int, list[Trace]]:
 
 DROPPED = -1
 """In place of a pod."""
+
+
+def continued(early: Sequence[Trace], own: Sequence[Trace], rule: Rule) -> list[Trace]:
+    """An instance's traces, from its samples before it was listed and after."""
+    found = list(own)
+    for first in early:
+        its = (at for at, one in enumerate(found) if one.variant == first.variant and one.pod != DROPPED)
+        dropped = (at for at, one in enumerate(found) if one.pod == DROPPED)
+        if (at := next(chain(its, dropped), None)) is None:
+            found.append(first)
+        elif found[at].heard > -math.inf:
+            found[at] = _joined(first, found[at], rule)
+        else:  # It only stood in for another.
+            found[at] = first
+    return found
+
+
+def _joined(first: Trace, then: Trace, rule: Rule) -> Trace:
+    """The second began from a blank machine, so its states are put right until it has had a whole run."""
+    stretches, rest = list(first.stretches), list(then.stretches)
+    interval_s = then.interval_s or first.interval_s
+    if then.pod == DROPPED and rest[-1].first <= first.heard + rule.samples * interval_s:
+        del rest[0]  # Too little has been forgotten to make a run.
+    rest = [one for one in rest if one.last > first.heard]
+    state = stretches[-1].state if stretches else CLEAR
+    run = sum(one.count for one in takewhile(lambda one: one.leads == _away_from(state), stretches[::-1]))
+    while stretches and rest and rest[0].leads != MIXED and FORGOTTEN not in (state, rest[0].state):
+        one = rest.pop(0)
+        run = run + one.count if one.leads == _away_from(state) else 0
+        if run >= rule.samples:
+            if (short := one.count - (run - rule.samples) - 1) > 0:
+                step_s = (one.last - one.first) / (one.count - 1)
+                last = one.first + (short - 1) * step_s
+                stretches.append(replace(one, last=last, count=short, state=state))
+                one = replace(one, first=last + step_s, count=one.count - short)
+            state, run = one.leads, 0
+        stretches.append(replace(one, state=state))
+        if state == one.state == one.leads:
+            break
+    stretches += [replace(one, first=max(one.first, math.nextafter(first.heard, math.inf))) for one in rest]
+    return replace(
+        then,
+        stretches=tuple(stretches),
+        heard=max(first.heard, then.heard),
+        pod=first.pod,
+        interval_s=interval_s,
+        variant=first.variant,
+    )
+
+
+def _away_from(state: int) -> int:
+    return CLEAR if state == FIRING else FIRING
 
 
 class Standing(enum.IntEnum):

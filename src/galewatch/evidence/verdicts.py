@@ -27,6 +27,7 @@ from galewatch.evidence.traces import (
     Trace,
     Word,
     awaited_until,
+    continued,
     traces_of,
     word_of,
 )
@@ -108,6 +109,7 @@ class Judge:
                 one,
                 since=ledger.joined.get(one.slot, -math.inf),
                 passed_at=ledger.passed.get(one.slot, -math.inf),
+                early=ledger.early.get(one.slot, {}),
             )
             for one in stays_of(seen, service, sorted(slots), shares)
         ]
@@ -117,7 +119,22 @@ class Judge:
             successors[one.slot] = _with_late_samples(one, successors.get(one.slot))
             self._stays.append(successors[one.slot])
         self._first_since = {slot: one.since for slot, one in successors.items()}
+        # The earliest sample that was filed under an instance before it was listed. If it named only a host,
+        # it may be of the instance that was there before.
+        firsts = ((first_heard([one]), one) for one in self._stays if one.passed_at == -math.inf)
+        self._misfiled_from = min((first for first, one in firsts if first < one.since), default=math.inf)
+        self._stays = [self._with_early_samples(one) for one in self._stays]
+        self._said: dict[tuple[int, float, str, Moment, Moment], list[Testimony]] = {}
         self.width = len(self._stays)
+
+    def _with_early_samples(self, stay: Stay) -> Stay:
+        tables = self._seen.tables.by_condition
+        whole = {
+            name: continued(early, stay.traces[name], tables[name].rule)
+            for name, early in stay.early.items()
+            if name in stay.traces
+        }
+        return replace(stay, traces=stay.traces | whole) if whole else stay
 
     @cached_property
     def reported(self) -> float:
@@ -326,14 +343,12 @@ class Judge:
 
     # What each says
 
-    @cached_property
-    def _misfiled_from(self) -> float:
-        """The earliest sample from before its instance was listed. If it named only a host, it may be of
-        the instance that was there before."""
-        firsts = ((first_heard([stay]), stay) for stay in self._stays if stay.passed_at == -math.inf)
-        return min((first for first, stay in firsts if first < stay.since), default=math.inf)
+    def _testimonies(self, stay: Stay, condition: str, start: Moment, end: Moment) -> list[Testimony]:
+        if (key := (stay.slot, stay.left, condition, start, end)) not in self._said:
+            self._said[key] = list(self._testify(stay, condition, start, end))
+        return self._said[key]
 
-    def _testimonies(self, stay: Stay, condition: str, start: Moment, end: Moment) -> Iterator[Testimony]:
+    def _testify(self, stay: Stay, condition: str, start: Moment, end: Moment) -> Iterator[Testimony]:
         """One, or one for each pod that telemetry named in the instance's place towards the end."""
         table: Table = self._seen.tables.by_condition[condition]
         series, traces, rule = stay.series[condition], stay.traces[condition], table.rule

@@ -20,12 +20,15 @@ def resolve(order: Retract, world: World) -> Retraction:
     _check_subject(order, world)
     series = series_about(world, order.signal, order.subject)
     if not series:
-        names = " on ".join(f"{of} {name!r}" for of, name in order.subject.items())
-        raise InvalidInput(f"the inventory has no series of {order.signal} for {names}")
+        wanted = " on ".join(f"{of} {name!r}" for of, name in order.subject.items())
+        raise InvalidInput(f"the inventory has no series of {order.signal} for {wanted}")
     if len(series) > SERIES_MAX:
         raise InvalidInput(f"that is {len(series)} series, and one retraction takes at most {SERIES_MAX}")
     series += _departed(world, order.signal, order.subject)[: SERIES_MAX - len(series)]
-    return replace(order.retraction, series=sorted(series), catalog_version=world.catalog.version)
+    names = order.signal, order.subject.get("service"), order.subject.get("host")
+    return replace(
+        order.retraction, series=sorted(series), catalog_version=world.catalog.version, names=names
+    )
 
 
 def _departed(world: World, signal: str, subject: dict[Target, str]) -> list[int]:
