@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from galewatch.evidence.ledger import Ledger
-from galewatch.evidence.releases import History, Notice
+from galewatch.evidence.releases import History, Notice, current_release
 from galewatch.evidence.timeline import arranged
 from galewatch.evidence.upgrade_notices import notices_from_0_6_0
 from tests.evidence.stage import START, Stage, fleet
@@ -27,3 +27,29 @@ def test_a_revert_that_only_the_inventory_showed_outlasts_the_upgrade(deploys):
     shown = msgspec.convert(observed["ledgers"][series], Ledger).shown
     history, _ = arranged((*history, Notice("v9", START + 110, 9, START + 110)), shown)
     assert [one.version for one in history] == [*(one["version"] for one in old), "v9"]
+
+
+@pytest.mark.parametrize(
+    ("failure", "last_good"),
+    [
+        ({"version": "v2"}, "v1"),
+        ({"came_by": START - 60}, "v1"),
+        pytest.param({"came_by": START - 15}, "v2", id="pods that fired after the notice's date"),
+    ],
+)
+def test_a_late_notice_keeps_what_was_found_of_the_instances_that_left_before_the_upgrade(failure, last_good):
+    failing = [{"condition": "service_errors", **failure}]
+    old = [
+        {"version": "v1", "ts": -math.inf, "position": 0},
+        {"version": "v2", "ts": START - 100, "position": 1, "sent_ts": START - 100},
+        {"version": "v3", "ts": START - 10, "position": 2, "failing": failing},
+    ]
+    stage = Stage(inventory=fleet(version="v3"))
+    seen, histories = stage.seen, stage.seen.histories
+    observed = {"notices": {(series := histories.series_of("cart")): old}, "time": START}
+    notices_from_0_6_0(observed, stage.world)
+    histories.by_series[series] = msgspec.convert(observed["notices"][series], History)
+    histories.put(series, msgspec.convert(observed["ledgers"][series], Ledger))
+    seen.deploys.notice(series, Notice("v3", START - 20, 9, START - 20), 9)
+    seen.expire(START + 1, 10)
+    assert current_release(seen.notices("cart"), (), 900).last_good == last_good

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.gate.pods import Web, listed, pods
+from tests.gate.pods import ROLLBACK, Web, listed, pods
 from tests.gate.test_versions import V1, V2, V3, after_bad_v3, hold, with_pods_on_v2
 
 V2_AGAIN = [name[:-1] + "1" for name in V2]
@@ -133,3 +133,61 @@ def test_a_failing_version_is_passed_over_though_it_was_scaled_down_to_one():
     web.scrape(bad=V2[:1], times=5)
     deploy(web, "v3", V2[:1], V3)
     assert after_bad_v3(web, V3) == ("v3", "v1")
+
+
+@pytest.mark.parametrize("are_versioned", [False, True])
+@pytest.mark.parametrize(("healthy", "last_good"), [(1, "v1"), (2, "v1"), (3, "v2")])
+def test_successors_of_failing_instances_clear_their_version_only_by_a_healthy_run(
+    are_versioned, healthy, last_good
+):
+    web = on_v1(are_versioned)
+    hold(web)
+    deploy(web, "v2", V1, V2, are_versioned=are_versioned)
+    web.scrape(bad=V2, times=10)
+    swap(web, V2, [])
+    swap(web, [], V2_AGAIN, are_versioned=are_versioned)
+    web.scrape(V2_AGAIN, times=healthy)
+    web.scrape(bad=V2_AGAIN, times=1)
+    deploy(web, "v3", V2_AGAIN, V3, are_versioned=are_versioned)
+    assert once_settled(web, V3) == ("v3", last_good)
+
+
+@pytest.mark.parametrize("are_versioned", [False, True])
+@pytest.mark.parametrize("healthy", [0, 5])
+def test_failing_instances_that_gave_way_to_unready_ones_count_beside_the_last(are_versioned, healthy):
+    web = on_v1(are_versioned)
+    hold(web)
+    deploy(web, "v2", V1, V2, are_versioned=are_versioned)
+    web.scrape(V2, times=healthy)
+    web.scrape(bad=V2, times=10)
+    swap(web, V2[:2], [])
+    swap(web, [], V2_AGAIN[:2], ready=False, are_versioned=are_versioned)
+    web.scrape(bad=V2[2:], times=3)
+    deploy(web, "v3", [*V2_AGAIN[:2], *V2[2:]], V3, are_versioned=are_versioned)
+    assert after_bad_v3(web, V3) == ("v3", "v1")
+
+
+def test_the_heirs_of_failing_instances_fail_for_the_restored_version_by_their_own_runs():
+    web = on_v1(are_versioned=False)
+    deploy(web, "v2", V1, V2, are_versioned=False)
+    web.scrape(bad=V2, times=6)
+    web.roll_back(("v2", "v1"))
+    swap(web, V2, V1, are_versioned=False)
+    web.scrape(bad=V1, times=40)
+    deploy(web, "v3", V1, V3, are_versioned=False)
+    web.scrape(bad=V3, times=6)
+    assert web.proposed is None
+    assert web.gate.arbiter.cases[ROLLBACK].rests
+
+
+def test_the_heirs_of_failing_instances_are_of_a_deploy_whose_notice_comes_after_them():
+    web = on_v1(are_versioned=False)
+    hold(web)
+    deploy(web, "v2", V1, V2, are_versioned=False)
+    web.scrape(bad=V2, times=6)
+    deployed = web.time
+    web.wait(1)
+    swap(web, V2, V3, are_versioned=False)
+    web.scrape(bad=V3, times=2)
+    web.deploy("v3", age_s=web.time + 0.5 - deployed)
+    assert once_settled(web, V3) == ("v3", "v1")

@@ -20,7 +20,14 @@ from typing import TYPE_CHECKING, NamedTuple
 import numpy as np
 
 from galewatch.evidence.conditions import Reading, State
-from galewatch.evidence.releases import Notice, bounded, changes, enough_for_rollback, version_at
+from galewatch.evidence.releases import (
+    Notice,
+    bounded,
+    changes,
+    enough_for_rollback,
+    version_at,
+    without_echoes,
+)
 from galewatch.policy.schema import Premise, share_of
 from galewatch.policy.topology import TARGETS, Touched
 from galewatch.policy.world import Need, World
@@ -50,6 +57,8 @@ class Instance(NamedTuple):
     """It is unknown, and not merely because of a stale marker or missed scrapes within the silence limit."""
     alerted_ts: float
     """When its alert began, if that alone makes it fire. Otherwise infinity."""
+    own_ts: float
+    """`fired_ts`, or when it came, if it took the place of one that was firing."""
 
 
 class Census:
@@ -151,6 +160,7 @@ class Census:
                     keeps,
                     it.state is State.UNKNOWN and not it.may_resume,
                     it.alerted_ts if it.state is State.FIRING else math.inf,
+                    max(it.fired_ts, it.born),
                 )
                 instances.append(instance)
                 self._count(instance, 1)
@@ -179,7 +189,7 @@ class Census:
         if listed is not None:
             return listed, False
         if reading.state is State.FIRING and (is_named or reading.pod):
-            return version_at(self.notices, reading.fired_ts), True
+            return version_at(self.notices, max(reading.fired_ts, reading.born)), True
         return None, False
 
 
@@ -241,4 +251,4 @@ class Censuses:
 
 
 def _versions(notices: Sequence[Notice]) -> list[tuple[str, float]]:
-    return [(notice.version, notice.ts) for notice in (*notices[:1], *changes(notices))]
+    return [(notice.version, notice.ts) for notice in (*notices[:1], *changes(without_echoes(notices)))]

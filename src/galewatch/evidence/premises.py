@@ -13,7 +13,15 @@ import msgspec
 from galewatch.evidence.causes import Excuse
 from galewatch.evidence.census import NARROW_SERIES_MAX, Census, Instance
 from galewatch.evidence.observations import Observations
-from galewatch.evidence.releases import Notice, Release, Rollback, changes, current_release, latest_coming
+from galewatch.evidence.releases import (
+    Notice,
+    Release,
+    Rollback,
+    changes,
+    current_release,
+    latest_coming,
+    without_echoes,
+)
 from galewatch.policy.schema import Action, Params, share_of
 from galewatch.policy.world import Need
 
@@ -81,10 +89,11 @@ class Premises:
         return Symptoms(tuple(since), began, dated, came_by)
 
     def _latest_deploy(self, census: Census) -> float:
-        is_repeated = self.notices[-2].version == census.version
-        deployed = max((notice.ts for notice in changes(self.notices)), default=-math.inf)
+        notices = without_echoes(self.notices)
+        is_repeated = notices[-2].version == census.version
+        deployed = max((notice.ts for notice in changes(notices)), default=-math.inf)
         fired = [
-            w.fired_ts if is_repeated and w.keeps_version and w.fired_ts >= deployed else w.alerted_ts
+            w.own_ts if is_repeated and w.keeps_version and w.own_ts >= deployed else w.alerted_ts
             for w in census.witnesses
         ]
         latest = latest_coming(sorted(fired), census.premise.on_more_than, census.on_version, census.total)

@@ -13,6 +13,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from galewatch.evidence.traces import LATE_S
 from galewatch.policy.schema import share_of
 
 VERSION_CHARACTERS_MAX = 1024
@@ -329,7 +330,22 @@ def without_proofs(notices: Sequence[Notice]) -> tuple[Notice, ...]:
 
 
 def version_at(notices: Sequence[Notice], ts: float) -> str:
-    return next((notice.version for notice in reversed(notices) if notice.ts <= ts), notices[0].version)
+    earlier = (notice.version for notice in reversed(without_echoes(notices)) if notice.ts <= ts)
+    return next(earlier, notices[0].version)
+
+
+def without_echoes(notices: Sequence[Notice]) -> Sequence[Notice]:
+    """An inventory that lags may show a rollback, and then the redeploy, after the redeploy's notice. Those
+    two changes say nothing of what ran at their dates."""
+    kept: list[Notice] = []
+    for notice in notices:
+        kept.append(notice)
+        if len(kept) > 3 and kept[-2].sent_ts is None and kept[-2].version != notice.version:
+            first, again, restored, _ = kept[-4:]
+            is_redeploy = first.version == again.version == notice.version and again.sent_ts is not None
+            if is_redeploy and restored.ts <= again.last_ts + LATE_S:
+                del kept[-2 : None if notice.sent_ts is None else -1]
+    return kept
 
 
 def is_mere_repeat(notices: Sequence[Notice]) -> bool:

@@ -12,7 +12,7 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from galewatch.evidence.ledger import NO_ROLLOUT, Ledger, Shown
-from galewatch.evidence.releases import INVENTORY_LAG_S_MAX, History, Notice, bounded
+from galewatch.evidence.releases import INVENTORY_LAG_S_MAX, History, Notice, Verdict, bounded
 from galewatch.evidence.traces import LATE_S
 from galewatch.policy.topology import Census
 
@@ -46,6 +46,8 @@ def arranged(history: History, shown: Sequence[Shown]) -> tuple[History, tuple[S
     for at, place in explained.items():
         if shown[at].position < found[place].first_known:
             found[place] = replace(found[place], known_at=shown[at].position)
+        if (early := undated.get(shown[at].position)) and not found[place].before:
+            found[place] = _with_final_verdict(found[place], early.before)
     # The inventory keeps its order however it lags, so a change came before whatever explains a later one.
     latest, added = len(dated), list[tuple[int, Notice]]()
     for at, change in reversed(list(enumerate(shown))):
@@ -65,6 +67,16 @@ def arranged(history: History, shown: Sequence[Shown]) -> tuple[History, tuple[S
         places = (dated[explained[at]] if at in explained else one for at, one in enumerate(shown))
         shown = [one for one, its in zip(shown, places, strict=True) if its.position in kept]
     return _with_fewer_repeats(found), tuple(shown[-2 * STINTS_MAX :])
+
+
+def _with_final_verdict(notice: Notice, verdict: Verdict | None) -> Notice:
+    """Of the undated deploy that it dates. No trace can give that again, so what it found of pods that ran
+    the old version stands. An entry of `hosts` may have been failing on the new one already."""
+    if not (verdict and verdict.is_final):
+        return notice
+    if not (failing := tuple(one for one in verdict.failing if one.version or one.came_by <= notice.ts)):
+        return notice
+    return replace(notice, before=replace(verdict, end=notice.ts, failing=failing))
 
 
 def _explanations(dated: Sequence[Notice], shown: Sequence[Shown]) -> dict[int, int]:

@@ -61,17 +61,20 @@ class Trace(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """If it fires."""
     is_alert: bool = False
     variant: int = 0
+    born: float = -math.inf
+    """If it fired before this, that was an instance whose place it took."""
 
 
 def traces_in(table: Table, rows: Records) -> defaultdict[int, list[Trace]]:
     """Of copies of a table's rows, by slot."""
     found = defaultdict[int, list[Trace]](list)
-    for variant, past in zip(rows["variant"].tolist(), table.pasts(rows), strict=True):
+    columns = rows["variant"].tolist(), rows["born"].tolist(), table.pasts(rows)
+    for variant, born, past in zip(*columns, strict=True):
         slot, pod, origin, has_ended, heard, fired_ts, interval_s, packed = past
         stretches = tuple([Stretch(*one) for one in STRETCH.iter_unpack(packed) if one[4]][::-1])
         is_alert = origin == Origin.ALERT
         found[slot].append(
-            Trace(stretches, heard, pod, interval_s, bool(has_ended), fired_ts, is_alert, variant)
+            Trace(stretches, heard, pod, interval_s, bool(has_ended), fired_ts, is_alert, variant, born)
         )
     return found
 
@@ -230,6 +233,8 @@ def _word_of_samples(
             ]
             proof = min(one.position for one in (*leading, first)), first.position
             fired_ts = min(first.first, trace.fired_ts) if fired == 0 else first.first
+            if fired == 0 and bad >= rule.samples:
+                fired_ts = max(fired_ts, min(first.first, trace.born))
             return Word(Standing.FAILING, last, calm_to, run, fired_ts, proof, last - run_s)
     return Word(Standing.WELL if calm_to > -math.inf else Standing.UNCLEAR, last, calm_to, run)
 

@@ -108,6 +108,7 @@ def _take_cell(row: np.void, series: np.void, cell: list[Any], positions: list[i
         machine.owed,
     )
     row["base_fired_ts"], row["base_cleared_ts"] = machine.fired
+    row["born"] = min(row["born"], machine.fired[0])
     row["base_proof_first"], row["base_proof_last"] = machine.proof
     if is_loud:
         row["position"] = positions

@@ -31,7 +31,7 @@ from galewatch.evidence.traces import (
     traces_of,
     word_of,
 )
-from galewatch.native.layouts import FORGOTTEN
+from galewatch.native.layouts import FIRING, FORGOTTEN
 from galewatch.native.table import Rule, Table
 
 if TYPE_CHECKING:
@@ -120,10 +120,13 @@ class Judge:
             self._stays.append(successors[one.slot])
         self._first_since = {slot: one.since for slot, one in successors.items()}
         # The earliest sample that was filed under an instance before it was listed. If it named only a host,
-        # it may be of the instance that was there before.
-        firsts = ((first_heard([one]), one) for one in self._stays if one.passed_at == -math.inf)
+        # it may be of the instance that was there before. Those with early samples are named by their ids.
+        firsts = (
+            (first_heard([one]), one) for one in self._stays if one.passed_at == -math.inf and not one.early
+        )
         self._misfiled_from = min((first for first, one in firsts if first < one.since), default=math.inf)
         self._stays = [self._with_early_samples(one) for one in self._stays]
+        self._first_heard = {(one.slot, one.left): first_heard([one]) for one in (*self._stays, *self._whole)}
         self._said: dict[tuple[int, float, str, Moment, Moment], list[Testimony]] = {}
         self.width = len(self._stays)
 
@@ -219,10 +222,10 @@ class Judge:
             is_its = stay.version in (None, first.version)
             (others if not is_its else new if self._is_untried(stay, *period) else tried).append(stay)
 
-        def are_well(stays: list[Stay]) -> bool:
-            return all(self._standings(stay, *period) == {Standing.WELL} for stay in stays)
+        def standings(stays: list[Stay]) -> set[Standing | None]:
+            return {its for stay in stays for its in self._standings(stay, *period)}
 
-        if not (new and are_well(tried)):
+        if not new or (agreed := standings(tried)) not in (set(), {Standing.WELL}, {Standing.FAILING}):
             return cohort
         came, chosen, versions = self._came(first), set(map(id, cohort)), {stay.version for stay in new}
         lately = max(came, min(stay.since for stay in new) - LATE_S)
@@ -233,11 +236,15 @@ class Judge:
             and stay.version in versions
             and lately < stay.left < notice.ts
             and (stay.version or stay.since >= came or stay.left > came + KEPT_S)
-            and first_heard([stay]) < math.inf
+            and self._first_heard[stay.slot, stay.left] < math.inf
         ][: len(new)]
-        if are_well(replaced) if tried else not all(self._is_untried(stay, *period) for stay in replaced):
+        if (
+            standings(replaced) == agreed
+            if tried
+            else not all(self._is_untried(stay, *period) for stay in replaced)
+        ):
             tried, new = tried + replaced, new[len(replaced) :]
-        if tried and are_well(tried):  # Then no first sample is waited for, as of one that is not ready.
+        if standings(tried) == {Standing.WELL}:  # No first sample is waited for, as of an unready one.
             new = [replace(stay, is_ready=False) for stay in new]
         return [*others, *tried, *new]
 
@@ -256,15 +263,22 @@ class Judge:
         }
 
     def _is_untried(self, stay: Stay, start: Moment, end: Moment) -> bool:
-        """Whether it joined under this version and sent nothing, or only too few bad samples to fire."""
-        if stay.since <= start[0] or any(trace.stretches for trace in stay.signs):
+        """Whether it joined under this version, and has had no whole run, bad or healthy."""
+        traces = [(name, trace) for name, its in stay.traces.items() for trace in its if not trace.is_alert]
+        if stay.since <= start[0] or (not traces and any(trace.stretches for trace in stay.signs)):
             return False
         if any(one.state == FORGOTTEN for trace in all_traces(stay) for one in trace.stretches):
             return False
         until = min(self._awaits_first_sample(stay, start[0], end[0]), stay.since + USUAL_SCRAPE_S + LATE_S)
         if until > self._time and end[0] - stay.since >= self._run_s:
             return False
-        return self._standings(stay, start, end) <= {Standing.UNHEARD, Standing.UNCLEAR}
+        if (standings := self._standings(stay, start, end)) & {None, Standing.FAILING}:
+            return False
+        tables = self._seen.tables.by_condition
+        return Standing.WELL not in standings or all(
+            0 < sum(one.count for one in trace.stretches if one.leads != FIRING) < tables[name].rule.samples
+            for name, trace in traces
+        )
 
     @cached_property
     def _run_s(self) -> float:
@@ -291,16 +305,21 @@ class Judge:
         size = sum(stay.since < end <= stay.left for stay in self._stays)
         last_size = size or next((stay.among for stay in self._stays if stay.left < end), 0)
         began = min([end, *(one.since for one in by_version.pop(notice.version, ()) if one.since > first.ts)])
+        # Until it listed the last of those that had begun to report by then, the inventory was behind.
+        begun = (one for one in self._stays if one.early and self._first_heard[one.slot, one.left] < end)
+        caught_up = max((one.since for one in begun), default=-math.inf)
         for version, stays in by_version.items():
             there, replaced, new, older = list[Stay](), list[Stay](), list[Stay](), list[Stay]()
             is_its = version in (None, first.version)
             for stay in stays:
                 is_older = not version and stay.left < math.inf and -math.inf < _last_heard(stay) < first.ts
+                if not version and end <= stay.left <= caught_up and _last_heard(stay) == -math.inf:
+                    is_older = True
                 if stay.left < end and not (is_older and stay.since < first.ts):
                     replaced += [stay] * (stay.left > first.ts - LATE_S * (version == first.version))
                 elif is_older:
                     older += [stay] * (stay.left >= end)
-                elif first_heard([stay]) < end or stay.since + USUAL_SCRAPE_S < end:
+                elif self._first_heard[stay.slot, stay.left] < end or stay.since + USUAL_SCRAPE_S < end:
                     there.append(stay)
                 elif stay.since < end + LATE_S * is_its:
                     new.append(stay)
@@ -317,7 +336,7 @@ class Judge:
         """In which its samples count. One with a listed version ran that whatever the notices say."""
         if stay.version is not None:
             was_listed_late = start[0] > -math.inf and stay.since + USUAL_SCRAPE_S > end[0]
-            if was_listed_late and not first_heard([stay]) < end[0]:
+            if was_listed_late and not self._first_heard[stay.slot, stay.left] < end[0]:
                 end = end[0] + LATE_S, 0  # Its earlier samples found no series.
             start = (stay.since, 0) if stay.since > self._first_since[stay.slot] else _LONG_AGO
             start = max(start, (stay.passed_at, 0))
@@ -328,7 +347,7 @@ class Judge:
         late that its samples may have found no series."""
         if not (stay.is_ready and start + MOMENT_S < end and self.reported < start):
             return -math.inf
-        if stay.since == -math.inf or first_heard([stay]) < math.inf:
+        if stay.since == -math.inf or self._first_heard[stay.slot, stay.left] < math.inf:
             return -math.inf
         was_late = stay.since > max(start + MOMENT_S, end - USUAL_SCRAPE_S)
         late_s = min(LATE_S, self._seen.world.policy.unknown_after_s)

@@ -174,7 +174,10 @@ static inline void take_resets(
     const struct series *series = &t->series[row->slot];
     for (; m->resets_owed && precedes(series->resets[2 - m->resets_owed], before); m->resets_owed--) {
         const int which = 2 - m->resets_owed;
-        reset(m, &t->rule, last, series->resets[which].ts, row->pod || series->spares[which]);
+        const double ts = series->resets[which].ts;
+        // A pod that came after the deploy is not an old one, though it may fire in the place of one.
+        const bool was_there = row->born <= ts || ORIGIN(row->variant) == ALERT;
+        reset(m, &t->rule, last, ts, was_there && (row->pod || series->spares[which]));
     }
 }
 

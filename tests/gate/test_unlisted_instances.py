@@ -1,0 +1,91 @@
+"""Samples that come before the inventory lists their instance speak of its version, and fire nothing."""
+
+import random
+
+import pytest
+
+from galewatch.evidence import unlisted
+from galewatch.evidence.ledger import KEPT_S
+from galewatch.evidence.retraction import Retraction
+from galewatch.evidence.traces import continued, traces_of, word_of
+from galewatch.gate import records
+from galewatch.gate.gate import Gate
+from tests.gate.pods import pods
+from tests.gate.test_version_cohorts import on_v1, once_settled, swap
+from tests.gate.test_versions import V1, V2, V3
+
+
+def catch_up(web, are_versioned):
+    web.deploy("v3")
+    web.scrape(bad=V3, times=2)
+    swap(web, V1, V2, are_versioned=are_versioned, version="v2")
+    swap(web, V2, V3, are_versioned=are_versioned, version="v3")
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("are_versioned", [False, True])
+@pytest.mark.parametrize(("is_good", "last_good"), [(True, "v2"), (False, "v1")])
+def test_a_version_is_judged_though_the_inventory_lags_by_all_its_life(
+    restarts, are_versioned, is_good, last_good
+):
+    web = on_v1(are_versioned)
+    web.deploy("v2")
+    web.scrape(V2 * is_good, V2 * (not is_good), times=15)
+    if restarts:
+        web.gate = Gate(web.gate.checkpoint())
+    catch_up(web, are_versioned)
+    assert once_settled(web, V3) == ("v3", last_good)
+
+
+@pytest.mark.parametrize(
+    ("subject", "last_good"), [({"service": "web"}, "v2"), ({"service": "web", "host": "h0"}, "v1")]
+)
+def test_a_retraction_reaches_them(subject, last_good):
+    web = on_v1()
+    web.deploy("v2")
+    first = web.head + 1
+    web.scrape(bad=V2, times=15)
+    web.record(records.Retract(Retraction([], first, web.head, web.time), "error_rate", subject))
+    catch_up(web, True)
+    assert once_settled(web, V3) == ("v3", last_good)
+
+
+def test_they_call_for_no_action():
+    web = on_v1()
+    web.deploy("v2")
+    web.scrape(bad=V2, times=5)
+    swap(web, V1, V2, version="v2")
+    web.scrape(bad=V2, times=2)
+    assert web.proposed is None
+
+
+def test_only_so_many_are_kept_and_only_so_long(monkeypatch):
+    monkeypatch.setattr(unlisted, "SUBJECTS_MAX", 4)
+    web = on_v1()
+    kept = web.gate.seen.histories.unlisted.newcomers
+    web.scrape(pods("v2", range(3), each=2), times=unlisted.SAMPLES_MAX + 5)
+    assert len(kept) == 4
+    web.wait(KEPT_S + 1)
+    web.scrape(V3[:1], times=unlisted.SAMPLES_MAX + 5)
+    assert [len(one.samples) for one in kept.values()] == [32 * unlisted.SAMPLES_MAX]
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_a_trace_says_the_same_wherever_its_instance_was_listed(seed):
+    def standing(listed_at):
+        web = on_v1()
+        for at, is_bad in enumerate(values):
+            if at == listed_at:
+                swap(web, [], V2[:1])
+            web.scrape(V2[:1] * (not is_bad), V2[:1] * is_bad, times=1)
+        seen, world = web.gate.seen, web.gate.world
+        table, slot = seen.tables.by_condition["service_errors"], world.topology.instance("web", None, V2[0])
+        early = seen.histories.ledgers[seen.histories.series_of("web")].early.get(slot, {})
+        own = traces_of(table, world.topology.instances_of("service", world.targets["service"]["web"]))[slot]
+        (trace,) = continued(early.get("service_errors", []), own, table.rule)
+        word = word_of(trace, table.rule, (0, 0), (web.time, 0), False, [])
+        return word.standing, word.run, word.fired_ts
+
+    rng = random.Random(seed)
+    values = [is_bad for is_bad in rng.sample([True, False] * 2, 3) for _ in range(rng.randint(1, 4))]
+    assert standing(rng.randrange(1, len(values))) == pytest.approx(standing(0), abs=0.1, rel=0)
