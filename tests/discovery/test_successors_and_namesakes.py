@@ -101,3 +101,17 @@ def test_a_namesake_does_not_take_the_id_of_a_service_that_the_list_lacks(follow
     following.read(apps())
     now = following.read([*apps(), *web("beta", [9], tenant="acme")])
     assert webs(now) == {"web": {"box0"}, "beta/web": {"box9"}}
+
+
+def test_replaced_instances_give_way_across_a_change_of_follower(following):
+    following.read([*apps(), *pods(1)])
+    following.fail_over()
+    for _ in range(24):
+        now = following.read([*apps(), *pods(2, "down")])
+    assert now.instances["shop/web"].keys() == ids(pods(2))
+
+
+def test_pods_that_kubernetes_says_are_no_longer_ready_are_not(following):
+    following.read([*apps(), *pods(2, ready="true")])
+    following.read([*apps(), *pods(2, "down", "false")])
+    assert following.ready("shop/web") == set()

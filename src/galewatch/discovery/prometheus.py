@@ -222,17 +222,19 @@ class _Reading:
         # Without its last ready instances, nothing would keep their hosts from being drained.
         if not ready and has_pods == (service in self._logged.instances):
             lacking = [one for one in logged.values() if one.ready]
+            # A new follower knows no old job. Instances that come just as those go are their successors.
+            if came := {one.job for name in targets.keys() - logged.keys() for one in targets[name]}:
+                self.after.served_in.setdefault(service, came)
             if self._are_replaced(service, [target for _, target in placed]):
                 ready = set(targets)
             elif lacking and self._is_awaited(("instances", service)):
                 hosts.update((one.id, one.host) for one in lacking)
                 ready = {one.id for one in lacking}
-        # A failed scrape may be Prometheus's fault, but a pod that Kubernetes holds back has not served.
+        # A failed scrape may be Prometheus's fault, but a pod that Kubernetes holds back does not serve.
         ready -= {
             name
             for name, its in targets.items()
             if all(one.discovered_labels.pod_ready == "false" for one in its)
-            and not (name in logged and logged[name].ready)
         }
         return tuple(Instance(name, hosts[name], ready=name in ready) for name in sorted(hosts))
 

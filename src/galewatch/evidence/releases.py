@@ -202,6 +202,8 @@ class _Walk:
         self._ready = set() if first.never_ready else {first.version}
         self._heard: set[str] = set()
         """A version that has served before needs no new proof of either, unless it has failed since."""
+        self._failed: set[str] = set()
+        """The versions that were failing when they were replaced, and have not been well since."""
         self._undone: tuple[str, Rollback] | None = None
         """The version that the last rollback undid, until the next deploy is over."""
 
@@ -209,6 +211,7 @@ class _Walk:
         old, undone = self.release, self._versions.get(rollback.position, self.release.version)
         self._ready = self._ready - {undone} | {rollback.to}
         self._heard = self._heard - {undone} | {rollback.to}
+        self._failed.discard(rollback.to)
         if undone == old.version:
             self.release = Release(rollback.to, position=old.position, skipped=(*old.skipped, undone))
             self._came, self._undone = rollback.time, (undone, rollback)
@@ -260,6 +263,8 @@ class _Walk:
         is_fresh = old.last_good is not None and notice.ts <= fresh_until
         has_crashed = self._previous.version == old.version and self._previous.crashed_at <= fresh_until
         was_ready, may_have_failed = old.version in self._ready, self._conditions(verdict, verdict.doubted)
+        owes_proof = old.version in self._failed and verdict.calm_to < self._came
+        (self._failed.add if failing or owes_proof else self._failed.discard)(old.version)
         if failing or has_crashed or may_have_failed:
             self._heard.discard(old.version)
             self._ready.discard(old.version)
@@ -277,7 +282,7 @@ class _Walk:
             )
         if not is_fresh:  # Its failure only holds a rollback back, so that need not wait to be sure.
             failing = failing or self._conditions(verdict, verdict.seeming)
-        is_doubted = not (notice.before and heard) or bool(may_have_failed)
+        is_doubted = not (notice.before and heard) or bool(may_have_failed) or owes_proof
         if self._undone and self._undone[0] == old.version:  # It must have been well since it came again.
             is_doubted = is_doubted or verdict.calm_to < self._came or self._came <= self._undone[1].time
         # What a rollback undid came after the version that it restored was first deployed.
