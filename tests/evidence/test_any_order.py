@@ -11,7 +11,7 @@ from tests.evidence.histories import ALL_LAGS, SHORT_LAGS, outcome, story
 def test_with_lags_of_two_minutes_no_rollback_is_wrong_or_missed_in_silence(first):
     found = Counter(outcome(seed, ALL_LAGS) for seed in range(first, first + 50))
     assert (found["wrong"], found["silent"]) == (0, 0)
-    assert found["right"] >= 47
+    assert found["right"] >= 49
 
 
 @pytest.mark.parametrize("first", range(0, 200, 50))
@@ -22,7 +22,10 @@ def test_with_lags_of_seconds_every_rollback_is_right(first):
         assert outcome(seed, SHORT_LAGS) in ("right", *["late"] * may_wait), seed
 
 
-@pytest.mark.parametrize("seed", [1266, 1976, 2310, 2356, 2394, 2778, 3310, 6642, 7784, 7931, 8938, 10091])
+ONCE_WRONG = 1266, 1976, 2310, 2356, 2394, 2778, 3310, 3517, 6642, 7784, 7931, 8938, 10091, 10575, 11459, 20093
+
+
+@pytest.mark.parametrize("seed", ONCE_WRONG)
 @pytest.mark.parametrize("lags", [SHORT_LAGS, ALL_LAGS])
 def test_a_history_that_once_went_wrong_does_not(seed, lags):
     assert outcome(seed, lags) not in ("wrong", "silent")

@@ -43,9 +43,10 @@ def test_a_version_is_judged_though_the_inventory_lags_by_all_its_life(
 def test_a_retraction_reaches_them(subject, last_good):
     web = on_v1()
     web.deploy("v2")
+    web.scrape(V2)
     first = web.head + 1
     web.scrape(bad=V2, times=15)
-    web.record(records.Retract(Retraction([], first, web.head, web.time), "error_rate", subject))
+    web.record(records.Retract("error_rate", subject, Retraction([], first, web.head, web.time)))
     catch_up(web, True)
     assert once_settled(web, V3) == ("v3", last_good)
 
