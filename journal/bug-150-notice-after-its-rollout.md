@@ -15,3 +15,8 @@ notice's date. See [the ledger](a-ledger-of-versions.md).
 `test_the_same_holds_for_instances_with_no_listed_version`.
 
 **Cost.** Its share of [the ledger](a-ledger-of-versions.md)'s cost. This path alone was not timed.
+
+**Across an upgrade from 0.6.0.** 0.6.0 had judged the old version when the inventory named the new one. After the upgrade, the late notice
+took that undated deploy's place and was judged afresh, with no trace of the pods that had left. It now inherits what 0.6.0 found of named
+pods, unless they began to fire after its date. The last test in `tests/evidence/test_upgraded_timeline.py` holds it. That test starts from
+0.6.0's stored notices; the upgrade was not rerun on real processes.

@@ -15,3 +15,7 @@ and the ledger keeps it.
 `test_a_retraction_reaches_instances_that_have_been_replaced`.
 
 **Cost.** A retraction looks through the catalog's retired slots. Not timed.
+
+**Behind an inventory that lags.** A sample that came before its instance was listed counted for nothing, so a version could leave no
+trace and be passed over. Such samples are now kept for the verdict: see [the ledger](a-ledger-of-versions.md#samples-before-their-instance).
+`tests/gate/test_unlisted_instances.py` holds it, and so do seeds 3517 and 11459 in `tests/evidence/test_any_order.py`.

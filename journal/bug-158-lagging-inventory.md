@@ -13,3 +13,7 @@ inventory that shows a rollback only after the next deploy.
 `test_an_inventory_that_shows_a_rollback_only_after_the_redeploy_does_not_undate_that`.
 
 **Cost.** Its share of [the ledger](a-ledger-of-versions.md)'s cost. This path alone was not timed.
+
+**With instances that have no version.** Such a pod keeps the version under which it began to fire. If the inventory showed a rollback only
+after the redeploy's notice, the redeploy's pods were taken for the restored version's, and nothing was rolled back or paged.
+`without_echoes` now leaves those two changes out of that question. Seeds 10575 and 20093 in `tests/evidence/test_any_order.py` hold it.

@@ -18,3 +18,7 @@ shows what is left.
 **Cost.** The rollback comes about two minutes after the old pods' last samples, and after a page. 0.6.0 did not wait. Late
 samples that name only a host on which the service no longer runs are lost, and the version then counts as well, as in 0.6.0. Not
 timed.
+
+**Why the rest is paged.** A series that names its pod only by an alias has no service once the alias has gone, and the gateway drops it. The
+log is then the same whether the old pods stopped while healthy, or failed with their samples delayed. A fix needs the inventory to keep a
+leaver's aliases for two minutes, on every gateway and across their restarts. That was not tried.

@@ -15,5 +15,8 @@ discovery gave it, and after 30 s if their own job did. The listed ones then cou
 **Cost.** A job that lists a dead instance, and lacks the only live one for over 30 s, no longer keeps that one's host from a drain.
 Not timed: it adds one pass over a service's targets.
 
-**What is left.** Without Kubernetes service discovery, only the follower knows an instance's job. If it changes just then, or the
-successors are in another job, the old instances still stay for ten minutes. Such successors are unready only if their scrapes fail.
+**Across a change of follower.** Only the follower knows an instance's job. A new one now takes instances that come just as the last ready
+ones go to be of their job, so those give way after 30 s. `test_replaced_instances_give_way_across_a_change_of_follower` holds it.
+
+**What is left.** Without Kubernetes service discovery, the old instances still stay for ten minutes if the successors are known to be in
+another job, or were already listed when the follower changed. Such successors are unready only if their scrapes fail.

@@ -12,5 +12,9 @@
 
 **Cost.** Such pods do not keep their hosts from a drain, as with Kubernetes discovery. Not timed.
 
-**What is left.** If all of a service's pods were ready and cease to be at once, they stay ready. Without Kubernetes service discovery,
-successors that never answer a scrape all count as ready.
+**Pods that cease to be ready.** They stayed ready if all ceased at once. Kubernetes's word now counts for those too.
+`test_pods_that_kubernetes_says_are_no_longer_ready_are_not` holds it.
+
+**What is left.** Without Kubernetes service discovery, successors that never answer a scrape all count as ready, so nobody is paged.
+`_are_replaced` means to do that. The list is the same if they serve and only their scrapes fail, and to call them unready would let a
+drain take their last host.

@@ -1,7 +1,10 @@
 """A version is judged by its own samples, whichever of its instances sent them."""
 
+import math
+
 import pytest
 
+from galewatch.evidence.releases import Failure, Notice, Verdict, current_release
 from tests.gate.pods import ROLLBACK, Web, listed, pods
 from tests.gate.test_versions import V1, V2, V3, after_bad_v3, hold, with_pods_on_v2
 
@@ -191,3 +194,16 @@ def test_the_heirs_of_failing_instances_are_of_a_deploy_whose_notice_comes_after
     web.scrape(bad=V3, times=2)
     web.deploy("v3", age_s=web.time + 0.5 - deployed)
     assert once_settled(web, V3) == ("v3", "v1")
+
+
+@pytest.mark.parametrize(("calm_to", "last_good", "in_doubt"), [(50, None, "v1"), (205, "v1", None)])
+def test_a_version_that_failed_is_unknown_until_it_has_been_well_again(calm_to, last_good, in_doubt):
+    failing = (Failure("service_errors"),)
+    notices = [
+        Notice("v1", -math.inf, 0),
+        Notice("v2", 100, 1, 100, before=Verdict("v1", -math.inf, 100, failing)),
+        Notice("v1", 200, 2, before=Verdict("v2", 100, 200)),
+        Notice("v3", 210, 3, 210, before=Verdict("v1", 200, 210, calm_to=calm_to)),
+    ]
+    release = current_release(notices, (), 900)
+    assert (release.last_good, release.in_doubt) == (last_good, in_doubt)
