@@ -11,7 +11,7 @@ When v3 failed, it was rolled back to v2.
 others that were all well.
 
 **Tests.** `test_successors_of_failing_instances_clear_their_version_only_by_a_healthy_run` in `tests/gate/test_version_cohorts.py`.
-The same tester saw no rollback when two of three failing pods gave way to unready ones. The test after that one passes with or without
-the fix, so that lead was not reproduced.
+The test after it is for the same tester's next lead: two of three failing pods gave way to unready ones. That led to no rollback, or to
+one to the failing version if it had once been healthy.
 
 **Cost.** None in formats. Not timed.

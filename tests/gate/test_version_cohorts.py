@@ -165,7 +165,7 @@ def test_failing_instances_that_gave_way_to_unready_ones_count_beside_the_last(a
     web.scrape(bad=V2, times=10)
     swap(web, V2[:2], [])
     swap(web, [], V2_AGAIN[:2], ready=False, are_versioned=are_versioned)
-    web.scrape(bad=V2[2:], times=3)
+    web.scrape(bad=V2[2:], times=12)
     deploy(web, "v3", [*V2_AGAIN[:2], *V2[2:]], V3, are_versioned=are_versioned)
     assert after_bad_v3(web, V3) == ("v3", "v1")
 
