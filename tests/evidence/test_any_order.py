@@ -23,7 +23,7 @@ def test_with_lags_of_seconds_every_rollback_is_right(first):
 
 
 ONCE_WRONG = 1266, 1976, 2310, 2356, 2394, 2778, 3310, 6642, 7784, 7931, 8938, 10091
-BEHIND_AN_INVENTORY = 3517, 10575, 11459, 20093
+BEHIND_AN_INVENTORY = 3517, 10575, 11459, 20093, 110713
 
 
 @pytest.mark.parametrize("seed", ONCE_WRONG + BEHIND_AN_INVENTORY)

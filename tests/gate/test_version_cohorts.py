@@ -5,6 +5,7 @@ import math
 import pytest
 
 from galewatch.evidence.releases import Failure, Notice, Verdict, current_release
+from galewatch.evidence.variants import Origin, variant
 from tests.gate.pods import ROLLBACK, Web, listed, pods
 from tests.gate.test_versions import V1, V2, V3, after_bad_v3, hold, with_pods_on_v2
 
@@ -207,3 +208,23 @@ def test_a_version_that_failed_is_unknown_until_it_has_been_well_again(calm_to, 
     ]
     release = current_release(notices, (), 900)
     assert (release.last_good, release.in_doubt) == (last_good, in_doubt)
+
+
+def test_a_healthy_series_does_not_speak_for_a_failing_sibling_whose_past_has_blurred():
+    def scrape(is_bad, times):
+        for _ in range(times):
+            web.scrape(range(3), times=1, variant=calm)
+            web.scrape([*range(3)] * (not is_bad), [*range(3)] * is_bad, times=1, variant=other)
+
+    web, (calm, other) = Web(3), (variant(Origin.PLAIN, {"route": name}) for name in "ab")
+    hold(web)
+    scrape(False, 4)
+    web.deploy("v2")
+    scrape(True, 5)
+    web.deploy("v3")
+    for is_bad in False, True, False, True, False:
+        scrape(is_bad, 5)
+    hold(web, False)
+    web.deploy("v3")
+    scrape(True, 5)
+    assert web.proposed == ("v3", "v1")

@@ -145,9 +145,11 @@ def with_rollouts(history: History, ledger: Ledger, census: Census | None, windo
         is_ready = census is None or is_mostly_ready(census, version)
         ready_until = max(rollout.ready_until, ledger.unversioned_ready_until)
         # Instances with no listed version speak only for the current one, so an earlier one stays as it was.
+        # That is unless the inventory has only now come to it.
         is_past = end < math.inf and (None in (census or ()) or ledger.unversioned_ready_until > -math.inf)
         if is_past and census is not None:
-            is_ready, ready_until = version in census and is_ready, rollout.ready_until
+            is_shown_late = any(one.version == version and one.time > end for one in ledger.shown[-1:])
+            is_ready, ready_until = (version in census or is_shown_late) and is_ready, rollout.ready_until
         dated = [one.last_ts for one in stint if one.sent_ts is not None]
         fresh_until = max(*dated, rollout.progress) + window_s if dated else -math.inf
         unready_since, cut_short_since = (

@@ -146,8 +146,6 @@ def _away_from(state: int) -> int:
 
 
 class Standing(enum.IntEnum):
-    """Of several variants of one instance, the greatest counts."""
-
     UNHEARD = 0
     UNCLEAR = 1
     """Its samples are all bad and too few to fire, or are no longer known."""
@@ -170,6 +168,13 @@ class Word(NamedTuple):
     """The first and last position of the run that fired it."""
     dated: float = -math.inf
     """When the newest whole run of bad samples began."""
+    is_forgotten: bool = False
+    """It is unclear because it fired at some time, which may have been then."""
+
+    @property
+    def rank(self) -> tuple[bool, bool, Standing, float]:
+        """Of several variants of one instance, the greatest counts."""
+        return self.standing is Standing.FAILING, self.is_forgotten, self.standing, self.last
 
 
 def word_of(
@@ -236,7 +241,8 @@ def _word_of_samples(
             if fired == 0 and bad >= rule.samples:
                 fired_ts = max(fired_ts, min(first.first, trace.born))
             return Word(Standing.FAILING, last, calm_to, run, fired_ts, proof, last - run_s)
-    return Word(Standing.WELL if calm_to > -math.inf else Standing.UNCLEAR, last, calm_to, run)
+    standing = Standing.WELL if calm_to > -math.inf else Standing.UNCLEAR
+    return Word(standing, last, calm_to, run, is_forgotten=before[-1].state == FORGOTTEN)
 
 
 def _shows_recovery(stretch: Stretch, rule: Rule) -> bool:
@@ -249,7 +255,7 @@ def _word_of_alert(before: list[Stretch], end: float) -> Word:
     if not before or (last := before[-1]).state == CLEAR:
         return Word(Standing.UNHEARD)
     if last.state == FORGOTTEN:
-        return Word(Standing.UNCLEAR)
+        return Word(Standing.UNCLEAR, is_forgotten=True)
     return Word(Standing.FAILING, fired_ts=last.first, proof=(last.position,) * 2, dated=min(last.last, end))
 
 

@@ -385,7 +385,7 @@ class Judge:
             )
             return
         last = max(word.last for its in by_pod.values() for word, _ in its)
-        words = {pod: max(its, key=lambda one: one[0][:2]) for pod, its in by_pod.items()}
+        words = {pod: max(its, key=lambda one: one[0].rank) for pod, its in by_pod.items()}
         pods = [pod for pod, (word, trace) in words.items() if not _had_gone(word, trace, rule, last)]
         pods = pods or [max(words, key=lambda pod: words[pod][0].last)]
         for pod in [pod for pod in pods if pod > 0] or [max(pods)]:
