@@ -28,6 +28,7 @@ from galewatch.evidence.releases import Notice
 from galewatch.evidence.rollouts import Rollouts
 from galewatch.evidence.samples import Resolver, Samples
 from galewatch.evidence.tables import StoredTable, Tables
+from galewatch.evidence.unlisted import Newcomer
 from galewatch.evidence.variants import EARLY, UNLABELLED, Origin, origin_of
 from galewatch.native.fold import CHANGED, LATECOMER, REVISED, STATEMENT, Fold
 from galewatch.native.library import Floats, Integers
@@ -56,10 +57,11 @@ class Observed(msgspec.Struct, frozen=True):
     """Pairs of a series that has changed, and the position where it last did."""
     time: float
     ledgers: dict[int, Ledger] = {}
+    newcomers: list[Newcomer] = []
     verdict_turns: Allowance = msgspec.field(default_factory=backlog.new_turns)
 
 
-OBSERVED_BULK = "records", "facts", "notices", "ledgers", "awaited", "changes"
+OBSERVED_BULK = "records", "facts", "notices", "ledgers", "awaited", "changes", "newcomers"
 """The fields that a capture may encode later."""
 
 
@@ -279,6 +281,7 @@ class Observations:
 
         def fold_before(end: int) -> None:
             resolver.resolve_before(end, self.world)
+            self.deploys.strays(samples, cursor.next, int(positions.searchsorted(end)))
             fold.aim(self.tables.routes, end)
             while why := fold.go():
                 at = cursor.next
@@ -428,6 +431,7 @@ class Observations:
             changes.reshape(-1).view(np.uint8).data,
             self.time,
             sifted(self.histories.ledgers),
+            list(self.histories.unlisted.newcomers.values()),
             copy.copy(self.verdict_turns),
         )
 
@@ -439,6 +443,7 @@ class Observations:
         self.histories.by_series.update(saved.notices)
         for series, ledger in saved.ledgers.items():
             self.histories.put(series, ledger)
+        self.histories.unlisted.newcomers.update({one.name: one for one in saved.newcomers})
         self._waiting.awaited.update({awaited.key: awaited for awaited in saved.awaited})
         series, positions = np.frombuffer(saved.changes, "<i8").reshape(-1, 2).T
         self._changed[series] = positions
