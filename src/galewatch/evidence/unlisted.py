@@ -66,6 +66,8 @@ class Unlisted:
 
     def hear(self, samples: Samples, start: int, stop: int, signals: Container[str], world: World) -> None:
         """Takes the strays of these signals among some rows, which have been resolved."""
+        if not world.topology.listed:
+            return
         rows = (start + np.flatnonzero(samples.series[start:stop] == STRAY)).tolist()
         samples.annotate(rows, signals)
         for row in rows:
