@@ -79,8 +79,11 @@ class StuckGates:
     async def _append(self, kind, payload, batches, resend, basis, is_modest):
         return Appended(1, [Stored(1, batch.count) for batch in batches])
 
-    async def _book(self, work_s):
+    async def _book(self, work_s, is_spent=False):
         return 0
+
+    async def head_index(self):
+        return 1
 
     async def _wait(self, *_):
         await self.let_go.wait()

@@ -91,7 +91,7 @@ def test_whatever_is_booked_a_gate_four_times_slower_than_estimated_is_soon_idle
 
 
 def test_facts_cost_more_as_their_series_gain_variants():
-    signals, estimate = StuckGates().settings.policy.signals, Statements().estimate
+    signals, estimate = StuckGates().settings.policy.signals, Statements(StuckGates()).estimate
 
     def work_s(labels):
         details = [Detail(row, key=("burn_in", None, "h1", None)) for row in range(len(labels))]
@@ -106,16 +106,40 @@ def test_facts_cost_more_as_their_series_gain_variants():
 
 def test_a_request_that_must_be_made_anew_books_once():
     async def scene():
-        leader, taking = Leader(), Statements()
-        log, work_s = SimpleNamespace(book=leader.book), {"deploy": 1000 * statements.WORK_S["deploy"]}
+        taking = Statements(SimpleNamespace(log=(leader := Leader())))
+        work_s = {"deploy": 1000 * statements.WORK_S["deploy"]}
         with pytest.raises(Outdated):
-            async with taking.turn(log, FLOOD, work_s, 5):
+            async with taking.turn(FLOOD, work_s, 5):
                 raise Outdated("the policy has changed")
         for bookings in 1, 2:
-            async with taking.turn(log, FLOOD, work_s, 5):
+            async with taking.turn(FLOOD, work_s, 5):
                 assert len(leader.waits) == bookings
 
     asyncio.run(scene())
+
+
+@pytest.mark.parametrize(("work_s", "took_s", "overrun_s"), [(2, 1, 0), (2, 5, 3), (2, 60, 6), (0.1, 60, 0)])
+def test_a_large_request_pays_for_what_slow_gates_took_over_it(work_s, took_s, overrun_s, monkeypatch):
+    clock, spent = SimpleNamespace(now=0.0), []
+    monkeypatch.setattr(statements, "time", SimpleNamespace(monotonic=lambda: clock.now))
+
+    async def await_majority(*_):
+        clock.now = min(clock.now + 1, took_s)
+
+    async def book(work_s, is_spent=False):
+        spent.append(work_s["fact"] * is_spent)
+        return 0
+
+    async def scene():
+        (backend := StuckGates()).log.book, backend.gates.await_majority = book, await_majority
+        running = asyncio.create_task((taking := Statements(backend)).run())
+        async with taking.turn(FLOOD, {"fact": work_s}, 5):
+            pass
+        await asyncio.sleep(0)
+        running.cancel()
+
+    asyncio.run(scene())
+    assert sum(spent) == overrun_s
 
 
 def test_only_the_leader_books():
@@ -124,3 +148,4 @@ def test_only_the_leader_books():
     assert not follower.book({"fact": 60}).overloaded
     assert leader.book({"fact": 60}) == 0
     assert leader.book({"fact": 60}).overloaded
+    assert leader.book({"fact": 60}, is_spent=True) > 60

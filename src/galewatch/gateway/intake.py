@@ -96,7 +96,7 @@ class Intake:
         self._bell = Bell()
         self._held_bytes = 0
         self._pace, self._shares, self._bulk_shares = Pace(backend, self._bell), Shares(), Shares()
-        self._statements = Statements()
+        self._statements = Statements(backend)
         self.events_stored = 0
 
     def admit(self, sender: int, size: int = 0) -> None:
@@ -131,7 +131,7 @@ class Intake:
                 f"one request may hold {STATEMENTS_MAX:,} facts and deploy notices, not {count:,}: split it"
             )
             raise web.HTTPRequestEntityTooLarge(ALWAYS_TAKEN_BYTES, size, text=cause)
-        async with self._statements.turn(self._backend.log, sender, work_s, self._pace.machines):
+        async with self._statements.turn(sender, work_s, self._pace.machines):
             return await self._store(sender, rows, batch, batch.count + STATEMENT_WEIGHT * count, size, basis)
 
     async def _store(
@@ -182,6 +182,7 @@ class Intake:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._pace.run())
+            tasks.create_task(self._statements.run())
             for lane in self._lanes.values():
                 tasks.create_task(self._keep_sending(lane, tasks))
 

@@ -33,6 +33,7 @@ class Book(msgspec.Struct, frozen=True, array_like=True, tag=True):
     """See `ration.py`."""
 
     work_s: dict[str, float]
+    is_spent: bool = False
 
 
 class Barrier(msgspec.Struct, frozen=True, array_like=True, tag=True):

@@ -64,9 +64,9 @@ class LogClient:
         )
         return _present(reply.appended)
 
-    async def book(self, work_s: dict[str, float]) -> float:
+    async def book(self, work_s: dict[str, float], is_spent: bool = False) -> float:
         """Returns how long to wait before appending events that are so much work. See `ration.py`."""
-        return (await self._router.call(api.Book(work_s), True, _now() + api.PATIENCE_S)).wait_s
+        return (await self._router.call(api.Book(work_s, is_spent), True, _now() + api.PATIENCE_S)).wait_s
 
     async def barrier(self) -> Head:
         """A head that includes everything acknowledged to anyone before this call."""

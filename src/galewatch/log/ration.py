@@ -23,11 +23,11 @@ class Ration:
         self._paid_at: dict[str, float] = {}
         """By account: when the work booked so far will have been spread over enough time."""
 
-    def book(self, work_s: dict[str, float], now: float) -> float | Declined:
-        """Returns how long to wait."""
+    def book(self, work_s: dict[str, float], now: float, is_spent: bool = False) -> float | Declined:
+        """Returns how long to wait. Work that `is_spent` already is never declined."""
         paid_at = {account: max(self._paid_at.get(account, -math.inf), now) for account in work_s}
         wait_s = max(0.0, max(paid_at.values(), default=now) - BURST_S / SHARE - now)
-        if wait_s > PATIENCE_S:
+        if wait_s > PATIENCE_S and not is_spent:
             cause = f"the cluster has taken its fill of facts and deploy notices for the next {wait_s:.0f} s"
             return Declined(f"overloaded: {cause}", overloaded=True)
         for account, its in work_s.items():
