@@ -25,7 +25,6 @@ Most are from reading only, and later fixes may have removed some.
 - On a `more` page, a bad deploy loses `is_own_incident`, and may wait up to an hour to be told.
 - With two workers in a zone, each change in the number of groups gives pages to other executors, and starts their Alertmanager repeats afresh.
 - On ten machines only workers get actions and pages, so if the five added machines cannot reach the target or pager, the members never step in.
-- A worker that joins but never votes (a crash loop) is never "gone", and keeps its zone's groups.
 - A trouble that is raised with no pager is lost as in 319. `why` may show samples that were set aside.
 - Not tried: a patch or policy that is set aside; and of the earlier leads, the ration of facts from new producers, slow S3 uploads, 65,536 producers, and the `stays_in_service` wake-up.
 
@@ -106,4 +105,4 @@ Most are from reading only, and later fixes may have removed some.
 
 ### The fixes to causes and votes
 
-Leads, in process only: a deploy that all depend on is blamed though the whole fleet failed 20 s before it did (panorama.py `look` ignores order); with two bad deploys that share
+All were followed. [What came of them](leads-of-causes.md).
