@@ -1,39 +1,45 @@
-# Bugs 231 and 232: wrong, missed and late rollbacks in outages (partly fixed)
+# Bug 231: wrong and missed rollbacks in outages (partly fixed)
 
 **Found by** the project's own benchmark and audit, and admitted in the manual.
 
 ## Fixed
 
-- **One faulty host of two excused a deploy that failed on both.** Half of the hosts had to be accused, even when the rest were seen to be
-  sound. Now more must be accused than cleared. Test: `test_faulty_hosts_excuse_no_deploy_that_fails_on_as_many_sound_ones`. It
-  was reproduced in process, and the rate of one in 14 at full size was not measured again.
-- **Slots were escalated for the time that the cluster was down.** After a gap of over 5 s between leaders, an open slot has 10 s more.
-  Test: `test_a_slot_is_not_escalated_for_the_time_that_the_cluster_was_down`. The loss of all five in a storm was not run again, and
-  its five missed actions were not traced. The clock has one more field, with a default.
+Each wrong rollback was traced by making a worker's survey again at the commit. Most of those surveys said to wait, or named a cause.
+
+| cause | fix | test in `tests/replica/` |
+|---|---|---|
+| A yes that had been cast stood when its survey came to wait again | It is taken back, and cast again with no new call | `test_a_yes_is_taken_back_while_much_*` |
+| A yes was cast on a survey that was a second old, or in a storm older | The survey is made again first, and five times a second while the slot is open | `test_a_yes_is_not_cast_on_a_survey_*` |
+| Witnesses that an outage had yet to reach cleared its cause | If two have just begun to fail, or a tenth of the fleet fails unexplained, a yes waits until 8 s after the errors began | `test_neighbours_that_are_still_well_*` |
+| A dependency's own sample cleared it before any other dependant had reported | One is awaited, for those 8 s at most | `test_a_dependencys_own_word_*` |
+| One faulty host of two excused a deploy that failed on both | More hosts must be accused than cleared | `test_faulty_hosts_excuse_no_deploy_*` |
 
 ## Scores
 
-`python benchmarks/causes.py --rare --size middling --seeds 2601-2618`, on seeds that played no part in any choice. "After" has the fixes
-of bugs 173 to 175 and 195 too. It is one run of each, in virtual time.
+`python benchmarks/causes.py --rare --storm --size middling --seeds 2601-2618`, one run of each, in virtual time. "Before" has the last fix above, and those of
+bugs 173 to 175. The other four were chosen from these seeds' failures, so the gain on other seeds may be smaller.
 
-| | innocents rolled back | guilty missed | outages named by no page | rollbacks' p99, of those taken |
-|---|---|---|---|---|
-| Before | 2 of 1,248 | 2 of 234 | 14 of 71 | 8.8 s |
-| After | 0 of 1,248 | 4 of 234 | 10 of 71 | 9.3 s |
-| Before, with `--storm` | 8 of 1,257 | 6 of 313 | 10 of 71 | 6.6 s |
-| After, with `--storm` | 9 of 1,257 | 8 of 313 | 8 of 71 | 8.9 s |
+| | innocents rolled back | guilty missed | outages named by no page | rollbacks' p50 and p99 | pages for escalations |
+|---|---|---|---|---|---|
+| Before | 9 of 1,257 | 8 of 313 | 8 of 71 | 0.19 s, 8.9 s | 17 |
+| After | 5 of 1,257 | 8 of 313 | 7 of 71 | 0.20 s, 11.0 s | 21 |
 
-So the storm's scores are no better, and more guilty deploys are missed. All five new misses wait for a dependency that fails after a
-deploy of its own, which is the price of [bug 174](bug-174-deployed-dependency.md). Here a rollback heals nothing, so they wait to the end.
+Without `--storm`, no innocent of 1,248 is rolled back, before or after, and the p99 stays 9.3 s. The guilty that are missed go from 4 to 5 of 234, and unnamed outages
+from 10 to 11 of 71. Those were not traced. The next table is of the storms.
 
-On real processes, `galewatch bench storm --scale 0.1 --seed 2701 --duration 90` missed or escalated none of 240 required actions, at a p99 of 2.1 s.
+## What is left
 
-## Still open
+| | count | why |
+|---|---|---|
+| Innocent | 2 | It was the outage's first victim. At the commit, 3 s after its errors began, every dependency and neighbour looked well |
+| | 2 | Four racks' outages overlapped, and a quarter of the fleet failed. After about 8 s its hosts did not stand out from the rest |
+| | 1 | The stand-in's seeded error: three calls said yes though their beliefs named a host |
+| Guilty | 3 | The policy's look-alike "the old version is no better" held it back, and no replica was asked |
+| | 3 | A dependency was really failing after a deploy of its own. In this harness a rollback heals nothing, so it waited to the end |
+| | 2 | A dependency's noise passed for a failure. It was seen well again, and the script's errors ended before a new run was decided |
+| Unnamed | 5 | Its deploys were excused by another cause that was really failing too |
+| | 2 | Two racks' outages came during a dependency's, and were paged as an outage of the whole fleet |
 
-- **Innocents.** In the four that were traced, a rack's outage spread over 6 s, and neighbours had sent healthy samples since the service
-  began to fail. The same can happen when dependants show an outage before their dependency. Only holding every rollback for that long would tell. That was not tried.
-- **Unnamed outages.** In the storm's eight, each deploy was excused, and the replicas blamed another failing dependency or the fleet, which a page named. So a person is told, of the wrong cause.
-- **A yes waits for a quiet dependency.** With one that reports every 30 s, the slot was escalated and paged after 13 s, and the rollback came 29 s after the errors began.
-  Until that sample the evidence cannot tell.
-
-`tests/known_bugs/test_causes.py` has the first and the last.
+**Holding every rollback for 8 s** was tried on seed 2612, which has both first victims. It saved them, and the median time to a rollback there was 3.05 s, against 0.2 s
+over all seeds without it. It was not kept. It delays every bad deploy whose guilt is already knowable, and it only fits this benchmark's spread of 6 s: an outage that spreads more
+slowly has the same first victim, whose log is that of a bad deploy. `tests/known_bugs/test_causes.py` shows that case. Such a rollback raises no page of its own, until `no better` a minute later.
