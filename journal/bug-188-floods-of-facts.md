@@ -2,28 +2,34 @@
 
 **Found by** the model-run tester of growth and overload, and an earlier model-run trial of stalls.
 
-**How it showed.** No unrelated host was drained until the flood ended.
+**How it showed.** No unrelated host was drained until the flood ended. After a first fix, a drain still took 16 to 19 s
+at a load average of 60.
 
-**Cause.** A large body takes seconds in the gates and then in the replicas. The ration let the next one in before any vote
-was fresh, and each of five gateways had its own ration.
+**Cause.** Each gateway had its own ration, by count, and guessed from the gates' lag when to pause. A large body was
+folded by the gate and only then by the replicas. Each notice also brought a verdict that cost several times as much,
+and those were bounded for each step, of which there are dozens a second.
 
-**The fix.** Once such requests have kept the gates behind for a second, the next wait until the gates have been idle for as
-long again (3 s at least), and 3 s more for votes. A body of 10,000 or more also waits for idle gates, with a random delay,
-so that five do not arrive at once. Modest senders, and samples with the odd fact among them, never wait.
+**The fix.** [Rations](rations.md) has the options.
 
-| Attempt | Slowest drain | Why |
+- The leader keeps one ration for the cluster, in seconds of work, with an account for facts and one for notices.
+- A large request also pays for the time that the gates really took over it.
+- An entry with 5,000 statements goes to the replicas before the gate folds it.
+- Verdicts are spread over log time ([190](bug-190-a-bad-deploy-of-the-whole-fleet.md)).
+
+The estimates are CPU time in one gate, at a load of 10. A replica takes about as long.
+
+| statement | µs to fold | µs in the next 15 s, before the fix |
 |---|---|---|
-| Each gateway pauses after its own body | 37 to 60 s for facts | Five bodies went in at once, and the replicas needed longer than the pause |
-| A look at the gates before each large body | 21 s, 21 s and 9 s | A gateway that slept missed another's body, so there was no common quiet |
-| Watching throughout the pause, for bodies of 500 or more | 50 s for bodies of 400 | They passed under the threshold |
-| The same for any request that is mostly facts, from a sender of many (kept) | 4 s for those | |
+| A fact that is scraped again | 8 to 11 | 1 |
+| A fact of a series with dozens of label sets | 39 to 58 | 2 to 4 |
+| A deploy notice | 52 to 82 | 90 to 450 |
 
-**Tests.** Two tests in `tests/gateway/test_shares.py`. In the cases the slowest drain took 11 s (notices) and 14 s (facts),
-at a load of 46. That is close to the 15 s: one body is still folded whole, and a slower host can miss it. Bodies of 400
-notices at all five gateways gave 4 s, at a load of 16.
+**Tests.** `tests/gateway/test_statements.py` and `tests/gate/test_storms.py`. In the cases, at a load of 60 to 64, the
+slowest drain took 6.2 s (notices) and 4.1 s (facts). That is one run each, with no control beside it.
 
-**Cost.** A flood is taken at 1,000 to 5,000 a second by the whole cluster. Medians of two runs each beside 0.6.0, over HTTP
-with 10,000 hosts and 40,000 services, at a load of 14 to 17: 100 facts 6 to 7 ms on both, and 10,000 take 0.85 to 1.05 s
-against 0.07 to 0.09.
+**Cost.** The cluster takes 2,000 notices a second, where each machine was allowed 3,000. Large bodies fare worse: in those
+runs' 40 s it took one body of 20,000 notices, and two of 45,000 facts. A request that is not a modest sender's takes one
+more round trip to the leader.
 
-**Still open on a busy host.** At a load of about 60, one drain in ten took 16 s under notices and 19 s under facts.
+**What is left.** One body is still folded whole, since a batch is stored whole. Only requests of 0.5 s of work or more pay
+for a slow host, so a flood of small ones would fill a gate that is five times slower than the estimates.

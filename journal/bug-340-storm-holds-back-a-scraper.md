@@ -1,18 +1,16 @@
-# Bug 340: in a storm, a scraper with facts in its bodies is held back (partly open)
+# Bug 340: in a storm, a scraper with facts in its bodies was held back
 
-**Found by** the model-run tester of the gateway. The fix of bug 188 brought it in.
+**Found by** the model-run tester of the gateway. The first fix of bug 188 brought it in.
 
-**How it showed.** While 14,000 services had a bad deploy, a sender of 1,000 facts and 1,000 samples every 1.5 s waited 35 to 46 s.
+**How it showed.** While 14,000 services had a bad deploy, a scraper that sent 10,000 facts at once had samples 31 s old.
 
-**Cause.** A gateway blames any lag of the gates on the facts that it has let in, and pauses further ones.
+**Cause.** A gateway blamed any lag of the gates on the facts that it had let in, and paused further ones.
 
-**What is fixed.** Since the fix of bug 337, a pause takes 4,000 facts on their way. The tester's script passes, with samples
-at most 2.7 s old (load 72).
+**Fix.** Facts are [rationed by their own work](rations.md), apart from notices. Such a scrape is 0.1 s of work, which is
+within the burst, and too little to pay for the gates' lag.
 
-**What is open.** If the scraper sends each round's 10,000 facts at once, its samples are up to 31 s old (load 71).
-`tests/known_bugs/test_statements.py` shows it.
+**Test.** `test_a_scrape_of_10_000_hosts_facts_does_not_wait_for_gates_that_are_behind`, in
+`tests/gateway/test_statements.py`. The tester's script was not kept, so the scene was not run again on real processes.
 
-**An attempt that failed.** Senders within 800 facts and notices a second at each gateway, in bursts of 12,000, never waited.
-That brought the 31 s down to 6.2 s (load 106). But it undid the fix of bug 188: under bodies of 400 notices at all five
-gateways, none of ten unrelated hosts was drained within 60 s. Without it the slowest took 16 s, which is itself just late
-(one run each, load 30). A fix probably has to learn from the gates how much of their time statements took.
+**An attempt that failed.** Senders within 800 statements a second at each gateway never waited. That counted a notice as
+a fact, and under bodies of 400 notices none of ten unrelated hosts was drained within 60 s.
