@@ -228,6 +228,8 @@ class Fold:
 
         The product need not keep track of a healthy series beyond its last few samples.
         """
+        if date == -math.inf:
+            return True
         needed, first, end = self.condition.samples, bisect_left(self._happened, (date,)), len(self._happened)
         if self._readings[-1].borrowed and self._predecessor:
             return self._predecessor.has_run_since(date, surely)
@@ -240,6 +242,12 @@ class Fold:
             if reading.says is self.state and reading.run >= needed:
                 return self._run_to(at)[-1].date >= date
         return False
+
+    def has_run_since_a_reset(self) -> bool:
+        """Whether samples show its present state, and not only a deploy."""
+        deploys = [e for e in self._happened if e.what == "deploy" and e.reset is not Reset.NEVER]
+        is_reset = deploys and self.condition.reset_by_deploy
+        return not is_reset or self.has_run_since(deploys[-1].date, surely=False)
 
     def succeed(self, predecessor: "Fold") -> None:
         """A new series counts as firing in that one's place, until it has as many samples as a run."""

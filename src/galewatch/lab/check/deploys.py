@@ -21,8 +21,10 @@ _WHOLE_SERVICE = Member(InstanceName("", "", None), None)
 class Pause(NamedTuple):
     """A deploy's errors were put down to another cause. Its time to be rolled back may run from the end."""
 
+    kind: str
     version: str
     until: float
+    well_since: float = math.inf
 
 
 class Witness(NamedTuple):
@@ -35,15 +37,25 @@ class Witness(NamedTuple):
     """Whether it speaks of the version in question."""
 
 
-def backing(premise: Premise, witnesses: list[Witness], surely: bool) -> tuple[list[Fold], int]:
-    """For a rollback: the version's series that are as the premise wants them, and how many are too few."""
+def backing(
+    premise: Premise, witnesses: list[Witness], surely: bool, since: float = -math.inf
+) -> tuple[list[Fold], int]:
+    """For a rollback: the version's series that are as the premise wants them, and how many are too few.
+
+    With `since`, each needs a whole run from then on.
+    """
     wanted = STATES[premise.state]
+
+    def agrees(each: Witness) -> bool:
+        is_in_state = each.possible == wanted if surely else bool(each.possible & wanted)
+        return is_in_state and each.fold.has_run_since(since, surely)
+
     if surely:
-        backers = [each for each in witnesses if each.possible == wanted and all(each.on_version)]
+        backers = [each for each in witnesses if agrees(each) and all(each.on_version)]
         count = sum(any(each.on_version) for each in witnesses)
     else:
-        backers = [each for each in witnesses if each.possible & wanted and any(each.on_version)]
-        count = len(backers) + sum(all(e.on_version) and not e.possible & wanted for e in witnesses)
+        backers = [each for each in witnesses if agrees(each) and any(each.on_version)]
+        count = len(backers) + sum(all(each.on_version) and not agrees(each) for each in witnesses)
     # One instance alone is too few, unless it is enough among all that the service has.
     lone = min(1, share_of(premise.on_more_than, len(witnesses)))
     return [each.fold for each in backers], max(share_of(premise.on_more_than, count), lone)
@@ -320,7 +332,8 @@ class Deploys:
                     if sample.position < deploy.position and not math.isnan(sample.value):
                         return frozenset({True})
             first = int(self._log.first_heard[self._number(service, signal, member)])
-            if member.joined == LONG_AGO and first < min(kept_from, member.left.position):
+            joined = self.roster(service).since if member is _WHOLE_SERVICE else member.joined
+            if joined == LONG_AGO and first < min(kept_from, member.left.position):
                 maybe = True
                 if self._log.time_at(first) < deploy.date:
                     return frozenset({True})

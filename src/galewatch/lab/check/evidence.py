@@ -213,16 +213,15 @@ class Evidence:
         return [self.history(number)[0][condition] for number in numbers]
 
     def _backing(
-        self, kind: Kind, premise: Premise, subject: Subject, surely: bool
+        self, kind: Kind, premise: Premise, subject: Subject, surely: bool, since: float = -math.inf
     ) -> tuple[list[Fold], int]:
         """The series that are as the premise wants them, and how many of those are still too few."""
         if kind.reverts_deploy_within_s and self.epoch.fleet.knows(subject):
             condition = self.epoch.policy.conditions[premise.condition]
-            return backing(premise, self.deploys.witnesses(subject.id, condition), surely)
+            return backing(premise, self.deploys.witnesses(subject.id, condition), surely, since)
         folds, wanted = self._folds(premise.condition, subject), STATES[premise.state]
-        return [fold for fold in folds if _is(fold, wanted, surely)], share_of(
-            premise.on_more_than, len(folds)
-        )
+        backers = [fold for fold in folds if _is(fold, wanted, surely) and fold.has_run_since(since, surely)]
+        return backers, share_of(premise.on_more_than, len(folds))
 
     def lacking(self, kind: Kind, subject: Subject, surely: bool, since: float = -math.inf) -> str | None:
         """The first premise that does not hold, if any. With `since`, it must hold on later samples alone."""
@@ -230,7 +229,9 @@ class Evidence:
             backers, too_few = self._backing(kind, premise, subject, surely)
             if len(backers) <= too_few:
                 return f"{premise.condition} is {premise.state} on {len(backers)} of its series"
-            if since > -math.inf and sum(fold.has_run_since(since, surely) for fold in backers) <= too_few:
+            if since > -math.inf:
+                backers, too_few = self._backing(kind, premise, subject, surely, since)
+            if len(backers) <= too_few:
                 return f"{premise.condition} rests on samples from before the deploy or the last such action"
         return None
 
@@ -253,11 +254,36 @@ class Evidence:
 
     def is_gone(self, kind: Kind, subject: Subject, surely: bool) -> bool:
         """Whether some premise is false on all of its series. One that is merely unknown is not."""
+        return any(True for _ in self._false_on_all(kind, subject, surely))
+
+    def has_recovered(self, kind: Kind, subject: Subject) -> bool:
+        """Whether samples show that it is gone. A deploy's reset shows nothing."""
+        return any(
+            all(fold.has_run_since_a_reset() for fold in folds)
+            for folds in self._false_on_all(kind, subject, surely=True)
+        )
+
+    def _false_on_all(self, kind: Kind, subject: Subject, surely: bool) -> Iterator[list[Fold]]:
         for premise in kind.when:
             opposite = State.CLEAR if premise.state == "firing" else State.FIRING
-            if all(_is(fold, opposite, surely) for fold in self._folds(premise.condition, subject)):
-                return True
-        return False
+            folds = self._folds(premise.condition, subject)
+            if all(_is(fold, opposite, surely) for fold in folds):
+                yield folds
+
+    def is_observed(self, kind: Kind, subject: Subject, position: int) -> bool:
+        """Whether each premise has a series that is not new. Without one, no symptom can be seen to go."""
+        return all(
+            any(
+                self._was_always_heard(number, position)
+                or self.history(number)[0][condition].has_run_since(0, surely=False)
+                for number in self._series.about(self.epoch, condition.signal, subject)
+            )
+            for condition in (self.epoch.policy.conditions[premise.condition] for premise in kind.when)
+        )
+
+    def _was_always_heard(self, number: int, position: int) -> bool:
+        """Whether it was always listed, and has reported. The sieve may have dropped all of its samples."""
+        return bool(self._always_listed[number] and self._log.first_heard[number] <= position)
 
     # Deploys and facts
 
@@ -290,7 +316,7 @@ class Evidence:
             for number in self._all_series(host)
             if self.history(number)[0].silent
             or self.history(number)[0].is_live
-            or (self._always_listed[number] and self._log.first_heard[number] <= position)
+            or self._was_always_heard(number, position)
         ]
         return bool(heard) and all(heard)
 

@@ -61,6 +61,7 @@ class Roster:
     """Of one service."""
 
     def __init__(self, service: Service, since: Moment = LONG_AGO) -> None:
+        self.since = since
         self.ever: list[Member] = []
         self.present: dict[InstanceName, Member] = {}
         self._censuses: list[_Census] = []

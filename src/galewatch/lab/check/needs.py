@@ -1,5 +1,6 @@
 """Finds the stretches of the log in which an action was right, and when a blocked one owed a page."""
 
+import math
 from collections import defaultdict
 from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
@@ -21,6 +22,7 @@ from galewatch.lab.check.world import World
 REQUIRED_AFTER_S = 15.0
 BLOCKED_PAGES_AFTER_S = FAILING_PAGES_AFTER_S = 60.0
 PAUSE_S_MAX = 3600.0
+WELL_S = 60.0
 
 Cause = Literal["event", "hold_down", "unblocked"]
 
@@ -71,7 +73,7 @@ class Needs:
         self.look_alikes: set[tuple[str, Subject, int]] = set()
         self.admissible: set[Subject] = set()
         self.awaiting_samples: set[Subject] = set()
-        """Those on which an action may be taken again once they have sent a new run."""
+        """Those on which a new run may let an action be taken again, or end a veto or a place in a budget."""
         self.rehearsed: set[Subject] = set()
         """Those that have had an action in shadow mode, which the gate may take to be in force."""
         self._log, self._world = log, world
@@ -101,7 +103,7 @@ class Needs:
             until = min(
                 self._log.recovered_at(decision.cause, decision.position), decision.time + PAUSE_S_MAX
             )
-            self._world.evidence.deploys.paused[subject.id] = Pause(case.answered, until)
+            self._world.evidence.deploys.paused[subject.id] = Pause(decision.kind or "", case.answered, until)
             case.episode = case.episode and case.episode._replace(settled=decision.position)
         elif case.episode and decision.outcome == "no_action" and decision.supporters:
             case.episode = case.episode._replace(dismissed=True)
@@ -125,6 +127,8 @@ class Needs:
         fresh = cause == "event" and subject not in self.admissible and subject not in self.rehearsed
         self.admissible.discard(subject)
         self.awaiting_samples.discard(subject)
+        if world.awaits_recovery(subject):
+            self.awaiting_samples.add(subject)
         for name in world.policy.kinds_on(subject.type) if world.epoch.fleet.knows(subject) else ():
             kind, case = world.policy.actions[name], self._cases.setdefault((name, subject), _Case())
             self._follow_episode(case, world.evidence.onsets(kind, subject), position)
@@ -184,13 +188,17 @@ class Needs:
         return False
 
     def _is_blamed_elsewhere(self, kind: Kind, service: Subject, time: float) -> bool:
-        """By the replicas, rightly or not, and it has not fired afresh since. Errors that go end that too."""
+        """By the replicas, rightly or not, and it has not fired afresh since. A well minute ends that too."""
         evidence = self._world.evidence
         pause = evidence.deploys.paused.get(service.id)
         if pause is None or pause.version != evidence.versions(service.id).latest.version:
             return False
-        if time < pause.until and evidence.is_gone(kind, service, surely=True):
-            pause = evidence.deploys.paused[service.id] = pause._replace(until=time)
+        if pause.well_since + WELL_S <= min(time, pause.until):
+            pause = pause._replace(until=pause.well_since)
+        elif time < pause.until and (excused := self._world.policy.actions.get(pause.kind)):
+            is_well = evidence.is_gone(excused, service, surely=True)
+            pause = pause._replace(well_since=min(time, pause.well_since) if is_well else math.inf)
+        evidence.deploys.paused[service.id] = pause
         return evidence.lacking(kind, service, surely=True, since=pause.until) is not None
 
     def follows(self, subject: Subject) -> bool:

@@ -53,6 +53,8 @@ class Standing:
     """The kinds that a person undid, overruled, cancelled or left unapproved."""
     unapproved: set[str] = field(default_factory=set)
     """Those whose last veto was an approval that expired, which is nobody's wish."""
+    maybe_lifted: set[str] = field(default_factory=set)
+    """Those whose symptom has gone since the veto, though no samples have shown that yet."""
 
 
 class Protection:

@@ -13,8 +13,7 @@ class Release(NamedTuple):
     position: int
     version: str
     by: Literal["notice", "inventory", "rollback"]
-    began: float = math.inf
-    """A rollback's commit. Its date is its end, and a deploy that is dated between the two supersedes it."""
+    """A rollback's date is its end. A deploy that is dated between the undone one and that supersedes it."""
 
 
 class Running(NamedTuple):
@@ -81,7 +80,7 @@ class Versions:
             return False, None
         self._noticed.add((sent_ts, release.version))
         at = bisect_left(self._releases, release)
-        during = at < len(self._releases) and self._releases[at].began <= release.date
+        during = at < len(self._releases) and self._releases[at].by == "rollback"
         if during and self._releases[at - 1].version != release.version:
             del self._releases[at]
             self._undone.add(self._releases[at - 1])

@@ -14,7 +14,7 @@ from galewatch.lab.check.versions import Release
 
 class World:
     def __init__(self, log: Log, position: Callable[[], int]) -> None:
-        self.evidence = Evidence(log)
+        self.evidence, self._position = Evidence(log), position
         self.ledger = Ledger(self.evidence.epoch, lambda host: self.evidence.is_silent(host, position()))
 
     @property
@@ -44,6 +44,7 @@ class World:
             if undone not in (standing := self.ledger.of[subject]).vetoed:
                 standing.unapproved.discard(undone)
             standing.vetoed.add(undone)
+            standing.maybe_lifted.discard(undone)
         elif taken := self.ledger.holding[kind].get(subject.id):
             taken.by_operator = True
 
@@ -75,9 +76,7 @@ class World:
             ledger.holding[declared.undoes].pop(subject.id, None)
         if outcome == "done" and declared.reverts_deploy_within_s and self.epoch.fleet.knows(subject):
             versions = self.evidence.versions(subject.id)
-            restored = Release(
-                time, taken.position, str(taken.action.params.get("to")), "rollback", taken.time
-            )
+            restored = Release(time, taken.position, str(taken.action.params.get("to")), "rollback")
             if self._is_about_latest(taken):
                 versions.add(restored)
             elif versions.latest.by == "inventory":  # Until a notice dates that one, it comes last.
@@ -117,6 +116,7 @@ class World:
             if kind not in standing.vetoed:
                 (standing.unapproved.discard if is_wished else standing.unapproved.add)(kind)
             standing.vetoed.add(kind)
+            standing.maybe_lifted.discard(kind)
 
     def deployed(self, service: Subject) -> None:
         self.ledger.of[service].vetoed -= {
@@ -135,14 +135,23 @@ class World:
             if holds and self.evidence.is_gone(kind, subject, surely=False):
                 self.ledger.maybe_over.add(holders[subject.id])
             if (holds or vetoed) and self.evidence.is_gone(kind, subject, surely=True):
-                if vetoed:
+                is_observed = self.evidence.is_observed(kind, subject, self._position())
+                if vetoed and is_observed and self.evidence.has_recovered(kind, subject):
                     standing.vetoed.remove(name)
-                if holds:
+                elif vetoed:
+                    standing.maybe_lifted.add(name)
+                if holds and is_observed:
                     self.ledger.maybe_over.discard(holders.pop(subject.id))
                     freed = True
         return freed
 
     # Questions
+
+    def awaits_recovery(self, subject: Subject) -> bool:
+        """Whether a symptom seems to have gone, and healthy samples have yet to show that."""
+        ledger, standing = self.ledger, self.ledger.of[subject]
+        holders = (ledger.holding[kind].get(subject.id) for kind in self.policy.kinds_on(subject.type))
+        return bool(standing.vetoed & standing.maybe_lifted) or not ledger.maybe_over.isdisjoint(holders)
 
     def pointless(self, name: str, subject: Subject, by_operator: bool = False) -> str | None:
         """Why there is no such action to take, if so. An operator may try again one that failed half-way."""
@@ -167,7 +176,8 @@ class World:
             return why
         if why := self.evidence.lacking(kind, subject, surely):
             return why
-        if (heed_vetoes and name in standing.vetoed) or (
+        is_vetoed = name in standing.vetoed and (surely or name not in standing.maybe_lifted)
+        if (heed_vetoes and is_vetoed) or (
             kind.undoes and self.ledger.holding[kind.undoes][subject.id].by_operator
         ):
             return "it would go against an operator"
